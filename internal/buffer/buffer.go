@@ -1,0 +1,88 @@
+// Package buffer provides pooled, reference-counted byte buffers that are
+// aligned for direct I/O, and a byte budget that bounds their total size.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// Alignment is the address alignment of every buffer of at least that size.
+const Alignment = 4096
+
+const (
+	minimumCapacity = 256
+	// classBits gives 4 size classes per power of two, so a buffer wastes at
+	// most a fifth of its capacity.
+	classBits = 2
+)
+
+var pools [64 << classBits]sync.Pool
+
+// Buffer is a byte slice that returns to its pool when the last reference is
+// released. A buffer that is never released is garbage collected.
+type Buffer struct {
+	// Bytes may be resliced by the holder of the only reference.
+	Bytes []byte
+
+	storage        []byte
+	referenceCount atomic.Int32
+}
+
+// Get returns a buffer of size bytes with arbitrary content and one reference.
+func Get(size int) *Buffer {
+	class, capacity := classifySize(size)
+	b, _ := pools[class].Get().(*Buffer)
+	if b == nil {
+		b = &Buffer{storage: allocateAligned(capacity)}
+	}
+	b.Bytes = b.storage[:size]
+	b.referenceCount.Store(1)
+	return b
+}
+
+// Copy returns a buffer that holds a copy of data.
+func Copy(data []byte) *Buffer {
+	b := Get(len(data))
+	copy(b.Bytes, data)
+	return b
+}
+
+// Retain adds a reference and returns b.
+func (b *Buffer) Retain() *Buffer {
+	b.referenceCount.Add(1)
+	return b
+}
+
+// Release drops a reference. It does nothing if b is nil.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	switch count := b.referenceCount.Add(-1); {
+	case count == 0:
+		class, _ := classifySize(len(b.storage))
+		b.Bytes = nil
+		pools[class].Put(b)
+	case count < 0:
+		panic("buffer: Release without a reference")
+	}
+}
+
+func classifySize(size int) (class, capacity int) {
+	last := max(size, minimumCapacity) - 1
+	shift := bits.Len(uint(last)) - classBits - 1
+	steps := last >> shift
+	return shift<<classBits + steps - 1<<classBits, (steps + 1) << shift
+}
+
+func allocateAligned(capacity int) []byte {
+	if capacity < Alignment {
+		return make([]byte, capacity)
+	}
+	storage := make([]byte, capacity+Alignment)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(storage))) % Alignment)
+	return storage[start : start+capacity : start+capacity]
+}

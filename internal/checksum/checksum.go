@@ -1,0 +1,38 @@
+// Package checksum computes and formats CRC-64/NVME, the checksum of every
+// blob, block, batch and index.
+package checksum
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/minio/crc64nvme"
+)
+
+const textPrefix = "crc64nvme:"
+
+// Sum is a CRC-64/NVME value. Its text form is "crc64nvme:" and 16 hex digits.
+type Sum uint64
+
+// Compute returns the checksum of data.
+func Compute(data []byte) Sum { return Sum(crc64nvme.Checksum(data)) }
+
+// Extend returns the checksum of the bytes that s covers followed by data.
+func (s Sum) Extend(data []byte) Sum { return Sum(crc64nvme.Update(uint64(s), data)) }
+
+func (s Sum) String() string { return fmt.Sprintf("%s%016x", textPrefix, uint64(s)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Sum) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. It ignores letter case.
+func (s *Sum) UnmarshalText(text []byte) error {
+	digits, hasPrefix := strings.CutPrefix(strings.ToLower(string(text)), textPrefix)
+	value, err := strconv.ParseUint(digits, 16, 64)
+	if !hasPrefix || len(digits) != 16 || err != nil {
+		return fmt.Errorf("checksum %q is not %q followed by 16 hex digits", text, textPrefix)
+	}
+	*s = Sum(value)
+	return nil
+}

@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Next returns a deep copy of m with the following version number.
+func (m *Map) Next() *Map {
+	next := &Map{}
+	if _, err := decodeEnvelope(m.Encode(), next); err != nil {
+		panic(fmt.Sprintf("cluster: copy map version %d: %v", m.Version, err))
+	}
+	next.Version++
+	return next
+}
+
+// AddChain appends a chain of active servers that owns no slots, and removes
+// those servers from the spares.
+func (m *Map) AddChain(servers []Server) *Chain {
+	m.ChainsVersion = m.Version
+	m.Chains = append(m.Chains, Chain{ID: uint32(len(m.Chains)), Weight: 1, SinceVersion: m.Version})
+	chain := &m.Chains[len(m.Chains)-1]
+	for _, server := range servers {
+		m.assignServer(chain, server)
+	}
+	return chain
+}
+
+// ReplaceServer adds replacement to the chain of the server called name, and
+// marks that server as retiring unless it is lost.
+func (m *Map) ReplaceServer(name string, replacement Server) error {
+	chain := m.FindChain(name)
+	if chain == nil {
+		return fmt.Errorf("server %q is in no chain of map version %d", name, m.Version-1)
+	}
+	if server := chain.FindServer(name); server.State != ServerLost {
+		server.State = ServerRetiring
+	}
+	m.assignServer(chain, replacement)
+	return nil
+}
+
+func (m *Map) assignServer(chain *Chain, server Server) {
+	server.State = ServerActive
+	chain.Servers = append(chain.Servers, server)
+	m.Spares = slices.DeleteFunc(m.Spares, func(spare Server) bool { return spare.Name == server.Name })
+}
+
+// SelectSpares returns the spares that could replace the server called name in
+// chain, best first. A spare never shares a named host with another active
+// server of the chain, and one in a separate rack is preferred.
+func (m *Map) SelectSpares(chain *Chain, name string) []Server {
+	var separateRack, sameRack []Server
+	for _, spare := range m.Spares {
+		sharesHost, sharesRack := false, false
+		for _, server := range chain.Servers {
+			if server.Name != name && server.State != ServerLost && server.State != ServerRetiring {
+				sharesHost = sharesHost || spare.Host != "" && spare.Host == server.Host
+				sharesRack = sharesRack || spare.Rack != "" && spare.Rack == server.Rack
+			}
+		}
+		switch {
+		case sharesHost:
+		case sharesRack:
+			sameRack = append(sameRack, spare)
+		default:
+			separateRack = append(separateRack, spare)
+		}
+	}
+	return append(separateRack, sameRack...)
+}
+
+// ValidateSuccessor checks that an operator may replace m with next: chains and
+// their slots stay, no server leaves or changes its chain, and a lost server
+// stays lost.
+func (m *Map) ValidateSuccessor(next *Map) error {
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	if next.ClusterID != m.ClusterID || next.Version != m.Version+1 || len(next.Chains) < len(m.Chains) {
+		return fmt.Errorf("map version %d with %d chains does not follow version %d with %d chains of cluster %s",
+			next.Version, len(next.Chains), m.Version, len(m.Chains), m.ClusterID)
+	}
+	expectedChainsVersion := m.ChainsVersion
+	for _, chain := range next.Chains[len(m.Chains):] {
+		expectedChainsVersion = next.Version
+		if chain.SinceVersion != next.Version {
+			return fmt.Errorf("new chain %d has since_version %d, expected %d", chain.ID, chain.SinceVersion, next.Version)
+		}
+	}
+	if next.ChainsVersion != expectedChainsVersion {
+		return fmt.Errorf("chains_version is %d, expected %d", next.ChainsVersion, expectedChainsVersion)
+	}
+	for index, chain := range m.Chains {
+		nextChain := &next.Chains[index]
+		if nextChain.Slots != chain.Slots || nextChain.SinceVersion != chain.SinceVersion {
+			return fmt.Errorf("slots and since_version of chain %d cannot change", chain.ID)
+		}
+		for _, server := range chain.Servers {
+			nextServer := nextChain.FindServer(server.Name)
+			if nextServer == nil || server.State == ServerLost && nextServer.State != ServerLost {
+				return fmt.Errorf("server %q with state %s cannot leave chain %d or return from being lost", server.Name, server.State, chain.ID)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+)
+
+// formatVersion is the version of encoded projections and cluster maps.
+const formatVersion = 1
+
+// envelope is the encoding of a projection or a cluster map in the registry, on
+// disk and on the wire. SHA256 covers the exact bytes of Content.
+type envelope struct {
+	Format  int             `json:"format"`
+	SHA256  string          `json:"sha256"`
+	Content json.RawMessage `json:"content"`
+}
+
+func encodeEnvelope(content any) (encoded []byte, digest [sha256.Size]byte) {
+	contentBytes := mustMarshal(content)
+	digest = sha256.Sum256(contentBytes)
+	return mustMarshal(envelope{formatVersion, hex.EncodeToString(digest[:]), contentBytes}), digest
+}
+
+func decodeEnvelope(encoded []byte, content any) (digest [sha256.Size]byte, err error) {
+	var decoded envelope
+	if err := json.Unmarshal(encoded, &decoded); err != nil {
+		return digest, err
+	}
+	if decoded.Format != formatVersion {
+		return digest, fmt.Errorf("format version is %d, expected %d", decoded.Format, formatVersion)
+	}
+	digest = sha256.Sum256(decoded.Content)
+	if actual := hex.EncodeToString(digest[:]); actual != decoded.SHA256 {
+		return digest, fmt.Errorf("SHA-256 is %s, expected %q", actual, decoded.SHA256)
+	}
+	return digest, json.Unmarshal(decoded.Content, content)
+}
+
+func mustMarshal(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("cluster: encode %T: %v", value, err))
+	}
+	return encoded
+}

@@ -1,0 +1,61 @@
+package protocol
+
+import (
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// MaxQueryLimit bounds the entries of one page.
+const MaxQueryLimit = 1000
+
+// QueryKind selects an index.
+type QueryKind string
+
+const (
+	// QueryChunks returns the appends and writes of the file Name that overlap
+	// Range, in offset order.
+	QueryChunks QueryKind = "chunks"
+	// QueryReservations returns the reservations of the file Name that overlap
+	// Range, in offset order.
+	QueryReservations QueryKind = "reservations"
+	// QueryFiles returns, in byte order, the files whose names start with Name and
+	// are greater than After. An entry has only Name and Length, the end of the
+	// last written chunk.
+	QueryFiles QueryKind = "files"
+	// QueryObjects returns, in byte order, the objects whose names start with Name
+	// and are greater than After. With Delimited, all names that have a "/" after
+	// Name collapse into one entry that has only a Name, ending at that "/"; an
+	// After that ends in "/" skips the names under it.
+	QueryObjects QueryKind = "objects"
+	// QueryObject returns the object called Name.
+	QueryObject QueryKind = "object"
+	// QueryRequest returns, in log order, the records with Key, or with Request if
+	// Key is zero. It may omit records that their writer has acknowledged.
+	QueryRequest QueryKind = "request"
+)
+
+// Query is a lookup in one chain's index. It sees visible records only.
+type Query struct {
+	Kind      QueryKind      `json:"kind"`
+	Name      string         `json:"name,omitempty"`
+	Range     rangeset.Range `json:"range,omitzero"`
+	After     string         `json:"after,omitempty"`
+	Delimited bool           `json:"delimited,omitempty"`
+	Request   RequestID      `json:"request,omitzero"`
+	Key       Digest         `json:"key,omitzero"`
+	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
+	Limit int `json:"limit"`
+}
+
+// ListRequest asks the tail for one page of QueryChunks, QueryFiles or QueryObjects.
+type ListRequest struct {
+	Epoch cluster.EpochID `json:"epoch"`
+	// MapVersion is the version of the client's cluster map. It is ignored for QueryChunks.
+	MapVersion uint64 `json:"map_version"`
+	Query      Query  `json:"query"`
+}
+
+// ListResponse is a complete page. Its entries have no Location.
+type ListResponse struct {
+	Entries []Entry `json:"entries"`
+}

@@ -1,0 +1,48 @@
+package protocol
+
+// Type is the type of a frame. The comments give the request and response bodies.
+type Type uint8
+
+// Responses.
+const (
+	TypeReply Type = 1 // the response body of the request's type
+	TypeError Type = 2 // Error
+)
+
+// Requests from clients.
+const (
+	TypeHello          Type = 10 // HelloRequest, empty
+	TypeTopology       Type = 11 // TopologyRequest, TopologyResponse
+	TypeWrite          Type = 12 // WriteRequest, Receipt
+	TypeRead           Type = 13 // ReadRequest, checksum (8 bytes) and data
+	TypeList           Type = 14 // ListRequest, ListResponse
+	TypeStatus         Type = 15 // empty, ServerStatus
+	TypeRegistryStatus Type = 16 // empty, []RegistryNode
+	TypeHistory        Type = 17 // HistoryRequest, HistoryResponse
+)
+
+// Requests from operators.
+const (
+	TypeChangeMap Type = 30 // cluster.Map, empty; Written if that version exists
+	TypeVerify    Type = 31 // VerifyRequest, VerifyResponse
+	TypeFreeze    Type = 32 // FreezeRequest, FreezeResponse
+)
+
+// Requests between the servers of a chain.
+const (
+	TypeHeartbeat Type = 50 // Heartbeat, Heartbeat
+	TypeConfirm   Type = 51 // epoch, ConfirmResponse
+	TypeSeal      Type = 52 // SealRequest, SealResponse
+	TypeFill      Type = 53 // FillRequest, empty
+	TypeAdopt     Type = 54 // cluster.Projection, empty
+	TypeLookup    Type = 55 // LookupRequest, LookupResponse
+	TypeFetch     Type = 56 // FetchRequest, log bytes
+	TypeReplicate Type = 57 // epoch, log offset; then the connection carries the frames below
+)
+
+// Frames of a replication stream. They have no response.
+const (
+	TypeBatch     Type = 70 // one batch, downstream
+	TypeDurable   Type = 71 // log offset, downstream
+	TypeWatermark Type = 72 // log offset, upstream
+)
