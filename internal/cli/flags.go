@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/security"
+)
+
+// clientFlags are the flags of every command that connects to a cluster.
+type clientFlags struct {
+	Endpoints []string      `env:"CHAINSTORE_ENDPOINTS" default:"127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104" placeholder:"HOST:PORT" help:"Addresses of some servers (default: those of 'chainstore dev')."`
+	Timeout   time.Duration `env:"CHAINSTORE_TIMEOUT" default:"30s" help:"Timeout of each operation, retries included; not of a whole transfer."`
+	JSON      bool          `name:"json" help:"Print JSON, one value per line."`
+	CAFile    string        `name:"ca-file" env:"CHAINSTORE_CA_FILE" placeholder:"PATH" help:"Certificate of the cluster's authority; enables TLS."`
+	TokenFile string        `env:"CHAINSTORE_TOKEN_FILE" placeholder:"PATH" help:"File that contains the access token."`
+}
+
+// config validates the flags and loads the files that they name.
+func (f *clientFlags) config() (client.Config, error) {
+	if f.Timeout <= 0 {
+		return client.Config{}, protocol.Errorf(protocol.InvalidArgument, "--timeout is %v, expected a positive duration", f.Timeout)
+	}
+	config := client.Config{Timeout: f.Timeout}
+	for _, endpoint := range f.Endpoints {
+		if endpoint = strings.TrimSpace(endpoint); endpoint != "" {
+			config.Endpoints = append(config.Endpoints, endpoint)
+		}
+	}
+	var err error
+	if f.CAFile != "" {
+		if config.TLS, err = security.LoadClientTLS(f.CAFile); err != nil {
+			return client.Config{}, protocol.Errorf(protocol.InvalidArgument, "--ca-file: %v", err)
+		}
+	}
+	if f.TokenFile != "" {
+		if config.Token, err = security.ReadTokenFile(f.TokenFile); err != nil {
+			return client.Config{}, protocol.Errorf(protocol.InvalidArgument, "--token-file: %v", err)
+		}
+	}
+	return config, nil
+}
+
+// withClient calls run with a new client and closes the client afterwards.
+func (f *clientFlags) withClient(run func(store *client.Client) error) error {
+	config, err := f.config()
+	if err != nil {
+		return err
+	}
+	store, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return run(store)
+}

@@ -1,0 +1,123 @@
+// Package cli implements the chainstore command line: it parses arguments,
+// calls the package that does the work, and formats results and errors.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// commands is the root of the command tree.
+type commands struct {
+	processCommands
+	loadCommands
+	adminCommands
+}
+
+// environment is the argument of every command's Run method.
+type environment struct {
+	// ctx ends on SIGINT or SIGTERM.
+	ctx            context.Context
+	stdin          io.Reader
+	stdout, stderr io.Writer
+}
+
+// printJSON writes value to stdout as one line of JSON.
+func (e *environment) printJSON(value any) error {
+	encoder := json.NewEncoder(e.stdout)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// The exit codes that do not correspond to an error code. docs/cli.md lists all.
+const (
+	exitFailure     = 1
+	exitInterrupted = 130
+)
+
+var exitCodes = map[protocol.Code]int{
+	protocol.InvalidArgument:  2,
+	protocol.NotFound:         3,
+	protocol.Unwritten:        4,
+	protocol.Written:          5,
+	protocol.TooLarge:         6,
+	protocol.ChecksumMismatch: 7,
+	protocol.Unauthenticated:  8,
+	protocol.PermissionDenied: 9,
+	protocol.WrongEpoch:       10,
+	protocol.Unavailable:      11,
+	protocol.Overloaded:       12,
+	protocol.NoSpace:          13,
+	protocol.DataLost:         14,
+}
+
+// Run executes the command in arguments and returns the process's exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	err := runCommand(&environment{ctx: ctx, stdin: stdin, stdout: stdout, stderr: stderr}, arguments)
+	if err == nil {
+		return 0
+	}
+	if ctx.Err() != nil {
+		fmt.Fprintln(stderr, "interrupted")
+		return exitInterrupted
+	}
+	fmt.Fprintln(stderr, formatError(err))
+	if code, ok := errors.AsType[protocol.Code](err); ok && exitCodes[code] != 0 {
+		return exitCodes[code]
+	}
+	return exitFailure
+}
+
+var negativeNumberPattern = regexp.MustCompile(`^-[0-9]`)
+
+func runCommand(env *environment, arguments []string) error {
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	hasPrintedHelp := false
+	parser, err := kong.New(&commands{},
+		kong.Name("chainstore"),
+		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
+		kong.Writers(env.stdout, env.stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Exit(func(int) { hasPrintedHelp = true }))
+	if err != nil {
+		return err
+	}
+	selected, err := parser.Parse(arguments)
+	if hasPrintedHelp {
+		return nil
+	}
+	if err != nil {
+		// The parser takes a negative number for an unknown flag.
+		if index := slices.IndexFunc(arguments, negativeNumberPattern.MatchString); index >= 0 {
+			return protocol.Errorf(protocol.InvalidArgument, "%s is negative, expected a number of at least 0", arguments[index])
+		}
+		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
+	}
+	return selected.Run(env)
+}
+
+// formatError returns the message of err, starting with the words of its error
+// code, or with "error" if it has none.
+func formatError(err error) string {
+	code, ok := errors.AsType[protocol.Code](err)
+	if !ok {
+		return "error: " + err.Error()
+	}
+	words := code.Error() + ": "
+	if strings.HasPrefix(err.Error(), words) {
+		return err.Error()
+	}
+	return words + strings.Replace(err.Error(), ": "+words, ": ", 1)
+}
