@@ -1,0 +1,194 @@
+// Package etcdregistry implements registry.Registry on etcd's v3 API.
+//
+// A cluster uses only these keys, so it can share an etcd with other users:
+//
+//	/chainstore/v1/CLUSTER/entries/STREAM/NUMBER  the value; NUMBER has 20 digits
+//	/chainstore/v1/CLUSTER/latest/STREAM          the highest NUMBER
+//
+// The package calls the gRPC API directly. etcd's own client sends each request
+// to one endpoint in round-robin order and waits for it, so a paused node stalls
+// its share of all requests.
+package etcdregistry
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/registry"
+)
+
+// Config locates one cluster's registry.
+type Config struct {
+	// Endpoints are client addresses of the form [NAME=][http://|https://]HOST:PORT.
+	// NAME is what ListNodes reports, and defaults to HOST:PORT.
+	Endpoints []string
+	ClusterID string
+	// TLS, if not nil, is used for every endpoint that does not start with http://.
+	TLS *tls.Config
+}
+
+// Client is a registry.Registry. It is safe for concurrent use.
+type Client struct {
+	clusterID string
+	keyPrefix string
+	endpoints []endpoint
+	// preferredIndex is the endpoint that answered last.
+	preferredIndex atomic.Int64
+}
+
+var _ registry.Registry = (*Client)(nil)
+
+// New returns a client that connects on first use.
+func New(config Config) (*Client, error) {
+	if config.ClusterID == "" || len(config.Endpoints) == 0 {
+		return nil, errors.New("a registry client needs a cluster ID and at least one endpoint")
+	}
+	c := &Client{clusterID: config.ClusterID, keyPrefix: "/chainstore/v1/" + url.PathEscape(config.ClusterID)}
+	for _, text := range config.Endpoints {
+		endpoint, err := openEndpoint(text, config.TLS)
+		if err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
+		c.endpoints = append(c.endpoints, endpoint)
+	}
+	c.preferredIndex.Store(rand.Int64N(int64(len(c.endpoints))))
+	return c, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() (err error) {
+	for _, endpoint := range c.endpoints {
+		err = errors.Join(err, endpoint.conn.Close())
+	}
+	return err
+}
+
+// LatestNumber implements registry.Registry.
+func (c *Client) LatestNumber(stream string, timeout time.Duration) (uint64, error) {
+	response, err := c.readRange(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}, timeout)
+	if err != nil {
+		return 0, fmt.Errorf("read latest number of registry stream %s: %w", stream, err)
+	}
+	if len(response.Kvs) == 0 {
+		return 0, nil
+	}
+	return parseNumber(stream, string(response.Kvs[0].Value))
+}
+
+// Read implements registry.Registry.
+func (c *Client) Read(stream string, from uint64, limit int, timeout time.Duration) ([]registry.Entry, error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	start, end := c.formatEntryRange(stream, from)
+	response, err := c.readRange(&etcdserverpb.RangeRequest{Key: start, RangeEnd: end, Limit: int64(limit)}, timeout)
+	if err != nil {
+		return nil, fmt.Errorf("read registry stream %s from %d: %w", stream, from, err)
+	}
+	var entries []registry.Entry
+	for _, pair := range response.Kvs {
+		number, err := parseNumber(stream, strings.TrimPrefix(string(pair.Key), c.formatEntryPrefix(stream)))
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, registry.Entry{Number: number, Value: pair.Value})
+	}
+	return entries, nil
+}
+
+// Append implements registry.Registry with one transaction.
+func (c *Client) Append(stream string, entry registry.Entry, timeout time.Duration) (bool, error) {
+	key, end := c.formatEntryRange(stream, entry.Number)
+	request := &etcdserverpb.TxnRequest{
+		// The comparison holds only for a range without keys.
+		Compare: []*etcdserverpb.Compare{{
+			Key: key, RangeEnd: end, Target: etcdserverpb.Compare_CREATE,
+			Result: etcdserverpb.Compare_EQUAL, TargetUnion: &etcdserverpb.Compare_CreateRevision{},
+		}},
+		Success: []*etcdserverpb.RequestOp{
+			newPutOperation(key, entry.Value),
+			newPutOperation(c.formatLatestKey(stream), strconv.AppendUint(nil, entry.Number, 10)),
+		},
+		Failure: []*etcdserverpb.RequestOp{{
+			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key}},
+		}},
+	}
+	response, attemptCount, err := callHedged(c, timeout,
+		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.TxnResponse, error) {
+			return etcdserverpb.NewKVClient(conn).Txn(ctx, request)
+		})
+	if err != nil {
+		return false, fmt.Errorf("append number %d to registry stream %s: %w", entry.Number, stream, err)
+	}
+	if response.Succeeded {
+		return true, nil
+	}
+	// Another attempt of this call may have stored the entry.
+	stored := response.Responses[0].GetResponseRange().GetKvs()
+	return attemptCount > 1 && len(stored) == 1 && bytes.Equal(stored[0].Value, entry.Value), nil
+}
+
+// ListNodes implements registry.Registry. It lists the configured endpoints.
+func (c *Client) ListNodes(timeout time.Duration) []protocol.RegistryNode {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	nodes := make([]protocol.RegistryNode, len(c.endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range c.endpoints {
+		group.Go(func() { nodes[index] = protocol.RegistryNode{Name: endpoint.name, Role: endpoint.fetchRole(ctx)} })
+	}
+	group.Wait()
+	return nodes
+}
+
+// readRange performs a linearizable read, which is etcd's default.
+func (c *Client) readRange(request *etcdserverpb.RangeRequest, timeout time.Duration) (*etcdserverpb.RangeResponse, error) {
+	response, _, err := callHedged(c, timeout,
+		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.RangeResponse, error) {
+			return etcdserverpb.NewKVClient(conn).Range(ctx, request)
+		})
+	return response, err
+}
+
+func (c *Client) formatLatestKey(stream string) []byte {
+	return []byte(c.keyPrefix + "/latest/" + url.PathEscape(stream))
+}
+
+func (c *Client) formatEntryPrefix(stream string) string {
+	return c.keyPrefix + "/entries/" + url.PathEscape(stream) + "/"
+}
+
+// formatEntryRange returns the half-open key range of the numbers at or above from.
+func (c *Client) formatEntryRange(stream string, from uint64) (start, end []byte) {
+	prefix := c.formatEntryPrefix(stream)
+	return fmt.Appendf(nil, "%s%020d", prefix, from), []byte(clientv3.GetPrefixRangeEnd(prefix))
+}
+
+func parseNumber(stream, text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("registry stream %s has an invalid number: %w", stream, err)
+	}
+	return number, nil
+}
+
+func newPutOperation(key, value []byte) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}},
+	}
+}
