@@ -1,0 +1,133 @@
+// Package security implements a cluster's certificate authority, the
+// credentials of its nodes, and the signed tokens of its clients.
+//
+// An authority directory contains:
+//
+//	ca.crt     the CA certificate, which names the cluster ID
+//	ca.key     the key that signs node certificates
+//	token.key  the Ed25519 key that signs tokens
+//
+// A node's credentials directory contains:
+//
+//	ca.crt     the CA certificate
+//	node.pem   the node's certificate and private key
+//	token.pub  the Ed25519 key that verifies tokens
+//
+// The certificate and its key share one file, so that one rename replaces both.
+// Files with a secret have mode 0600, and no error message contains a secret.
+package security
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	// CAFileName is the CA certificate in an authority or credentials directory.
+	CAFileName = "ca.crt"
+	// NodeFileName is the certificate and key in a credentials directory.
+	NodeFileName = "node.pem"
+
+	caKeyFileName          = "ca.key"
+	tokenKeyFileName       = "token.key"
+	tokenPublicKeyFileName = "token.pub"
+
+	secretFileMode      fs.FileMode = 0o600
+	publicFileMode      fs.FileMode = 0o644
+	secretDirectoryMode fs.FileMode = 0o700
+
+	certificateBlockType = "CERTIFICATE"
+	privateKeyBlockType  = "PRIVATE KEY"
+	publicKeyBlockType   = "PUBLIC KEY"
+)
+
+// WriteSecretFile atomically creates or replaces path with mode 0600.
+func WriteSecretFile(path string, content []byte) error {
+	return replaceFile(path, content, secretFileMode)
+}
+
+func replaceFile(path string, content []byte, mode fs.FileMode) error {
+	directory := filepath.Dir(path)
+	temporary, err := os.CreateTemp(directory, "."+filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = temporary.Write(content)
+	if err = errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(temporary.Name()))
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func createSecretDirectory(directory string) error {
+	if err := os.MkdirAll(directory, secretDirectoryMode); err != nil {
+		return err
+	}
+	return os.Chmod(directory, secretDirectoryMode)
+}
+
+// readPrivateKeyFile refuses a key that every user of the host can access.
+func readPrivateKeyFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o007 != 0 {
+		return nil, fmt.Errorf("private key file %s has mode %04o, expected 0600", path, mode)
+	}
+	return os.ReadFile(path)
+}
+
+func encodeBlock(blockType string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der})
+}
+
+func encodePrivateKey(key any) []byte {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		panic(fmt.Sprintf("security: encode key of type %T: %v", key, err))
+	}
+	return encodeBlock(privateKeyBlockType, der)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	return readBlock[*x509.Certificate](path, certificateBlockType, os.ReadFile, x509.ParseCertificate)
+}
+
+func readPrivateKey[Key any](path string) (Key, error) {
+	return readBlock[Key](path, privateKeyBlockType, readPrivateKeyFile, x509.ParsePKCS8PrivateKey)
+}
+
+// readBlock parses the first PEM block of path, which must hold a Value.
+func readBlock[Value, Parsed any](path, blockType string, read func(string) ([]byte, error), parse func([]byte) (Parsed, error)) (Value, error) {
+	var value Value
+	content, err := read(path)
+	if err != nil {
+		return value, err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil || block.Type != blockType {
+		return value, fmt.Errorf("%s does not start with a PEM block of type %s", path, blockType)
+	}
+	parsed, err := parse(block.Bytes)
+	if err != nil {
+		return value, fmt.Errorf("parse %s: %w", path, err)
+	}
+	value, isExpectedType := any(parsed).(Value)
+	if !isExpectedType {
+		return value, fmt.Errorf("%s holds a %T, expected a %T", path, parsed, value)
+	}
+	return value, nil
+}
