@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+// preparationConcurrency keeps the connection rate below the listen backlog.
+const preparationConcurrency = 256
+
+// Result describes a whole run. Errors includes the failed reads of the verification.
+type Result struct {
+	Statistics
+	// Verified is the number of acknowledged appends that were read back and compared.
+	Verified uint64 `json:"verified"`
+	// Mismatches counts the blobs that any read returned wrong or as unwritten.
+	Mismatches uint64 `json:"mismatches"`
+	// FirstFailure describes the first error or mismatch.
+	FirstFailure string `json:"first_failure,omitempty"`
+}
+
+// Err returns an error if the run had errors or mismatches.
+func (r *Result) Err() error {
+	if r.Errors == 0 && r.Mismatches == 0 {
+		return nil
+	}
+	return fmt.Errorf("errors=%d mismatches=%d; the first: %s", r.Errors, r.Mismatches, r.FirstFailure)
+}
+
+// Load is a running load. It is safe for concurrent use.
+type Load struct {
+	config        Config
+	profile       profile
+	payloads      *payloadGenerator
+	prefixes      *prefixTable
+	appendOptions []client.AppendOption
+	clients       []*client.Client
+	connections   []*connection
+	meter         *meter
+
+	sentBytes    atomic.Uint64
+	mismatches   atomic.Uint64
+	firstFailure atomic.Pointer[string]
+
+	// stopTime is set before isStopped, and endTime before done is closed.
+	stopOnce          sync.Once
+	isStopped         atomic.Bool
+	stopped, done     chan struct{}
+	stopTime, endTime time.Time
+}
+
+// Run runs a whole load and verifies it.
+func Run(ctx context.Context, config Config) (Result, error) {
+	load, err := Start(ctx, config)
+	if err != nil {
+		return Result{}, err
+	}
+	return load.Finish(ctx)
+}
+
+// Start connects every client, writes the data set of a read-only load, and
+// begins the timed interval. The end of ctx aborts the load.
+func Start(ctx context.Context, config Config) (*Load, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrInvalidArgument, err)
+	}
+	parent := cmp.Or(config.Prefix, fmt.Sprintf("bench/%08x", rand.Uint32()))
+	l := &Load{
+		config:   config,
+		payloads: newPayloadGenerator(),
+		prefixes: newPrefixTable(parent, cmp.Or(config.Prefixes, config.Connections), config.Connections, config.Zipf),
+		stopped:  make(chan struct{}),
+		done:     make(chan struct{}),
+	}
+	l.profile, _ = findProfile(config.Profile) // The name was validated.
+	if config.Pin {
+		l.appendOptions = []client.AppendOption{client.Pinned()}
+	}
+	if err := l.prepare(ctx); err != nil {
+		closeClients(l.clients)
+		return nil, err
+	}
+	l.meter = newMeter()
+	go l.generate(ctx)
+	return l, nil
+}
+
+func (l *Load) prepare(ctx context.Context) (err error) {
+	if l.clients, err = openClients(l.config.Client, l.config.Connections); err != nil {
+		return err
+	}
+	for index, opened := range l.clients {
+		l.connections = append(l.connections, &connection{load: l, index: index, client: opened})
+	}
+	if l.config.isReadOnly() {
+		if err := l.writeDataSet(ctx); err != nil {
+			return err
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(preparationConcurrency)
+	for _, c := range l.connections {
+		group.Go(func() error { return c.warmUp(groupContext) })
+	}
+	if err := group.Wait(); err != nil || l.config.BeforeTiming == nil {
+		return err
+	}
+	return l.config.BeforeTiming(ctx)
+}
+
+// writeDataSet writes Config.DataSetBytes and gives each connection an adjacent
+// part to read, which keeps the number of its sockets small.
+func (l *Load) writeDataSet(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(preparationConcurrency, (256<<20)/l.profile[0].sizeBytes))
+	for index, sentBytes := 0, uint64(0); sentBytes < l.config.DataSetBytes && groupContext.Err() == nil; index++ {
+		c, sizeBytes := l.connections[index%len(l.connections)], l.profile.drawSize()
+		sentBytes += uint64(sizeBytes)
+		group.Go(func() error {
+			stored, _, err := c.appendBlob(groupContext, sizeBytes)
+			c.keepBlob(stored, 1)
+			return err
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	extents := groupExtents(l.collectBlobs(), int64(l.config.ReadBytes))
+	for index, c := range l.connections {
+		start, end := index*len(extents)/len(l.connections), (index+1)*len(extents)/len(l.connections)
+		c.dataSet = extents[start:max(end, start+1)]
+	}
+	return nil
+}
+
+func (l *Load) generate(ctx context.Context) {
+	defer context.AfterFunc(ctx, l.Stop)()
+	var loops sync.WaitGroup
+	if l.config.Duration > 0 {
+		loops.Go(func() {
+			l.waitUntil(l.meter.start.Add(l.config.Duration))
+			l.Stop()
+		})
+	}
+	if l.config.LargeBlobRate > 0 {
+		loops.Go(func() { l.runOpenLoop(ctx, l.config.LargeBlobRate, func() int { return largeBlobBytes }) })
+	}
+	if perSecond := l.config.Rate; perSecond > 0 {
+		if !l.config.isReadOnly() {
+			perSecond /= 1 - l.config.ReadFraction
+		}
+		loops.Go(func() { l.runOpenLoop(ctx, perSecond, l.drawOperationSize) })
+	} else {
+		for _, c := range l.connections {
+			for range max(l.config.InFlight, 1) {
+				loops.Go(func() { l.runClosedLoop(ctx, c) })
+			}
+		}
+	}
+	loops.Wait()
+	l.endTime = time.Now()
+	closeClients(l.clients)
+	close(l.done)
+}
+
+// Stop ends the timed interval. Operations in flight still complete and count.
+func (l *Load) Stop() {
+	l.stopOnce.Do(func() {
+		l.stopTime = time.Now()
+		l.isStopped.Store(true)
+		close(l.stopped)
+	})
+}
+
+// Done is closed once the timed interval and its last operation have ended.
+func (l *Load) Done() <-chan struct{} { return l.done }
+
+// Sample returns the statistics since the previous call, or since the start.
+func (l *Load) Sample() Statistics {
+	end := time.Now()
+	select {
+	case <-l.done:
+		end = l.endTime
+	default:
+	}
+	statistics, _ := l.meter.sample(end)
+	return statistics
+}
+
+// Finish waits for Done and verifies the acknowledged appends. Failed
+// operations are reported in the Result, not as an error.
+func (l *Load) Finish(ctx context.Context) (Result, error) {
+	<-l.done
+	var result Result
+	_, result.Statistics = l.meter.sample(l.endTime)
+	if l.config.isReadOnly() && result.Appends == 0 {
+		result.MaxGapMilliseconds = 0
+	}
+	verified, failedReads, err := l.verifyBlobs(ctx)
+	result.Verified, result.Mismatches = verified, l.mismatches.Load()
+	result.Errors += failedReads
+	if failure := l.firstFailure.Load(); failure != nil {
+		result.FirstFailure = *failure
+	}
+	return result, err
+}
+
+func (l *Load) reportFailure(err error) {
+	if l.firstFailure.Load() == nil {
+		l.firstFailure.CompareAndSwap(nil, new(err.Error()))
+	}
+}
+
+// openClients returns the clients that it opened, also after an error.
+func openClients(config client.Config, count int) ([]*client.Client, error) {
+	clients := make([]*client.Client, 0, count)
+	for range count {
+		opened, err := client.New(config)
+		if err != nil {
+			return clients, err
+		}
+		clients = append(clients, opened)
+	}
+	return clients, nil
+}
+
+func closeClients(clients []*client.Client) {
+	for _, opened := range clients {
+		opened.Close()
+	}
+}
