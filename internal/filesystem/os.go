@@ -1,0 +1,158 @@
+package filesystem
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxWriteBuffers is IOV_MAX.
+const maxWriteBuffers = 1024
+
+// OS is the FileSystem of a Linux process.
+type OS struct{}
+
+// Open implements FileSystem.
+func (OS) Open(path string, flags Flags) (File, error) {
+	mode := unix.O_RDONLY
+	if flags&Create != 0 {
+		mode = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
+	}
+	var descriptor int
+	err := callSystem("open", path, func() (err error) {
+		descriptor, err = unix.Open(path, mode|unix.O_CLOEXEC, 0o600)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if flags&Direct != 0 {
+		// A filesystem without direct I/O returns EINVAL, and the file stays buffered.
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
+	}
+	return osFile{os.NewFile(uintptr(descriptor), path)}, nil
+}
+
+// MakeDirectory implements FileSystem.
+func (OS) MakeDirectory(path string) error { return os.MkdirAll(path, 0o700) }
+
+// List implements FileSystem.
+func (OS) List(directory string) ([]string, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+// Remove implements FileSystem.
+func (OS) Remove(path string) error { return os.RemoveAll(path) }
+
+// Rename implements FileSystem.
+func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// SyncDirectory implements FileSystem.
+func (OS) SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// Lock implements FileSystem with flock(2) on the directory itself.
+func (OS) Lock(directory string) (io.Closer, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	err = osFile{file}.call("lock", func(descriptor int) error {
+		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return ErrLocked
+		}
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// MeasureSpace implements FileSystem.
+func (OS) MeasureSpace(directory string) (Space, error) {
+	var status unix.Statfs_t
+	err := callSystem("statfs", directory, func() error { return unix.Statfs(directory, &status) })
+	return Space{TotalBytes: status.Blocks * uint64(status.Bsize), AvailableBytes: status.Bavail * uint64(status.Bsize)}, err
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) WriteBuffers(buffers [][]byte, offset int64) error {
+	return f.call("write", func(descriptor int) error {
+		for len(buffers) > 0 {
+			count, err := unix.Pwritev(descriptor, buffers[:min(len(buffers), maxWriteBuffers)], offset)
+			if err != nil {
+				return err
+			}
+			offset += int64(count)
+			for len(buffers) > 0 && count >= len(buffers[0]) {
+				count, buffers = count-len(buffers[0]), buffers[1:]
+			}
+			if count > 0 {
+				buffers = append([][]byte{buffers[0][count:]}, buffers[1:]...)
+			}
+		}
+		return nil
+	})
+}
+
+func (f osFile) Allocate(sizeBytes int64) error {
+	err := f.call("allocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.WriteBuffers([][]byte{make([]byte, sizeBytes)}, 0)
+	}
+	return err
+}
+
+func (f osFile) Sync() error { return f.call("sync", unix.Fdatasync) }
+
+func (f osFile) Size() (int64, error) {
+	information, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return information.Size(), nil
+}
+
+// call runs function with a descriptor that a concurrent Close cannot release.
+func (f osFile) call(operation string, function func(descriptor int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := conn.Control(func(descriptor uintptr) {
+		err = callSystem(operation, f.Name(), func() error { return function(int(descriptor)) })
+	})
+	return errors.Join(controlErr, err)
+}
+
+// callSystem repeats function while a signal interrupts it.
+func callSystem(operation, path string, function func() error) error {
+	for {
+		switch err := function(); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return &fs.PathError{Op: operation, Path: path, Err: err}
+		}
+	}
+}
