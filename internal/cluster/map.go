@@ -91,6 +91,12 @@ func (c *Chain) FindServer(name string) *Server {
 	return nil
 }
 
+// IsLost reports whether the server called name was declared lost.
+func (c *Chain) IsLost(name string) bool {
+	server := c.FindServer(name)
+	return server != nil && server.State == ServerLost
+}
+
 // Map lists a cluster's chains and servers. A published map is immutable: a
 // change edits the result of Next and commits it in the registry.
 type Map struct {

@@ -38,6 +38,7 @@ const (
 	TypeLookup    Type = 55 // LookupRequest, LookupResponse
 	TypeFetch     Type = 56 // FetchRequest, log bytes
 	TypeReplicate Type = 57 // epoch, log offset; then the connection carries the frames below
+	TypeHoldings  Type = 58 // cluster.EpochID, the rangeset.Set of that log that the server holds
 )
 
 // Frames of a replication stream. They have no response.

@@ -71,6 +71,9 @@ func (s Set) Subtract(other Set) Set {
 	return result
 }
 
+// Intersect returns the offsets that are in both s and other.
+func (s Set) Intersect(other Set) Set { return s.Subtract(s.Subtract(other)) }
+
 // Gaps returns the offsets of bounds that are not in s.
 func (s Set) Gaps(bounds Range) Set {
 	var gaps Set

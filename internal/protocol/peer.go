@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// SpaceLevel is how little disk space a server has.
+type SpaceLevel uint8
+
+const (
+	// SpaceAvailable admits every write.
+	SpaceAvailable SpaceLevel = iota
+	// SpaceFull admits only small manifests and redirects.
+	SpaceFull
+	// SpaceExhausted admits no write: one recently failed for lack of space.
+	SpaceExhausted
+)
+
+// Heartbeat is the state that the servers of a chain exchange.
+type Heartbeat struct {
+	ClusterID   string          `json:"cluster_id"`
+	Chain       uint32          `json:"chain"`
+	Name        string          `json:"name"`
+	Incarnation uint64          `json:"incarnation"`
+	MapVersion  uint64          `json:"map_version"`
+	Epoch       cluster.EpochID `json:"epoch"`
+	// IsServing is true if Epoch names this process and it is not sealed.
+	IsServing bool `json:"is_serving,omitempty"`
+	// Watermark is the commit watermark of Epoch, if IsServing.
+	Watermark uint64 `json:"watermark,omitempty"`
+	// Reaches lists the servers that are answering this one's heartbeats.
+	Reaches []string `json:"reaches,omitempty"`
+	// DiskLatency is the duration of a recent or still running write and sync.
+	DiskLatency time.Duration `json:"disk_latency,omitempty"`
+	// HasFailed is true if a write failed recently, or the server has halted.
+	HasFailed bool `json:"has_failed,omitempty"`
+	// IsProbeValid is true if a test write succeeded recently.
+	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
+	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
+	Space        SpaceLevel `json:"space,omitempty"`
+	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
+	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
+}
+
+// ConfirmResponse answers a read confirmation for one epoch (R7).
+type ConfirmResponse uint8
+
+const (
+	// ConfirmSuperseded means that the server has sealed the epoch or knows a newer one.
+	ConfirmSuperseded ConfirmResponse = iota
+	// ConfirmNotSealed means that it has not, but is not serving in the epoch.
+	ConfirmNotSealed
+	// ConfirmServing means that it is an unsealed member of the epoch.
+	ConfirmServing
+)
+
+// DecodeEpoch decodes a body that is only an epoch.
+func DecodeEpoch(body []byte) (cluster.EpochID, error) {
+	decoder := codec.NewDecoder(body)
+	id := ReadEpoch(decoder)
+	return id, finishDecoding(decoder, "epoch")
+}
+
+// DecodeOffset decodes a body that is only a log offset.
+func DecodeOffset(body []byte) (uint64, error) {
+	decoder := codec.NewDecoder(body)
+	offset := decoder.ReadUint64()
+	return offset, finishDecoding(decoder, "log offset")
+}
+
+// SealRequest seals a server in Epoch and every earlier epoch (R10).
+type SealRequest struct {
+	ClusterID string          `json:"cluster_id"`
+	Chain     uint32          `json:"chain"`
+	Epoch     cluster.EpochID `json:"epoch"`
+	// Logs are the logs without a final seal, in epoch order.
+	Logs []cluster.EpochID `json:"logs"`
+}
+
+// LogReport is what a sealed server has of one log.
+type LogReport struct {
+	// Held is verified and synced.
+	Held      rangeset.Set `json:"held,omitempty"`
+	Watermark uint64       `json:"watermark"`
+	// IsWitness is true if the log's epoch names this process, and it still holds
+	// everything that it synced above its in-memory watermark (R12).
+	IsWitness bool `json:"is_witness,omitempty"`
+}
+
+// SealResponse is a sealed server's report.
+type SealResponse struct {
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	HasAllDisks bool   `json:"has_all_disks"`
+	// MissingBytes counts what the server lacks of the logs with a final seal.
+	MissingBytes uint64 `json:"missing_bytes"`
+	// Logs correspond to SealRequest.Logs.
+	Logs []LogReport `json:"logs"`
+}
+
+// LogRange is a range of one log.
+type LogRange struct {
+	Log   cluster.EpochID `json:"log"`
+	Range rangeset.Range  `json:"range"`
+}
+
+// FillRequest asks a server to hold whole batches, copying what it lacks from its
+// peers. DataLost means that no peer supplied them.
+type FillRequest struct {
+	LogRange
+}
+
+// FetchMode selects how a FetchRequest is served.
+type FetchMode string
+
+const (
+	// FetchBatches returns verified whole batches from the start of the range: at
+	// least one, and no more than fit in TargetBytes.
+	FetchBatches FetchMode = "batches"
+	// FetchRaw returns an unverified prefix of an aligned range.
+	FetchRaw FetchMode = "raw"
+	// FetchBlocks returns an unverified range within one batch, or DataLost.
+	FetchBlocks FetchMode = "blocks"
+)
+
+// FetchRequest asks for log bytes. It needs no membership (R14).
+type FetchRequest struct {
+	LogRange
+	Mode        FetchMode `json:"mode"`
+	TargetBytes uint64    `json:"target_bytes,omitempty"`
+}
+
+// LookupRequest runs a query on a peer's index, with the records visible that
+// are below the seals of Epoch or below Watermark in Epoch's own log.
+type LookupRequest struct {
+	Epoch     cluster.EpochID `json:"epoch"`
+	Watermark uint64          `json:"watermark"`
+	// FromEpoch is the first epoch whose log could hold a matching record.
+	FromEpoch uint64 `json:"from_epoch"`
+	Query     Query  `json:"query"`
+}
+
+// LookupResponse is the result of a query and its coverage (R8).
+type LookupResponse struct {
+	Entries []Entry `json:"entries,omitempty"`
+	// Gaps are the visible log ranges that the index does not cover.
+	Gaps        []LogRanges `json:"gaps,omitempty"`
+	HasAllDisks bool        `json:"has_all_disks"`
+}

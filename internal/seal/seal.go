@@ -1,0 +1,103 @@
+// Package seal computes the seals and the member order of the next epoch from
+// the reports of sealed servers (R10 to R13). It does no I/O.
+package seal
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// ListOpenSeals returns the seals that the epoch after history must state: the
+// provisional ones, and an initial one for the last epoch.
+func ListOpenSeals(history *cluster.History) []cluster.Seal {
+	base := history.Latest()
+	if base == nil {
+		return nil
+	}
+	initial := cluster.Seal{Epoch: base.Epoch}
+	if base.IsWritable() { // A one-member epoch has no log.
+		for _, member := range base.Members {
+			initial.Unheard = append(initial.Unheard, member.Name)
+		}
+	}
+	return append(history.ProvisionalSeals(), initial)
+}
+
+// IsFenced reports whether base can no longer commit or confirm once the servers
+// in sealedNames are sealed, so that an epoch with memberCount members may
+// follow it (R10). A process that answers to a member's name is that member or
+// its successor.
+func IsFenced(base *cluster.Projection, chain *cluster.Chain, sealedNames []string, memberCount int) bool {
+	if base == nil || !base.IsWritable() && memberCount >= 2 {
+		return memberCount >= 2
+	}
+	return slices.ContainsFunc(base.Members, func(member cluster.Member) bool {
+		return slices.Contains(sealedNames, member.Name) || chain.IsLost(member.Name)
+	})
+}
+
+// Resolution is the outcome of sealing.
+type Resolution struct {
+	Seals []cluster.Seal
+	// Extensions must be held by every member of the next epoch before it is
+	// committed (R11). They correspond to Seals, and may be empty.
+	Extensions []rangeset.Range
+}
+
+// Resolve computes the seals of an epoch with memberCount members. The logs of
+// each report correspond to openSeals.
+func Resolve(openSeals []cluster.Seal, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
+	var resolution Resolution
+	for index, seal := range openSeals {
+		var held rangeset.Set
+		hasWitness, unheard := false, slices.DeleteFunc(slices.Clone(seal.Unheard), chain.IsLost)
+		for _, report := range reports {
+			log := report.Logs[index]
+			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
+			seal.Length = max(seal.Length, log.Watermark)
+			if report.HasAllDisks {
+				unheard = slices.DeleteFunc(unheard, func(name string) bool { return name == report.Name })
+			}
+		}
+		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
+		// A lone survivor exposes only what was committed, and counts nobody as heard (R13).
+		if memberCount >= 2 {
+			extension.End = held.ContiguousEnd(seal.Length)
+			seal.Length, seal.Unheard = extension.End, unheard
+			if hasWitness || len(unheard) == 0 {
+				seal.Unheard = nil
+			}
+		}
+		resolution.Seals = append(resolution.Seals, seal)
+		resolution.Extensions = append(resolution.Extensions, extension)
+	}
+	return resolution
+}
+
+// OrderMembers returns the servers of reports, which are in the preferred order,
+// as members. A server that lacks more bytes than another goes behind the tail,
+// unless its process is already a full member of base. The order affects only
+// speed (R14).
+func OrderMembers(base *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, resolution Resolution) []cluster.Member {
+	missingBytes := make([]uint64, len(reports))
+	for index, report := range reports {
+		missingBytes[index] = report.MissingBytes
+		for logIndex, log := range report.Logs {
+			missingBytes[index] += log.Held.Gaps(rangeset.Range{End: resolution.Extensions[logIndex].Start}).Length()
+		}
+	}
+	var full, repairing []cluster.Member
+	for index, report := range reports {
+		member := cluster.Member{Name: report.Name, Incarnation: report.Incarnation, Address: chain.FindServer(report.Name).Address}
+		if missingBytes[index] == slices.Min(missingBytes) || base != nil && slices.Contains(base.Members, member) {
+			full = append(full, member)
+		} else {
+			member.Repairing = true
+			repairing = append(repairing, member)
+		}
+	}
+	return append(full, repairing...)
+}
