@@ -1,0 +1,69 @@
+package embedded
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/rivenmoor/chainstore/internal/dirlock"
+)
+
+// dataDirectory is a locked directory with these entries:
+//
+//	name        the node's name, which keeps a node from resuming another's member
+//	etcd/       etcd's data directory
+//	discarded/  a former etcd/ that is being deleted
+type dataDirectory struct {
+	path string
+	lock io.Closer
+}
+
+func openDataDirectory(path, name string) (*dataDirectory, error) {
+	lock, err := dirlock.Acquire(path)
+	if err != nil {
+		return nil, err
+	}
+	directory := &dataDirectory{path: path, lock: lock}
+	if err := directory.claim(name); err != nil {
+		directory.close()
+		return nil, err
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) claim(name string) error {
+	path := filepath.Join(d.path, "name")
+	stored, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), err == nil && len(stored) == 0:
+		return os.WriteFile(path, []byte(name), 0o600)
+	case err == nil && string(stored) != name:
+		return fmt.Errorf("directory %s belongs to registry node %q, not %q", d.path, stored, name)
+	}
+	return err
+}
+
+func (d *dataDirectory) close() { d.lock.Close() }
+
+func (d *dataDirectory) etcdPath() string { return filepath.Join(d.path, "etcd") }
+
+// hasData reports whether the directory holds a member, by etcd's own criterion.
+func (d *dataDirectory) hasData() bool { return wal.Exist(datadir.ToWALDir(d.etcdPath())) }
+
+// discardData deletes the member. The rename makes that atomic under a crash.
+func (d *dataDirectory) discardData() error {
+	discarded := filepath.Join(d.path, "discarded")
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(d.etcdPath(), discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(discarded)
+}

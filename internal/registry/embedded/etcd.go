@@ -1,0 +1,101 @@
+package embedded
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+)
+
+const (
+	heartbeatInterval = electionTimeout / 10
+	// quotaBytes is etcd's recommended maximum: about ten million projections.
+	quotaBytes = 8 << 30
+	// maxRequestBytes bounds a cluster map, which takes about 150 bytes per server.
+	maxRequestBytes = 8 << 20
+	// Only the "latest" keys are ever overwritten, so compaction has little to do.
+	compactionRetention = "1h"
+)
+
+func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
+	config := embed.NewConfig()
+	config.Name, config.Dir = n.Name, n.directory.etcdPath()
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(n.Logger))
+	config.TickMs, config.ElectionMs = uint(heartbeatInterval.Milliseconds()), uint(electionTimeout.Milliseconds())
+	config.QuotaBackendBytes, config.MaxRequestBytes = quotaBytes, maxRequestBytes
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	config.EnableGRPCGateway = false
+	// The strict check refuses a change until the members have been connected for
+	// 5 s. It is not needed: only a stopped member is removed, and only a learner added.
+	config.StrictReconfigCheck = false
+	config.MaxLearners = len(n.Peers)
+
+	var err error
+	if config.ListenClientUrls, err = n.resolveListenURLs(n.ClientAddress); err != nil {
+		return nil, err
+	}
+	if config.ListenPeerUrls, err = n.resolveListenURLs(n.peerListenAddress()); err != nil {
+		return nil, err
+	}
+	config.AdvertiseClientUrls = []url.URL{*n.formatURL(n.advertisedClientAddress())}
+	config.AdvertisePeerUrls = []url.URL{*n.formatURL(n.ownPeer().Address)}
+	if n.Credentials != nil {
+		// etcd reads the certificate and key again for each handshake. The authority
+		// signs only members, so the source address of a peer need not be in its certificate.
+		config.ClientTLSInfo = transport.TLSInfo{
+			CertFile: n.Credentials.CertificateFile(), KeyFile: n.Credentials.KeyFile(), TrustedCAFile: n.Credentials.CAFile(),
+			ClientCertAuth: true, SkipClientSANVerify: true,
+		}
+		config.PeerTLSInfo = config.ClientTLSInfo
+		config.TlsMinVersion = "TLS1.3"
+	}
+
+	config.InitialCluster, config.ClusterState = n.formatInitialCluster(plan), embed.ClusterStateFlagExisting
+	if plan.mode == modeBootstrap {
+		// A new token gives new IDs, so etcd rejects messages from an earlier registry.
+		config.ClusterState, config.InitialClusterToken = embed.ClusterStateFlagNew, rand.Text()
+	}
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
+	}
+	return etcd, nil
+}
+
+// resolveListenURLs replaces a host name, because etcd binds only IP addresses.
+func (n *node) resolveListenURLs(address string) ([]url.URL, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if resolved.IP == nil {
+		resolved.IP = net.IPv4zero
+	}
+	return []url.URL{*n.formatURL(resolved.String())}, nil
+}
+
+// formatInitialCluster lists the members for an empty directory. etcd matches
+// the other members by URL, so their IDs serve as names.
+func (n *node) formatInitialCluster(plan startPlan) string {
+	entries := []string{n.Name + "=" + n.formatURL(n.ownPeer().Address).String()}
+	for _, member := range plan.members {
+		if member.ID != n.unusedLearnerID {
+			entries = append(entries, fmt.Sprintf("%x=%s", member.ID, member.PeerURLs[0]))
+		}
+	}
+	return strings.Join(entries, ",")
+}
+
+// closeEtcd hands over the leadership first, so that a planned restart causes no
+// election timeout. It interrupts requests instead of waiting for them.
+func closeEtcd(etcd *embed.Etcd) {
+	timer := time.AfterFunc(electionTimeout, etcd.Server.HardStop)
+	defer timer.Stop()
+	etcd.Server.Stop()
+	etcd.Close()
+}

@@ -1,0 +1,110 @@
+package embedded
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+)
+
+// replaceMember replaces the node's member with a new learner, through a node of
+// the quorum, and returns the resulting membership. It can be repeated after any
+// failure or crash.
+//
+// The data is discarded only after a quorum that excludes this node has committed
+// a membership without it. That quorum holds every committed entry.
+func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdserverpb.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	conn, err := etcdregistry.Dial(quorum.clientURL, n.clientTLS())
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	client, own := etcdserverpb.NewClusterClient(conn), n.ownPeer()
+	for _, member := range quorum.committedMembers {
+		if member.ID == n.unusedLearnerID {
+			return quorum.committedMembers, nil
+		}
+		if own.ownsMember(member) {
+			if _, err := client.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: member.ID}); err != nil {
+				return nil, fmt.Errorf("remove member %x: %w", member.ID, err)
+			}
+			n.Logger.Info("removed the previous member", "member_id", fmt.Sprintf("%x", member.ID))
+		}
+	}
+	if err := n.directory.discardData(); err != nil {
+		return nil, err
+	}
+	added, err := client.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{n.formatURL(own.Address).String()}, IsLearner: true})
+	if err != nil {
+		return nil, fmt.Errorf("add a learner: %w", err)
+	}
+	n.unusedLearnerID = added.Member.ID
+	return added.Members, nil
+}
+
+// superviseMember promotes the member once it has caught up, and returns when it
+// stops or turns out not to belong to the quorum.
+func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	exclusion := make(chan struct{})
+	go n.promoteMember(ctx, etcd)
+	go func() {
+		if n.waitForExclusion(ctx, etcd) {
+			close(exclusion)
+		}
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-etcd.Err():
+		return fmt.Errorf("%w: listener failed: %w", errRestart, err)
+	case <-etcd.Server.StopNotify():
+		return fmt.Errorf("%w: it was removed", errRestart)
+	case <-exclusion:
+		return fmt.Errorf("%w: the other nodes have a quorum that does not include it", errRestart)
+	}
+}
+
+func (n *node) promoteMember(ctx context.Context, etcd *embed.Etcd) {
+	// A member is ready once it has applied an entry that it proposed after it
+	// started, and hence everything that was committed before.
+	select {
+	case <-etcd.Server.ReadyNotify():
+	case <-ctx.Done():
+	}
+	for id := etcd.Server.MemberID(); ctx.Err() == nil; sleep(ctx, pollInterval) {
+		if member := etcd.Server.Cluster().Member(id); member != nil && !member.IsLearner {
+			n.Logger.Info("registry node is a voter", "member_id", id.String())
+			return
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, changeTimeout)
+		if _, err := etcd.Server.PromoteMember(attemptContext, uint64(id)); err != nil {
+			n.Logger.Debug("promotion failed", "error", err)
+		}
+		cancel()
+	}
+}
+
+// waitForExclusion reports whether, before ctx ended, the other nodes had a
+// quorum that does not know this member. That follows a rollback of their disks.
+func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
+	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
+	for ctx.Err() == nil {
+		sleep(ctx, time.Second)
+		if etcd.Server.Leader() != 0 {
+			continue
+		}
+		if quorum := n.probePeers(ctx).findQuorum(); quorum != nil && !slices.ContainsFunc(quorum.committedMembers, isOwn) {
+			return true
+		}
+	}
+	return false
+}

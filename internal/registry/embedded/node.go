@@ -1,0 +1,151 @@
+// Package embedded runs one registry node: an etcd member inside this process.
+//
+// A node cannot tell its own disk from an old copy of it, and Raft is unsafe if a
+// member forgets what it acknowledged. So a starting node keeps etcd stopped,
+// probes the other nodes, and then does one of the following (R16):
+//
+//   - If they have a quorum without it, it removes its member, discards its data,
+//     joins as a learner under a new member ID, and is promoted once it has caught up.
+//   - If they have none and it has data, it resumes its member, so that a restart
+//     of all nodes works.
+//   - If every node is empty and Config.Bootstrap is set, the first node creates
+//     a one-member registry, which the others join as above.
+//
+// Otherwise it waits. In particular an empty node never votes before it has
+// caught up, and never creates a registry while any node is unreachable.
+package embedded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// electionTimeout is the minimum; Raft draws each timeout from up to twice as much.
+	electionTimeout = 500 * time.Millisecond
+	// electionWait is how long enough running nodes get to elect a leader before a
+	// starting node concludes that they have no quorum.
+	electionWait = 6 * electionTimeout
+	// joinWait is how long a node defers to another that is joining.
+	joinWait = 3 * time.Second
+	// changeTimeout bounds one membership change. Raft drops a change without an
+	// answer while another is pending.
+	changeTimeout = 2 * time.Second
+	pollInterval  = 20 * time.Millisecond
+	// idlePollInterval applies once a wait has lasted for electionWait.
+	idlePollInterval = 500 * time.Millisecond
+)
+
+// node is the state of one registry process.
+type node struct {
+	Config
+	directory *dataDirectory
+	// unusedLearnerID is a learner that this process added and that has never
+	// run, or zero. No other member may be started from an empty directory.
+	unusedLearnerID uint64
+}
+
+// Run serves until ctx ends, which returns nil, or until a fatal error.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	directory, err := openDataDirectory(config.Directory, config.Name)
+	if err != nil {
+		return err
+	}
+	defer directory.close()
+	n := &node{Config: config, directory: directory}
+	for {
+		err := n.runMember(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if !errors.Is(err, errRestart) {
+			return err
+		}
+		n.Logger.Warn("etcd stopped", "error", err)
+		sleep(ctx, electionTimeout)
+	}
+}
+
+// errRestart marks the errors after which the node probes the others again.
+var errRestart = errors.New("restarting the member")
+
+// runMember runs etcd once.
+func (n *node) runMember(ctx context.Context) error {
+	plan, err := n.waitForPlan(ctx)
+	if err != nil {
+		return err
+	}
+	etcd, err := n.startEtcd(plan)
+	if err != nil && plan.mode == modeJoin {
+		return fmt.Errorf("%w: %w", errRestart, err)
+	} else if err != nil {
+		return err
+	}
+	defer closeEtcd(etcd)
+	n.unusedLearnerID = 0
+	n.Logger.Info("etcd started", "mode", string(plan.mode), "member_id", etcd.Server.MemberID().String())
+	return n.superviseMember(ctx, etcd)
+}
+
+// waitForPlan answers probes and probes the other nodes until etcd can be started.
+func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
+	// Fail on an occupied address before the membership is changed.
+	listener, err := net.Listen("tcp", n.ClientAddress)
+	if err != nil {
+		return startPlan{}, err
+	}
+	listener.Close()
+	stopAnswering, err := n.answerProbes()
+	if err != nil {
+		return startPlan{}, err
+	}
+	defer stopAnswering()
+
+	startTime := time.Now()
+	lastQuorumTime, lastNoQuorumTime, lastLogTime := startTime, startTime, startTime
+	for ctx.Err() == nil {
+		peers := n.probePeers(ctx)
+		if peers.findQuorum() != nil {
+			lastQuorumTime = time.Now()
+		} else {
+			lastNoQuorumTime = time.Now()
+		}
+		mode, reason := selectMode(observation{
+			peers: peers, ownIndex: n.findOwnIndex(), hasData: n.directory.hasData(), mayBootstrap: n.Bootstrap,
+			quorumDuration: time.Since(lastNoQuorumTime), noQuorumDuration: time.Since(lastQuorumTime),
+		})
+		switch mode {
+		case modeResume, modeBootstrap:
+			return startPlan{mode: mode}, nil
+		case modeJoin:
+			members, err := n.replaceMember(ctx, peers.findQuorum())
+			if err == nil {
+				return startPlan{mode: mode, members: members}, nil
+			}
+			reason = err.Error()
+		}
+		if time.Since(lastLogTime) > electionWait {
+			n.Logger.Warn("registry node is waiting", "reason", reason)
+			lastLogTime = time.Now().Add(time.Minute)
+		}
+		if time.Since(startTime) < electionWait {
+			sleep(ctx, pollInterval)
+		} else {
+			sleep(ctx, idlePollInterval)
+		}
+	}
+	return startPlan{}, ctx.Err()
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
