@@ -1,0 +1,53 @@
+package buffer
+
+import (
+	"testing"
+	"unsafe"
+)
+
+func TestSizeClassesBoundWaste(t *testing.T) {
+	capacities := map[int]int{}
+	for size := 0; size <= 32<<20; size += 1 + size/500 {
+		class, capacity := classifySize(size)
+		if capacity < size || capacity > max(size+size/4, minimumCapacity) {
+			t.Fatalf("size=%d: capacity = %d, expected at most a quarter more", size, capacity)
+		}
+		if expected, isKnown := capacities[class]; isKnown && capacity != expected {
+			t.Fatalf("size=%d: capacity of class %d = %d, expected %d", size, class, capacity, expected)
+		}
+		capacities[class] = capacity
+		if actual, _ := classifySize(capacity); actual != class {
+			t.Fatalf("size=%d: Release uses class %d, expected %d", size, actual, class)
+		}
+	}
+}
+
+func TestGetAlignsLargeBuffers(t *testing.T) {
+	for _, size := range []int{Alignment, Alignment + 1, 100_000, 8<<20 + 1} {
+		b := Get(size)
+		if address := uintptr(unsafe.Pointer(unsafe.SliceData(b.Bytes))); len(b.Bytes) != size || address%Alignment != 0 {
+			t.Errorf("Get(%d) has length %d at address %#x, expected alignment %d", size, len(b.Bytes), address, Alignment)
+		}
+		b.Release()
+	}
+}
+
+func TestRetainedBufferIsNotReused(t *testing.T) {
+	const expected = "ACGT"
+	b := Copy([]byte(expected)).Retain()
+	b.Release()
+	defer b.Release()
+	defer Copy([]byte("TTTT")).Release()
+	if actual := string(b.Bytes); actual != expected {
+		t.Errorf("content = %q, expected %q", actual, expected)
+	}
+}
+
+func TestReleaseWithoutReferencePanics(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("Release returned, expected a panic")
+		}
+	}()
+	new(Buffer).Release()
+}
