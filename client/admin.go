@@ -1,0 +1,156 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// changeAttemptTimeout bounds one server's attempt to commit a cluster map.
+	changeAttemptTimeout = 5 * time.Second
+	// verifyRetryTimeout is how long a verification waits for a server that fails.
+	verifyRetryTimeout = 3 * time.Second
+)
+
+// ChangeClusterMap commits next, which is an edited result of ClusterMap.Next. It fails
+// with ErrWritten if another change took that version first.
+func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
+	if err := next.Validate(); err != nil {
+		return protocol.Errorf(ErrInvalidArgument, "cluster map: %v", err)
+	}
+	o := c.startOperation(ctx)
+	if _, err := o.waitForMap(0); err != nil {
+		return err
+	}
+	addresses, isAmbiguous := c.topology.listAllAddresses(), false
+	for attempt := 0; ; attempt++ {
+		address := addresses[attempt%len(addresses)]
+		body, err := o.callServer(address, protocol.TypeChangeMap, encodeJSON(next), nil, c.runtime.Now().Add(changeAttemptTimeout))
+		body.Release()
+		switch {
+		case err == nil:
+			committed, _ := cluster.DecodeMap(next.Encode()) // A copy of a valid map.
+			c.topology.observeMap(committed)
+			return nil
+		case errors.Is(err, ErrWritten):
+			return o.resolveMapConflict(next, err, isAmbiguous)
+		case !isRetryable(classifyError(err).Code):
+			return reportAmbiguity(classifyError(err), isAmbiguous)
+		}
+		isAmbiguous = isAmbiguous || mayHaveStored(err)
+		if cause := o.pause(maxBackoff); cause != nil {
+			return reportAmbiguity(newExpiryError(cause, classifyError(err)), isAmbiguous)
+		}
+	}
+}
+
+// resolveMapConflict learns the map that took next's version, which is next itself if
+// an attempt without a response committed it.
+func (o *operation) resolveMapConflict(next *ClusterMap, conflict error, isAmbiguous bool) error {
+	m, err := o.waitForMap(next.Version)
+	switch {
+	case !isAmbiguous:
+		return conflict
+	case err != nil:
+		return err
+	case m.Version > next.Version:
+		return protocol.Errorf(ErrUnavailable, "version %d of the cluster map may be this change, but version %d has replaced it", next.Version, m.Version)
+	case bytes.Equal(m.Encode(), next.Encode()):
+		return nil
+	}
+	return conflict
+}
+
+// pause sleeps for duration, and returns the reason why o must stop, if there is one.
+func (o *operation) pause(duration time.Duration) error {
+	runtime := o.client.runtime
+	for now, end := runtime.Now(), runtime.Now().Add(duration); ; now = runtime.Now() {
+		if cause := o.checkExpiry(now); cause != nil || !now.Before(end) {
+			return cause
+		}
+		o.wait(now, end)
+	}
+}
+
+// VerifyResult is the progress or the outcome of the verification of one server.
+type VerifyResult struct {
+	Server string `json:"server"`
+	Chain  int    `json:"chain"`
+	// CheckedBytes were examined. DamagedBytes of them were missing or damaged, and
+	// UnrepairedBytes of those still are.
+	CheckedBytes    uint64 `json:"checked_bytes"`
+	DamagedBytes    uint64 `json:"damaged_bytes"`
+	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+	// Done is true once the whole replica was examined.
+	Done bool `json:"done"`
+	// Error says why the verification of this server ended early.
+	Error string `json:"error,omitempty"`
+}
+
+// Verify makes every server of every chain read, check and repair its replica, all in
+// parallel. It calls progress, unless that is nil, with a server's totals after each
+// step, and never concurrently. It returns one result per server, along with the first
+// error if any server did not finish.
+func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]VerifyResult, error) {
+	m, err := c.ClusterMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var results []VerifyResult
+	var addresses []string
+	for _, chain := range m.Chains {
+		for _, server := range chain.UsableServers() {
+			results, addresses = append(results, VerifyResult{Server: server.Name, Chain: int(chain.ID)}), append(addresses, server.Address)
+		}
+	}
+	var progressLock platform.Lock
+	failures := make([]*Error, len(results))
+	platform.RunParallel(c.runtime, len(results), len(results), func(index int) {
+		result := &results[index]
+		for cursor := (protocol.LogPosition{}); !result.Done && result.Error == ""; {
+			step, failure := c.verifyStep(ctx, addresses[index], cursor)
+			if failure != nil {
+				result.Error = failure.Error()
+				failures[index] = protocol.Errorf(failure.Code, "verify server %s: %s", result.Server, failure.Message)
+			}
+			cursor, result.Done = step.Next, step.IsDone
+			result.CheckedBytes += step.CheckedBytes
+			result.DamagedBytes += step.DamagedBytes
+			result.UnrepairedBytes += step.UnrepairedBytes
+			if progress != nil {
+				progressLock.Acquire(c.runtime)
+				progress(*result)
+				progressLock.Release()
+			}
+		}
+	})
+	for _, failure := range failures {
+		if failure != nil {
+			return results, failure
+		}
+	}
+	return results, nil
+}
+
+func (c *Client) verifyStep(ctx context.Context, address string, cursor protocol.LogPosition) (protocol.VerifyResponse, *Error) {
+	o := c.startOperation(ctx)
+	for retryEnd := c.runtime.Now().Add(verifyRetryTimeout); ; {
+		var step protocol.VerifyResponse
+		body, err := o.callServer(address, protocol.TypeVerify, encodeJSON(protocol.VerifyRequest{Cursor: cursor}), nil, o.deadline)
+		if err == nil {
+			err = decodeJSON(body, &step)
+		}
+		if err == nil {
+			return step, nil
+		}
+		if failure := classifyError(err); !isRetryable(failure.Code) || c.runtime.Now().After(retryEnd) || o.pause(maxBackoff) != nil {
+			return protocol.VerifyResponse{}, failure
+		}
+	}
+}

@@ -1,0 +1,230 @@
+// Package client appends to and reads from a chainstore cluster.
+//
+// A Client finds the cluster from any server, follows epoch changes and retries
+// by itself. An append is saved once it returns a Receipt: from then on every
+// read of that range, by any client, returns exactly those bytes.
+//
+// # Errors
+//
+// A failure wraps an *Error, whose code errors.Is matches against the Err
+// constants. The exception is an error of the caller's own io.Reader or
+// io.Writer, which is returned unchanged. After ErrUnavailable or ErrWrongEpoch
+// a write may still become visible. Any other code means that it never will.
+//
+// # Timeouts
+//
+// The deadline of a context bounds the whole call. Without one, Config.Timeout
+// bounds each request with its retries, so a long transfer fails only if it
+// stops making progress.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/manifest"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// MaxBlobBytes bounds the data of one Append or Write.
+	MaxBlobBytes = protocol.MaxBlobBytes
+	// DefaultTimeout applies if Config.Timeout is zero.
+	DefaultTimeout = 30 * time.Second
+)
+
+// Checksum is a CRC-64/NVME value. Its text form is "crc64nvme:" and 16 hex digits.
+type Checksum = checksum.Sum
+
+// ClusterMap lists the chains and servers of a cluster.
+type ClusterMap = cluster.Map
+
+// Projection is the configuration of one epoch of one chain.
+type Projection = cluster.Projection
+
+// ComputeChecksum returns the checksum that a receipt for data carries.
+func ComputeChecksum(data []byte) Checksum { return checksum.Compute(data) }
+
+// Config describes how to reach a cluster.
+type Config struct {
+	// Endpoints are HOST:PORT addresses of servers. One that answers is enough.
+	Endpoints []string
+	// Timeout bounds a request and its retries if its context has no deadline.
+	// Zero means DefaultTimeout.
+	Timeout time.Duration
+	// TLS enables encryption. It is nil for a cluster without credentials.
+	TLS *tls.Config
+	// Token authenticates the client, unless TLS has a server's certificate.
+	Token string
+}
+
+// Client is a handle to a cluster, and one writer in the order of Cat. It is
+// safe for concurrent use. An idle Client runs no timers.
+type Client struct {
+	runtime      platform.Runtime
+	timeout      time.Duration
+	pool         *connectionPool
+	topology     *topology
+	sequencer    *sequencer
+	router       *router
+	objectLayout manifest.Layout
+	// direct is set in the result of Direct.
+	direct *directTarget
+}
+
+// directTarget is the server and epoch of every request of a Direct view.
+type directTarget struct {
+	address string
+	epoch   cluster.EpochID
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	var network platform.Network = platform.TCP{}
+	if config.TLS != nil {
+		network = platform.TLS{Client: func() *tls.Config { return config.TLS }}
+	}
+	return NewOnPlatform(config, platform.System{}, network)
+}
+
+// NewOnPlatform is New for the simulation and for fault injection. It ignores
+// config.TLS, since network provides the connections.
+func NewOnPlatform(config Config, runtime platform.Runtime, network platform.Network) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, protocol.Errorf(ErrInvalidArgument, "the list of endpoints is empty")
+	}
+	for _, endpoint := range config.Endpoints {
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" {
+			return nil, protocol.Errorf(ErrInvalidArgument, "endpoint %q is not HOST:PORT", endpoint)
+		}
+	}
+	if config.Timeout < 0 {
+		return nil, protocol.Errorf(ErrInvalidArgument, "timeout %v is negative", config.Timeout)
+	}
+	if config.Timeout == 0 {
+		config.Timeout = DefaultTimeout
+	}
+	var writer protocol.Digest
+	binary.LittleEndian.PutUint64(writer[:], runtime.Uint64())
+	binary.LittleEndian.PutUint64(writer[8:], runtime.Uint64())
+	pool := &connectionPool{runtime: runtime, network: network, token: config.Token}
+	topology := newTopology(runtime, pool, slices.Clone(config.Endpoints))
+	return &Client{
+		runtime:      runtime,
+		timeout:      config.Timeout,
+		pool:         pool,
+		topology:     topology,
+		sequencer:    &sequencer{writer: writer},
+		router:       &router{topology: topology},
+		objectLayout: manifest.DefaultLayout,
+	}, nil
+}
+
+// Close closes the connections. Calls in progress and later ones fail with ErrUnavailable.
+func (c *Client) Close() error {
+	c.pool.close()
+	return nil
+}
+
+// Direct returns a view of c for diagnosing fencing. It sends each request for
+// data or a listing once, to the server at address and in the given epoch, with
+// no retry or redirect. It shares the connections of c.
+func (c *Client) Direct(address string, epoch uint64) *Client {
+	view := *c
+	view.direct = &directTarget{address, cluster.EpochID{Number: epoch}}
+	return &view
+}
+
+// operation is the timeout and the wake-up signal of one request with its retries.
+// It belongs to one task.
+type operation struct {
+	ctx      context.Context
+	client   *Client
+	signal   platform.Signal
+	deadline time.Time
+}
+
+func (c *Client) startOperation(ctx context.Context) *operation {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = c.runtime.Now().Add(c.timeout)
+	}
+	return &operation{ctx, c, c.runtime.NewSignal(), deadline}
+}
+
+// checkExpiry returns the reason why o must stop, if there is one.
+func (o *operation) checkExpiry(now time.Time) error {
+	switch {
+	case o.client.pool.isClosed.Load():
+		return errClientClosed
+	case o.ctx.Err() != nil:
+		return o.ctx.Err()
+	case !now.Before(o.deadline):
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// wait blocks until a notification, wakeTime or the end of o.
+func (o *operation) wait(now, wakeTime time.Time) {
+	o.signal.Wait(o.ctx, max(0, earlierTime(wakeTime, o.deadline).Sub(now)))
+}
+
+func earlierTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func laterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// sequencer assigns request IDs. It is safe for concurrent use.
+//
+// Invariant: every write with a sequence at or below acknowledged has returned,
+// and returned holds the higher sequences that have.
+type sequencer struct {
+	writer protocol.Digest
+
+	mutex        sync.Mutex
+	last         uint64
+	acknowledged uint64
+	returned     map[uint64]bool
+}
+
+// assign gives record the next request ID. The caller must end with finish.
+func (s *sequencer) assign(record *protocol.Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.last++
+	record.Request, record.Acknowledged = protocol.RequestID{Writer: s.writer, Sequence: s.last}, s.acknowledged
+}
+
+// finish records that the write with sequence will not be retried.
+func (s *sequencer) finish(sequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if sequence != s.acknowledged+1 {
+		if s.returned == nil {
+			s.returned = map[uint64]bool{}
+		}
+		s.returned[sequence] = true
+		return
+	}
+	for s.acknowledged++; s.returned[s.acknowledged+1]; s.acknowledged++ {
+		delete(s.returned, s.acknowledged+1)
+	}
+}

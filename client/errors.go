@@ -1,0 +1,111 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// Error is a failure with a code and a message.
+type Error = protocol.Error
+
+// Code classifies an Error.
+type Code = protocol.Code
+
+// The error codes, for errors.Is.
+const (
+	// ErrInvalidArgument reports a bad name, range or size.
+	ErrInvalidArgument = protocol.InvalidArgument
+	// ErrChecksumMismatch reports data that does not have the expected checksum.
+	ErrChecksumMismatch = protocol.ChecksumMismatch
+	// ErrUnauthenticated reports a missing or refused token or certificate.
+	ErrUnauthenticated = protocol.Unauthenticated
+	// ErrPermissionDenied reports a request outside the token's role or scope.
+	ErrPermissionDenied = protocol.PermissionDenied
+	// ErrNotFound reports an object that is proven absent.
+	ErrNotFound = protocol.NotFound
+	// ErrUnwritten reports a range that is not wholly written.
+	ErrUnwritten = protocol.Unwritten
+	// ErrWritten reports a range or an object name that already holds other bytes.
+	ErrWritten = protocol.Written
+	// ErrTooLarge reports a blob or a reservation above the limit.
+	ErrTooLarge = protocol.TooLarge
+	// ErrOverloaded reports that the servers' queues stayed full until the timeout.
+	ErrOverloaded = protocol.Overloaded
+	// ErrWrongEpoch reports that a server refused the epoch of a Direct view.
+	ErrWrongEpoch = protocol.WrongEpoch
+	// ErrUnavailable reports that there was no definite answer in time.
+	ErrUnavailable = protocol.Unavailable
+	// ErrNoSpace reports that every eligible chain is full.
+	ErrNoSpace = protocol.NoSpace
+	// ErrDataLost reports a range that no server holds intact.
+	ErrDataLost = protocol.DataLost
+)
+
+var errClientClosed = errors.New("the client is closed")
+
+// classifyError gives a code to the failure of one request.
+func classifyError(err error) *Error {
+	if isCredentialFailure(err) {
+		return protocol.Errorf(ErrUnauthenticated, "%v", err)
+	}
+	return protocol.AsError(err)
+}
+
+// isCredentialFailure reports a TLS failure that a retry cannot fix. The transport
+// reports an alert that arrives after the handshake as text only.
+func isCredentialFailure(err error) bool {
+	if _, hasCode := errors.AsType[*Error](err); hasCode {
+		return false
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	return isUntrusted || isPlaintext || strings.Contains(err.Error(), "remote error: tls: ")
+}
+
+// isRetryable reports whether the same request may succeed later.
+func isRetryable(code Code) bool {
+	return code == ErrWrongEpoch || code == ErrUnavailable || code == ErrOverloaded
+}
+
+// mayHaveStored reports whether a write that failed with err can still become visible.
+func mayHaveStored(err error) bool {
+	if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" {
+		return false
+	}
+	code := classifyError(err).Code
+	return code == ErrWrongEpoch || code == ErrUnavailable
+}
+
+// newExpiryError reports that an operation stopped because of cause. lastError is
+// the failure of its last attempt, or nil. The result wraps an *Error and cause.
+func newExpiryError(cause error, lastError *Error) error {
+	expiry := protocol.Errorf(ErrUnavailable, "no response")
+	if lastError != nil {
+		expiry.Message = lastError.Message
+		if lastError.Code == ErrOverloaded {
+			expiry.Code = ErrOverloaded
+		} else if lastError.Code != ErrUnavailable {
+			expiry.Message = lastError.Error()
+		}
+	}
+	return fmt.Errorf("%w (%w)", expiry, cause)
+}
+
+// reportAmbiguity turns a refusal that says nothing about earlier attempts into
+// ErrUnavailable, if one of those may have stored the record. The other codes
+// depend only on the request or on committed records, so they cover every attempt.
+func reportAmbiguity(err error, isAmbiguous bool) error {
+	if err == nil || !isAmbiguous {
+		return err
+	}
+	switch protocol.AsError(err).Code {
+	case ErrNoSpace, ErrOverloaded, ErrUnauthenticated, ErrPermissionDenied, ErrDataLost:
+		return protocol.Errorf(ErrUnavailable, "an earlier attempt may have been stored, and the last one failed with %v", err)
+	}
+	return err
+}

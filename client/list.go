@@ -1,0 +1,290 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+const (
+	// listConcurrency bounds the requests that one listing has in flight.
+	listConcurrency = 64
+	// mergeBufferEntries is divided among the chains of a listing, to bound its memory.
+	mergeBufferEntries = 16_000
+	minPageEntries     = 100
+)
+
+// errStopped unwinds a listing whose caller has left its loop.
+var errStopped = errors.New("iteration was stopped")
+
+// File is an entry of ListFiles.
+type File struct {
+	Name string `json:"name"`
+	// Size is the end of the last written range. There may be holes below it.
+	Size int64 `json:"size"`
+}
+
+// Chunk is the range that one Append or Write stored.
+type Chunk struct {
+	Offset   int64    `json:"offset"`
+	Length   int64    `json:"length"`
+	Checksum Checksum `json:"checksum"`
+	// Time is from the head's clock. No guarantee depends on it.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// ListOption changes one listing.
+type ListOption func(*listOptions)
+
+type listOptions struct {
+	after       string
+	isDelimited bool
+}
+
+// StartAfter resumes a listing with the first name that is greater than name.
+func StartAfter(name string) ListOption { return func(o *listOptions) { o.after = name } }
+
+// Delimited makes ListObjects list one directory level: names that have a "/" after
+// the prefix collapse into one entry, whose name ends in that "/".
+func Delimited() ListOption { return func(o *listOptions) { o.isDelimited = true } }
+
+func newNameQuery(kind protocol.QueryKind, namePrefix string, options []ListOption) (protocol.Query, error) {
+	var settings listOptions
+	for _, option := range options {
+		option(&settings)
+	}
+	// JSON would replace invalid bytes, and so change the query.
+	for _, name := range []string{namePrefix, settings.after} {
+		if len(name) > 2*protocol.MaxNameBytes || !utf8.ValidString(name) {
+			return protocol.Query{}, protocol.Errorf(ErrInvalidArgument, "name %.1100q in a listing is too long or not valid UTF-8", name)
+		}
+	}
+	return protocol.Query{Kind: kind, Name: namePrefix, After: settings.after, Delimited: settings.isDelimited && kind == protocol.QueryObjects}, nil
+}
+
+// iterate adapts a function that emits values to an iterator that ends with its error.
+func iterate[T any](produce func(emit func(T) error) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		err := produce(func(value T) error {
+			if !yield(value, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			var zero T
+			yield(zero, err)
+		}
+	}
+}
+
+// ListFiles returns, in byte order, the files of prefix and of the prefixes below
+// it, or every file if prefix is empty. It fails if any chain is unreadable.
+func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOption) iter.Seq2[File, error] {
+	return iterate(func(emit func(File) error) error {
+		namePrefix := ""
+		if prefix != "" {
+			if err := protocol.ValidateName(prefix); err != nil {
+				return err
+			}
+			namePrefix = prefix + "/"
+		}
+		query, err := newNameQuery(protocol.QueryFiles, namePrefix, options)
+		if err != nil {
+			return err
+		}
+		return c.listNames(ctx, query, func(entry *protocol.Entry) error { return emit(File{entry.Name, int64(entry.Length)}) })
+	})
+}
+
+// FileSize returns the end of the last written range of file. It fails with
+// ErrUnwritten if the file has no written byte.
+func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
+	first, err := parseFileRange(file, 0, 1)
+	if err != nil {
+		return 0, err
+	}
+	var entries []protocol.Entry
+	for range 2 {
+		err := c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
+			entries, err = c.listPage(ctx, first.chain, m.Version, protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1})
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		if len(entries) > 0 && entries[0].Name == file {
+			return int64(entries[0].Length), nil
+		}
+		// Only the server can tell an empty file from one of an unknown epoch (R8).
+		// If the check succeeds, the file was written meanwhile.
+		if err := c.checkRange(ctx, first); err != nil {
+			return 0, err
+		}
+	}
+	return 0, protocol.Errorf(ErrUnavailable, "file %q is written but not listed", file)
+}
+
+// ListChunks returns the written ranges of file in offset order.
+func (c *Client) ListChunks(ctx context.Context, file string) iter.Seq2[Chunk, error] {
+	return iterate(func(emit func(Chunk) error) error {
+		whole, err := parseFileRange(file, 0, protocol.MaxOffset)
+		if err != nil {
+			return err
+		}
+		return c.listChunks(ctx, whole, func(entry *protocol.Entry) error {
+			return emit(Chunk{int64(entry.Offset), int64(entry.Length), entry.Checksum, time.Unix(0, entry.UnixNanos).UTC()})
+		})
+	})
+}
+
+// listChunks emits the chunks that overlap r.
+func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*protocol.Entry) error) error {
+	query := protocol.Query{Kind: protocol.QueryChunks, Name: r.file, Limit: protocol.MaxQueryLimit}
+	for query.Range = (rangeset.Range{Start: r.offset, End: r.offset + r.length}); !query.Range.IsEmpty(); {
+		entries, err := c.listPage(ctx, r.chain, 0, query)
+		if err != nil {
+			return err
+		}
+		for index := range entries {
+			if err := emit(&entries[index]); err != nil {
+				return err
+			}
+		}
+		if len(entries) < query.Limit {
+			break
+		}
+		query.Range.Start = entries[len(entries)-1].Range().End
+	}
+	return nil
+}
+
+// runWithCurrentMap calls list, and again whenever a chain refuses its map as old (R8).
+func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map) error) error {
+	if c.direct != nil {
+		// A Direct view lists the one chain of its server, whatever map that has.
+		return list(&cluster.Map{Version: math.MaxUint64, Chains: []cluster.Chain{{Slots: cluster.SlotRange{End: cluster.SlotCount}}}})
+	}
+	for minimumVersion := uint64(0); ; {
+		m, err := c.startOperation(ctx).waitForMap(minimumVersion)
+		if err != nil {
+			return err
+		}
+		err = list(m)
+		refusal, isRefusal := errors.AsType[*Error](err)
+		if !isRefusal || refusal.MapVersion <= m.Version {
+			return err
+		}
+		minimumVersion = refusal.MapVersion
+	}
+}
+
+// listNames emits the union of all chains' results for query, in name order.
+func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(*protocol.Entry) error) error {
+	return c.runWithCurrentMap(ctx, func(m *cluster.Map) error {
+		var cursors []*nameCursor
+		for _, chain := range m.Chains {
+			// A chain without hash slots never holds an object.
+			if query.Kind != protocol.QueryObjects || chain.Slots != (cluster.SlotRange{}) {
+				cursors = append(cursors, &nameCursor{chain: chain.ID, query: query})
+			}
+		}
+		return c.mergeNames(ctx, m.Version, cursors, func(entry *protocol.Entry) error {
+			query.After = entry.Name // A newer map resumes from here.
+			return emit(entry)
+		})
+	})
+}
+
+// nameCursor pages through one chain's results for a query of names.
+type nameCursor struct {
+	chain uint32
+	// query.After is the last name that was fetched.
+	query       protocol.Query
+	entries     []protocol.Entry
+	isExhausted bool
+}
+
+// mergeNames emits the entries of all cursors in name order, each name once.
+func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*nameCursor, emit func(*protocol.Entry) error) error {
+	limit := min(max(mergeBufferEntries/len(cursors), minPageEntries), protocol.MaxQueryLimit)
+	for isFinished := false; !isFinished; {
+		due := slices.DeleteFunc(slices.Clone(cursors), func(cursor *nameCursor) bool { return cursor.isExhausted || len(cursor.entries) > limit/2 })
+		err := runParallel(ctx, c.runtime, len(due), listConcurrency, func(ctx context.Context, index int) error {
+			cursor := due[index]
+			cursor.query.Limit = limit
+			page, err := c.listPage(ctx, cursor.chain, mapVersion, cursor.query)
+			cursor.entries, cursor.isExhausted = append(cursor.entries, page...), len(page) < limit
+			if len(page) > 0 {
+				cursor.query.After = page[len(page)-1].Name
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		var ready []*protocol.Entry
+		ready, isFinished = takeReadyEntries(cursors)
+		for _, entry := range ready {
+			if err := emit(entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeReadyEntries removes and sorts the entries that no later page can precede.
+func takeReadyEntries(cursors []*nameCursor) (ready []*protocol.Entry, isFinished bool) {
+	var bound string
+	isFinished = true
+	for _, cursor := range cursors {
+		if !cursor.isExhausted && (isFinished || cursor.query.After < bound) {
+			bound, isFinished = cursor.query.After, false
+		}
+	}
+	for _, cursor := range cursors {
+		for len(cursor.entries) > 0 && (isFinished || cursor.entries[0].Name <= bound) {
+			ready, cursor.entries = append(ready, &cursor.entries[0]), cursor.entries[1:]
+		}
+	}
+	slices.SortFunc(ready, func(a, b *protocol.Entry) int { return cmp.Compare(a.Name, b.Name) })
+	// Several chains report the same directory.
+	return slices.CompactFunc(ready, func(a, b *protocol.Entry) bool { return a.Name == b.Name }), isFinished
+}
+
+func (c *Client) listPage(ctx context.Context, chainID uint32, mapVersion uint64, query protocol.Query) ([]protocol.Entry, error) {
+	r := &listRequest{ListRequest: protocol.ListRequest{MapVersion: mapVersion, Query: query}}
+	_, err := c.startOperation(ctx).callChain(chainID, r)
+	return r.response.Entries, err
+}
+
+// listRequest is a request for one page of one chain's index.
+type listRequest struct {
+	protocol.ListRequest
+	response protocol.ListResponse
+}
+
+func (r *listRequest) describe() (protocol.Type, *buffer.Buffer, int) {
+	return protocol.TypeList, nil, 0
+}
+
+func (r *listRequest) encode(epoch cluster.EpochID, _ bool) []byte {
+	r.Epoch = epoch
+	return encodeJSON(r.ListRequest)
+}
+
+func (r *listRequest) accept(body *buffer.Buffer) error {
+	r.response = protocol.ListResponse{}
+	return decodeJSON(body, &r.response)
+}

@@ -1,0 +1,166 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/manifest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// Object describes a named, immutable sequence of bytes.
+type Object struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+	// Checksum covers the whole content.
+	Checksum Checksum `json:"checksum"`
+	// Time is when the upload ended, by the uploader's clock.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// IsDirectory reports whether o stands for the names below it in a Delimited
+// listing. It then has only a Name.
+func (o Object) IsDirectory() bool { return strings.HasSuffix(o.Name, "/") }
+
+func newObject(name string, summary manifest.Summary) Object {
+	return Object{name, int64(summary.Size), summary.Checksum, time.Unix(0, summary.UnixNanos).UTC()}
+}
+
+// StatObject describes the object called name. ErrNotFound proves that there is none.
+func (c *Client) StatObject(ctx context.Context, name string) (Object, error) {
+	reader, err := c.OpenObject(ctx, name)
+	if err != nil {
+		return Object{}, err
+	}
+	return reader.Object, nil
+}
+
+// ListObjects returns, in byte order, the objects whose names start with namePrefix.
+// It fails if a chain that could hold one is unreadable.
+func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...ListOption) iter.Seq2[Object, error] {
+	return iterate(func(emit func(Object) error) error {
+		query, err := newNameQuery(protocol.QueryObjects, namePrefix, options)
+		if err != nil {
+			return err
+		}
+		return c.listNames(ctx, query, func(entry *protocol.Entry) error {
+			if directory := (Object{Name: entry.Name}); directory.IsDirectory() {
+				return emit(directory)
+			}
+			summary, err := manifest.DecodeSummary(entry.Attributes)
+			if err != nil {
+				return protocol.Errorf(ErrDataLost, "attributes of object %q are malformed: %v", entry.Name, err)
+			}
+			return emit(newObject(entry.Name, summary))
+		})
+	})
+}
+
+// ObjectReader reads ranges of one object. It holds no connection and is safe for
+// concurrent use.
+type ObjectReader struct {
+	Object
+	client   *Client
+	manifest *manifest.Manifest
+	// lastIndex saves nearby reads the request for their index blob.
+	lastIndex atomic.Pointer[indexBlob]
+}
+
+type indexBlob struct {
+	extent  manifest.Extent
+	encoded []byte
+}
+
+// OpenObject fetches the manifest of the object called name. ErrNotFound proves that
+// there is none.
+func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, error) {
+	if err := protocol.ValidateName(name); err != nil {
+		return nil, err
+	}
+	o := c.startOperation(ctx)
+	m, err := o.waitForMap(0)
+	if err != nil {
+		return nil, err
+	}
+	r := &readRequest{ReadRequest: protocol.ReadRequest{Mode: protocol.ReadManifest, Name: name}}
+	if _, err := o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(name))), r); err != nil {
+		return nil, err
+	}
+	defer r.data.Release()
+	decoded, err := manifest.Decode(bytes.Clone(r.data.Bytes))
+	if err != nil {
+		return nil, protocol.Errorf(ErrDataLost, "manifest of object %q is malformed: %v", name, err)
+	}
+	return &ObjectReader{Object: newObject(name, decoded.Summary), client: c, manifest: decoded}, nil
+}
+
+// WriteRange writes length bytes at offset to w, with parallel requests and at most
+// 64 MiB of buffers. The range must lie within the object and may be empty. If it is
+// the whole object, the last bytes are written only after its checksum has matched.
+func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, length int64) error {
+	size := int64(r.manifest.Size)
+	if offset < 0 || length < 0 || offset > size || length > size-offset {
+		return protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is outside object %q of %d bytes", offset, length, r.Name, size)
+	}
+	if length == 0 {
+		return nil
+	}
+	deliver := func(data []byte) error { return writeAll(w, data) }
+	if length == size {
+		deliver = r.verifyContent(deliver)
+	}
+	if r.manifest.Root.Height == 0 {
+		return deliver(r.manifest.Inline[offset : offset+length])
+	}
+	stream := r.client.newReadStream(ctx, deliver)
+	defer stream.close()
+	loadIndex := func(extent manifest.Extent) ([]byte, error) { return r.loadIndex(ctx, extent) }
+	content := rangeset.Range{Start: uint64(offset), End: uint64(offset + length)}
+	err := r.manifest.Root.Walk(content, loadIndex, func(blob manifest.Extent, part rangeset.Range) error {
+		return stream.submitRange(fileRange{r.formatFileName(blob), blob.File.Chain, blob.Offset + part.Start, part.Length()})
+	})
+	if err != nil {
+		return err
+	}
+	return stream.drain()
+}
+
+// verifyContent wraps the destination of the whole content.
+func (r *ObjectReader) verifyContent(deliver func([]byte) error) func([]byte) error {
+	var actual manifest.Summary
+	return func(data []byte) error {
+		extendSummary(&actual, data)
+		if actual.Size == r.manifest.Size && actual.Checksum != r.manifest.Checksum {
+			return protocol.Errorf(ErrChecksumMismatch, "object %q has checksum %v, expected %v", r.Name, actual.Checksum, r.manifest.Checksum)
+		}
+		return deliver(data)
+	}
+}
+
+func extendSummary(summary *manifest.Summary, data []byte) {
+	summary.Size, summary.Checksum = summary.Size+uint64(len(data)), summary.Checksum.Extend(data)
+}
+
+func (r *ObjectReader) loadIndex(ctx context.Context, extent manifest.Extent) ([]byte, error) {
+	if cached := r.lastIndex.Load(); cached != nil && cached.extent == extent {
+		return cached.encoded, nil
+	}
+	receipt := Receipt{File: r.formatFileName(extent), Offset: int64(extent.Offset), Length: int64(extent.Length), Checksum: extent.Checksum}
+	encoded, err := r.client.ReadReceipt(ctx, receipt)
+	if err == nil {
+		r.lastIndex.Store(&indexBlob{extent, encoded})
+	}
+	return encoded, err
+}
+
+func (r *ObjectReader) formatFileName(extent manifest.Extent) string {
+	extent.File.Prefix = r.Name
+	return extent.File.String()
+}

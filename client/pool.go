@@ -1,0 +1,124 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/transport"
+)
+
+// How long a connection stays open without a user. Thousands of clients may share
+// one process's descriptor limit, so each keeps only what it uses regularly.
+const (
+	regularIdleTimeout   = 30 * time.Second
+	fallbackIdleTimeout  = 500 * time.Millisecond
+	discoveryIdleTimeout = 0
+)
+
+// connectionPool shares one connection per server. It has no timer: an expired
+// connection is closed when any connection is released. It is safe for concurrent use.
+type connectionPool struct {
+	runtime  platform.Runtime
+	network  platform.Network
+	token    string
+	isClosed atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[string]*connection
+	nextSweep   time.Time
+}
+
+// connection is a pooled transport. connectionPool.mutex guards its other fields.
+type connection struct {
+	*transport.Client
+	address   string
+	userCount int
+	expiry    time.Time
+}
+
+// acquire returns the connection to address, which the caller must release.
+func (p *connectionPool) acquire(address string) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	conn := p.connections[address]
+	if conn == nil {
+		if p.connections == nil {
+			p.connections = map[string]*connection{}
+		}
+		conn = &connection{Client: transport.NewClient(p.runtime, p.network, address, p.token), address: address}
+		p.connections[address] = conn
+	}
+	conn.userCount++
+	return conn
+}
+
+// release keeps conn open for at least idleTimeout.
+func (p *connectionPool) release(conn *connection, idleTimeout time.Duration) {
+	now := p.runtime.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	conn.userCount--
+	conn.expiry = laterTime(conn.expiry, now.Add(idleTimeout))
+	p.closeIfExpired(conn, now)
+	if len(p.connections) > 1 && now.After(p.nextSweep) {
+		p.nextSweep = now.Add(fallbackIdleTimeout)
+		for _, address := range slices.Sorted(maps.Keys(p.connections)) {
+			p.closeIfExpired(p.connections[address], now)
+		}
+	}
+}
+
+// discard releases a connection that did not answer. It is closed as soon as it
+// has no other user, which also frees the payloads queued on it.
+func (p *connectionPool) discard(conn *connection) {
+	p.mutex.Lock()
+	conn.expiry = time.Time{}
+	p.mutex.Unlock()
+	p.release(conn, 0)
+}
+
+func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
+	if conn.userCount == 0 && (!now.Before(conn.expiry) || p.isClosed.Load()) {
+		conn.Disconnect()
+		delete(p.connections, conn.address)
+	}
+}
+
+func (p *connectionPool) close() {
+	p.isClosed.Store(true)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(p.connections)) {
+		p.connections[address].Disconnect()
+	}
+}
+
+// pooledCall is a request in flight that holds its connection. The zero value is no call.
+type pooledCall struct {
+	*transport.Call
+	conn *connection
+}
+
+// start sends a request. It takes over one reference to payload, which may be nil.
+func (p *connectionPool) start(address string, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
+	conn := p.acquire(address)
+	return pooledCall{conn.Start(requestType, prefix, payload, done), conn}
+}
+
+// finish returns the result of call, or abandons it, and releases its connection.
+func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*buffer.Buffer, error) {
+	isDone := call.IsDone()
+	body, err := call.Finish()
+	if isDone {
+		p.release(call.conn, idleTimeout)
+	} else {
+		p.discard(call.conn)
+	}
+	return body, err
+}

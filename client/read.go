@@ -1,0 +1,224 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// pieceBytes is the size of the requests into which a long read is split.
+	pieceBytes = 4 << 20
+	// readDepth is the number of pieces that one long read has in flight.
+	readDepth = 12
+)
+
+// Read returns length bytes at offset of file. The range may span blobs. If any of
+// its bytes is not written, Read fails with ErrUnwritten.
+func (c *Client) Read(ctx context.Context, file string, offset, length int64) ([]byte, error) {
+	whole, err := parseFileRange(file, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	if length <= pieceBytes {
+		piece, err := c.readPiece(ctx, whole)
+		if err != nil {
+			return nil, err
+		}
+		defer piece.Release()
+		return bytes.Clone(piece.Bytes), nil
+	}
+	// The check keeps a mistaken length from causing a huge allocation.
+	if err := c.checkLongRange(ctx, whole); err != nil {
+		return nil, err
+	}
+	data := make([]byte, length)
+	err = runParallel(ctx, c.runtime, int((length-1)/pieceBytes+1), readDepth, func(ctx context.Context, index int) error {
+		start := uint64(index) * pieceBytes
+		piece, err := c.readPiece(ctx, whole.slicePiece(start))
+		if err == nil {
+			copy(data[start:], piece.Bytes)
+			piece.Release()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReadReceipt returns the bytes of receipt, and verifies them against its checksum.
+func (c *Client) ReadReceipt(ctx context.Context, receipt Receipt) ([]byte, error) {
+	data, err := c.Read(ctx, receipt.File, receipt.Offset, receipt.Length)
+	if err == nil {
+		err = verifyBlob(receipt.File, uint64(receipt.Offset), data, receipt.Checksum)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReadTo writes a range of any length to w, with parallel requests and at most
+// 64 MiB of buffers. It writes nothing if the range is not wholly written.
+func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, length int64) error {
+	whole, err := parseFileRange(file, offset, length)
+	if err != nil {
+		return err
+	}
+	if length > pieceBytes {
+		if err := c.checkRange(ctx, whole); err != nil {
+			return err
+		}
+	}
+	stream := c.newReadStream(ctx, func(data []byte) error { return writeAll(w, data) })
+	defer stream.close()
+	if err := stream.submitRange(whole); err != nil {
+		return err
+	}
+	return stream.drain()
+}
+
+// CheckRange returns nil if a range is wholly written, and transfers no data.
+func (c *Client) CheckRange(ctx context.Context, file string, offset, length int64) error {
+	whole, err := parseFileRange(file, offset, length)
+	if err != nil {
+		return err
+	}
+	return c.checkRange(ctx, whole)
+}
+
+func (c *Client) checkRange(ctx context.Context, r fileRange) error {
+	_, err := c.startOperation(ctx).callChain(r.chain, r.newRequest(protocol.ReadCheck))
+	return err
+}
+
+// checkLongRange is checkRange for a range that exceeds one blob.
+func (c *Client) checkLongRange(ctx context.Context, r fileRange) error {
+	if r.length <= MaxBlobBytes {
+		return nil
+	}
+	return c.checkRange(ctx, r)
+}
+
+// readPiece returns a verified range of at most MaxBlobBytes. The caller releases it.
+func (c *Client) readPiece(ctx context.Context, r fileRange) (*buffer.Buffer, error) {
+	request := r.newRequest(protocol.ReadData)
+	_, err := c.startOperation(ctx).callChain(r.chain, request)
+	return request.data, err
+}
+
+func verifyBlob(file string, offset uint64, data []byte, expected Checksum) error {
+	if actual := checksum.Compute(data); actual != expected {
+		return protocol.Errorf(ErrChecksumMismatch, "%d bytes at offset %d of file %q have checksum %v, expected %v", len(data), offset, file, actual, expected)
+	}
+	return nil
+}
+
+func writeAll(w io.Writer, data []byte) error {
+	count, err := w.Write(data)
+	if err == nil && count < len(data) {
+		return io.ErrShortWrite
+	}
+	return err
+}
+
+// fileRange is a valid range of a file on a chain.
+type fileRange struct {
+	file           string
+	chain          uint32
+	offset, length uint64
+}
+
+func parseFileRange(file string, offset, length int64) (fileRange, error) {
+	name, err := protocol.ParseFileName(file)
+	if err != nil {
+		return fileRange{}, err
+	}
+	if offset < 0 || length < 0 {
+		return fileRange{}, protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is negative", offset, length)
+	}
+	return fileRange{file, name.Chain, uint64(offset), uint64(length)}, protocol.ValidateRange(uint64(offset), uint64(length))
+}
+
+// slicePiece returns up to pieceBytes of r, beginning start bytes into it.
+func (r fileRange) slicePiece(start uint64) fileRange {
+	return fileRange{r.file, r.chain, r.offset + start, min(pieceBytes, r.length-start)}
+}
+
+func (r fileRange) newRequest(mode protocol.ReadMode) *readRequest {
+	return &readRequest{ReadRequest: protocol.ReadRequest{Mode: mode, Name: r.file, Offset: r.offset, Length: r.length}}
+}
+
+// readStream fetches ranges in parallel pieces and delivers their bytes in order.
+type readStream struct {
+	*pipeline[*buffer.Buffer]
+	client *Client
+}
+
+// newReadStream returns a stream that calls deliver, which must not retain data.
+func (c *Client) newReadStream(ctx context.Context, deliver func(data []byte) error) readStream {
+	return readStream{newPipeline(ctx, c.runtime, readDepth, func(piece *buffer.Buffer) error {
+		defer piece.Release()
+		return deliver(piece.Bytes)
+	}), c}
+}
+
+func (s readStream) submitRange(r fileRange) error {
+	for start := uint64(0); start < r.length; start += pieceBytes {
+		piece := r.slicePiece(start)
+		if err := s.submit(func(ctx context.Context) (*buffer.Buffer, error) { return s.client.readPiece(ctx, piece) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRequest is a request for a range or a manifest.
+type readRequest struct {
+	protocol.ReadRequest
+	// data is the verified response. It stays nil for protocol.ReadCheck.
+	data *buffer.Buffer
+	// encoding holds the encoded request without an allocation, unless its name is long.
+	encoding [128]byte
+}
+
+func (r *readRequest) describe() (protocol.Type, *buffer.Buffer, int) {
+	if r.Mode != protocol.ReadData {
+		return protocol.TypeRead, nil, 0
+	}
+	return protocol.TypeRead, nil, int(r.Length)
+}
+
+func (r *readRequest) encode(epoch cluster.EpochID, _ bool) []byte {
+	r.Epoch = epoch
+	return r.Append(r.encoding[:0])
+}
+
+// accept treats a damaged response as a transport failure, so that it is read again.
+func (r *readRequest) accept(body *buffer.Buffer) error {
+	if r.Mode == protocol.ReadCheck {
+		body.Release()
+		return nil
+	}
+	dataBytes := len(body.Bytes) - protocol.ReadChecksumBytes
+	if dataBytes < 0 || r.Mode == protocol.ReadData && uint64(dataBytes) != r.Length {
+		body.Release()
+		return protocol.Errorf(ErrUnavailable, "response for %q has %d bytes of data, expected %d", r.Name, dataBytes, r.Length)
+	}
+	expected := Checksum(binary.LittleEndian.Uint64(body.Bytes))
+	body.Bytes = body.Bytes[protocol.ReadChecksumBytes:]
+	if actual := checksum.Compute(body.Bytes); actual != expected {
+		body.Release()
+		return protocol.Errorf(ErrUnavailable, "response for %q at offset %d has checksum %v, expected %v", r.Name, r.Offset, actual, expected)
+	}
+	r.data = body
+	return nil
+}

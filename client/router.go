@@ -1,0 +1,134 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/placement"
+)
+
+const (
+	// How long appends avoid a chain, unless it changes its epoch or sends a receipt.
+	stallAvoidance    = time.Second
+	overloadAvoidance = 200 * time.Millisecond
+	fullAvoidance     = 5 * time.Second
+	// recoveryPollInterval is how often a client checks whether a chain that it would
+	// prefer has regained its members.
+	recoveryPollInterval = 2 * time.Second
+)
+
+// router holds the state behind one client's placement decisions. It is safe for
+// concurrent use.
+type router struct {
+	topology *topology
+
+	mutex  sync.Mutex
+	timer  placement.StallTimer
+	budget placement.RetryBudget
+	// ranking caches the result for rankedPrefix and rankedMap, since most clients
+	// use one prefix.
+	ranking      []uint32
+	rankedPrefix string
+	rankedMap    *cluster.Map
+}
+
+// chainLoad is the router's state for one chain. router.mutex guards it.
+type chainLoad struct {
+	inFlightBytes int
+	lastReceipt   time.Time
+	// The chain is avoided until avoidanceEnd, as long as it stays in avoidedEpoch.
+	avoidanceEnd     time.Time
+	avoidedEpoch     uint64
+	nextRecoveryPoll time.Time
+}
+
+// rankChains returns the read-only ranking of prefix.
+func (r *router) rankChains(m *cluster.Map, prefix string) []uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.rankedMap != m || r.rankedPrefix != prefix {
+		r.ranking, r.rankedPrefix, r.rankedMap = placement.Rank(m.Chains, []byte(prefix)), prefix, m
+	}
+	return r.ranking
+}
+
+// chooseChain returns the index in ranking of the chain that takes a blob, and adds
+// sizeBytes to its load. isExcluded marks indexes that must not be chosen; at least
+// one must remain. The caller must end with releaseChain.
+func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isExcluded func(index int) bool) (index int, chain *chainView, stallTimeout time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index = placement.Choose(len(ranking), sizeBytes, func(index int) placement.Condition {
+		condition := r.describeChain(r.topology.findChain(ranking[index]), now)
+		condition.IsImpaired = condition.IsImpaired || isExcluded(index)
+		return condition
+	})
+	for isExcluded(index) {
+		index++ // Every chain is impaired, and Choose returned 0.
+	}
+	chain = r.topology.findChain(ranking[index])
+	chain.load.inFlightBytes += sizeBytes
+	return index, chain, r.timer.Timeout(sizeBytes)
+}
+
+// describeChain also polls a chain that lacks members: no response would tell a
+// client that sends it nothing about its recovery.
+func (r *router) describeChain(chain *chainView, now time.Time) placement.Condition {
+	projection := chain.projection.Load()
+	condition := placement.Condition{IsImpaired: isAvoided(chain, now), InFlightBytes: chain.load.inFlightBytes}
+	if projection == nil || len(projection.Members) >= cluster.ReplicaCount {
+		return condition
+	}
+	condition.IsDegraded = true
+	condition.IsImpaired = condition.IsImpaired || !projection.IsWritable()
+	if now.After(chain.load.nextRecoveryPoll) {
+		chain.load.nextRecoveryPoll = now.Add(addJitter(r.topology.runtime, recoveryPollInterval))
+		chain.poller.refresh()
+	}
+	return condition
+}
+
+func isAvoided(chain *chainView, now time.Time) bool {
+	return now.Before(chain.load.avoidanceEnd) && chain.projection.Load().ID().Number == chain.load.avoidedEpoch
+}
+
+func (r *router) releaseChain(chain *chainView, sizeBytes int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	chain.load.inFlightBytes -= sizeBytes
+}
+
+// recordReceipt notes that chain answered an attempt that was sent at sendTime.
+func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timer.Observe(sizeBytes, now.Sub(sendTime))
+	r.budget.Deposit()
+	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
+	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
+}
+
+// findLastReceipt returns when chain last made progress for this client.
+func (r *router) findLastReceipt(chain *chainView) time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return chain.load.lastReceipt
+}
+
+// avoidChain steers appends away from chain for duration. If isBudgeted, that takes
+// a token, which covers every append that leaves the chain meanwhile; without a
+// token it returns false.
+func (r *router) avoidChain(chain *chainView, now time.Time, duration time.Duration, isBudgeted bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isAvoided(chain, now) {
+		return true
+	}
+	if isBudgeted && !r.budget.Withdraw(now) {
+		return false
+	}
+	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, duration))
+	chain.load.avoidedEpoch = chain.projection.Load().ID().Number
+	return true
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// ServerStatus is one server's view of itself.
+type ServerStatus = protocol.ServerStatus
+
+// RegistryNode is the state of one registry node.
+type RegistryNode = protocol.RegistryNode
+
+// Status is the health of a cluster, according to the servers that responded.
+type Status struct {
+	ClusterID  string        `json:"cluster_id"`
+	MapVersion uint64        `json:"map_version"`
+	Chains     []ChainStatus `json:"chains"`
+	// Registry is empty if no server reported on it in time.
+	Registry []RegistryNode `json:"registry"`
+	// Servers holds the reports of the servers that responded, spares included.
+	Servers []ServerStatus `json:"servers"`
+	// Unreachable names the other servers of the cluster map that are not lost.
+	Unreachable []string `json:"unreachable,omitempty"`
+}
+
+// ChainStatus describes the latest known epoch of a chain.
+type ChainStatus struct {
+	ID int `json:"id"`
+	// Epoch is zero if no epoch is known.
+	Epoch uint64 `json:"epoch"`
+	// Writable is true if the epoch has at least 2 members, all of which responded
+	// and serve it, and none of which is full.
+	Writable bool `json:"writable"`
+	// Members are in chain order.
+	Members []MemberStatus `json:"members"`
+	// Reason says why the epoch was made.
+	Reason string `json:"reason,omitempty"`
+	// Full is true if a member has no space for blobs.
+	Full bool `json:"full"`
+	// StoredBytes is the visible length of the chain's logs.
+	StoredBytes uint64 `json:"stored_bytes"`
+	// Absent names the chain's servers that are neither members nor lost.
+	Absent           []string          `json:"absent,omitempty"`
+	ProvisionalSeals []ProvisionalSeal `json:"provisional_seals,omitempty"`
+	// RepairSeconds estimates the time until repair ends. It is nil if no member is copying.
+	RepairSeconds *float64 `json:"repair_seconds,omitempty"`
+	// Alarms are conditions that need an operator. Each starts with a server's name.
+	Alarms []string `json:"alarms,omitempty"`
+}
+
+// MemberStatus describes one member of an epoch.
+type MemberStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Role is "head", "middle", "tail", "repairing" or "only".
+	Role string `json:"role"`
+	// Reachable is true if the server responded.
+	Reachable bool `json:"reachable"`
+	// MissingBytes counts what the member lacks of the chain's logs. It is nil while unknown.
+	MissingBytes *uint64 `json:"missing_bytes"`
+}
+
+// ProvisionalSeal is an earlier epoch whose log may be longer than is known (R12).
+type ProvisionalSeal struct {
+	Epoch  uint64 `json:"epoch"`
+	Length uint64 `json:"length"`
+	// Unheard names the servers that must report before the seal is final.
+	Unheard []string `json:"unheard"`
+	// Commands make the seal final without them, if their data is gone for good.
+	Commands []string `json:"commands"`
+}
+
+// summarizeChain derives the status of chain from its latest projection, which may be
+// nil, and from the reports of the servers that responded, by name.
+func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, reports map[string]*ServerStatus) ChainStatus {
+	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}}
+	for _, server := range chain.UsableServers() {
+		if projection.FindMember(server.Name) < 0 {
+			status.Absent = append(status.Absent, server.Name)
+		}
+		if report := reports[server.Name]; report != nil {
+			for _, alarm := range report.Alarms {
+				status.Alarms = append(status.Alarms, server.Name+": "+alarm)
+			}
+		}
+	}
+	if projection == nil {
+		return status
+	}
+	status.Epoch, status.Reason, status.Writable = projection.Epoch, projection.Reason, projection.IsWritable()
+	for index, member := range projection.Members {
+		status.addMember(projection, index, reports[member.Name])
+	}
+	for _, seal := range projection.Seals {
+		if !seal.IsFinal() {
+			status.ProvisionalSeals = append(status.ProvisionalSeals,
+				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.Unheard), listLossCommands(seal.Unheard, reports)})
+		}
+	}
+	return status
+}
+
+// addMember adds projection.Members[index]. report is nil if it did not respond.
+func (s *ChainStatus) addMember(projection *cluster.Projection, index int, report *ServerStatus) {
+	member := projection.Members[index]
+	added := MemberStatus{Name: member.Name, Address: member.Address, Role: projection.Role(index), Reachable: report != nil}
+	isCurrent := report != nil && report.Projection.ID() == projection.ID() && report.Incarnation == member.Incarnation
+	s.Writable = s.Writable && isCurrent && report.IsServing && !report.IsFull
+	if isCurrent {
+		added.MissingBytes = report.MissingBytes
+		s.Full, s.StoredBytes = s.Full || report.IsFull, max(s.StoredBytes, report.StoredBytes)
+	}
+	if missing := added.MissingBytes; missing != nil && *missing > 0 && report.RepairBytesPerSecond > 0 {
+		if seconds := float64(*missing) / report.RepairBytesPerSecond; s.RepairSeconds == nil || seconds > *s.RepairSeconds {
+			s.RepairSeconds = &seconds
+		}
+	}
+	s.Members = append(s.Members, added)
+}
+
+// listLossCommands returns the declarations that stand in for the unheard servers.
+// One that responds with all of its disks is about to be heard and needs none.
+func listLossCommands(unheard []string, reports map[string]*ServerStatus) []string {
+	commands := []string{}
+	for _, name := range unheard {
+		report := reports[name]
+		if report == nil {
+			commands = append(commands, "chainstore admin declare-lost server "+name)
+			continue
+		}
+		for _, disk := range report.Disks {
+			if disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed {
+				commands = append(commands, fmt.Sprintf("chainstore admin declare-lost disk %s %s", name, disk.ID))
+			}
+		}
+	}
+	return commands
+}

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// surveyTimeout is how long a request to many servers waits for the silent ones.
+	surveyTimeout = 800 * time.Millisecond
+	// registryReporterCount is the number of servers that are asked about the registry.
+	registryReporterCount = 3
+	// mapSampleSize is the number of servers that ClusterMap asks.
+	mapSampleSize = 16
+)
+
+// surveyResult is the outcome of a survey at one server.
+type surveyResult[T any] struct {
+	response T
+	err      error
+}
+
+// surveyServers sends one request to each address at once, and waits at most
+// surveyTimeout. onResponse may be nil. It is called for each successful response.
+func surveyServers[T any](o *operation, addresses []string, requestType protocol.Type, body []byte, onResponse func(index int)) []surveyResult[T] {
+	c := o.client
+	deadline := c.runtime.Now().Add(surveyTimeout)
+	results, calls := make([]surveyResult[T], len(addresses)), make([]pooledCall, len(addresses))
+	for index, address := range addresses {
+		calls[index] = c.pool.start(address, requestType, body, nil, o.signal)
+	}
+	for pendingCount := len(calls); pendingCount > 0; {
+		now := c.runtime.Now()
+		isOver := !now.Before(deadline) || o.checkExpiry(now) != nil
+		if !isOver {
+			o.wait(now, deadline)
+		}
+		for index, call := range calls {
+			if call.Call == nil || !isOver && !call.IsDone() {
+				continue
+			}
+			response, err := c.pool.finish(call, regularIdleTimeout)
+			if err == nil {
+				err = decodeJSON(response, &results[index].response)
+			}
+			calls[index], results[index].err = pooledCall{}, err
+			pendingCount--
+			if err == nil && onResponse != nil {
+				onResponse(index)
+			}
+		}
+	}
+	return results
+}
+
+// findSurveyFailure returns nil if any server responded, or else the most informative failure.
+func findSurveyFailure[T any](results []surveyResult[T]) error {
+	var failure *Error
+	for _, result := range results {
+		if result.err == nil {
+			return nil
+		}
+		if failure == nil || isRetryable(failure.Code) {
+			failure = classifyError(result.err)
+		}
+	}
+	return protocol.Errorf(failure.Code, "none of %d servers answered: %s", len(results), failure.Message)
+}
+
+// Status reports on every chain, server and registry node. Once the client has a
+// cluster map it returns within about a second, however many of them are down.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	o := c.startOperation(ctx)
+	m, err := o.waitForMap(0)
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status{Registry: []RegistryNode{}, Servers: []ServerStatus{}}
+	registry := newPipeline(ctx, c.runtime, registryReporterCount+1, func(nodes []RegistryNode) error {
+		if len(status.Registry) == 0 {
+			status.Registry = append(status.Registry, nodes...)
+		}
+		return nil
+	})
+	defer registry.close()
+	reports, err := o.collectReports(m, func(address string) {
+		if len(registry.pending) < registryReporterCount {
+			// The pipeline has room and its tasks return no error, so submit neither blocks nor fails.
+			_ = registry.submit(func(ctx context.Context) ([]RegistryNode, error) {
+				return surveyServers[[]RegistryNode](c.startOperation(ctx), []string{address}, protocol.TypeRegistryStatus, nil, nil)[0].response, nil
+			})
+		}
+	})
+	for err == nil && len(status.Registry) == 0 && len(registry.pending) > 0 {
+		err = registry.consumeUntil(len(registry.pending) - 1)
+	}
+	if err != nil {
+		return Status{}, err
+	}
+
+	m = c.topology.clusterMap.Load()
+	status.ClusterID, status.MapVersion = m.ClusterID, m.Version
+	for _, server := range listServers(m) {
+		if report := reports[server.Name]; report != nil {
+			c.topology.observeProjection(report.Projection)
+			status.Servers = append(status.Servers, *report)
+		} else {
+			status.Unreachable = append(status.Unreachable, server.Name)
+		}
+	}
+	for index := range m.Chains {
+		chain := &m.Chains[index]
+		status.Chains = append(status.Chains, summarizeChain(chain, c.topology.findChain(chain.ID).projection.Load(), reports))
+	}
+	return status, nil
+}
+
+// collectReports returns the reports of the servers that respond, by name, and calls
+// onResponse as each arrives. If one has a newer map, it also asks the added servers.
+func (o *operation) collectReports(m *cluster.Map, onResponse func(address string)) (map[string]*ServerStatus, error) {
+	reports, latestVersion := map[string]*ServerStatus{}, m.Version
+	survey := func(addresses []string) []surveyResult[ServerStatus] {
+		results := surveyServers[ServerStatus](o, addresses, protocol.TypeStatus, nil, func(index int) { onResponse(addresses[index]) })
+		for index := range results {
+			if report := &results[index].response; results[index].err == nil && report.ClusterID == m.ClusterID {
+				reports[report.Name], latestVersion = report, max(latestVersion, report.MapVersion)
+			}
+		}
+		return results
+	}
+	asked := listAddresses(listServers(m))
+	if err := findSurveyFailure(survey(asked)); err != nil {
+		return nil, err
+	}
+	followUp := *o
+	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(surveyTimeout/2))
+	o = &followUp
+	if next, err := o.waitForMap(latestVersion); err == nil && next != m {
+		survey(slices.DeleteFunc(listAddresses(listServers(next)), func(address string) bool { return slices.Contains(asked, address) }))
+	}
+	return reports, nil
+}
+
+// surveyTopology asks addresses for their topology and adopts what is newer.
+func (o *operation) surveyTopology(addresses []string) []surveyResult[protocol.TopologyResponse] {
+	t := o.client.topology
+	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, encodeJSON(t.newRequest()), nil)
+	for index := range results {
+		if result := &results[index]; result.err == nil {
+			result.err = t.observeResponse(addresses[index], &result.response)
+		}
+	}
+	return results
+}
+
+// ClusterMap returns the newest cluster map that a sample of the servers has. The
+// caller must not modify it: ClusterMap.Next returns a copy for that.
+func (c *Client) ClusterMap(ctx context.Context) (*ClusterMap, error) {
+	o := c.startOperation(ctx)
+	if _, err := o.waitForMap(0); err != nil {
+		return nil, err
+	}
+	var err error
+	for addresses := range slices.Chunk(c.topology.listAllAddresses(), mapSampleSize) {
+		if err = findSurveyFailure(o.surveyTopology(addresses)); err == nil {
+			return c.topology.clusterMap.Load(), nil
+		}
+		if o.checkExpiry(c.runtime.Now()) != nil {
+			break
+		}
+	}
+	return nil, err
+}
+
+// Epochs returns the projections of a chain, oldest first, from the responding server
+// that has the most.
+func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
+	o := c.startOperation(ctx)
+	m, err := o.waitForMap(0)
+	if err == nil && chain >= len(m.Chains) {
+		m, err = c.ClusterMap(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if chain < 0 || chain >= len(m.Chains) {
+		return nil, protocol.Errorf(ErrInvalidArgument, "chain is %d, expected 0 to %d", chain, len(m.Chains)-1)
+	}
+	addresses := c.topology.listChainAddresses(c.topology.findChain(uint32(chain)))
+	history := []*Projection{}
+	for {
+		request := encodeJSON(protocol.HistoryRequest{FromEpoch: uint64(len(history)) + 1})
+		results := surveyServers[protocol.HistoryResponse](o, addresses, protocol.TypeHistory, request, nil)
+		if err := findSurveyFailure(results); err != nil {
+			return nil, err
+		}
+		var longest []*Projection
+		var responders []string
+		for index, result := range results {
+			page := result.response.Projections
+			if result.err != nil || slices.ContainsFunc(page, func(p *Projection) bool { return p == nil || p.ClusterID != m.ClusterID || int(p.Chain) != chain }) {
+				continue
+			}
+			if responders = append(responders, addresses[index]); len(page) > len(longest) {
+				longest = page
+			}
+		}
+		if history, addresses = append(history, longest...), responders; len(longest) < protocol.MaxHistoryPage {
+			return history, nil
+		}
+	}
+}

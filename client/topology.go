@@ -1,0 +1,231 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// mapRefreshInterval is the mean time between map refreshes of an active client.
+	mapRefreshInterval = time.Minute
+	// refusalTimeout ends the first discovery if every endpoint refuses connections.
+	refusalTimeout = 2 * time.Second
+	// unknownChainTimeout bounds the search for a map that has a given chain.
+	unknownChainTimeout = 2 * time.Second
+)
+
+// topology caches the cluster map and the projections of the chains in use. Both
+// only move forward, within the cluster of the first map. It is safe for concurrent use.
+type topology struct {
+	runtime    platform.Runtime
+	pool       *connectionPool
+	endpoints  []string
+	clusterMap atomic.Pointer[cluster.Map]
+	mapPoller  poller
+
+	mutex          sync.Mutex
+	chains         map[uint32]*chainView
+	nextMapRefresh time.Time
+}
+
+// chainView is what a client knows about one chain.
+type chainView struct {
+	id         uint32
+	projection atomic.Pointer[cluster.Projection]
+	poller     poller
+	// load belongs to the router.
+	load chainLoad
+}
+
+func newTopology(runtime platform.Runtime, pool *connectionPool, endpoints []string) *topology {
+	t := &topology{runtime: runtime, pool: pool, endpoints: endpoints, chains: map[uint32]*chainView{}}
+	t.mapPoller = poller{topology: t, probeLimit: 3, listAddresses: t.listAllAddresses}
+	return t
+}
+
+// findChain returns the view of a chain of the cluster map, and creates it on first use.
+func (t *topology) findChain(id uint32) *chainView {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	chain := t.chains[id]
+	if chain == nil {
+		chain = &chainView{id: id}
+		chain.poller = poller{topology: t, probeLimit: cluster.MaxChainServers, listAddresses: func() []string { return t.listChainAddresses(chain) }}
+		t.chains[id] = chain
+	}
+	return chain
+}
+
+// listServers returns the servers of m that are not lost, spares last.
+func listServers(m *cluster.Map) []cluster.Server {
+	var servers []cluster.Server
+	for index := range m.Chains {
+		servers = append(servers, m.Chains[index].UsableServers()...)
+	}
+	return append(servers, m.Spares...)
+}
+
+func listAddresses(servers []cluster.Server) []string {
+	addresses := make([]string, len(servers))
+	for index, server := range servers {
+		addresses[index] = server.Address
+	}
+	return addresses
+}
+
+func (t *topology) listAllAddresses() []string {
+	addresses := slices.Clone(t.endpoints)
+	if m := t.clusterMap.Load(); m != nil {
+		addresses = append(addresses, listAddresses(listServers(m))...)
+	}
+	return t.shuffleDistinct(addresses)
+}
+
+func (t *topology) listChainAddresses(chain *chainView) []string {
+	addresses := listAddresses(t.clusterMap.Load().Chains[chain.id].UsableServers())
+	if projection := chain.projection.Load(); projection != nil {
+		for _, member := range projection.Members {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return t.shuffleDistinct(addresses)
+}
+
+// shuffleDistinct removes duplicates and shuffles addresses in place.
+func (t *topology) shuffleDistinct(addresses []string) []string {
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	for index := range addresses {
+		other := t.runtime.Uint64() % uint64(index+1)
+		addresses[index], addresses[other] = addresses[other], addresses[index]
+	}
+	return addresses
+}
+
+// addJitter returns a random duration between 0.75 and 1.25 times mean.
+func addJitter(runtime platform.Runtime, mean time.Duration) time.Duration {
+	return mean*3/4 + time.Duration(runtime.Uint64()%uint64(mean/2+1))
+}
+
+func (t *topology) newRequest() protocol.TopologyRequest {
+	if m := t.clusterMap.Load(); m != nil {
+		return protocol.TopologyRequest{KnownMapVersion: m.Version}
+	}
+	return protocol.TopologyRequest{}
+}
+
+// observeResponse adopts whatever is newer in the response of the server at address.
+func (t *topology) observeResponse(address string, response *protocol.TopologyResponse) error {
+	if response.Map != nil {
+		if err := response.Map.Validate(); err != nil {
+			return protocol.Errorf(ErrUnavailable, "server %s sent an invalid cluster map: %v", address, err)
+		}
+		t.observeMap(response.Map)
+	}
+	switch m := t.clusterMap.Load(); {
+	case m == nil:
+		return protocol.Errorf(ErrUnavailable, "server %s has no cluster map yet", address)
+	case m.ClusterID != response.ClusterID:
+		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, response.ClusterID, m.ClusterID)
+	}
+	t.observeProjection(response.Projection)
+	return nil
+}
+
+// observeMap adopts next if it is newer. next must be valid.
+func (t *topology) observeMap(next *cluster.Map) {
+	t.mutex.Lock()
+	current := t.clusterMap.Load()
+	isNewer := current == nil || next.ClusterID == current.ClusterID && next.Version > current.Version && len(next.Chains) >= len(current.Chains)
+	if isNewer {
+		t.clusterMap.Store(next)
+		t.nextMapRefresh = t.runtime.Now().Add(addJitter(t.runtime, mapRefreshInterval))
+	}
+	t.mutex.Unlock()
+	if isNewer {
+		t.mapPoller.notifyWatchers()
+	}
+}
+
+// observeProjection adopts next if it is newer. next may be nil.
+func (t *topology) observeProjection(next *cluster.Projection) {
+	m := t.clusterMap.Load()
+	if next == nil || m == nil || next.ClusterID != m.ClusterID {
+		return
+	}
+	if next.MapVersion > m.Version {
+		t.mapPoller.refresh()
+	}
+	if int(next.Chain) >= len(m.Chains) {
+		return
+	}
+	chain := t.findChain(next.Chain)
+	for current := chain.projection.Load(); next.Epoch > current.ID().Number; current = chain.projection.Load() {
+		if chain.projection.CompareAndSwap(current, next) {
+			chain.poller.notifyWatchers()
+		}
+	}
+}
+
+// refreshMapIfDue starts the periodic refresh, which finds chains that were added.
+func (t *topology) refreshMapIfDue(now time.Time) {
+	t.mutex.Lock()
+	isDue := now.After(t.nextMapRefresh)
+	if isDue {
+		t.nextMapRefresh = now.Add(addJitter(t.runtime, mapRefreshInterval))
+	}
+	t.mutex.Unlock()
+	if isDue {
+		t.mapPoller.refresh()
+	}
+}
+
+// waitForMap returns a cluster map with at least minimumVersion.
+func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
+	t := o.client.topology
+	start := t.runtime.Now()
+	if m := t.clusterMap.Load(); m != nil && m.Version >= minimumVersion {
+		t.refreshMapIfDue(start)
+		return m, nil
+	}
+	defer t.mapPoller.unwatch(o.signal)
+	for {
+		// Watching before loading ensures that no update is missed.
+		outcome := t.mapPoller.watch(o.signal)
+		m, now := t.clusterMap.Load(), t.runtime.Now()
+		switch cause := o.checkExpiry(now); {
+		case m != nil && m.Version >= minimumVersion:
+			return m, nil
+		case cause != nil:
+			return nil, newExpiryError(cause, outcome.err)
+		case outcome.isFatal(), m == nil && outcome.isAllRefused && now.Sub(start) >= refusalTimeout:
+			return nil, outcome.err
+		}
+		o.wait(now, now.Add(maxBackoff))
+	}
+}
+
+// waitForChain returns a cluster map that has the chain id.
+func (o *operation) waitForChain(id uint32) (*cluster.Map, error) {
+	m, err := o.waitForMap(0)
+	if err != nil || int(id) < len(m.Chains) {
+		return m, err
+	}
+	search := *o
+	search.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(unknownChainTimeout))
+	for int(id) >= len(m.Chains) {
+		next, err := search.waitForMap(m.Version + 1)
+		if err != nil {
+			// Only the registry could prove that the chain does not exist (R8).
+			return nil, protocol.Errorf(ErrUnavailable, "chain %d is not in version %d of the cluster map, which has %d chains", id, m.Version, len(m.Chains))
+		}
+		m = next
+	}
+	return m, nil
+}

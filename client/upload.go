@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/manifest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// uploadDepth is the number of blobs that one upload has in memory.
+	uploadDepth = 12
+	// bufferGrowth is the factor by which the buffer of an upload's first blob grows,
+	// so that many small uploads at once do not hold a full blob each.
+	bufferGrowth = 4
+)
+
+// PutOption changes one PutObject.
+type PutOption func(*upload)
+
+// ExpectChecksum makes PutObject fail with ErrChecksumMismatch, and create no object,
+// unless the content has the expected checksum.
+func ExpectChecksum(expected Checksum) PutOption {
+	return func(u *upload) { u.expectedChecksum = &expected }
+}
+
+// PutObject stores the content of r, of any size, as the object called name. The
+// object appears only when it is complete, and not at all if r fails. The blobs go
+// to all chains in parallel, with at most 96 MiB of buffers.
+//
+// Of several calls with one name, exactly one creates the object. The others succeed
+// if their content has the same size and checksum, and otherwise fail with ErrWritten.
+// Content whose name already exists is only compared, not uploaded.
+func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, options ...PutOption) (Object, error) {
+	if err := protocol.ValidateName(name); err != nil {
+		return Object{}, err
+	}
+	u := &upload{client: c, name: name, source: r}
+	for _, option := range options {
+		option(u)
+	}
+	defer func() { u.pending.Release() }()
+	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
+		return Object{}, err
+	}
+	if u.isExhausted {
+		// A full chain accepts only small manifests, but other chains may take the content.
+		object, err := u.commit(ctx, &manifest.Manifest{Inline: u.pending.Bytes})
+		if !errors.Is(err, ErrNoSpace) || u.summary.Size == 0 {
+			return object, err
+		}
+	}
+	switch existing, err := c.StatObject(ctx, name); {
+	case err == nil:
+		return u.compareRemainder(ctx, existing)
+	case !errors.Is(err, ErrNotFound):
+		return Object{}, err
+	}
+	root, err := u.storeBlobs(ctx)
+	if err != nil {
+		return Object{}, err
+	}
+	return u.commit(ctx, &manifest.Manifest{Root: root})
+}
+
+// upload is the state of one PutObject.
+type upload struct {
+	client           *Client
+	name             string
+	source           io.Reader
+	expectedChecksum *Checksum
+
+	// summary covers the bytes read from source so far.
+	summary     manifest.Summary
+	isExhausted bool
+	// pending holds the bytes that were read and are not stored yet. It may be nil.
+	pending *buffer.Buffer
+}
+
+// fillPending reads until u.pending has sizeBytes or the source ends.
+func (u *upload) fillPending(ctx context.Context, sizeBytes int) error {
+	if u.isExhausted {
+		return nil
+	}
+	grown, start := buffer.Get(sizeBytes), 0
+	if u.pending != nil {
+		start = copy(grown.Bytes, u.pending.Bytes)
+		u.pending.Release()
+	}
+	u.pending = grown
+	// Unlike io.ReadFull, this loop tells the end from a source that fails with
+	// io.ErrUnexpectedEOF, as a truncated HTTP body does.
+	for start < sizeBytes && !u.isExhausted {
+		if err := ctx.Err(); err != nil {
+			return newExpiryError(err, protocol.Errorf(ErrUnavailable, "upload of object %q stopped after %d bytes", u.name, u.summary.Size))
+		}
+		count, err := u.source.Read(grown.Bytes[start:])
+		if u.isExhausted = err == io.EOF; err != nil && !u.isExhausted {
+			return err
+		}
+		extendSummary(&u.summary, grown.Bytes[start:start+count])
+		start += count
+	}
+	grown.Bytes = grown.Bytes[:start]
+	return nil
+}
+
+// readBlob returns the next blob, which the caller releases, or nil at the end.
+func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
+	blobBytes := u.client.objectLayout.BlobBytes
+	for !u.isExhausted && (u.pending == nil || len(u.pending.Bytes) < blobBytes) {
+		sizeBytes := blobBytes
+		if u.pending != nil {
+			sizeBytes = min(blobBytes, bufferGrowth*len(u.pending.Bytes))
+		}
+		if err := u.fillPending(ctx, sizeBytes); err != nil {
+			return nil, err
+		}
+	}
+	blob := u.pending
+	if blob == nil || len(blob.Bytes) == 0 {
+		return nil, nil
+	}
+	u.pending = nil
+	return blob, nil
+}
+
+// storeBlobs appends the content and its index blobs, and returns the root of their tree.
+func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
+	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.Extent, error) {
+		return u.appendBlob(ctx, buffer.Copy(encoded))
+	}}
+	appends := newPipeline(ctx, u.client.runtime, uploadDepth, builder.Add)
+	defer appends.close()
+	for {
+		blob, err := u.readBlob(ctx)
+		if err != nil {
+			return manifest.Node{}, err
+		}
+		if blob == nil {
+			break
+		}
+		if err := appends.submit(func(ctx context.Context) (manifest.Extent, error) { return u.appendBlob(ctx, blob) }); err != nil {
+			return manifest.Node{}, err
+		}
+	}
+	if err := appends.drain(); err != nil {
+		return manifest.Node{}, err
+	}
+	return builder.Finish()
+}
+
+// appendBlob stores and releases blob.
+func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer) (manifest.Extent, error) {
+	defer blob.Release()
+	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: u.name}, blob, appendOptions{})
+	if err != nil {
+		return manifest.Extent{}, err
+	}
+	file, err := protocol.ParseFileName(receipt.File)
+	file.Prefix = ""
+	return manifest.Extent{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
+}
+
+// commit creates the object from m, which lacks its Summary.
+func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, error) {
+	if err := u.checkExpectedChecksum(); err != nil {
+		return Object{}, err
+	}
+	m.Summary = u.summary
+	m.UnixNanos = u.client.runtime.Now().UnixNano()
+	record := protocol.Record{Kind: protocol.KindObject, Name: u.name, Attributes: m.Append(nil)}
+	_, err := u.client.writeBytes(ctx, record, m.Encode(), appendOptions{})
+	if err == nil {
+		return newObject(u.name, m.Summary), nil
+	}
+	if !errors.Is(err, ErrWritten) {
+		return Object{}, err
+	}
+	existing, err := u.client.StatObject(ctx, u.name)
+	if err != nil {
+		return Object{}, err
+	}
+	return u.compareRemainder(ctx, existing)
+}
+
+// compareRemainder hashes the rest of the source, and returns existing if that has
+// the same content.
+func (u *upload) compareRemainder(ctx context.Context, existing Object) (Object, error) {
+	for !u.isExhausted && u.summary.Size <= uint64(existing.Size) {
+		blob, err := u.readBlob(ctx)
+		if err != nil {
+			return Object{}, err
+		}
+		blob.Release()
+	}
+	if u.isExhausted {
+		if err := u.checkExpectedChecksum(); err != nil {
+			return Object{}, err
+		}
+	}
+	if u.summary.Size != uint64(existing.Size) || u.summary.Checksum != existing.Checksum {
+		return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other content (size=%d checksum=%v)", u.name, existing.Size, existing.Checksum)
+	}
+	return existing, nil
+}
+
+func (u *upload) checkExpectedChecksum() error {
+	if u.expectedChecksum != nil && *u.expectedChecksum != u.summary.Checksum {
+		return protocol.Errorf(ErrChecksumMismatch, "content of object %q has checksum %v, expected %v", u.name, u.summary.Checksum, *u.expectedChecksum)
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// Receipt proves that a range is durable on Copies servers.
+type Receipt struct {
+	File   string `json:"file"`
+	Offset int64  `json:"offset"`
+	Length int64  `json:"length"`
+	// Checksum is zero for a reservation.
+	Checksum Checksum `json:"checksum"`
+	Copies   int      `json:"copies"`
+}
+
+// AppendOption changes one Append.
+type AppendOption func(appendOptions) appendOptions
+
+type appendOptions struct {
+	isPinned, hasKey, hasChecksum bool
+	key                           string
+	checksum                      Checksum
+}
+
+// Pinned makes an append wait for its prefix's first chain instead of moving to
+// another, so that a stall leaves no second copy.
+func Pinned() AppendOption {
+	return func(o appendOptions) appendOptions { o.isPinned = true; return o }
+}
+
+// WithIdempotencyKey makes every append of the same bytes with this prefix and key
+// return the first one's receipt, from any client and at any later time. Other bytes
+// are an error. The key selects the chain, and the append waits for it.
+func WithIdempotencyKey(key string) AppendOption {
+	return func(o appendOptions) appendOptions { o.hasKey, o.key = true, key; return o }
+}
+
+// WithChecksum makes an append fail with ErrChecksumMismatch unless its data has
+// the expected checksum.
+func WithChecksum(expected Checksum) AppendOption {
+	return func(o appendOptions) appendOptions { o.hasChecksum, o.checksum = true, expected; return o }
+}
+
+// Append stores 1 to MaxBlobBytes of data atomically, in a file under prefix. It
+// does not retain data.
+//
+// If the prefix's chain is stalled, overloaded or full, the append moves to another
+// one. The first may then hold a copy without a receipt, which Cat drops.
+func (c *Client) Append(ctx context.Context, prefix string, data []byte, options ...AppendOption) (Receipt, error) {
+	var settings appendOptions
+	for _, option := range options {
+		settings = option(settings)
+	}
+	record := protocol.Record{Kind: protocol.KindAppend, Name: prefix}
+	if settings.hasKey {
+		if settings.key == "" {
+			return Receipt{}, protocol.Errorf(ErrInvalidArgument, "the idempotency key is empty")
+		}
+		record.Key = protocol.ComputeKey(prefix, settings.key)
+	}
+	return c.writeBytes(ctx, record, data, settings)
+}
+
+// Reserve sets length bytes aside in a file under prefix, for later calls of Write.
+func (c *Client) Reserve(ctx context.Context, prefix string, length int64) (Receipt, error) {
+	if length < 0 {
+		return Receipt{}, protocol.Errorf(ErrInvalidArgument, "length %d is negative", length)
+	}
+	record := protocol.Record{Kind: protocol.KindReserve, Name: prefix, Length: uint64(length)}
+	return c.writeRecord(ctx, record, nil, appendOptions{})
+}
+
+// Write stores data atomically at offset of file, inside one reservation. It fails
+// with ErrWritten if any of those bytes is already written.
+func (c *Client) Write(ctx context.Context, file string, offset int64, data []byte) (Receipt, error) {
+	if offset < 0 {
+		return Receipt{}, protocol.Errorf(ErrInvalidArgument, "offset %d is negative", offset)
+	}
+	record := protocol.Record{Kind: protocol.KindWrite, Name: file, Offset: uint64(offset)}
+	return c.writeBytes(ctx, record, data, appendOptions{})
+}
+
+// writeBytes copies data, because an abandoned attempt may be sent after the call returns.
+func (c *Client) writeBytes(ctx context.Context, record protocol.Record, data []byte, settings appendOptions) (Receipt, error) {
+	if len(data) > MaxBlobBytes {
+		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
+	}
+	payload := buffer.Copy(data)
+	defer payload.Release()
+	return c.writeRecord(ctx, record, payload, settings)
+}
+
+// writeRecord completes record from payload, which may be nil, and stores it.
+func (c *Client) writeRecord(ctx context.Context, record protocol.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
+	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: record}, payload: payload}
+	c.sequencer.assign(&r.Record)
+	defer c.sequencer.finish(r.Request.Sequence)
+	if payload != nil {
+		r.Length, r.Checksum = uint64(len(payload.Bytes)), checksum.Compute(payload.Bytes)
+	}
+	if err := r.Validate(); err != nil {
+		return Receipt{}, err
+	}
+	if settings.hasChecksum && settings.checksum != r.Checksum {
+		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
+	}
+	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings.isPinned); err != nil {
+		return Receipt{}, reportAmbiguity(err, isAmbiguous)
+	}
+	return Receipt{r.receipt.File, int64(r.receipt.Offset), int64(r.receipt.Length), r.receipt.Checksum, r.receipt.Copies}, nil
+}
+
+func (o *operation) routeWrite(r *writeRequest, isPinned bool) (isAmbiguous bool, err error) {
+	if o.client.direct != nil {
+		return false, o.callDirect(r)
+	}
+	m, err := o.waitForMap(0)
+	switch {
+	case err != nil:
+		return false, err
+	case r.Kind == protocol.KindWrite:
+		file, _ := protocol.ParseFileName(r.Name) // Validate has parsed it.
+		return o.callChain(file.Chain, r)
+	case r.Kind == protocol.KindObject:
+		return o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(r.Name))), r)
+	case r.Key != protocol.Digest{}:
+		return o.appendKeyed(m, r)
+	}
+	ranking := o.client.router.rankChains(m, r.Name)
+	if isPinned || len(ranking) == 1 {
+		return o.callChain(ranking[0], r)
+	}
+	return o.callRanking(ranking, r)
+}
+
+// appendKeyed appends on the chain that owns r.Key. If that is full, the blob goes
+// to the key's next chain with space, and the owner binds the key to that receipt.
+func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bool, err error) {
+	call := func(chainID uint32, r *writeRequest) {
+		var mayBeStored bool
+		mayBeStored, err = o.callChain(chainID, r)
+		isAmbiguous = isAmbiguous || mayBeStored
+	}
+	owner := m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
+	if call(owner, r); !errors.Is(err, ErrNoSpace) {
+		return isAmbiguous, err
+	}
+	r.IsRedirected = true
+	for _, chainID := range placement.Rank(m.Chains, r.Key[:]) {
+		if chainID != owner && errors.Is(err, ErrNoSpace) {
+			call(chainID, r)
+		}
+	}
+	if err != nil {
+		return isAmbiguous, err
+	}
+	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
+	redirect.Kind, redirect.Name, redirect.Offset = protocol.KindRedirect, r.receipt.File, r.receipt.Offset
+	call(owner, redirect)
+	r.receipt = redirect.receipt
+	return true, err // The blob is visible even if the owner refused the redirect.
+}
+
+// writeRequest is a request that logs one record.
+type writeRequest struct {
+	protocol.WriteRequest
+	payload *buffer.Buffer
+	receipt protocol.Receipt
+	// encoding holds the encoded request without an allocation, unless its name is long.
+	encoding [160]byte
+}
+
+func (r *writeRequest) describe() (protocol.Type, *buffer.Buffer, int) {
+	return protocol.TypeWrite, r.payload, int(r.PayloadBytes())
+}
+
+func (r *writeRequest) encode(epoch cluster.EpochID, isRetry bool) []byte {
+	// Another client may have sent the same key before.
+	r.Epoch, r.IsRetry = epoch, isRetry || r.Key != protocol.Digest{}
+	return r.WriteRequest.Append(r.encoding[:0])
+}
+
+func (r *writeRequest) accept(body *buffer.Buffer) error {
+	defer body.Release()
+	if err := r.receipt.Decode(body.Bytes); err != nil {
+		return protocol.Errorf(ErrUnavailable, "%s", protocol.AsError(err).Message)
+	}
+	if !r.matchesReceipt() {
+		return protocol.Errorf(ErrUnavailable, "receipt %+v does not match the request with name=%q length=%d checksum=%v",
+			r.receipt, r.Name, r.Length, r.Checksum)
+	}
+	return nil
+}
+
+func (r *writeRequest) matchesReceipt() bool {
+	receipt := &r.receipt
+	if receipt.Length != r.Length || receipt.Checksum != r.Checksum || protocol.ValidateRange(receipt.Offset, receipt.Length) != nil {
+		return false
+	}
+	prefix, _ := protocol.SplitFileName(receipt.File)
+	switch r.Kind {
+	case protocol.KindAppend, protocol.KindReserve:
+		return prefix == r.Name
+	case protocol.KindRedirect:
+		// The owner returns the first receipt that was bound to the key.
+		expectedPrefix, _ := protocol.SplitFileName(r.Name)
+		return prefix == expectedPrefix
+	}
+	return receipt.File == r.Name && receipt.Offset == r.Offset
+}

@@ -1,0 +1,72 @@
+package placement
+
+import "time"
+
+const (
+	minStallTimeout = 100 * time.Millisecond
+	maxStallTimeout = 3 * time.Second
+	// latencyMultiple keeps the timeout above the latency tail of a saturated chain.
+	latencyMultiple = 4
+	// nanosecondsPerByte extends the timeout by a blob's transfer time at 50 MB/s.
+	nanosecondsPerByte = 20
+)
+
+// StallTimer estimates how long an append may take before its chain counts as
+// stalled. The zero value is ready for use. It is not safe for concurrent use.
+type StallTimer struct {
+	// smallLatency and largeLatency are moving averages, and zero before the first sample.
+	smallLatency, largeLatency time.Duration
+}
+
+func (t *StallTimer) selectAverage(sizeBytes int) *time.Duration {
+	if sizeBytes >= LargeBlobBytes {
+		return &t.largeLatency
+	}
+	return &t.smallLatency
+}
+
+// Timeout returns the stall timeout for a blob of sizeBytes.
+func (t *StallTimer) Timeout(sizeBytes int) time.Duration {
+	adaptive := latencyMultiple * max(t.smallLatency, *t.selectAverage(sizeBytes))
+	return min(max(adaptive, minStallTimeout), maxStallTimeout) + time.Duration(sizeBytes)*nanosecondsPerByte
+}
+
+// Observe records the latency of a successful attempt. A sample counts for at most
+// twice the timeout, so that one pause does not hide the next.
+func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
+	latency = min(latency, 2*t.Timeout(sizeBytes))
+	if average := t.selectAverage(sizeBytes); *average == 0 {
+		*average = latency / 2
+	} else {
+		*average += (latency - *average) / 8
+	}
+}
+
+const (
+	budgetCapacity = 8
+	// Sustained moves are limited to one per 10 receipts and one per 2 seconds.
+	tokensPerReceipt = 0.1
+	tokensPerSecond  = 0.5
+)
+
+// RetryBudget limits how often a client gives up on a slow or overloaded chain, so
+// that overload cannot amplify itself. The zero value is a full budget. It is not
+// safe for concurrent use.
+type RetryBudget struct {
+	spentTokens float64
+	refillTime  time.Time
+}
+
+// Deposit credits one receipt.
+func (b *RetryBudget) Deposit() { b.spentTokens = max(0, b.spentTokens-tokensPerReceipt) }
+
+// Withdraw takes one token, or returns false if there is none.
+func (b *RetryBudget) Withdraw(now time.Time) bool {
+	b.spentTokens = max(0, b.spentTokens-tokensPerSecond*now.Sub(b.refillTime).Seconds())
+	b.refillTime = now
+	if b.spentTokens+1 > budgetCapacity {
+		return false
+	}
+	b.spentTokens++
+	return true
+}
