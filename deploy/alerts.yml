@@ -1,0 +1,100 @@
+# Example Prometheus alert rules. They assume a scrape job called "chainstore".
+# docs/monitoring.md describes the metrics, and docs/runbook.md the responses.
+#
+# A server outside the current epoch reports a stale projection, so rules about
+# a chain count only the servers with chainstore_serving == 1.
+groups:
+  - name: chainstore
+    rules:
+      - alert: ChainstoreServerDown
+        expr: up{job="chainstore"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: ChainstoreChainUnavailable
+        # The range vector keeps a chain whose servers have all stopped answering.
+        expr: >
+          count by (chain) (last_over_time(chainstore_chain_epoch[1h]))
+          unless on (chain) chainstore_serving == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server of chain {{ $labels.chain }} is serving."
+
+      - alert: ChainstoreChainReadOnly
+        expr: max by (chain) (chainstore_chain_members and on (instance) chainstore_serving == 1) < 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Chain {{ $labels.chain }} has one member and accepts no writes."
+
+      - alert: ChainstoreChainBelowThreeCopies
+        expr: >
+          min by (chain) (
+            (chainstore_chain_members - chainstore_chain_repairing_members)
+            and on (instance) chainstore_serving == 1
+          ) < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chain {{ $labels.chain }} has {{ $value }} complete copies."
+
+      - alert: ChainstoreProvisionalSeal
+        expr: max by (chain) (chainstore_chain_provisional_seals and on (instance) chainstore_serving == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Chain {{ $labels.chain }} cannot prove absence, so listings and new objects fail."
+          description: "`chainstore status` names the servers that were not heard and the command that makes the seal final."
+
+      - alert: ChainstoreRepairBacklog
+        expr: >
+          chainstore_missing_bytes > 0
+          and chainstore_missing_bytes / rate(chainstore_repaired_bytes_total[15m]) > 24 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} lacks {{ $value | humanize1024 }}B, and repair is stalled or needs more than a day."
+
+      - alert: ChainstoreChecksumErrors
+        expr: increase(chainstore_checksum_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Scrubbing or reads found damaged data on {{ $labels.server }}."
+
+      - alert: ChainstoreDiskFailed
+        expr: chainstore_disk_up == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.disk }} ({{ $labels.path }}) of {{ $labels.server }} has failed or is missing."
+
+      - alert: ChainstoreDiskSpaceLow
+        # A server spreads segments over its disks, so their sum is what runs out.
+        expr: sum by (server) (chainstore_disk_available_bytes) / sum by (server) (chainstore_disk_size_bytes) < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} of its space left."
+
+      - alert: ChainstoreServerFull
+        expr: chainstore_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} is full, so chain {{ $labels.chain }} refuses blobs."
+
+      - alert: ChainstoreCertificateExpiring
+        expr: chainstore_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.server }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: ChainstoreAlarm
+        expr: chainstore_alarms > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} needs an operator. `chainstore status` prints the alarm."
