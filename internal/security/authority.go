@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -77,7 +78,7 @@ func CreateAuthority(directory, clusterID string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("sign CA certificate of cluster %q: %w", clusterID, err)
 	}
-	if err := createSecretDirectory(directory); err != nil {
+	if err := CreateSecretDirectory(directory); err != nil {
 		return nil, err
 	}
 	err = errors.Join(
@@ -139,7 +140,7 @@ func (a *Authority) IssueNode(directory, name string, hosts []string, kind NodeK
 	if err != nil {
 		return err
 	}
-	if err := createSecretDirectory(directory); err != nil {
+	if err := CreateSecretDirectory(directory); err != nil {
 		return err
 	}
 	err = errors.Join(
@@ -179,4 +180,10 @@ func (a *Authority) writeKeyPair(directory string, template *x509.Certificate, e
 		return fmt.Errorf("sign certificate of %q: %w", template.Subject.CommonName, err)
 	}
 	return WriteSecretFile(filepath.Join(directory, NodeFileName), append(encodeBlock(certificateBlockType, certificate), encodePrivateKey(key)...))
+}
+
+// HasCertificate reports whether directory holds a node certificate that names hosts.
+func HasCertificate(directory string, hosts []string) bool {
+	certificate, err := readCertificate(filepath.Join(directory, NodeFileName))
+	return err == nil && !slices.ContainsFunc(hosts, func(host string) bool { return certificate.VerifyHostname(host) != nil })
 }

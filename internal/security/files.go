@@ -71,7 +71,8 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-func createSecretDirectory(directory string) error {
+// CreateSecretDirectory creates directory, if necessary, and sets its mode to 0700.
+func CreateSecretDirectory(directory string) error {
 	if err := os.MkdirAll(directory, secretDirectoryMode); err != nil {
 		return err
 	}
