@@ -3,6 +3,26 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/ordering"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	// deduplicationWindow is the number of blobs whose copies Cat drops without a search.
+	deduplicationWindow = 1 << 17
+	// catBatchBlobs bounds the blobs of a batch, whose bytes are bounded by maxPieceBytes.
+	catBatchBlobs = 4096
+	// catDepth batches are in flight, each with up to catBatchConcurrency requests.
+	catDepth            = 8
+	catBatchConcurrency = 16
+
+	minFollowInterval = 20 * time.Millisecond
+	maxFollowInterval = 500 * time.Millisecond
+	// followIdleRatio bounds the share of time that an idle Follow spends scanning.
+	followIdleRatio = 4
 )
 
 // Blob is the data of one Append or Write.
@@ -18,10 +38,132 @@ type CatOption func(*catOptions)
 
 type catOptions struct{ isFollowing bool }
 
-// Follow makes Cat wait for new blobs until its context ends.
+// Follow makes Cat go on with new blobs. The iteration then ends only with an error,
+// which wraps the context's error once that has ended.
 func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 
-// Cat returns the blobs of exactly prefix.
+// Cat returns the blobs of exactly prefix, each once, in each writer's order. Different
+// writers are interleaved by the heads' clocks. It includes every blob that had its
+// receipt before the call, and never a blob without those that its writer had stored
+// before sending it. It fails if any chain is unreadable.
+//
+// Cat sorts the blobs that are already stored in memory, at about 100 bytes each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	return iterate(func(emit func(Blob) error) error { return ErrUnavailable })
+	var settings catOptions
+	for _, option := range options {
+		option(&settings)
+	}
+	return iterate(func(emit func(Blob) error) error {
+		if err := protocol.ValidateName(prefix); err != nil {
+			return err
+		}
+		if c.direct != nil {
+			return protocol.Errorf(ErrInvalidArgument, "prefix %q spans chains, and a Direct view has one server", prefix)
+		}
+		scanner, merger := newPrefixScanner(c, prefix), ordering.NewMerger(deduplicationWindow)
+		for scanCount, interval := 1, minFollowInterval; ; scanCount++ {
+			start := c.runtime.Now()
+			found, err := scanner.scan(ctx, merger.IsUndecidable)
+			if err != nil {
+				return err
+			}
+			scanTime := c.runtime.Now().Sub(start)
+			if err := c.readBlobs(ctx, merger.Advance(found), emit); err != nil {
+				return err
+			}
+			var delay time.Duration
+			switch {
+			case !settings.isFollowing && (scanCount == 2 || !merger.HasPending()):
+				return nil
+			case !merger.HasPending():
+				delay, interval = max(interval, followIdleRatio*scanTime), min(2*interval, maxFollowInterval)
+			case scanCount > 1:
+				delay, interval = minFollowInterval, minFollowInterval
+			}
+			if err := c.sleep(ctx, delay); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// sleep waits for duration, which Config.Timeout does not limit.
+func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
+	o := c.startOperation(ctx)
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		o.deadline = o.deadline.Add(duration)
+	}
+	if cause := o.pause(duration); cause != nil {
+		return newExpiryError(cause, protocol.Errorf(ErrUnavailable, "stopped waiting for blobs"))
+	}
+	return nil
+}
+
+// readBlobs emits the data of records in order, and fetches it ahead in batches.
+func (c *Client) readBlobs(ctx context.Context, records []ordering.Record, emit func(Blob) error) error {
+	batches := newPipeline(ctx, c.runtime, catDepth, func(blobs []Blob) error {
+		for _, blob := range blobs {
+			if err := emit(blob); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	defer batches.close()
+	for len(records) > 0 {
+		count, sizeBytes := 1, records[0].Length
+		for ; count < min(len(records), catBatchBlobs) && sizeBytes+records[count].Length <= maxPieceBytes; count++ {
+			sizeBytes += records[count].Length
+		}
+		batch := records[:count]
+		records = records[count:]
+		if err := batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, batch) }); err != nil {
+			return err
+		}
+	}
+	return batches.drain()
+}
+
+// readBatch returns the verified blobs of records, with one request per contiguous run.
+func (c *Client) readBatch(ctx context.Context, records []ordering.Record) ([]Blob, error) {
+	runs, blobs := groupContiguous(records), make([]Blob, len(records))
+	return blobs, runParallel(ctx, c.runtime, len(runs), catBatchConcurrency, func(ctx context.Context, runIndex int) error {
+		run := runs[runIndex]
+		first, last := &records[run[0]], &records[run[len(run)-1]]
+		whole, err := parseFileRange(first.File, int64(first.Offset), int64(last.Offset+last.Length-first.Offset))
+		if err != nil {
+			return err
+		}
+		// The blobs share this buffer, which is left to the garbage collector.
+		piece, err := c.readPiece(ctx, whole)
+		if err != nil {
+			return err
+		}
+		for _, index := range run {
+			r := &records[index]
+			data := slices.Clip(piece.Bytes[r.Offset-first.Offset:][:r.Length])
+			if err := verifyBlob(r.File, r.Offset, data, r.Checksum); err != nil {
+				return err
+			}
+			blobs[index] = Blob{r.File, int64(r.Offset), data}
+		}
+		return nil
+	})
+}
+
+// groupContiguous partitions the indexes of records into runs without a gap in one file.
+func groupContiguous(records []ordering.Record) (runs [][]int) {
+	indexes := make([]int, len(records))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return ordering.CompareLocations(records[a], records[b]) })
+	start := 0
+	for end := 1; end <= len(indexes); end++ {
+		previous := &records[indexes[end-1]]
+		if end == len(indexes) || records[indexes[end]].File != previous.File || records[indexes[end]].Offset != previous.Offset+previous.Length {
+			runs, start = append(runs, indexes[start:end]), end
+		}
+	}
+	return runs
 }

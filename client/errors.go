@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
@@ -62,9 +63,8 @@ func isCredentialFailure(err error) bool {
 	if _, hasCode := errors.AsType[*Error](err); hasCode {
 		return false
 	}
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
-	return isUntrusted || isPlaintext || strings.Contains(err.Error(), "remote error: tls: ")
+	return platform.IsCertificateError(err) || isPlaintext || strings.Contains(err.Error(), "remote error: tls: ")
 }
 
 // isRetryable reports whether the same request may succeed later.

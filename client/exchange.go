@@ -215,7 +215,7 @@ func (o *operation) callChain(chainID uint32, r request) (isAmbiguous bool, err 
 	if c.direct != nil {
 		return false, o.callDirect(r)
 	}
-	if _, err := o.waitForChain(chainID); err != nil {
+	if _, err := o.findMapWithChain(uint64(chainID)); err != nil {
 		return false, err
 	}
 	e := o.newExchange(c.topology.findChain(chainID), r)

@@ -101,10 +101,10 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	return &ObjectReader{Object: newObject(name, decoded.Summary), client: c, manifest: decoded}, nil
 }
 
-// WriteRange writes length bytes at offset to w, with parallel requests and at most
-// 64 MiB of buffers. The range must lie within the object and may be empty. If it is
+// WriteRange writes length bytes at offset to w, with parallel requests and bounded
+// memory. The range must lie within the object and may be empty. If it is
 // the whole object, the last bytes are written only after its checksum has matched.
-func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, length int64) error {
+func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, length int64, options ...TransferOption) error {
 	size := int64(r.manifest.Size)
 	if offset < 0 || length < 0 || offset > size || length > size-offset {
 		return protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is outside object %q of %d bytes", offset, length, r.Name, size)
@@ -119,7 +119,7 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 	if r.manifest.Root.Height == 0 {
 		return deliver(r.manifest.Inline[offset : offset+length])
 	}
-	stream := r.client.newReadStream(ctx, deliver)
+	stream := r.client.newReadStream(ctx, uint64(length), options, deliver)
 	defer stream.close()
 	loadIndex := func(extent manifest.Extent) ([]byte, error) { return r.loadIndex(ctx, extent) }
 	content := rangeset.Range{Start: uint64(offset), End: uint64(offset + length)}

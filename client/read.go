@@ -12,13 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
-const (
-	// pieceBytes is the size of the requests into which a long read is split.
-	pieceBytes = 4 << 20
-	// readDepth is the number of pieces that one long read has in flight.
-	readDepth = 12
-)
-
 // Read returns length bytes at offset of file. The range may span blobs. If any of
 // its bytes is not written, Read fails with ErrUnwritten.
 func (c *Client) Read(ctx context.Context, file string, offset, length int64) ([]byte, error) {
@@ -26,7 +19,7 @@ func (c *Client) Read(ctx context.Context, file string, offset, length int64) ([
 	if err != nil {
 		return nil, err
 	}
-	if length <= pieceBytes {
+	if length <= MaxBlobBytes {
 		piece, err := c.readPiece(ctx, whole)
 		if err != nil {
 			return nil, err
@@ -35,13 +28,13 @@ func (c *Client) Read(ctx context.Context, file string, offset, length int64) ([
 		return bytes.Clone(piece.Bytes), nil
 	}
 	// The check keeps a mistaken length from causing a huge allocation.
-	if err := c.checkLongRange(ctx, whole); err != nil {
+	if err := c.checkRange(ctx, whole); err != nil {
 		return nil, err
 	}
 	data := make([]byte, length)
-	err = runParallel(ctx, c.runtime, int((length-1)/pieceBytes+1), readDepth, func(ctx context.Context, index int) error {
-		start := uint64(index) * pieceBytes
-		piece, err := c.readPiece(ctx, whole.slicePiece(start))
+	err = runParallel(ctx, c.runtime, int((length-1)/maxPieceBytes+1), maxReadDepth, func(ctx context.Context, index int) error {
+		start := uint64(index) * maxPieceBytes
+		piece, err := c.readPiece(ctx, whole.slice(start, maxPieceBytes))
 		if err == nil {
 			copy(data[start:], piece.Bytes)
 			piece.Release()
@@ -66,20 +59,20 @@ func (c *Client) ReadReceipt(ctx context.Context, receipt Receipt) ([]byte, erro
 	return data, nil
 }
 
-// ReadTo writes a range of any length to w, with parallel requests and at most
-// 64 MiB of buffers. It writes nothing if the range is not wholly written.
-func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, length int64) error {
+// ReadTo writes a range of any length to w, with parallel requests and bounded memory.
+// It writes nothing if the range is not wholly written.
+func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, length int64, options ...TransferOption) error {
 	whole, err := parseFileRange(file, offset, length)
 	if err != nil {
 		return err
 	}
-	if length > pieceBytes {
+	stream := c.newReadStream(ctx, whole.length, options, func(data []byte) error { return writeAll(w, data) })
+	defer stream.close()
+	if whole.length > stream.pieceBytes {
 		if err := c.checkRange(ctx, whole); err != nil {
 			return err
 		}
 	}
-	stream := c.newReadStream(ctx, func(data []byte) error { return writeAll(w, data) })
-	defer stream.close()
 	if err := stream.submitRange(whole); err != nil {
 		return err
 	}
@@ -100,14 +93,6 @@ func (c *Client) checkRange(ctx context.Context, r fileRange) error {
 	return err
 }
 
-// checkLongRange is checkRange for a range that exceeds one blob.
-func (c *Client) checkLongRange(ctx context.Context, r fileRange) error {
-	if r.length <= MaxBlobBytes {
-		return nil
-	}
-	return c.checkRange(ctx, r)
-}
-
 // readPiece returns a verified range of at most MaxBlobBytes. The caller releases it.
 func (c *Client) readPiece(ctx context.Context, r fileRange) (*buffer.Buffer, error) {
 	request := r.newRequest(protocol.ReadData)
@@ -122,14 +107,6 @@ func verifyBlob(file string, offset uint64, data []byte, expected Checksum) erro
 	return nil
 }
 
-func writeAll(w io.Writer, data []byte) error {
-	count, err := w.Write(data)
-	if err == nil && count < len(data) {
-		return io.ErrShortWrite
-	}
-	return err
-}
-
 // fileRange is a valid range of a file on a chain.
 type fileRange struct {
 	file           string
@@ -137,48 +114,29 @@ type fileRange struct {
 	offset, length uint64
 }
 
+// parseFileRange validates the arguments of a read.
 func parseFileRange(file string, offset, length int64) (fileRange, error) {
-	name, err := protocol.ParseFileName(file)
-	if err != nil {
-		return fileRange{}, err
-	}
 	if offset < 0 || length < 0 {
 		return fileRange{}, protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is negative", offset, length)
 	}
-	return fileRange{file, name.Chain, uint64(offset), uint64(length)}, protocol.ValidateRange(uint64(offset), uint64(length))
+	if err := protocol.ValidateRange(uint64(offset), uint64(length)); err != nil {
+		return fileRange{}, err
+	}
+	name, err := protocol.ParseFileName(file)
+	if err != nil {
+		// No server can have written a file with a malformed name.
+		return fileRange{}, protocol.Errorf(ErrUnwritten, "%s", protocol.AsError(err).Message)
+	}
+	return fileRange{file, name.Chain, uint64(offset), uint64(length)}, nil
 }
 
-// slicePiece returns up to pieceBytes of r, beginning start bytes into it.
-func (r fileRange) slicePiece(start uint64) fileRange {
-	return fileRange{r.file, r.chain, r.offset + start, min(pieceBytes, r.length-start)}
+// slice returns up to length bytes of r, beginning start bytes into it.
+func (r fileRange) slice(start, length uint64) fileRange {
+	return fileRange{r.file, r.chain, r.offset + start, min(length, r.length-start)}
 }
 
 func (r fileRange) newRequest(mode protocol.ReadMode) *readRequest {
 	return &readRequest{ReadRequest: protocol.ReadRequest{Mode: mode, Name: r.file, Offset: r.offset, Length: r.length}}
-}
-
-// readStream fetches ranges in parallel pieces and delivers their bytes in order.
-type readStream struct {
-	*pipeline[*buffer.Buffer]
-	client *Client
-}
-
-// newReadStream returns a stream that calls deliver, which must not retain data.
-func (c *Client) newReadStream(ctx context.Context, deliver func(data []byte) error) readStream {
-	return readStream{newPipeline(ctx, c.runtime, readDepth, func(piece *buffer.Buffer) error {
-		defer piece.Release()
-		return deliver(piece.Bytes)
-	}), c}
-}
-
-func (s readStream) submitRange(r fileRange) error {
-	for start := uint64(0); start < r.length; start += pieceBytes {
-		piece := r.slicePiece(start)
-		if err := s.submit(func(ctx context.Context) (*buffer.Buffer, error) { return s.client.readPiece(ctx, piece) }); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // readRequest is a request for a range or a manifest.

@@ -164,31 +164,37 @@ func (c *Client) ClusterMap(ctx context.Context) (*ClusterMap, error) {
 	if _, err := o.waitForMap(0); err != nil {
 		return nil, err
 	}
-	var err error
+	m, _, err := o.sampleMap()
+	return m, err
+}
+
+// sampleMap refreshes the cluster map from the first sample of servers in which any
+// responds. isConfirmed is true if most of that sample did.
+func (o *operation) sampleMap() (m *cluster.Map, isConfirmed bool, err error) {
+	c := o.client
 	for addresses := range slices.Chunk(c.topology.listAllAddresses(), mapSampleSize) {
-		if err = findSurveyFailure(o.surveyTopology(addresses)); err == nil {
-			return c.topology.clusterMap.Load(), nil
+		results := o.surveyTopology(addresses)
+		if err = findSurveyFailure(results); err == nil {
+			responses := slices.DeleteFunc(results, func(result surveyResult[protocol.TopologyResponse]) bool { return result.err != nil })
+			return c.topology.clusterMap.Load(), 2*len(responses) > len(addresses), nil
 		}
 		if o.checkExpiry(c.runtime.Now()) != nil {
 			break
 		}
 	}
-	return nil, err
+	return nil, false, err
 }
 
 // Epochs returns the projections of a chain, oldest first, from the responding server
 // that has the most.
 func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
-	o := c.startOperation(ctx)
-	m, err := o.waitForMap(0)
-	if err == nil && chain >= len(m.Chains) {
-		m, err = c.ClusterMap(ctx)
+	if chain < 0 {
+		return nil, protocol.Errorf(ErrInvalidArgument, "chain %d is negative", chain)
 	}
+	o := c.startOperation(ctx)
+	m, err := o.findMapWithChain(uint64(chain))
 	if err != nil {
 		return nil, err
-	}
-	if chain < 0 || chain >= len(m.Chains) {
-		return nil, protocol.Errorf(ErrInvalidArgument, "chain is %d, expected 0 to %d", chain, len(m.Chains)-1)
 	}
 	addresses := c.topology.listChainAddresses(c.topology.findChain(uint32(chain)))
 	history := []*Projection{}

@@ -16,8 +16,6 @@ const (
 	mapRefreshInterval = time.Minute
 	// refusalTimeout ends the first discovery if every endpoint refuses connections.
 	refusalTimeout = 2 * time.Second
-	// unknownChainTimeout bounds the search for a map that has a given chain.
-	unknownChainTimeout = 2 * time.Second
 )
 
 // topology caches the cluster map and the projections of the chains in use. Both
@@ -211,21 +209,19 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 	}
 }
 
-// waitForChain returns a cluster map that has the chain id.
-func (o *operation) waitForChain(id uint32) (*cluster.Map, error) {
+// findMapWithChain returns a cluster map that has the chain id.
+func (o *operation) findMapWithChain(id uint64) (*cluster.Map, error) {
 	m, err := o.waitForMap(0)
-	if err != nil || int(id) < len(m.Chains) {
+	if err != nil || id < uint64(len(m.Chains)) {
 		return m, err
 	}
-	search := *o
-	search.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(unknownChainTimeout))
-	for int(id) >= len(m.Chains) {
-		next, err := search.waitForMap(m.Version + 1)
-		if err != nil {
-			// Only the registry could prove that the chain does not exist (R8).
-			return nil, protocol.Errorf(ErrUnavailable, "chain %d is not in version %d of the cluster map, which has %d chains", id, m.Version, len(m.Chains))
-		}
-		m = next
+	m, isConfirmed, err := o.sampleMap()
+	if err != nil || id < uint64(len(m.Chains)) {
+		return m, err
 	}
-	return m, nil
+	code := ErrUnavailable
+	if isConfirmed {
+		code = ErrInvalidArgument
+	}
+	return nil, protocol.Errorf(code, "chain %d is not in version %d of the cluster map, which has chains 0 to %d", id, m.Version, len(m.Chains)-1)
 }

@@ -11,25 +11,30 @@ import (
 )
 
 const (
-	// uploadDepth is the number of blobs that one upload has in memory.
-	uploadDepth = 12
+	// An upload divides its memory among minUploadDepth to maxUploadDepth blobs.
+	minUploadDepth = 4
+	maxUploadDepth = 64
 	// bufferGrowth is the factor by which the buffer of an upload's first blob grows,
 	// so that many small uploads at once do not hold a full blob each.
 	bufferGrowth = 4
 )
 
-// PutOption changes one PutObject.
-type PutOption func(*upload)
+// PutOption changes one PutObject. A TransferOption is also a PutOption.
+type PutOption interface{ applyToUpload(*upload) }
+
+func (o TransferOption) applyToUpload(u *upload) { u.bufferBytes = max(o.bufferBytes, minBufferBytes) }
+
+type checksumOption struct{ expected Checksum }
+
+func (o checksumOption) applyToUpload(u *upload) { u.expectedChecksum = &o.expected }
 
 // ExpectChecksum makes PutObject fail with ErrChecksumMismatch, and create no object,
 // unless the content has the expected checksum.
-func ExpectChecksum(expected Checksum) PutOption {
-	return func(u *upload) { u.expectedChecksum = &expected }
-}
+func ExpectChecksum(expected Checksum) PutOption { return checksumOption{expected} }
 
 // PutObject stores the content of r, of any size, as the object called name. The
 // object appears only when it is complete, and not at all if r fails. The blobs go
-// to all chains in parallel, with at most 96 MiB of buffers.
+// to all chains in parallel, with bounded memory.
 //
 // Of several calls with one name, exactly one creates the object. The others succeed
 // if their content has the same size and checksum, and otherwise fail with ErrWritten.
@@ -38,9 +43,9 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 	if err := protocol.ValidateName(name); err != nil {
 		return Object{}, err
 	}
-	u := &upload{client: c, name: name, source: r}
+	u := &upload{client: c, name: name, source: r, bufferBytes: defaultBufferBytes}
 	for _, option := range options {
-		option(u)
+		option.applyToUpload(u)
 	}
 	defer func() { u.pending.Release() }()
 	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
@@ -72,6 +77,7 @@ type upload struct {
 	name             string
 	source           io.Reader
 	expectedChecksum *Checksum
+	bufferBytes      int
 
 	// summary covers the bytes read from source so far.
 	summary     manifest.Summary
@@ -108,9 +114,13 @@ func (u *upload) fillPending(ctx context.Context, sizeBytes int) error {
 	return nil
 }
 
+func (u *upload) selectBlobBytes() int {
+	return min(u.client.objectLayout.BlobBytes, u.bufferBytes/minUploadDepth/protocol.BlockBytes*protocol.BlockBytes)
+}
+
 // readBlob returns the next blob, which the caller releases, or nil at the end.
 func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
-	blobBytes := u.client.objectLayout.BlobBytes
+	blobBytes := u.selectBlobBytes()
 	for !u.isExhausted && (u.pending == nil || len(u.pending.Bytes) < blobBytes) {
 		sizeBytes := blobBytes
 		if u.pending != nil {
@@ -133,7 +143,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.Extent, error) {
 		return u.appendBlob(ctx, buffer.Copy(encoded))
 	}}
-	appends := newPipeline(ctx, u.client.runtime, uploadDepth, builder.Add)
+	appends := newPipeline(ctx, u.client.runtime, min(u.bufferBytes/u.selectBlobBytes(), maxUploadDepth), builder.Add)
 	defer appends.close()
 	for {
 		blob, err := u.readBlob(ctx)

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"io"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+)
+
+const (
+	defaultBufferBytes = 96 << 20
+	minBufferBytes     = 1 << 20
+
+	// A long read is split into pieces that grow from minPieceBytes to maxPieceBytes.
+	minPieceBytes = 128 << 10
+	maxPieceBytes = 4 << 20
+	// maxReadDepth bounds the pieces that one long read has in flight.
+	maxReadDepth = 12
+)
+
+// TransferOption changes one ReadTo, WriteRange or PutObject.
+type TransferOption struct{ bufferBytes int }
+
+// BufferBytes bounds the data that a transfer holds in memory. The default is 96 MiB
+// and the minimum 1 MiB. A lower bound means smaller requests and fewer in flight.
+func BufferBytes(limit int) TransferOption { return TransferOption{max(limit, minBufferBytes)} }
+
+func selectBufferBytes(options []TransferOption) int {
+	if len(options) == 0 {
+		return defaultBufferBytes
+	}
+	return max(options[len(options)-1].bufferBytes, minBufferBytes)
+}
+
+// readStream fetches ranges in parallel pieces and delivers their bytes in order. Its
+// read-ahead starts small and grows as the destination takes data, because tools such
+// as samtools ask for the rest of a file and then read only a little of it.
+type readStream struct {
+	*pipeline[*buffer.Buffer]
+	client *Client
+	// pieceBytes is the size of the next piece, and doubles up to pieceLimit.
+	pieceBytes, pieceLimit uint64
+}
+
+// newReadStream returns a stream of totalBytes. deliver must not retain data.
+func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options []TransferOption, deliver func(data []byte) error) *readStream {
+	bufferBytes := selectBufferBytes(options)
+	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, maxPieceBytes)
+	depthLimit := min(bufferBytes/pieceLimit, maxReadDepth)
+	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit)}
+	if totalBytes <= s.pieceLimit {
+		s.pieceBytes = s.pieceLimit
+	}
+	s.pipeline = newPipeline(ctx, c.runtime, 3, func(piece *buffer.Buffer) error {
+		defer piece.Release()
+		s.depth = min(s.depth+1, depthLimit)
+		return deliver(piece.Bytes)
+	})
+	return s
+}
+
+func (s *readStream) submitRange(r fileRange) error {
+	for start := uint64(0); start < r.length; {
+		piece := r.slice(start, s.pieceBytes)
+		start, s.pieceBytes = start+piece.length, min(2*s.pieceBytes, s.pieceLimit)
+		if err := s.submit(func(ctx context.Context) (*buffer.Buffer, error) { return s.client.readPiece(ctx, piece) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeAll(w io.Writer, data []byte) error {
+	count, err := w.Write(data)
+	if err == nil && count < len(data) {
+		return io.ErrShortWrite
+	}
+	return err
+}
