@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/access"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// authorizeRequest checks that the caller has permission and sets x.principal.
+func (h *handler) authorizeRequest(x *exchange, permission access.Permission) (err error) {
+	// A browser attaches Basic credentials to requests that other origins start,
+	// so this check matters with tokens too.
+	if err := h.crossOrigin.Check(x.request); err != nil {
+		return protocol.Errorf(protocol.PermissionDenied, "%v", err)
+	}
+	if h.VerifyToken == nil {
+		x.principal = access.Principal{Role: access.RoleAdmin}
+		return checkRebinding(x.request)
+	}
+
+	token := readToken(x.request)
+	if token == "" {
+		return protocol.Errorf(protocol.Unauthenticated, `send a token as "Authorization: Bearer TOKEN" or as the Basic password`)
+	}
+	if x.principal, err = h.VerifyToken(token); err != nil {
+		return protocol.Errorf(protocol.Unauthenticated, "%s", protocol.AsError(err).Message)
+	}
+	x.reauthorize = func() error {
+		clusterMap := h.ClusterMap()
+		if clusterMap == nil {
+			return protocol.Errorf(protocol.Unavailable, "the server has no cluster map yet, so it cannot check for revocation")
+		}
+		return x.principal.Authorize(permission, clusterMap.RevokedTokens)
+	}
+	return x.reauthorize()
+}
+
+// readToken returns the Bearer token or the Basic password of request, or "".
+func readToken(request *http.Request) string {
+	if _, password, isBasic := request.BasicAuth(); isBasic {
+		return password
+	}
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// checkRebinding refuses a browser's write to a loopback listener under a DNS
+// name. A site that points its own name at 127.0.0.1 passes every same-origin check.
+func checkRebinding(request *http.Request) error {
+	if request.Header.Get("Origin") == "" {
+		return nil
+	}
+	local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	host := (&url.URL{Host: request.Host}).Hostname()
+	if local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
+		return protocol.Errorf(protocol.PermissionDenied, "a browser must address a cluster without credentials as localhost or by IP address, not as %.300q", host)
+	}
+	return nil
+}
