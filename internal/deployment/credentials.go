@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/chainstore/internal/access"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/security"
 )
 
@@ -137,4 +138,22 @@ func (d Directory) ListTokens() ([]security.Claims, error) {
 		tokens = append(tokens, claims)
 	}
 	return tokens, nil
+}
+
+// LoadRegistryConfig returns what an operator needs to connect to the registry.
+func (d Directory) LoadRegistryConfig() (etcdregistry.Config, error) {
+	inventory, err := d.ReadInventory()
+	if err != nil {
+		return etcdregistry.Config{}, err
+	}
+	config := etcdregistry.Config{Endpoints: inventory.Registry.Endpoints, ClusterID: inventory.ClusterID}
+	switch registry := inventory.Registry; {
+	case registry.CAFile != "":
+		config.TLS, err = security.LoadMutualTLS(registry.CAFile, registry.CertFile, registry.KeyFile)
+	case len(registry.Nodes) > 0 && !inventory.IsInsecure:
+		operator := d.OperatorDirectory()
+		keyPairFile := filepath.Join(operator, security.NodeFileName)
+		config.TLS, err = security.LoadMutualTLS(filepath.Join(operator, security.CAFileName), keyPairFile, keyPairFile)
+	}
+	return config, err
 }

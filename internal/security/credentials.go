@@ -143,6 +143,20 @@ func LoadClientTLS(caFile string) (*tls.Config, error) {
 	return newTLSConfig(roots), nil
 }
 
+// LoadMutualTLS is LoadClientTLS with a client certificate, which is read once.
+func LoadMutualTLS(caFile, certificateFile, keyFile string) (*tls.Config, error) {
+	config, err := LoadClientTLS(caFile)
+	if err != nil {
+		return nil, err
+	}
+	keyPair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s: %w", certificateFile, keyFile, err)
+	}
+	config.Certificates = []tls.Certificate{keyPair}
+	return config, nil
+}
+
 func newTLSConfig(roots *x509.CertPool) *tls.Config {
 	return &tls.Config{
 		RootCAs:    roots,
