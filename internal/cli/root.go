@@ -19,6 +19,10 @@ import (
 
 // commands is the root of the command tree.
 type commands struct {
+	demoCommands
+	objectCommands
+	dataCommands
+	statusCommands
 	processCommands
 	loadCommands
 	adminCommands

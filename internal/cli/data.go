@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+type dataCommands struct {
+	Append  appendCommand  `cmd:"" group:"Blobs" help:"Append a file or stdin as one blob, and print the receipt."`
+	Read    readCommand    `cmd:"" group:"Blobs" help:"Write a range of a file to stdout."`
+	Reserve reserveCommand `cmd:"" group:"Blobs" help:"Reserve a range for later writes, and print the receipt."`
+	Write   writeCommand   `cmd:"" group:"Blobs" help:"Write a file or stdin once into a reserved range."`
+	Files   filesCommand   `cmd:"" group:"Blobs" help:"List the files of a prefix and of the prefixes below it."`
+	Chunks  chunksCommand  `cmd:"" group:"Blobs" help:"List the written ranges of a file, with their checksums."`
+	Cat     catCommand     `cmd:"" group:"Blobs" help:"Write a prefix's blobs to stdout, each once, in each writer's order."`
+}
+
+// directFlags add the diagnosis of fencing to clientFlags.
+type directFlags struct {
+	clientFlags
+	Server string `and:"direct" placeholder:"HOST:PORT" help:"Send one request to this server, with no retry or redirect."`
+	Epoch  uint64 `and:"direct" placeholder:"N" help:"The epoch that the request to --server names."`
+}
+
+func (f *directFlags) withClient(run func(store *client.Client) error) error {
+	if f.Server == "" {
+		return f.clientFlags.withClient(run)
+	}
+	flags := f.clientFlags
+	flags.Endpoints = []string{f.Server}
+	return flags.withClient(func(store *client.Client) error { return run(store.Direct(f.Server, f.Epoch)) })
+}
+
+// readBlob returns the content of the file at path, or of stdin.
+func readBlob(env *environment, path string) ([]byte, error) {
+	var input io.ReadCloser
+	var err error
+	description := fmt.Sprintf("%q", path)
+	if path == standardStream {
+		input, description = env.openStdin(), "stdin"
+	} else if input, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	switch data, err := io.ReadAll(io.LimitReader(input, client.MaxBlobBytes+1)); {
+	case err != nil:
+		return nil, err
+	case len(data) == 0:
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%s is empty, expected 1 to %d bytes", description, client.MaxBlobBytes)
+	case len(data) > client.MaxBlobBytes:
+		return nil, protocol.Errorf(protocol.TooLarge, "%s exceeds the blob limit of %d bytes; 'chainstore put' stores any size", description, client.MaxBlobBytes)
+	default:
+		return data, nil
+	}
+}
+
+func (e *environment) printReceipt(receipt client.Receipt, err error) error {
+	if err != nil {
+		return err
+	}
+	return e.printJSON(receipt)
+}
+
+type appendCommand struct {
+	Prefix         string `arg:"" help:"Prefix of the file that takes the blob."`
+	Path           string `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	Pin            bool   `help:"Wait for the prefix's first chain instead of moving to another."`
+	IdempotencyKey string `placeholder:"KEY" help:"Store the blob once: repeating the command returns the first receipt."`
+	directFlags
+}
+
+func (c *appendCommand) Run(env *environment) error {
+	data, err := readBlob(env, c.Path)
+	if err != nil {
+		return err
+	}
+	var options []client.AppendOption
+	if c.Pin {
+		options = append(options, client.Pinned())
+	}
+	if c.IdempotencyKey != "" {
+		options = append(options, client.WithIdempotencyKey(c.IdempotencyKey))
+	}
+	return c.withClient(func(store *client.Client) error {
+		return env.printReceipt(store.Append(env.ctx, c.Prefix, data, options...))
+	})
+}
+
+type readCommand struct {
+	File   string `arg:"" help:"File name from a receipt."`
+	Offset int64  `arg:"" help:"Offset of the first byte."`
+	Length int64  `arg:"" help:"Number of bytes. The range may span blobs."`
+	directFlags
+}
+
+func (c *readCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		return store.ReadTo(env.ctx, env.stdout, c.File, c.Offset, c.Length)
+	})
+}
+
+type reserveCommand struct {
+	Prefix string `arg:"" help:"Prefix of the file that takes the reservation."`
+	Length int64  `arg:"" help:"Number of bytes."`
+	clientFlags
+}
+
+func (c *reserveCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		return env.printReceipt(store.Reserve(env.ctx, c.Prefix, c.Length))
+	})
+}
+
+type writeCommand struct {
+	File   string `arg:"" help:"File name from the receipt of a reservation."`
+	Offset int64  `arg:"" help:"Offset in the file."`
+	Path   string `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	directFlags
+}
+
+func (c *writeCommand) Run(env *environment) error {
+	data, err := readBlob(env, c.Path)
+	if err != nil {
+		return err
+	}
+	return c.withClient(func(store *client.Client) error {
+		return env.printReceipt(store.Write(env.ctx, c.File, c.Offset, data))
+	})
+}
+
+type filesCommand struct {
+	Prefix string `arg:"" optional:"" help:"Prefix (default: all files)."`
+	clientFlags
+}
+
+func (c *filesCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		return printListing(env, c.JSON, store.ListFiles(env.ctx, c.Prefix), func(file client.File) string {
+			return fmt.Sprintf("%13d  %s", file.Size, file.Name)
+		})
+	})
+}
+
+type chunksCommand struct {
+	File string `arg:"" help:"File name from a receipt."`
+	directFlags
+}
+
+func (c *chunksCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		return printListing(env, c.JSON, store.ListChunks(env.ctx, c.File), func(chunk client.Chunk) string {
+			return fmt.Sprintf("%13d  %7d  %v", chunk.Offset, chunk.Length, chunk.Checksum)
+		})
+	})
+}
+
+type catCommand struct {
+	Prefix string `arg:"" help:"Exact prefix."`
+	Follow bool   `short:"f" help:"Wait for new blobs until interrupted."`
+	clientFlags
+}
+
+func (c *catCommand) Run(env *environment) error {
+	var options []client.CatOption
+	if c.Follow {
+		options = append(options, client.Follow())
+	}
+	err := c.withClient(func(store *client.Client) error {
+		for blob, err := range store.Cat(env.ctx, c.Prefix, options...) {
+			if err == nil && c.JSON {
+				err = env.printJSON(map[string]any{"file": blob.File, "offset": blob.Offset, "data": blob.Data})
+			} else if err == nil {
+				_, err = env.stdout.Write(blob.Data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if c.Follow && env.ctx.Err() != nil {
+		return nil // A signal is the normal end of --follow.
+	}
+	return err
+}

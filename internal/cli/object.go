@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/transfer"
+)
+
+type objectCommands struct {
+	Put  putCommand  `cmd:"" group:"Named objects" help:"Store a file of any size, or a directory tree, under a name."`
+	Get  getCommand  `cmd:"" group:"Named objects" help:"Copy an object, or a tree of objects, to local files."`
+	List listCommand `cmd:"" name:"ls" group:"Named objects" help:"List objects."`
+}
+
+// transferFlags are the flags that put and get share.
+type transferFlags struct {
+	Recursive bool `short:"r" help:"Copy a directory tree. Repeating the command resumes it."`
+	clientFlags
+}
+
+// withCopier calls run, with a progress bar if stderr is a terminal.
+func (f *transferFlags) withCopier(env *environment, run func(*transfer.Copier) error) error {
+	return f.withClient(func(store *client.Client) error {
+		messages := env.stderr
+		copier := &transfer.Copier{Client: store, OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) }}
+		if isTerminal(env.stderr) {
+			bar := startProgressBar(env.stderr)
+			defer bar.remove()
+			messages, copier.Progress = bar, bar
+		}
+		return run(copier)
+	})
+}
+
+func (f *transferFlags) copyFile(env *environment, run func(*transfer.Copier) (transfer.Result, error)) error {
+	var result transfer.Result
+	if err := f.withCopier(env, func(copier *transfer.Copier) (err error) {
+		result, err = run(copier)
+		return err
+	}); err != nil {
+		return err
+	}
+	if f.JSON {
+		return env.printJSON(result)
+	}
+	outcome := "copied"
+	if result.IsSkipped {
+		outcome = "already there"
+	}
+	_, err := fmt.Fprintf(env.stdout, "%s: %s, %s, %v\n", result.Name, outcome, humanize.Bytes(uint64(result.Size)), result.Checksum)
+	return err
+}
+
+func (f *transferFlags) copyTree(env *environment, run func(*transfer.Copier) (transfer.Summary, error)) error {
+	var summary transfer.Summary
+	start := time.Now()
+	err := f.withCopier(env, func(copier *transfer.Copier) (err error) {
+		summary, err = run(copier)
+		return err
+	})
+	if err != nil && summary == (transfer.Summary{}) {
+		return err
+	}
+	if f.JSON {
+		_ = env.printJSON(summary) // The outcome of the transfer decides the exit code.
+	} else {
+		fmt.Fprintf(env.stdout, "%d files copied (%s) in %.1f s, %d already there, %d failed\n", summary.CopiedCount,
+			humanize.Bytes(uint64(summary.CopiedBytes)), time.Since(start).Seconds(), summary.SkippedCount, summary.FailedCount)
+	}
+	return err
+}
+
+var errRecursiveStream = protocol.Errorf(protocol.InvalidArgument, "PATH is %q, but -r needs a directory", standardStream)
+
+type putCommand struct {
+	Path string `arg:"" help:"Local file, - for stdin, or with -r a directory."`
+	Name string `arg:"" help:"Name of the object, or with -r of the tree."`
+	transferFlags
+}
+
+func (c *putCommand) Run(env *environment) error {
+	switch {
+	case c.Recursive && c.Path == standardStream:
+		return errRecursiveStream
+	case c.Recursive:
+		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
+			return copier.PutTree(env.ctx, c.Path, c.Name)
+		})
+	}
+	return c.copyFile(env, func(copier *transfer.Copier) (transfer.Result, error) {
+		if c.Path != standardStream {
+			return copier.PutFile(env.ctx, c.Path, c.Name)
+		}
+		input := env.openStdin()
+		defer input.Close()
+		return copier.PutStream(env.ctx, input, c.Name)
+	})
+}
+
+type getCommand struct {
+	Name      string `arg:"" help:"Name of the object, or with -r of the tree."`
+	Path      string `arg:"" help:"Local file or directory, or - for stdout."`
+	Overwrite bool   `help:"Replace local files that have other bytes."`
+	transferFlags
+}
+
+func (c *getCommand) Run(env *environment) error {
+	switch {
+	case c.Recursive && c.Path == standardStream:
+		return errRecursiveStream
+	case c.Recursive:
+		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
+			copier.Overwrite = c.Overwrite
+			return copier.GetTree(env.ctx, c.Name, c.Path)
+		})
+	case c.Path == standardStream || c.Path == "/dev/stdout":
+		// Only the object's bytes go to stdout, and no bar mixes with them on a terminal.
+		return c.copyFile(&environment{stdout: io.Discard}, func(copier *transfer.Copier) (transfer.Result, error) {
+			return copier.GetStream(env.ctx, c.Name, env.stdout)
+		})
+	}
+	return c.copyFile(env, func(copier *transfer.Copier) (transfer.Result, error) {
+		copier.Overwrite = c.Overwrite
+		return copier.GetFile(env.ctx, c.Name, c.Path)
+	})
+}
+
+type listCommand struct {
+	NamePrefix string `arg:"" optional:"" help:"A directory, or the start of the names."`
+	Recursive  bool   `short:"r" help:"List the objects in subdirectories too."`
+	clientFlags
+}
+
+func (c *listCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix), func(object client.Object) string {
+			if object.IsDirectory() {
+				return fmt.Sprintf("%35s  %s", "directory", object.Name)
+			}
+			return fmt.Sprintf("%s  %13d  %s", object.Time.Format(time.RFC3339), object.Size, object.Name)
+		})
+	})
+}
+
+// listObjects replaces the directory that namePrefix names by its entries, as ls does.
+func (c *listCommand) listObjects(env *environment, store *client.Client, namePrefix string) iter.Seq2[client.Object, error] {
+	if c.Recursive {
+		return store.ListObjects(env.ctx, namePrefix)
+	}
+	return func(yield func(client.Object, error) bool) {
+		for object, err := range store.ListObjects(env.ctx, namePrefix, client.Delimited()) {
+			if object.Name == namePrefix+"/" {
+				for entry, err := range store.ListObjects(env.ctx, object.Name, client.Delimited()) {
+					if !yield(entry, err) {
+						return
+					}
+				}
+			} else if !yield(object, err) {
+				return
+			}
+		}
+	}
+}

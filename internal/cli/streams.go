@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"os"
+
+	"golang.org/x/term"
+)
+
+// standardStream is the PATH argument that selects stdin or stdout.
+const standardStream = "-"
+
+// openStdin returns stdin as a reader that a signal interrupts.
+func (e *environment) openStdin() io.ReadCloser {
+	reader, writer := io.Pipe()
+	stop := context.AfterFunc(e.ctx, func() { writer.CloseWithError(e.ctx.Err()) })
+	go func() {
+		defer stop()
+		_, err := io.Copy(writer, e.stdin)
+		writer.CloseWithError(errors.Join(err, e.ctx.Err()))
+	}()
+	return reader
+}
+
+func isTerminal(stream io.Writer) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// printListing streams entries as lines of text or as one JSON array. After an
+// error the array stays open, so that a partial listing does not parse.
+func printListing[Entry any](env *environment, isJSON bool, entries iter.Seq2[Entry, error], formatLine func(Entry) string) error {
+	// A bufio.Writer repeats its first error, so only the last write is checked.
+	output := bufio.NewWriter(env.stdout)
+	buffered, separator := &environment{stdout: output}, "["
+	for entry, err := range entries {
+		if err == nil && isJSON {
+			_, _ = output.WriteString(separator)
+			separator, err = ",", buffered.printJSON(entry)
+		} else if err == nil {
+			_, err = output.WriteString(formatLine(entry) + "\n")
+		}
+		if err != nil {
+			_ = output.Flush()
+			return err
+		}
+	}
+	if isJSON {
+		if separator == "[" {
+			_, _ = output.WriteString(separator)
+		}
+		_, _ = output.WriteString("]\n")
+	}
+	return output.Flush()
+}
