@@ -4,6 +4,7 @@ package access
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
@@ -54,6 +55,16 @@ type Principal struct {
 	Scope string
 	// TokenID is empty for a member.
 	TokenID string
+	// Expiry is zero if the credential does not expire.
+	Expiry time.Time
+}
+
+// CheckExpiry checks that p is still valid at now. A connection can outlive its token.
+func (p Principal) CheckExpiry(now time.Time) error {
+	if !p.Expiry.IsZero() && now.After(p.Expiry) {
+		return protocol.Errorf(protocol.Unauthenticated, "token %s expired at %s", p.TokenID, p.Expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Authorize checks that p has permission and was not revoked.

@@ -163,10 +163,10 @@ func (m *Map) Validate() error {
 		if count := len(chain.UsableServers()); count == 0 || count > MaxChainServers {
 			return fmt.Errorf("chain %d has %d servers that are not lost, expected 1 to %d", chain.ID, count, MaxChainServers)
 		}
-		if chain.Slots.Start == nextSlot {
+		if chain.Slots.Start == nextSlot && chain.Slots.End >= nextSlot {
 			nextSlot = chain.Slots.End
 		} else if chain.Slots != (SlotRange{}) {
-			return fmt.Errorf("slots of chain %d start at %d, expected %d", chain.ID, chain.Slots.Start, nextSlot)
+			return fmt.Errorf("chain %d has slots %+v, expected a range that starts at %d", chain.ID, chain.Slots, nextSlot)
 		}
 		servers = append(servers, chain.Servers...)
 	}
