@@ -60,7 +60,7 @@ func (c *checker) collectObjectSteps() map[string][]objectStep {
 	steps := map[string][]objectStep{}
 	for _, o := range c.selectOperations(KindPutObject, KindGetObject, KindStatObject) {
 		switch {
-		case o.Kind == KindPutObject && o.Error != protocol.InvalidArgument:
+		case o.Kind == KindPutObject && (o.mayTakeEffect() || o.Error == protocol.Written):
 			value := Extent{Name: o.Name, Length: o.Length, Checksum: o.Checksum}
 			if o.Error == "" && o.Result != value {
 				c.addViolation("P1", "stored object does not match the request", o)

@@ -107,10 +107,10 @@ func (o *Operation) String() string {
 	return string(encoded)
 }
 
-// mayTakeEffect reports whether the bytes of a write may ever be visible. A
-// client retries, so most errors say nothing about its earlier attempts.
+// mayTakeEffect reports whether the bytes of a write may ever be visible. A keyed
+// append can be stored on a second chain before the key's owner refuses it.
 func (o *Operation) mayTakeEffect() bool {
-	return o.Error != protocol.Written && o.Error != protocol.InvalidArgument
+	return o.Error == "" || o.Error == protocol.Unavailable || o.Error == protocol.WrongEpoch || o.Key != ""
 }
 
 // Writer stores operations as JSON lines. It is safe for concurrent use.

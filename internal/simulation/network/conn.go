@@ -22,16 +22,15 @@ const (
 
 // packet is part of a stream, or its end if err is set.
 type packet struct {
-	data    []byte
+	data []byte
+	// whole is set in the last packet of a write, to all of its data.
+	whole   []byte
 	err     error
 	arrival time.Duration
 }
 
 // Conn is one end of a connection. It implements platform.Conn.
 type Conn struct {
-	// Annotation belongs to Network.Observe.
-	Annotation any
-
 	network *Network
 	sockets *Sockets
 	peer    *Conn
@@ -64,9 +63,6 @@ func (s *Sockets) newConn() *Conn {
 // Host returns the host of this end.
 func (c *Conn) Host() *Host { return c.sockets.host }
 
-// Peer returns the other end.
-func (c *Conn) Peer() *Conn { return c.peer }
-
 // Read implements platform.Conn.
 func (c *Conn) Read(destination []byte) (int, error) {
 	for len(c.received) == 0 || c.isClosed {
@@ -98,9 +94,9 @@ func (c *Conn) WriteBuffers(buffers [][]byte) error {
 		split = 1 + c.network.scheduler.Random.IntN(len(data)-1)
 		c.sendPacket(packet{data: data[:split]})
 	}
-	c.sendPacket(packet{data: data[split:]})
-	if c.network.Observe != nil {
-		c.network.Observe(c, data)
+	c.sendPacket(packet{data: data[split:], whole: data})
+	if c.network.OnWrite != nil {
+		c.network.OnWrite(c, data)
 	}
 	return nil
 }
@@ -210,6 +206,9 @@ func (c *Conn) receivePacket(p packet) {
 		c.sendPacket(packet{err: syscall.ECONNRESET})
 	case c.receiveErr == nil:
 		c.received = append(c.received, p.data)
+		if p.whole != nil && c.network.OnArrival != nil {
+			c.network.OnArrival(c, p.whole)
+		}
 	}
 	c.readable.Notify()
 }

@@ -27,8 +27,9 @@ type Network struct {
 	ResetProbability float64
 	// WindowBytes is the number of unread bytes at which a writer blocks.
 	WindowBytes int
-	// Observe, unless nil, is called in the writer's task after each write.
-	Observe func(conn *Conn, data []byte)
+	// OnWrite and OnArrival, unless nil, observe the data of each write: first at the
+	// writing end, then at the other end once all of it has arrived.
+	OnWrite, OnArrival func(conn *Conn, data []byte)
 
 	scheduler *scheduler.Scheduler
 	hosts     map[string]*Host
@@ -128,7 +129,7 @@ func (s *Sockets) Listen(address string) (platform.Listener, error) {
 func (s *Sockets) Dial(address string, timeout time.Duration) (platform.Conn, error) {
 	n, target := s.host.network, s.host.network.hosts[address]
 	if target == nil {
-		return nil, fmt.Errorf("dial %s: %w", address, syscall.EHOSTUNREACH)
+		return nil, newDialError(syscall.EHOSTUNREACH)
 	}
 	deadline := n.scheduler.Now() + timeout
 	for delay := time.Duration(0); ; delay = synInterval {
@@ -137,10 +138,10 @@ func (s *Sockets) Dial(address string, timeout time.Duration) (platform.Conn, er
 		n.scheduler.Sleep(min(delay, remaining))
 		switch {
 		case delay > remaining:
-			return nil, fmt.Errorf("dial %s: %w", address, os.ErrDeadlineExceeded)
+			return nil, newDialError(os.ErrDeadlineExceeded)
 		case !n.CanDeliver(s.host, target) || !n.CanDeliver(target, s.host):
 		case target.sockets == nil || target.sockets.listener == nil:
-			return nil, fmt.Errorf("dial %s: %w", address, syscall.ECONNREFUSED)
+			return nil, newDialError(syscall.ECONNREFUSED)
 		default:
 			local, remote := s.newConn(), target.sockets.newConn()
 			local.peer, remote.peer = remote, local
@@ -150,6 +151,8 @@ func (s *Sockets) Dial(address string, timeout time.Duration) (platform.Conn, er
 		}
 	}
 }
+
+func newDialError(cause error) error { return &net.OpError{Op: "dial", Net: "tcp", Err: cause} }
 
 type listener struct {
 	sockets    *Sockets

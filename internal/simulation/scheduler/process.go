@@ -48,9 +48,6 @@ func (p *Process) Go(function func()) {
 	p.scheduler.runnable = append(p.scheduler.runnable, t)
 }
 
-// TaskCount returns the number of tasks that have not ended.
-func (p *Process) TaskCount() int { return len(p.tasks) }
-
 func (p *Process) removeTask(t *task) {
 	last := len(p.tasks) - 1
 	p.tasks[t.index], p.tasks[last].index = p.tasks[last], t.index
