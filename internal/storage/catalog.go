@@ -1,0 +1,232 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+// Catalog is an ordered key-value store that is safe for concurrent use. It must
+// report corruption as an error. A crash may lose the latest insertions that were
+// not synced, but only whole ones.
+type Catalog interface {
+	// Insert sets the rows atomically and does not retain them.
+	Insert(rows iter.Seq2[[]byte, []byte]) error
+	// NewIterator returns a view that has at least the completed insertions.
+	NewIterator() (index.Iterator, error)
+	Sync() error
+	Close() error
+}
+
+const catalogNamePrefix = "catalog-"
+
+var errCatalogNotReady = errors.New("catalog is being rebuilt")
+
+// catalogHandle is an open catalog. A failed one is never used again.
+type catalogHandle struct {
+	Catalog
+	disk       *disk
+	directory  string
+	generation uint32
+	userCount  int
+	// isComplete is true once it has every extent that is not indexed in RAM.
+	isComplete bool
+	isFailed   bool
+}
+
+func (h *catalogHandle) isUsable() bool { return h != nil && h.isComplete && !h.isFailed }
+
+func (s *Store) acquireCatalog() (*catalogHandle, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.catalog == nil || s.catalog.isFailed {
+		return nil, errCatalogNotReady
+	}
+	s.catalog.userCount++
+	return s.catalog, nil
+}
+
+func (s *Store) releaseCatalog(handle *catalogHandle) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if handle.userCount--; handle.isFailed {
+		s.changed.Broadcast()
+	}
+}
+
+// checkCatalogError returns err. Any error but a full disk fails the catalog.
+func (s *Store) checkCatalogError(handle *catalogHandle, err error) error {
+	if err == nil {
+		return nil
+	}
+	s.withMutex(func() {
+		if filesystem.IsNoSpace(err) {
+			s.startTask(func() { s.releaseBallast(handle.disk) })
+		} else {
+			s.failCatalog(handle, err)
+		}
+	})
+	return fmt.Errorf("catalog %s: %w", handle.directory, err)
+}
+
+// failCatalog starts a rebuild, unless handle is still being filled: then the task
+// that fills it notices. It needs the mutex.
+func (s *Store) failCatalog(handle *catalogHandle, cause error) {
+	if handle.isUsable() {
+		s.logger.Error("rebuilding the catalog", "path", handle.directory, "error", cause)
+		s.startTask(func() { s.retryUntilClosed("catalog rebuild failed", s.rebuildCatalog) })
+	}
+	handle.isFailed = true
+}
+
+// insertExtentRows inserts the row of e atomically with those of summary, which is nil
+// if the catalog has them.
+func (s *Store) insertExtentRows(handle *catalogHandle, e *extent, summary *index.Summary) error {
+	var key, value []byte
+	s.withMutex(func() { key, value = encodeExtentRow(e, s.logs[e.segment.log].RecordedWatermark) })
+	err := handle.Insert(func(yield func(key, value []byte) bool) {
+		if yield(key, value) && summary != nil {
+			summary.Rows()(yield)
+		}
+	})
+	if err == nil {
+		s.withMutex(func() { e.catalogGeneration = handle.generation })
+	}
+	return s.checkCatalogError(handle, err)
+}
+
+func (s *Store) syncCatalog(handle *catalogHandle) error {
+	return s.checkCatalogError(handle, handle.Sync())
+}
+
+// openCatalog makes the catalog called name on d the current one.
+func (s *Store) openCatalog(d *disk, name string) (handle *catalogHandle, err error) {
+	handle = &catalogHandle{disk: d, directory: filepath.Join(d.Path, name)}
+	handle.Catalog, err = s.config.OpenCatalog(handle.directory, func(err error) { _ = s.checkCatalogError(handle, err) })
+	if err != nil {
+		return nil, fmt.Errorf("open catalog %s: %w", handle.directory, err)
+	}
+	s.withMutex(func() {
+		s.catalogCount++
+		handle.generation, s.catalog = s.catalogCount, handle
+	})
+	return handle, nil
+}
+
+// createCatalog deletes every catalog and opens an empty one.
+func (s *Store) createCatalog() (*catalogHandle, error) {
+	var selected *disk
+	var previous *catalogHandle
+	s.withMutex(func() {
+		if previous, s.catalog = s.catalog, nil; previous != nil {
+			previous.isFailed = true
+			s.startTask(func() { s.discardCatalog(previous) })
+		}
+		selected = s.selectDisk(func(d *disk) bool { return previous == nil || d != previous.disk && !s.isFull(d) })
+		if selected == nil {
+			selected = s.selectDisk(func(*disk) bool { return true })
+		}
+	})
+	if selected == nil {
+		return nil, errNoDisk
+	}
+	for _, d := range s.listUsableDisks() {
+		names, _ := s.fileSystem.List(d.Path) // A catalog that stays is never opened.
+		for _, name := range names {
+			if path := filepath.Join(d.Path, name); strings.HasPrefix(name, catalogNamePrefix) && (previous == nil || path != previous.directory) {
+				_ = s.fileSystem.Remove(path)
+			}
+		}
+	}
+	name := fmt.Sprintf("%s%016x", catalogNamePrefix, s.runtime.Uint64())
+	s.withMutex(func() { s.catalogLocation = catalogLocation{selected.ID, name} })
+	if err := s.saveIdentities(); err != nil {
+		return nil, err
+	}
+	return s.openCatalog(selected, name)
+}
+
+// discardCatalog closes and deletes a failed catalog after its last use.
+func (s *Store) discardCatalog(handle *catalogHandle) {
+	s.waitUntil(platform.NoTimeout, func() bool { return handle.userCount == 0 })
+	if err := errors.Join(handle.Close(), s.fileSystem.Remove(handle.directory)); err != nil {
+		s.logger.Warn("discarding a catalog failed", "path", handle.directory, "error", err)
+	}
+}
+
+// completeCatalog lets lookups use a catalog that has been filled.
+func (s *Store) completeCatalog(handle *catalogHandle) (err error) {
+	s.update(func() {
+		if handle.isComplete = !handle.isFailed && handle.disk.isUsable(); !handle.isComplete {
+			err = fmt.Errorf("catalog %s failed while it was filled", handle.directory)
+		}
+	})
+	return err
+}
+
+// rebuildCatalog fills a new catalog from the index files while the store runs.
+func (s *Store) rebuildCatalog() error {
+	handle, err := s.createCatalog()
+	if err != nil {
+		return err
+	}
+	var extents []*extent
+	s.withMutex(func() {
+		for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
+			for _, e := range s.logs[log].extents {
+				if e.builder == nil {
+					extents = append(extents, e)
+				}
+			}
+		}
+	})
+	for _, e := range extents {
+		if s.waitUntil(0, func() bool { return s.isClosed }) {
+			return errClosed
+		}
+		if err := s.recatalogExtent(handle, e); err != nil {
+			return err
+		}
+	}
+	if err := s.syncCatalog(handle); err != nil && !filesystem.IsNoSpace(err) {
+		return err
+	}
+	return s.completeCatalog(handle)
+}
+
+func compareLogs(a, b cluster.EpochID) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(a.Checksum, b.Checksum))
+}
+
+// recatalogExtent inserts e into a new catalog. Without a valid index file, e is
+// replaced by what a scan of its segment finds, so Indexed may shrink.
+func (s *Store) recatalogExtent(handle *catalogHandle, e *extent) error {
+	view, isCurrent := s.lockExtent(e)
+	if !isCurrent {
+		return nil
+	}
+	defer s.unlockExtent(e)
+	if _, summary, err := s.readIndex(view); err == nil {
+		return s.insertExtentRows(handle, e, summary)
+	}
+	var table *logTable
+	s.withMutex(func() { table = s.logs[view.segment.log] })
+	table.writeLock.Acquire(s.runtime)
+	defer table.writeLock.Release()
+	s.withMutex(func() {
+		table.removeExtent(e)
+		view.segment.disk.isPartlyUnread = view.segment.disk.isPartlyUnread || !view.isReadable
+	})
+	s.adoptBatches(view, view.End)
+	return nil
+}

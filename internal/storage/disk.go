@@ -1,0 +1,305 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	ballastName = "ballast"
+	probeName   = "probe"
+	// hangTimeout is how long a write and its sync may take before the disk has failed.
+	hangTimeout = 10 * time.Second
+	// A disk is measured every activeInterval while it is written, full or failing.
+	activeInterval = 250 * time.Millisecond
+	idleInterval   = 5 * time.Second
+	// probeInterval is the time between probes of a failed disk.
+	probeInterval = 2 * time.Second
+)
+
+// disk is one data directory. With a reserve of R bytes, it is full below 2R of
+// available space, which leaves room for the batches in flight and for manifests. It
+// takes no batch below R/2, which leaves room for indexes and projections. The ballast
+// file frees another R if something else fills the disk.
+type disk struct {
+	knownDisk
+	// lock is nil if the disk is missing.
+	lock   io.Closer
+	wakeup platform.Signal
+	// isNew and savedIdentity are guarded by Store.identityLock.
+	isNew         bool
+	savedIdentity []byte
+	// ballastLock and probeLock serialize access to those files.
+	ballastLock, probeLock platform.Lock
+
+	space filesystem.Space
+	// writeCount writes are in progress, and none has ended since lastProgress.
+	writeCount   int
+	lastProgress time.Time
+	// failureCount is the number of consecutive failed writes.
+	failureCount     int
+	isActive         bool
+	hasBallast       bool
+	isFailed, isHung bool
+	// isPartlyUnread is set if recovery could not read everything on the disk.
+	isPartlyUnread bool
+}
+
+func (d *disk) isPresent() bool  { return d.lock != nil }
+func (d *disk) isUsable() bool   { return d.isPresent() && !d.IsLost && !d.isFailed }
+func (d *disk) isReadable() bool { return d.isPresent() && !d.IsLost && !d.isHung }
+
+func (s *Store) isFull(d *disk) bool { return d.space.AvailableBytes < 2*s.config.ReserveBytes }
+
+func (s *Store) hasSpace(d *disk, sizeBytes uint64) bool {
+	return d.space.AvailableBytes >= sizeBytes+s.config.ReserveBytes/2
+}
+
+// Health is a summary of the disks and the catalog.
+type Health struct {
+	Disks []protocol.DiskStatus
+	// IsFull is true if no disk has space for new blobs.
+	IsFull bool
+	// HasAllDisks is true if each disk was read completely and works, or was declared lost (R12).
+	HasAllDisks    bool
+	IsCatalogReady bool
+	// ChecksumErrors counts the damage found since Open.
+	ChecksumErrors uint64
+}
+
+// Health does no I/O.
+func (s *Store) Health() Health {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	health := Health{IsFull: true, HasAllDisks: true, IsCatalogReady: s.catalog.isUsable(), ChecksumErrors: s.checksumErrors.Load()}
+	for _, d := range s.disks {
+		state := protocol.DiskHealthy
+		switch {
+		case d.IsLost:
+			continue
+		case !d.isPresent():
+			state = protocol.DiskMissing
+		case d.isFailed:
+			state = protocol.DiskFailed
+		case s.isFull(d):
+			state = protocol.DiskFull
+		}
+		health.IsFull = health.IsFull && state != protocol.DiskHealthy
+		health.HasAllDisks = health.HasAllDisks && d.isUsable() && !d.isPartlyUnread
+		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
+	}
+	return health
+}
+
+func (s *Store) listUsableDisks() []*disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.disks), func(d *disk) bool { return !d.isUsable() })
+}
+
+// rankDisk returns a lower number for a disk that is better for new files.
+func (s *Store) rankDisk(d *disk) (rank int) {
+	if s.isFull(d) {
+		rank++
+	}
+	if d.failureCount > 0 {
+		rank += 2
+	}
+	return rank
+}
+
+// selectDisk draws one of the best-ranked disks that accept, in proportion to their
+// available space, so that disks fill at the same time. It needs the mutex.
+func (s *Store) selectDisk(accept func(*disk) bool) (selected *disk) {
+	var totalWeight uint64
+	for _, d := range s.disks {
+		if !d.isUsable() || !accept(d) || selected != nil && s.rankDisk(d) > s.rankDisk(selected) {
+			continue
+		}
+		if selected != nil && s.rankDisk(d) < s.rankDisk(selected) {
+			totalWeight = 0
+		}
+		weight := d.space.AvailableBytes + 1
+		if totalWeight += weight; s.runtime.Uint64()%totalWeight < weight {
+			selected = d
+		}
+	}
+	return selected
+}
+
+// trackWrite runs a write of sizeBytes to d and updates the disk's state from the result.
+func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error {
+	s.withMutex(func() {
+		if d.writeCount++; d.writeCount == 1 {
+			d.lastProgress = s.runtime.Now()
+		}
+		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
+		if !d.isActive {
+			d.isActive = true
+			d.wakeup.Notify()
+		}
+	})
+	err := write()
+	s.withMutex(func() {
+		d.writeCount--
+		d.lastProgress, d.isHung = s.runtime.Now(), false
+		switch {
+		case err == nil:
+			d.failureCount = 0
+		case filesystem.IsNoSpace(err):
+			d.space.AvailableBytes = 0
+		default:
+			if d.failureCount++; d.failureCount >= attemptCount {
+				s.failDisk(d, err)
+			}
+		}
+	})
+	return err
+}
+
+// writeFile replaces a small file on d, and uses the reserve if it must.
+func (s *Store) writeFile(d *disk, path string, data []byte) error {
+	write := func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) }
+	return s.trackWrite(d, 0, func() error {
+		err := write()
+		if filesystem.IsNoSpace(err) {
+			s.releaseBallast(d)
+			err = write()
+		}
+		return err
+	})
+}
+
+// failDisk stops writing to d unless it is the last usable disk. It needs the mutex.
+func (s *Store) failDisk(d *disk, cause error) {
+	if d.isUsable() && slices.ContainsFunc(s.disks, func(other *disk) bool { return other != d && other.isUsable() }) {
+		s.logger.Error("disk failed", "disk", d.ID, "path", d.Path, "error", cause)
+		d.isFailed = true
+		s.applyDiskChange(d)
+	}
+}
+
+// applyDiskChange follows a change of d.isUsable. It needs the mutex.
+func (s *Store) applyDiskChange(d *disk) {
+	for _, table := range s.logs {
+		table.isDamageStale = true
+	}
+	if !d.isUsable() {
+		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.disk == d })
+		if s.catalog != nil && s.catalog.disk == d {
+			s.failCatalog(s.catalog, fmt.Errorf("disk %s failed or was declared lost", d.ID))
+		}
+	}
+}
+
+// monitorDisk measures d's space, detects hung writes and probes a failing disk.
+func (s *Store) monitorDisk(d *disk) {
+	var lastProbe time.Time
+	for {
+		var isDone, isIdle, needsProbe bool
+		s.withMutex(func() {
+			if d.writeCount > 0 && s.runtime.Now().Sub(d.lastProgress) > hangTimeout {
+				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTimeout))
+				d.isHung = d.isFailed
+			}
+			needsProbe = (d.isFailed || d.failureCount > 0) && d.writeCount == 0
+			isDone, isIdle = s.isClosed || d.IsLost, !d.isActive && d.writeCount == 0 && !needsProbe && !s.isFull(d)
+			d.isActive = false
+		})
+		if isDone {
+			return
+		}
+		if isIdle {
+			d.wakeup.Wait(context.Background(), idleInterval)
+		} else if s.waitUntil(activeInterval, func() bool { return s.isClosed }) {
+			return
+		}
+		if now := s.runtime.Now(); needsProbe && now.Sub(lastProbe).Abs() >= probeInterval {
+			lastProbe = now
+			_ = s.probeDisk(d) // trackWrite records the result.
+		}
+		s.refreshSpace(d)
+	}
+}
+
+// refreshSpace measures d, and creates or releases its ballast.
+func (s *Store) refreshSpace(d *disk) {
+	space, err := retryTransient(func() (filesystem.Space, error) { return s.fileSystem.MeasureSpace(d.Path) })
+	if err != nil {
+		return
+	}
+	var needsBallast bool
+	s.withMutex(func() { d.space, needsBallast = space, !d.hasBallast && d.isUsable() })
+	if reserve := s.config.ReserveBytes; space.AvailableBytes < reserve/4 {
+		s.releaseBallast(d)
+	} else if needsBallast && space.AvailableBytes >= 3*reserve {
+		s.createBallast(d)
+	}
+}
+
+func (s *Store) createBallast(d *disk) {
+	d.ballastLock.Acquire(s.runtime)
+	defer d.ballastLock.Release()
+	path := filepath.Join(d.Path, ballastName)
+	if s.fileSystem.Remove(path) != nil {
+		return
+	}
+	file, err := s.fileSystem.Open(path, filesystem.Create)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if file.Allocate(int64(s.config.ReserveBytes)) == nil && s.fileSystem.SyncDirectory(d.Path) == nil {
+		s.withMutex(func() { d.hasBallast = true })
+	}
+}
+
+func (s *Store) releaseBallast(d *disk) {
+	d.ballastLock.Acquire(s.runtime)
+	defer d.ballastLock.Release()
+	err := s.fileSystem.Remove(filepath.Join(d.Path, ballastName))
+	s.withMutex(func() {
+		if d.hasBallast && err == nil {
+			s.logger.Warn("released the ballast of a full disk", "disk", d.ID, "path", d.Path)
+			d.hasBallast = false
+		}
+	})
+}
+
+// Probe writes and syncs a small file on a disk that new segments would use. It
+// succeeds on a full disk.
+func (s *Store) Probe() error {
+	var selected *disk
+	s.withMutex(func() { selected = s.selectDisk(func(*disk) bool { return true }) })
+	if selected == nil {
+		return errNoDisk
+	}
+	return s.probeDisk(selected)
+}
+
+var errNoDisk = errors.New("every disk is missing, failed or lost")
+
+func (s *Store) probeDisk(d *disk) error {
+	d.probeLock.Acquire(s.runtime)
+	defer d.probeLock.Release()
+	if err := s.writeFile(d, filepath.Join(d.Path, probeName), []byte(probeName)); err != nil {
+		return fmt.Errorf("probe disk %s: %w", d.ID, err)
+	}
+	s.withMutex(func() {
+		if d.isFailed {
+			s.logger.Info("disk recovered", "disk", d.ID, "path", d.Path)
+			d.isFailed = false
+			s.applyDiskChange(d)
+		}
+	})
+	return nil
+}

@@ -1,0 +1,206 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// Builder is the index of consecutive batches in RAM. It is safe for concurrent use.
+type Builder struct {
+	mutex   sync.RWMutex
+	summary Summary
+	// runs are in the order of their first records.
+	runs   []*memoryRun
+	tables [namedTableCount]nameTable
+	// keys and writers find runs by request ID.
+	keys        map[protocol.Digest][]*memoryRun
+	writers     map[protocol.Digest]*writerRequests
+	recordCount int
+	scratch     []byte
+}
+
+type memoryRun struct {
+	Run
+	// recordCount is maxRunRecords if the run cannot grow.
+	recordCount int
+}
+
+// nameTable holds each name's runs, sorted by the end of their range.
+type nameTable struct {
+	runs map[string][]*memoryRun
+	// Only listings need the order, so they sort newNames into sortedNames.
+	sortedNames, newNames []string
+}
+
+func (t *nameTable) sortNames() []string {
+	if len(t.newNames) > 0 {
+		t.sortedNames, t.newNames = append(t.sortedNames, t.newNames...), nil
+		slices.Sort(t.sortedNames)
+	}
+	return t.sortedNames
+}
+
+// writerRequests holds the requests that a writer may still retry.
+type writerRequests struct {
+	acknowledged uint64
+	requests     []request
+}
+
+type request struct {
+	sequence uint64
+	run      *memoryRun
+}
+
+func (w *writerRequests) dropAcknowledged() {
+	w.requests = slices.DeleteFunc(w.requests, func(r request) bool { return r.sequence <= w.acknowledged })
+}
+
+// NewBuilder returns an empty index that starts at offset start of log.
+func NewBuilder(log cluster.EpochID, start uint64) *Builder {
+	b := &Builder{
+		summary: Summary{Log: log, Range: rangeset.Range{Start: start, End: start}},
+		keys:    map[protocol.Digest][]*memoryRun{}, writers: map[protocol.Digest]*writerRequests{},
+	}
+	for table := range b.tables {
+		b.tables[table].runs = map[string][]*memoryRun{}
+	}
+	return b
+}
+
+// RecordCount returns the number of indexed records.
+func (b *Builder) RecordCount() int {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	return b.recordCount
+}
+
+// Add indexes the batch that follows the previous one.
+func (b *Builder) Add(next *batch.Batch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if next.Log != b.summary.Log || next.Offset != b.summary.Range.End {
+		panic(fmt.Sprintf("index: batch at log %v offset %d does not follow log %v range %v", next.Log, next.Offset, b.summary.Log, b.summary.Range))
+	}
+	b.summary.Range.End, b.summary.Watermark = next.Range().End, max(b.summary.Watermark, next.Watermark)
+	b.recordCount += len(next.Entries)
+	for position := range next.Entries {
+		entry := &next.Entries[position]
+		run := b.selectRun(entry)
+		b.scratch = appendRecordBody(b.scratch[:0], entry, run.ExtentStart)
+		run.data = append(codec.AppendVarint(codec.AppendVarint(run.data, entry.Length), uint64(len(b.scratch))), b.scratch...)
+		run.Range.End, run.LastBatchEnd = entry.Range().End, entry.Location.Batch.End
+		run.recordCount++
+		b.addRequest(entry, run)
+	}
+}
+
+// selectRun returns the run that entry extends, or a new one.
+func (b *Builder) selectRun(entry *protocol.Entry) *memoryRun {
+	var siblings []*memoryRun
+	table, isNamed := selectTable(entry.Kind)
+	if isNamed {
+		siblings = b.tables[table].runs[entry.Name]
+	}
+	if entry.Kind == protocol.KindAppend && len(siblings) > 0 {
+		if last := siblings[len(siblings)-1]; last.Range.End == entry.Offset && last.recordCount < maxRunRecords {
+			return last
+		}
+	}
+	const typicalRecordBytes = 64
+	run := &memoryRun{Run: Run{
+		Log: b.summary.Log, ExtentStart: b.summary.Range.Start, Range: entry.Range(), FirstBatchEnd: entry.Location.Batch.End,
+		data: appendRunHeader(make([]byte, 0, len(entry.Name)+typicalRecordBytes), entry),
+	}}
+	if entry.Kind != protocol.KindAppend {
+		run.recordCount = maxRunRecords
+	}
+	b.runs = append(b.runs, run)
+	if isNamed {
+		names := &b.tables[table]
+		if len(siblings) == 0 {
+			names.newNames = append(names.newNames, entry.Name)
+		}
+		names.runs[entry.Name] = slices.Insert(siblings, searchEndAfter(siblings, run.Range.End), run)
+	}
+	return run
+}
+
+func searchEndAfter(runs []*memoryRun, offset uint64) int {
+	return sort.Search(len(runs), func(position int) bool { return runs[position].Range.End > offset })
+}
+
+func (b *Builder) addRequest(entry *protocol.Entry, run *memoryRun) {
+	if entry.Key != (protocol.Digest{}) {
+		b.keys[entry.Key] = append(b.keys[entry.Key], run)
+	}
+	writer := b.writers[entry.Request.Writer]
+	if writer == nil {
+		writer = &writerRequests{}
+		b.writers[entry.Request.Writer] = writer
+	}
+	writer.acknowledged = max(writer.acknowledged, entry.Acknowledged)
+	if len(writer.requests) == cap(writer.requests) {
+		writer.dropAcknowledged()
+		writer.requests = slices.Grow(writer.requests, len(writer.requests))
+	}
+	writer.requests = append(writer.requests, request{entry.Request.Sequence, run})
+}
+
+// lock takes the mutex for one query and returns the function that releases it.
+func (b *Builder) lock(query *protocol.Query) (unlock func()) {
+	if query.Kind == protocol.QueryFiles || query.Kind == protocol.QueryObjects {
+		b.mutex.Lock()
+		return b.mutex.Unlock
+	}
+	b.mutex.RLock()
+	return b.mutex.RUnlock
+}
+
+func (b *Builder) seekName(table table, from string) (string, bool) {
+	names := b.tables[table].sortNames()
+	if position, _ := slices.BinarySearch(names, from); position < len(names) {
+		return names[position], true
+	}
+	return "", false
+}
+
+func (b *Builder) visitRuns(table table, name string, offset uint64, visit func(Run) bool) {
+	runs := b.tables[table].runs[name]
+	for _, run := range runs[searchEndAfter(runs, offset):] {
+		if !visit(run.Run) {
+			return
+		}
+	}
+}
+
+func (b *Builder) visitChunkRunsBackward(name string, visit func(Run) bool) {
+	for _, run := range slices.Backward(b.tables[tableChunks].runs[name]) {
+		if !visit(run.Run) {
+			return
+		}
+	}
+}
+
+func (b *Builder) visitRequestRuns(query *protocol.Query, visit func(Run) bool) {
+	runs := b.keys[query.Key]
+	if writer := b.writers[query.Request.Writer]; writer != nil && query.Key == (protocol.Digest{}) {
+		for _, request := range writer.requests {
+			if request.sequence == query.Request.Sequence {
+				runs = append(runs, request.run)
+			}
+		}
+	}
+	for _, run := range runs {
+		if !visit(run.Run) {
+			return
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// table is the first byte of a catalog key.
+type table byte
+
+const (
+	tableChunks table = iota
+	tableReservations
+	tableObjects
+	tableKeys
+	tableSequences
+
+	// The tables below namedTableCount are keyed by name.
+	namedTableCount = tableKeys
+)
+
+// FirstUnusedTable is the lowest first byte of a catalog key that no index uses.
+const FirstUnusedTable = byte(tableSequences) + 1
+
+func selectTable(kind protocol.RecordKind) (_ table, isNamed bool) {
+	switch kind {
+	case protocol.KindAppend, protocol.KindWrite:
+		return tableChunks, true
+	case protocol.KindReserve:
+		return tableReservations, true
+	default:
+		return tableObjects, kind == protocol.KindObject
+	}
+}
+
+// appendNameKey ends name with a zero byte, which no valid name contains.
+func appendNameKey(key []byte, table table, name string) []byte {
+	return append(append(append(key, byte(table)), name...), 0)
+}
+
+func appendRequestKey(key []byte, digest protocol.Digest, request protocol.RequestID) []byte {
+	if digest != (protocol.Digest{}) {
+		return append(append(key, byte(tableKeys)), digest[:]...)
+	}
+	return binary.BigEndian.AppendUint64(append(append(key, byte(tableSequences)), request.Writer[:]...), request.Sequence)
+}
+
+// appendRunID makes a key unique, so that no insertion replaces another run's row.
+func appendRunID(key []byte, run *Run) []byte {
+	key = codec.AppendUint64(codec.AppendVarint(key, run.Log.Number), run.Log.Checksum)
+	return codec.AppendVarint(codec.AppendVarint(key, run.ExtentStart/batch.Alignment), run.Offset)
+}
+
+// Iterator reads catalog rows in key order. A method that moves it reports whether
+// it is on a row; after a failure that is false, and Error and Close return the
+// failure. Key and Value are valid until the next move.
+type Iterator interface {
+	SeekGE(key []byte) bool
+	SeekLT(key []byte) bool
+	Next() bool
+	Prev() bool
+	Key() []byte
+	Value() []byte
+	Error() error
+	Close() error
+}
+
+// catalogSource finds runs in the catalog. It keeps the first failure in err.
+type catalogSource struct {
+	rows Iterator
+	err  error
+}
+
+// check records the failure of a move, which a later seek would clear.
+func (c *catalogSource) check(isValid bool) bool {
+	if !isValid && c.err == nil {
+		c.err = c.rows.Error()
+	}
+	return isValid && c.err == nil
+}
+
+func (c *catalogSource) visitRows(prefix []byte, isValid bool, move func(Iterator) bool, visit func(Run) bool) {
+	for ; c.check(isValid) && bytes.HasPrefix(c.rows.Key(), prefix); isValid = move(c.rows) {
+		var run Run
+		if run, c.err = decodeDescriptor(c.rows.Value()); c.err != nil || !visit(run) {
+			return
+		}
+	}
+}
+
+func (c *catalogSource) seekName(table table, from string) (string, bool) {
+	// A name is followed by a zero byte, so a bound that contains one needs a larger byte.
+	if before, _, hasZero := strings.Cut(from, "\x00"); hasZero {
+		from = before + "\x01"
+	}
+	if !c.check(c.rows.SeekGE(append([]byte{byte(table)}, from...))) || c.rows.Key()[0] != byte(table) {
+		return "", false
+	}
+	name, _, _ := bytes.Cut(c.rows.Key()[1:], []byte{0})
+	return string(name), true
+}
+
+func (c *catalogSource) visitRuns(table table, name string, offset uint64, visit func(Run) bool) {
+	prefix := appendNameKey(make([]byte, 0, len(name)+10), table, name)
+	c.visitRows(prefix, c.rows.SeekGE(binary.BigEndian.AppendUint64(prefix, offset+1)), Iterator.Next, visit)
+}
+
+func (c *catalogSource) visitChunkRunsBackward(name string, visit func(Run) bool) {
+	prefix := appendNameKey(nil, tableChunks, name)
+	c.visitRows(prefix, c.rows.SeekLT(binary.BigEndian.AppendUint64(prefix, math.MaxUint64)), Iterator.Prev, visit)
+}
+
+func (c *catalogSource) visitRequestRuns(query *protocol.Query, visit func(Run) bool) {
+	prefix := appendRequestKey(nil, query.Key, query.Request)
+	c.visitRows(prefix, c.rows.SeekGE(prefix), Iterator.Next, visit)
+}

@@ -1,0 +1,131 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+const (
+	magicAndVersion = "CSIX\x01\x00\x00\x00"
+	headerBytes     = len(magicAndVersion) + 40
+	trailerBytes    = 16
+)
+
+// ErrCorrupt is wrapped by every error that reports invalid index bytes.
+var ErrCorrupt = errors.New("corrupt index")
+
+// Summary is the part of an index file that the catalog stores.
+type Summary struct {
+	Log   cluster.EpochID
+	Range rangeset.Range
+	// Watermark is the highest commit watermark in the batch headers.
+	Watermark uint64
+
+	rows []byte
+}
+
+// Rows yields the catalog's keys and values, which share memory with the index file.
+func (s *Summary) Rows() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for decoder := codec.NewDecoder(s.rows); len(decoder.Remaining()) > 0; {
+			key, value := decoder.ReadBytes(decoder.ReadVarint()), decoder.ReadBytes(decoder.ReadVarint())
+			if decoder.Err() != nil || !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// Encode returns the index file, whose bytes depend only on the batches. No call of
+// Add or Encode may run concurrently, but lookups may.
+func (b *Builder) Encode() []byte {
+	data := b.encodeRuns()
+	summaryOffset := len(data)
+	var key, value []byte
+	appendRow := func(run *memoryRun) {
+		key, value = appendRunID(key, &run.Run), run.appendDescriptor(value[:0])
+		data = append(codec.AppendVarint(data, uint64(len(key))), key...)
+		data = append(codec.AppendVarint(data, uint64(len(value))), value...)
+	}
+	for number := range namedTableCount {
+		runs := b.tables[number].runs
+		for _, name := range slices.Sorted(maps.Keys(runs)) {
+			for _, run := range runs[name] {
+				key = binary.BigEndian.AppendUint64(appendNameKey(key[:0], number, name), run.Range.End)
+				appendRow(run)
+			}
+		}
+	}
+	for _, digest := range sortDigests(b.keys) {
+		for _, run := range b.keys[digest] {
+			key = appendRequestKey(key[:0], digest, protocol.RequestID{})
+			appendRow(run)
+		}
+	}
+	for _, digest := range sortDigests(b.writers) {
+		writer := b.writers[digest]
+		for _, request := range writer.requests {
+			if request.sequence > writer.acknowledged {
+				key = appendRequestKey(key[:0], protocol.Digest{}, protocol.RequestID{Writer: digest, Sequence: request.sequence})
+				appendRow(request.run)
+			}
+		}
+	}
+	data = codec.AppendUint64(data, uint64(summaryOffset))
+	return codec.AppendUint64(data, uint64(checksum.Compute(data)))
+}
+
+// encodeRuns returns the header and the runs, and records where each run is.
+func (b *Builder) encodeRuns() []byte {
+	b.mutex.Lock()
+	offset := uint64(headerBytes)
+	for _, run := range b.runs {
+		run.Offset, run.Length, run.Checksum = offset, uint64(len(run.data)), checksum.Compute(run.data)
+		offset += run.Length
+	}
+	b.mutex.Unlock()
+
+	const typicalRowBytes = 128
+	data := append(make([]byte, 0, int(offset)+typicalRowBytes*len(b.runs)), magicAndVersion...)
+	for _, field := range [...]uint64{b.summary.Log.Number, b.summary.Log.Checksum, b.summary.Range.Start, b.summary.Range.End, b.summary.Watermark} {
+		data = codec.AppendUint64(data, field)
+	}
+	for _, run := range b.runs {
+		data = append(data, run.data...)
+	}
+	return data
+}
+
+func sortDigests[Value any](values map[protocol.Digest]Value) []protocol.Digest {
+	return slices.SortedFunc(maps.Keys(values), func(a, b protocol.Digest) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// DecodeSummary verifies data, the index file of range r of log.
+func DecodeSummary(data []byte, log cluster.EpochID, r rangeset.Range) (*Summary, error) {
+	if len(data) < headerBytes+trailerBytes || !bytes.HasPrefix(data, []byte(magicAndVersion)) {
+		return nil, fmt.Errorf("%w: %d bytes have no header of format version 1", ErrCorrupt, len(data))
+	}
+	summaryEnd := len(data) - trailerBytes
+	header, trailer := codec.NewDecoder(data[len(magicAndVersion):]), codec.NewDecoder(data[summaryEnd:])
+	summary := &Summary{Log: protocol.ReadEpoch(header), Range: rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}, Watermark: header.ReadUint64()}
+	summaryOffset, expected := trailer.ReadUint64(), checksum.Sum(trailer.ReadUint64())
+	switch {
+	case checksum.Compute(data[:len(data)-8]) != expected || summaryOffset > uint64(summaryEnd):
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	case summary.Log != log || summary.Range != r:
+		return nil, fmt.Errorf("%w: header names log %v range %v, expected log %v range %v", ErrCorrupt, summary.Log, summary.Range, log, r)
+	}
+	summary.rows = data[summaryOffset:summaryEnd]
+	return summary, nil
+}

@@ -1,0 +1,123 @@
+// Package index builds, encodes and queries the index of a contiguous log range.
+// It does no I/O of its own. docs/disk-format.md specifies the layouts.
+//
+// The unit of an index is the run: offset-contiguous appends of one file, or one
+// record of any other kind. Visible runs of a file therefore never overlap, and the
+// catalog needs one row per run instead of one per blob.
+package index
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// maxRunRecords bounds the bytes that one lookup reads and scans.
+const maxRunRecords = 128
+
+// Run describes a run. It is the value of a catalog row.
+type Run struct {
+	Log cluster.EpochID
+	// ExtentStart is the log offset at which the run's index starts.
+	ExtentStart uint64
+	// Range is the file range of the records.
+	Range rangeset.Range
+	// FirstBatchEnd and LastBatchEnd decide which part of the run is visible.
+	FirstBatchEnd, LastBatchEnd uint64
+	// Offset, Length and Checksum locate and protect the run in its index file.
+	Offset, Length uint64
+	Checksum       checksum.Sum
+
+	// data is the encoded run if it is in RAM.
+	data []byte
+}
+
+func (r *Run) appendDescriptor(data []byte) []byte {
+	for _, field := range [...]uint64{
+		r.Log.Number, r.ExtentStart / batch.Alignment, r.Range.Start, r.Range.Length(),
+		(r.FirstBatchEnd - r.ExtentStart) / batch.Alignment, (r.LastBatchEnd - r.FirstBatchEnd) / batch.Alignment, r.Offset, r.Length,
+	} {
+		data = codec.AppendVarint(data, field)
+	}
+	return codec.AppendUint64(codec.AppendUint64(data, r.Log.Checksum), uint64(r.Checksum))
+}
+
+func decodeDescriptor(data []byte) (Run, error) {
+	var r Run
+	decoder := codec.NewDecoder(data)
+	r.Log.Number, r.ExtentStart, r.Range.Start = decoder.ReadVarint(), decoder.ReadVarint()*batch.Alignment, decoder.ReadVarint()
+	r.Range.End = r.Range.Start + decoder.ReadVarint()
+	r.FirstBatchEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
+	r.LastBatchEnd = r.FirstBatchEnd + decoder.ReadVarint()*batch.Alignment
+	r.Offset, r.Length = decoder.ReadVarint(), decoder.ReadVarint()
+	r.Log.Checksum, r.Checksum = decoder.ReadUint64(), checksum.Sum(decoder.ReadUint64())
+	return r, decoder.Finish()
+}
+
+func appendRunHeader(data []byte, first *protocol.Entry) []byte {
+	return codec.AppendVarint(codec.AppendString(append(data, byte(first.Kind)), first.Name), first.Offset)
+}
+
+// appendRecordBody encodes the fields that a scan of the run can skip.
+func appendRecordBody(data []byte, entry *protocol.Entry, extentStart uint64) []byte {
+	location, hasKey := &entry.Location, entry.Key != protocol.Digest{}
+	data = codec.AppendVarint(data, (location.Batch.Start-extentStart)/batch.Alignment)
+	data = codec.AppendVarint(data, location.Batch.Length()/batch.Alignment)
+	data = codec.AppendVarint(data, location.Position-location.Batch.Start)
+	data = codec.AppendUint64(codec.AppendUint64(data, uint64(entry.UnixNanos)), uint64(entry.Checksum))
+	data = codec.AppendVarint(append(data, entry.Request.Writer[:]...), entry.Request.Sequence)
+	if data = codec.AppendFlags(data, hasKey); hasKey {
+		data = append(data, entry.Key[:]...)
+	}
+	for _, sum := range location.BlockChecksums {
+		data = codec.AppendUint64(data, uint64(sum))
+	}
+	return append(data, entry.Attributes...)
+}
+
+func decodeRecordBody(body []byte, entry *protocol.Entry, extentStart uint64) error {
+	var hasKey bool
+	decoder, location := codec.NewDecoder(body), &entry.Location
+	location.Batch.Start = extentStart + decoder.ReadVarint()*batch.Alignment
+	location.Batch.End = location.Batch.Start + decoder.ReadVarint()*batch.Alignment
+	location.Position = location.Batch.Start + decoder.ReadVarint()
+	entry.UnixNanos, entry.Checksum = int64(decoder.ReadUint64()), checksum.Sum(decoder.ReadUint64())
+	copy(entry.Request.Writer[:], decoder.ReadBytes(uint64(len(entry.Request.Writer))))
+	entry.Request.Sequence = decoder.ReadVarint()
+	if decoder.ReadFlags(&hasKey); hasKey {
+		copy(entry.Key[:], decoder.ReadBytes(uint64(len(entry.Key))))
+	}
+	for sum := range slices.Chunk(decoder.ReadBytes(8*protocol.CountBlocks(entry.PayloadBytes())), 8) {
+		location.BlockChecksums = append(location.BlockChecksums, checksum.Sum(binary.LittleEndian.Uint64(sum)))
+	}
+	entry.Attributes = append([]byte(nil), decoder.Remaining()...)
+	return decoder.Err()
+}
+
+// appendEntries appends the records of data, the encoded run, that overlap bounds
+// and are visible in a log of visibleLength bytes.
+func (r *Run) appendEntries(entries []protocol.Entry, data []byte, bounds rangeset.Range, visibleLength uint64) ([]protocol.Entry, error) {
+	decoder := codec.NewDecoder(data)
+	kind, name, offset := protocol.RecordKind(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint()
+	for len(decoder.Remaining()) > 0 && offset < bounds.End {
+		length, body := decoder.ReadVarint(), decoder.ReadBytes(decoder.ReadVarint())
+		if offset+length > bounds.Start {
+			entry := protocol.Entry{Record: protocol.Record{Kind: kind, Name: name, Offset: offset, Length: length}, Location: protocol.Location{Log: r.Log}}
+			if err := decodeRecordBody(body, &entry, r.ExtentStart); err != nil {
+				return nil, err
+			}
+			if entry.Location.Batch.End > visibleLength {
+				break
+			}
+			entries = append(entries, entry)
+		}
+		offset += length
+	}
+	return entries, decoder.Err()
+}

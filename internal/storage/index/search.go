@@ -1,0 +1,205 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// source finds runs in one Builder or in the catalog. A visit ends when the
+// callback returns false.
+type source interface {
+	// seekName returns the lowest name that is at least from.
+	seekName(table table, from string) (string, bool)
+	// visitRuns visits the runs of name that end after offset, ordered by their end.
+	visitRuns(table table, name string, offset uint64, visit func(Run) bool)
+	visitChunkRunsBackward(name string, visit func(Run) bool)
+	visitRequestRuns(query *protocol.Query, visit func(Run) bool)
+}
+
+var everyOffset = rangeset.Range{End: math.MaxUint64}
+
+// Search evaluates one query. Each source contributes its own first page, and
+// Finish merges them, so a record may be in several sources.
+type Search struct {
+	Query         protocol.Query
+	VisibleLength func(cluster.EpochID) uint64
+	// ReadRun returns the verified bytes of a run that the catalog lists.
+	ReadRun func(Run) ([]byte, error)
+
+	entries []protocol.Entry
+	err     error
+}
+
+// AddBuilder searches an index in RAM.
+func (s *Search) AddBuilder(builder *Builder) {
+	defer builder.lock(&s.Query)()
+	s.addSource(builder)
+}
+
+// AddCatalog searches the catalog. It returns the catalog's own failure, and
+// Finish returns any other.
+func (s *Search) AddCatalog(rows Iterator) error {
+	catalog := &catalogSource{rows: rows}
+	s.addSource(catalog)
+	return catalog.err
+}
+
+// IsComplete reports whether no further source can change the result, because
+// visible chunks never overlap and those found cover the range.
+func (s *Search) IsComplete() bool {
+	var covered rangeset.Set
+	if s.Query.Kind != protocol.QueryChunks {
+		return false
+	}
+	for position := range s.entries {
+		covered = covered.Add(s.entries[position].Range())
+	}
+	return covered.Contains(s.Query.Range)
+}
+
+// Finish returns the result.
+func (s *Search) Finish() ([]protocol.Entry, error) {
+	if s.err != nil {
+		return nil, s.err
+	}
+	compare := func(a, b protocol.Entry) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), compareLogOrder(a, b)) }
+	isSame := func(a, b protocol.Entry) bool { return compare(a, b) == 0 }
+	switch s.Query.Kind {
+	case protocol.QueryRequest:
+		compare = compareLogOrder
+	case protocol.QueryFiles, protocol.QueryObjects, protocol.QueryObject:
+		// The first entry of a name is the oldest object, or a file's greatest length.
+		compare = func(a, b protocol.Entry) int {
+			return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b), cmp.Compare(b.Length, a.Length))
+		}
+		isSame = func(a, b protocol.Entry) bool { return a.Name == b.Name }
+	}
+	slices.SortStableFunc(s.entries, compare)
+	entries := slices.CompactFunc(s.entries, isSame)
+	return entries[:min(len(entries), s.Query.Limit)], nil
+}
+
+// compareLogOrder also separates records without a payload, which share a position.
+func compareLogOrder(a, b protocol.Entry) int {
+	return cmp.Or(cmp.Compare(a.Location.Log.Number, b.Location.Log.Number), cmp.Compare(a.Location.Position, b.Location.Position),
+		cmp.Compare(a.PayloadBytes(), b.PayloadBytes()), cmp.Compare(a.Request.Sequence, b.Request.Sequence), bytes.Compare(a.Request.Writer[:], b.Request.Writer[:]))
+}
+
+func (s *Search) addSource(from source) {
+	switch query := &s.Query; query.Kind {
+	case protocol.QueryChunks:
+		s.addRanges(from, tableChunks)
+	case protocol.QueryReservations:
+		s.addRanges(from, tableReservations)
+	case protocol.QueryObject:
+		s.entries = append(s.entries, s.findObjects(from, query.Name)...)
+	case protocol.QueryFiles:
+		s.addNames(from, tableChunks, s.findFileLength)
+	case protocol.QueryObjects:
+		s.addNames(from, tableObjects, s.findObjects)
+	case protocol.QueryRequest:
+		from.visitRequestRuns(query, func(run Run) bool {
+			for _, entry := range s.appendVisible(nil, &run, everyOffset) {
+				if hasKey := query.Key != (protocol.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
+					s.entries = append(s.entries, entry)
+				}
+			}
+			return s.err == nil
+		})
+	default:
+		s.err = fmt.Errorf("query kind %q is unknown", query.Kind)
+	}
+}
+
+// appendVisible appends the visible records of run that overlap bounds.
+func (s *Search) appendVisible(entries []protocol.Entry, run *Run, bounds rangeset.Range) []protocol.Entry {
+	visibleLength, data := s.VisibleLength(run.Log), run.data
+	if s.err != nil || run.FirstBatchEnd > visibleLength || !run.Range.Overlaps(bounds) {
+		return entries
+	}
+	if data == nil {
+		if data, s.err = s.ReadRun(*run); s.err != nil {
+			return entries
+		}
+	}
+	entries, s.err = run.appendEntries(entries, data, bounds, visibleLength)
+	return entries
+}
+
+// addRanges passes over runs that are not wholly visible, because only those can
+// overlap a later visible run.
+func (s *Search) addRanges(from source, table table) {
+	bounds, limit := s.Query.Range, len(s.entries)+s.Query.Limit
+	from.visitRuns(table, s.Query.Name, bounds.Start, func(run Run) bool {
+		isVisible := run.LastBatchEnd <= s.VisibleLength(run.Log)
+		s.entries = s.appendVisible(s.entries, &run, bounds)
+		return s.err == nil && (!isVisible || run.Range.End < bounds.End && len(s.entries) < limit)
+	})
+}
+
+func (s *Search) findObjects(from source, name string) (entries []protocol.Entry) {
+	from.visitRuns(tableObjects, name, 0, func(run Run) bool {
+		entries = s.appendVisible(entries, &run, everyOffset)
+		return s.err == nil
+	})
+	return entries
+}
+
+func (s *Search) findFileLength(from source, name string) []protocol.Entry {
+	var length uint64
+	from.visitChunkRunsBackward(name, func(run Run) bool {
+		if run.LastBatchEnd <= s.VisibleLength(run.Log) {
+			length = max(length, run.Range.End)
+			return false
+		}
+		for _, entry := range s.appendVisible(nil, &run, everyOffset) {
+			length = max(length, entry.Range().End)
+		}
+		return s.err == nil
+	})
+	if length == 0 {
+		return nil
+	}
+	return []protocol.Entry{{Record: protocol.Record{Name: name, Length: length}}}
+}
+
+// addNames lists one page. It seeks past each name and each directory, so its cost
+// does not depend on how many runs or names those have.
+func (s *Search) addNames(from source, table table, find func(source, string) []protocol.Entry) {
+	// No UTF-8 name contains the byte 0xff.
+	const afterName, afterDirectory = "\x00", "\xff"
+	query := &s.Query
+	isDelimited := query.Delimited && table == tableObjects
+	cursor := query.After + afterName
+	if isDelimited && strings.HasSuffix(query.After, "/") {
+		cursor = query.After + afterDirectory
+	}
+	cursor = max(cursor, query.Name)
+	for count := 0; count < query.Limit && s.err == nil; {
+		name, exists := from.seekName(table, cursor)
+		if !exists || !strings.HasPrefix(name, query.Name) {
+			return
+		}
+		cursor = name + afterName
+		found := find(from, name)
+		if len(found) == 0 {
+			continue
+		}
+		if slash := strings.IndexByte(name[len(query.Name):], '/'); isDelimited && slash >= 0 {
+			name = name[:len(query.Name)+slash+1]
+			found, cursor = []protocol.Entry{{Record: protocol.Record{Name: name}}}, name+afterDirectory
+		}
+		if name > query.After {
+			s.entries = append(s.entries, found...)
+			count++
+		}
+	}
+}

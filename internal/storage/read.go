@@ -1,0 +1,186 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+// transferBytes bounds one raw read, one fetch and one step of verification.
+const transferBytes = 16 << 20
+
+// Lookup answers query from everything that is Indexed at the time of the call, or
+// fails. A record is visible if its batch ends at or below visibleLength of its log,
+// which must not block. The entries have no Acknowledged field.
+func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]protocol.Entry, error) {
+	if query.Limit <= 0 {
+		query.Limit = protocol.MaxQueryLimit
+	}
+	// An index leaves builders only after the catalog has it, so the order of these
+	// two steps can find a record twice but cannot miss one.
+	var builders []*index.Builder
+	var handle *catalogHandle
+	s.withMutex(func() {
+		if builders = s.builders; s.catalog.isUsable() {
+			handle = s.catalog
+			handle.userCount++
+		}
+	})
+	if handle != nil {
+		defer s.releaseCatalog(handle)
+	}
+	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun}
+	for _, builder := range builders {
+		search.AddBuilder(builder)
+	}
+	if search.IsComplete() {
+		return search.Finish()
+	}
+	if handle == nil {
+		return nil, errCatalogNotReady
+	}
+	if err := s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {
+		return nil, err
+	}
+	return search.Finish()
+}
+
+func searchCatalog(catalog Catalog, search *index.Search) error {
+	rows, err := catalog.NewIterator()
+	if err != nil {
+		return err
+	}
+	return errors.Join(search.AddCatalog(rows), rows.Close())
+}
+
+func (s *Store) readRun(run index.Run) ([]byte, error) {
+	key := runKey{run.Log, run.ExtentStart, run.Offset, run.Checksum}
+	if data, isCached := s.runs.get(key); isCached {
+		return data, nil
+	}
+	data := make([]byte, run.Length)
+	view, err := s.readExtent(run.Log, run.ExtentStart, func(view extentView) error {
+		return s.files.readAt(fileKey{view.segment, view.Range}, data, run.Offset)
+	})
+	if err == nil && checksum.Compute(data) != run.Checksum {
+		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.segment.indexPath(view.Range))
+	}
+	if err != nil {
+		if view.extent != nil {
+			s.suspectIndex(view)
+		}
+		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)
+	}
+	s.runs.add(key, data)
+	return data, nil
+}
+
+// readExtent calls read for the extent at offset, and again if it failed because
+// Restore replaced the segment meanwhile.
+func (s *Store) readExtent(log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
+	view, err := s.viewExtent(log, offset)
+	for err == nil {
+		if !view.isReadable {
+			return view, view.newUnreadableError()
+		}
+		if err = read(view); err == nil {
+			break
+		}
+		if current, _ := s.viewExtent(log, offset); current.extent != nil && current.segment != view.segment {
+			view, err = current, nil
+		}
+	}
+	return view, err
+}
+
+// ReadAt reads unverified bytes of one batch through the page cache.
+func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte) error {
+	_, err := s.readExtent(log, position, func(view extentView) error {
+		return s.files.readAt(fileKey{segment: view.segment}, destination, position-view.segment.start)
+	})
+	if err != nil {
+		return fmt.Errorf("read %d bytes at offset %d of log %v: %w", len(destination), position, log, err)
+	}
+	return nil
+}
+
+// ReadRaw reads unverified bytes from the device. It returns at most 16 MiB of the
+// prefix of r that is Indexed, with zeros for what is unreadable. It fails only if r is
+// not aligned or r.Start is not Indexed.
+func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
+	end := min(r.End, r.Start+transferBytes, s.State(log).Indexed.ContiguousEnd(r.Start))
+	if end <= r.Start || (r.Start|end)%batch.Alignment != 0 {
+		return nil, fmt.Errorf("range %v of log %v is not stored, or not aligned to %d bytes", r, log, batch.Alignment)
+	}
+	result := buffer.Get(int(end - r.Start))
+	for offset := r.Start; offset < end; {
+		view, err := s.readExtent(log, offset, func(view extentView) error {
+			scanner := s.newScanner(view)
+			defer scanner.close()
+			scanner.read(result.Bytes[offset-r.Start:min(end, view.End)-r.Start], offset)
+			return scanner.err
+		})
+		switch {
+		case view.extent == nil:
+			clear(result.Bytes[offset-r.Start:])
+			return result, nil
+		case !view.isReadable:
+			clear(result.Bytes[offset-r.Start : min(end, view.End)-r.Start])
+		case err != nil:
+			// The batch boundaries are unknown here. Restore fetches only what is invalid.
+			s.markDamaged(view, view.Range)
+		}
+		offset = view.End
+	}
+	return result, nil
+}
+
+// Verify reads about 16 MiB of whole batches from the device, starting at the batch
+// boundary r.Start and skipping gaps. It marks what is invalid as Damaged, and checks
+// the index of each extent whose start it passes. It returns the offset of the next
+// step, which is at least r.End after the last one.
+func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err error) {
+	next = r.Start
+	for remainingBytes := uint64(transferBytes); remainingBytes > 0 && next < r.End; {
+		var view extentView
+		s.withMutex(func() {
+			if extents := s.logs[log].listExtentsFrom(next); len(extents) > 0 {
+				view = extents[0].view()
+			}
+		})
+		if view.extent == nil || view.Start >= r.End {
+			return r.End, nil
+		}
+		start := max(next, view.Start)
+		next = s.verifyExtent(view, rangeset.Range{Start: start, End: min(r.End, start+remainingBytes)})
+		remainingBytes -= min(remainingBytes, next-start)
+	}
+	return next, nil
+}
+
+func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64) {
+	if r.Start == view.Start && view.isReadable && !view.hasBuilder {
+		if _, _, err := s.readIndex(view); err != nil {
+			s.withMutex(func() { view.extent.isIndexSuspect = true })
+			// The caller expects the index to be repaired and counted on return.
+			if s.maintainExtent(view.extent) != nil {
+				s.withMutex(func() { s.scheduleMaintenance(view.extent) })
+			}
+		}
+	}
+	scanner := s.newScanner(view)
+	defer scanner.close()
+	for found := range scanner.scanRange(r) {
+		if next = found.End; !found.isIntact {
+			s.markDamaged(view, found.Range)
+		}
+	}
+	return next
+}

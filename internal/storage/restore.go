@@ -1,0 +1,263 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+// Fetch yields, one peer at a time, unverified and aligned copies of a prefix of r.
+// The consumer owns them.
+type Fetch = func(r rangeset.Range) iter.Seq[[]byte]
+
+// Restore replaces the segment of the extent that contains damaged.Start with a new
+// file, made of the valid local batches and fetched ones. It succeeds if that extent is
+// then no longer Damaged. Otherwise it keeps what it could repair, and writes nothing
+// if that is nothing.
+func (s *Store) Restore(log cluster.EpochID, damaged rangeset.Range, fetch Fetch) error {
+	view, err := s.viewExtent(log, damaged.Start)
+	if err != nil {
+		return err
+	}
+	e := view.extent
+	var damage rangeset.Set
+	s.withMutex(func() {
+		if damage = e.listDamage(); len(damage) > 0 {
+			s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })
+		}
+	})
+	if len(damage) == 0 {
+		return nil
+	}
+	view, isCurrent := s.lockExtent(e)
+	if !isCurrent {
+		return errCatalogNotReady
+	}
+	defer s.unlockExtent(e)
+	if s.withMutex(func() { damage = e.listDamage() }); len(damage) == 0 {
+		return nil
+	}
+	r := &restorer{store: s, view: view, fetch: fetch, scanner: s.newScanner(view)}
+	defer r.scanner.close()
+	remaining := damage
+	if r.canRepairAny(damage) {
+		if remaining, err = r.replaceSegment(); err != nil {
+			return fmt.Errorf("restore range %v of log %v: %w", view.Range, log, err)
+		}
+	}
+	if len(remaining) > 0 {
+		return fmt.Errorf("restore log %v: no valid copy of %v is available", log, remaining)
+	}
+	return nil
+}
+
+// restoreFromBatches repairs the Damaged part of written, which batches cover.
+func (s *Store) restoreFromBatches(batches []*batch.Batch, written rangeset.Range) error {
+	log := batches[0].Log
+	fetch := func(r rangeset.Range) iter.Seq[[]byte] {
+		return func(yield func([]byte) bool) {
+			if !r.Overlaps(written) {
+				return
+			}
+			// Zeros before the first batch let the restorer find it.
+			data := buffer.Get(int(min(r.End, written.End) - r.Start)).Bytes
+			clear(data)
+			for _, b := range batches {
+				if b.Offset >= r.Start && b.Offset < r.End {
+					copy(data[b.Offset-r.Start:], b.Bytes)
+				}
+			}
+			yield(data)
+		}
+	}
+	findDamage := func() rangeset.Set { return rangeset.Set{written}.Subtract(s.State(log).Damaged.Gaps(written)) }
+	for damage := findDamage(); len(damage) > 0; {
+		err := s.Restore(log, damage[0], fetch)
+		previousBytes := damage.Length()
+		if damage = findDamage(); damage.Length() >= previousBytes {
+			return cmp.Or(err, fmt.Errorf("ranges %v were damaged again", damage))
+		}
+	}
+	return nil
+}
+
+// restorer rewrites one locked extent.
+type restorer struct {
+	store   *Store
+	view    extentView
+	fetch   Fetch
+	scanner *scanner
+	// fetched holds the latest batches from peers, so that canRepairAny costs no transfer.
+	fetched []span
+}
+
+// obtainSpans returns consecutive spans that start at offset: intact ones, or one
+// for which no valid copy exists.
+func (r *restorer) obtainSpans(offset uint64) []span {
+	if len(r.fetched) > 0 && r.fetched[0].Start == offset {
+		return r.fetched
+	}
+	local := r.scanner.scan(offset, min(offset+transferBytes, r.view.End))
+	if local.isIntact {
+		return []span{local}
+	}
+	log := r.view.segment.log
+	var copies [][]byte
+	for data := range r.fetch(local.Range) {
+		if copies == nil {
+			copies = append(copies, r.scanner.peek(offset, int(min(local.Length(), batch.MaxBytes))))
+		}
+		copies = append(copies, data[:min(uint64(len(data)), local.Length())])
+		if spans := decodeCopies(copies, log, offset); len(spans) > 0 {
+			r.fetched = spans
+			return spans
+		}
+	}
+	// The damage ends where any copy has the next batch.
+	for _, data := range copies {
+		for skipped := uint64(batch.Alignment); local.batch == nil && skipped < min(local.Length(), uint64(len(data))); skipped += batch.Alignment {
+			if _, err := batch.PeekLength(data[skipped:], log, offset+skipped); err == nil {
+				local.End = offset + skipped
+			}
+		}
+	}
+	return []span{local}
+}
+
+// decodeCopies returns the valid batches at the start of the last copy, or else the
+// first batch if it can be merged from all copies.
+func decodeCopies(copies [][]byte, log cluster.EpochID, offset uint64) (spans []span) {
+	for data := copies[len(copies)-1]; len(data) > 0; {
+		b, err := batch.Decode(data, log, offset)
+		if err != nil {
+			break
+		}
+		spans, data, offset = append(spans, span{b.Range(), b, true}), data[len(b.Bytes):], b.Range().End
+	}
+	if len(spans) == 0 {
+		// The garbage collector frees the merged batch.
+		if b, _, err := batch.Merge(copies, log, offset); err == nil {
+			spans = append(spans, span{b.Range(), b, true})
+		}
+	}
+	return spans
+}
+
+func (r *restorer) canRepairAny(damage rangeset.Set) bool {
+	for _, damaged := range damage {
+		for offset := damaged.Start; offset < damaged.End; {
+			first := r.obtainSpans(offset)[0]
+			if first.isIntact {
+				return true
+			}
+			offset = first.End
+		}
+	}
+	return false
+}
+
+// replaceSegment writes the new file and its index, makes the catalog name them, and
+// only then deletes the old files. It returns the ranges that are still damaged.
+func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
+	s, e, old := r.store, r.view.extent, r.view.segment
+	var selected *disk
+	s.withMutex(func() { selected = s.selectDisk(func(d *disk) bool { return s.hasSpace(d, e.Length()) }) })
+	if selected == nil {
+		return nil, ErrNoSpace
+	}
+	replacement := s.newSegment(selected, old.log, e.Start, old.id>>generationShift+1)
+	builder, remaining, err := r.writeSegment(replacement)
+	var encodedIndex []byte
+	if builder = cmp.Or(builder, e.builder); builder != nil {
+		encodedIndex = builder.Encode()
+	} else {
+		encodedIndex, _, _ = s.readIndex(r.view) // Lookups fail until a later call completes the index.
+	}
+	if err == nil && encodedIndex != nil {
+		err = s.writeIndex(replacement, e.Range, encodedIndex)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.fileSystem.Remove(replacement.path()+filesystem.TemporarySuffix), s.fileSystem.Remove(replacement.path()))
+	}
+	var isShared, isReadable bool
+	s.withMutex(func() {
+		table := s.logs[old.log]
+		e.segment, e.damaged, e.needsRestoredIndex, table.isDamageStale = replacement, remaining, encodedIndex == nil, true
+		isShared = !e.isWholeFile && slices.ContainsFunc(table.extents, func(other *extent) bool { return other.segment == old })
+		e.isWholeFile, isReadable = true, old.disk.isReadable()
+	})
+	s.logger.Info("restored a segment", "log", old.log, "range", e.Range, "path", replacement.path(), "damaged_bytes", remaining.Length())
+	s.files.invalidate(fileKey{segment: old})
+	s.files.invalidate(fileKey{old, e.Range})
+	if err := s.publishExtent(e, encodedIndex); err != nil {
+		// The old files stay, because the catalog on disk may still name them.
+		s.withMutex(func() { s.scheduleMaintenance(e) })
+	} else if isReadable {
+		_ = s.fileSystem.Remove(old.indexPath(e.Range)) // A file that stays only takes space.
+		if !isShared {
+			_ = s.fileSystem.Remove(old.path())
+		}
+	}
+	return remaining, nil
+}
+
+// writeSegment copies the extent to target. It returns the index, or nil if the
+// metadata of some batch is unavailable.
+func (r *restorer) writeSegment(target segment) (builder *index.Builder, remaining rangeset.Set, err error) {
+	s := r.store
+	var file filesystem.File
+	if err := s.trackWrite(target.disk, 0, func() (err error) {
+		file, err = s.createSegmentFile(target, filesystem.TemporarySuffix)
+		return err
+	}); err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	storage := buffer.Get(int(min(r.view.Length(), readAheadBytes+transferBytes)))
+	defer storage.Release()
+	pending := storage.Bytes[:0]
+	builder = index.NewBuilder(target.log, r.view.Start)
+	for offset := r.view.Start; offset < r.view.End; {
+		for _, found := range r.obtainSpans(offset) {
+			if !found.isIntact {
+				// The damaged bytes are kept: with a peer's they may still form a valid batch.
+				remaining, pending = remaining.Add(found.Range), append(pending, r.scanner.peek(offset, int(found.Length()))...)
+			} else {
+				pending = append(pending, found.batch.Bytes...)
+			}
+			if found.batch == nil {
+				builder = nil
+			} else if builder != nil {
+				builder.Add(found.batch)
+			}
+			offset = found.End
+		}
+		if len(pending) >= readAheadBytes || offset == r.view.End {
+			write := func() error {
+				return file.WriteBuffers([][]byte{pending}, int64(offset-target.start)-int64(len(pending)))
+			}
+			if err := s.trackWrite(target.disk, uint64(len(pending)), write); err != nil {
+				return nil, nil, err
+			}
+			pending = pending[:0]
+		}
+	}
+	return builder, remaining, s.trackWrite(target.disk, 0, func() error {
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		if err := s.fileSystem.Rename(target.path()+filesystem.TemporarySuffix, target.path()); err != nil {
+			return err
+		}
+		return s.fileSystem.SyncDirectory(target.directory())
+	})
+}

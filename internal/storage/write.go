@@ -1,0 +1,223 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+const (
+	// maxSegmentRecords bounds the RAM of an open segment's index.
+	maxSegmentRecords = 128 << 10
+	maxOpenSegments   = 8
+)
+
+// segmentWriter is an open segment.
+type segmentWriter struct {
+	extent *extent
+	// file is nil until the first write.
+	file filesystem.File
+	// A request to close a segment during a write sets isClosing.
+	isWriting, isClosing bool
+}
+
+// Write stores verified, consecutive batches of one log, whose Bytes are aligned and
+// are not retained. When it succeeds they are held and Lookup finds them. Batches
+// that are already held are skipped.
+func (s *Store) Write(batches []*batch.Batch) error {
+	if len(batches) == 0 {
+		return nil
+	}
+	log, written := batches[0].Log, rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
+	err := s.appendMissing(batches)
+	if err == nil {
+		err = s.restoreFromBatches(batches, written)
+	}
+	if err != nil {
+		return fmt.Errorf("write range %v of log %v: %w", written, log, err)
+	}
+	return nil
+}
+
+// appendMissing stores the batches that are not Indexed. After an error it tries
+// again in a new segment, never in the same one (R5).
+func (s *Store) appendMissing(batches []*batch.Batch) error {
+	var table *logTable
+	s.withMutex(func() { table = s.ensureTable(batches[0].Log) })
+	s.waitForIndexing()
+	table.writeLock.Acquire(s.runtime)
+	defer table.writeLock.Release()
+	for failureCount := 0; len(batches) > 0; {
+		count, err := s.appendToSegment(table, batches)
+		if err != nil {
+			if failureCount++; failureCount == attemptCount || errors.Is(err, ErrNoSpace) {
+				return err
+			}
+		}
+		batches = batches[count:]
+	}
+	return nil
+}
+
+// appendToSegment stores or skips the first count batches with one write and one sync.
+func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch) (count int, err error) {
+	var writer *segmentWriter
+	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches) })
+	if writer == nil {
+		return count, err
+	}
+	e, buffers, end, watermark := writer.extent, make([][]byte, count), batches[count-1].Range().End, uint64(0)
+	for position, b := range batches[:count] {
+		buffers[position], watermark = b.Bytes, max(watermark, b.Watermark)
+	}
+	err = s.trackWrite(e.segment.disk, end-e.End, func() error { return s.writeAndSync(writer, buffers) })
+	if err != nil {
+		s.logger.Warn("segment write failed", "path", e.segment.path(), "error", err)
+		if e.IsEmpty() {
+			_ = s.fileSystem.Remove(e.segment.path()) // Recovery ignores what is not valid in it.
+		}
+		s.withMutex(func() {
+			writer.isWriting = false
+			s.closeWriter(writer)
+		})
+		if filesystem.IsNoSpace(err) {
+			s.refreshSpace(e.segment.disk)
+		}
+		return 0, err
+	}
+	for _, b := range batches[:count] {
+		e.builder.Add(b)
+	}
+	s.withMutex(func() {
+		isNew := e.IsEmpty()
+		if e.End, writer.isWriting = end, false; isNew {
+			table.insertExtent(e, watermark)
+			s.builders = append(slices.Clip(s.builders), e.builder)
+		} else {
+			table.addCoverage(e, watermark)
+		}
+		if writer.isClosing || s.isSegmentFull(e.Length(), e.builder.RecordCount()) {
+			s.closeWriter(writer)
+		}
+	})
+	return count, nil
+}
+
+func (s *Store) isSegmentFull(sizeBytes uint64, recordCount int) bool {
+	return sizeBytes >= s.config.SegmentBytes || recordCount >= maxSegmentRecords
+}
+
+// reserveWriter returns the segment for the first count batches, or nil if those are
+// Indexed already. It needs the mutex.
+func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch) (writer *segmentWriter, count int, err error) {
+	if s.isClosed {
+		return nil, 0, errClosed
+	}
+	first := batches[0]
+	if table.Indexed.Contains(first.Range()) {
+		return nil, 1, nil
+	}
+	sizeBytes := batches[len(batches)-1].Range().End - first.Offset
+	hasSpace := func(d *disk) bool { return s.hasSpace(d, sizeBytes) }
+	for _, open := range s.writers {
+		if open.extent.segment.log == first.Log && open.extent.End == first.Offset {
+			writer = open
+		}
+	}
+	if writer != nil {
+		if d := writer.extent.segment.disk; s.isFull(d) || !hasSpace(d) {
+			best := s.selectDisk(hasSpace)
+			if best == nil {
+				return nil, 0, ErrNoSpace
+			}
+			if !s.isFull(best) || !hasSpace(d) {
+				s.closeWriter(writer)
+				writer = nil
+			}
+		}
+	}
+	if writer == nil {
+		d := s.selectDisk(hasSpace)
+		if d == nil {
+			return nil, 0, ErrNoSpace
+		}
+		if len(s.writers) >= maxOpenSegments {
+			s.closeWriter(s.writers[0])
+		}
+		writer = &segmentWriter{extent: &extent{
+			Range: rangeset.Range{Start: first.Offset, End: first.Offset}, segment: s.newSegment(d, first.Log, first.Offset, 0),
+			builder: index.NewBuilder(first.Log, first.Offset), isOpen: true, isWholeFile: true,
+		}}
+	}
+	s.writers = append(slices.DeleteFunc(s.writers, func(open *segmentWriter) bool { return open == writer }), writer)
+	writer.isWriting = true
+
+	for recordCount := writer.extent.builder.RecordCount(); count < len(batches); count++ {
+		next := batches[count]
+		if table.Indexed.Contains(next.Range()) || s.isSegmentFull(next.Offset-writer.extent.Start, recordCount) {
+			break
+		}
+		recordCount += len(next.Entries)
+	}
+	return writer, count, nil
+}
+
+func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error) {
+	e, isNew := writer.extent, writer.file == nil
+	if isNew {
+		if writer.file, err = s.createSegmentFile(e.segment, ""); err != nil {
+			return err
+		}
+	}
+	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
+		return err
+	}
+	if err := writer.file.Sync(); err != nil || !isNew {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(e.segment.directory())
+}
+
+func (s *Store) createSegmentFile(g segment, suffix string) (filesystem.File, error) {
+	if err := s.makeDurableDirectory(g.disk.Path, logsDirectory, formatLogName(g.log)); err != nil {
+		return nil, err
+	}
+	return s.fileSystem.Open(g.path()+suffix, filesystem.Create|filesystem.Direct)
+}
+
+// CloseSegments closes the open segments of log, and indexes them in the background.
+func (s *Store) CloseSegments(log cluster.EpochID) {
+	s.withMutex(func() {
+		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.log == log })
+	})
+}
+
+// closeWriters needs the mutex, like closeWriter.
+func (s *Store) closeWriters(isSelected func(*segmentWriter) bool) {
+	for _, writer := range slices.Clone(s.writers) {
+		if isSelected(writer) {
+			s.closeWriter(writer)
+		}
+	}
+}
+
+func (s *Store) closeWriter(writer *segmentWriter) {
+	s.writers = slices.DeleteFunc(s.writers, func(open *segmentWriter) bool { return open == writer })
+	if writer.isClosing = true; writer.isWriting {
+		return
+	}
+	if writer.file != nil {
+		_ = writer.file.Close() // Everything that is held was synced.
+	}
+	writer.extent.isOpen = false
+	if !writer.extent.IsEmpty() {
+		s.scheduleMaintenance(writer.extent)
+	}
+	s.changed.Broadcast()
+}
