@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 )
 
 const (
@@ -112,5 +112,5 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return security.WriteSecretFile(path, append(encoded, '\n'))
+	return filesystem.WriteFileAtomically(filesystem.OS{}, path, append(encoded, '\n'))
 }

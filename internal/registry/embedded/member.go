@@ -94,7 +94,8 @@ func (n *node) promoteMember(ctx context.Context, etcd *embed.Etcd) {
 }
 
 // waitForExclusion reports whether, before ctx ended, the other nodes had a
-// quorum that does not know this member. That follows a rollback of their disks.
+// quorum that does not know this member. Its disk is then from an earlier registry,
+// whose removed members they cannot know either.
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
 	for ctx.Err() == nil {

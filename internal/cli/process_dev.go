@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// defaultBasePort matches the default of --endpoints.
+const defaultBasePort = 7100
+
+type devCommand struct {
+	Dir      string `default:"chainstore-dev" help:"Directory of the cluster; an existing cluster is reopened."`
+	Chains   *int   `placeholder:"N" help:"Number of chains of 3 servers (default: 2)."`
+	BasePort *int   `placeholder:"PORT" help:"First of two ports per node (default: 7100)."`
+	Disks    *int   `placeholder:"N" help:"Data directories per server (default: 1)."`
+	Spares   int    `placeholder:"N" help:"Servers that belong to no chain."`
+	Secure   bool   `help:"Use TLS and tokens."`
+}
+
+func (c *devCommand) Run(env *environment) error {
+	config := localcluster.Config{Directory: c.Dir, Spares: c.Spares, Secure: c.Secure, Progress: env.stderr}
+	if !localcluster.Exists(c.Dir) {
+		config.BasePort = defaultBasePort
+	}
+	for _, flag := range []struct {
+		name               string
+		value, destination *int
+	}{{"--chains", c.Chains, &config.Chains}, {"--base-port", c.BasePort, &config.BasePort}, {"--disks", c.Disks, &config.Disks}} {
+		if flag.value == nil {
+			continue
+		}
+		if *flag.destination = *flag.value; *flag.value < 1 {
+			return protocol.Errorf(protocol.InvalidArgument, "%s is %d, expected at least 1", flag.name, *flag.value)
+		}
+	}
+	local, err := localcluster.Start(env.ctx, config)
+	if err != nil {
+		if env.ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer local.Stop()
+	printDevInstructions(env.stdout, local)
+	<-env.ctx.Done()
+	fmt.Fprintf(env.stderr, "Stopping. The data stays in %s.\n", local.Directory())
+	return nil
+}
+
+func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
+	nodes, endpoints := local.Nodes(), local.Endpoints()
+	program, curl, origin := quoteShellWord(os.Args[0]), "curl", "http://"+nodes[0].HTTPAddress
+	fmt.Fprintf(output, "Cluster %s is ready: %d servers and %d registry nodes, listed in %s.\n\nTry:\n",
+		local.ClusterID(), len(endpoints), len(nodes)-len(endpoints), local.DescriptionPath())
+	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))
+	if local.ClientConfig().TLS != nil {
+		fmt.Fprintf(output, "  export CHAINSTORE_CA_FILE=%s CHAINSTORE_TOKEN_FILE=%s\n", quoteShellWord(local.CAFile()), quoteShellWord(local.TokenFile()))
+		curl = `curl --cacert "$CHAINSTORE_CA_FILE" --oauth2-bearer "$(cat "$CHAINSTORE_TOKEN_FILE")"`
+		origin = "https://" + nodes[0].HTTPAddress
+	}
+	fmt.Fprintf(output, `  echo hello | %[1]s append greetings
+  %[1]s cat greetings
+  %[1]s status
+  %[2]s --data-binary hello %[3]s/v1/append/greetings
+
+The status page is at %[3]s/. Press Ctrl-C to stop.
+`, program, curl, origin)
+}
+
+var plainShellWordPattern = regexp.MustCompile(`^[\w./:-]+$`)
+
+func quoteShellWord(word string) string {
+	if plainShellWordPattern.MatchString(word) {
+		return word
+	}
+	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/daemon"
+	"github.com/rivenmoor/chainstore/internal/security"
+)
+
+type serverCommand struct {
+	nodeFlags
+	ClusterID   string    `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
+	Listen      string    `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
+	HTTP        string    `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
+	DataDir     []string  `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory; repeat it for each disk."`
+	Registry    []string  `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
+	FormatEmpty bool      `help:"Format empty data directories, which declares their previous disks lost."`
+	FormatOnly  bool      `help:"Format as with --format-empty, then exit."`
+	Reserve     byteCount `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
+	SegmentSize byteCount `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
+	ScrubRate   byteCount `default:"20MB" help:"Bytes verified per second in the background; 0 disables it."`
+	Pprof       string    `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
+
+	RegistryCAFile   string `name:"registry-ca-file" type:"path" placeholder:"PATH" help:"CA certificate of an existing etcd."`
+	RegistryCertFile string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Client certificate for an existing etcd."`
+	RegistryKeyFile  string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Key of --registry-cert-file."`
+}
+
+func (c *serverCommand) Run(env *environment) (err error) {
+	config := daemon.Config{
+		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, ProfileAddress: c.Pprof,
+		Directories: c.DataDir, FormatEmpty: c.FormatEmpty,
+		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: uint64(c.ScrubRate),
+		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
+	}
+	if config.Credentials, err = c.loadCredentials(); err != nil {
+		return err
+	}
+	if c.FormatOnly {
+		return daemon.Format(config)
+	}
+	if config.RegistryTLS, err = c.loadRegistryTLS(); err != nil {
+		return err
+	}
+	return daemon.Run(env.ctx, config)
+}
+
+// loadRegistryTLS returns nil without --registry-ca-file.
+func (c *serverCommand) loadRegistryTLS() (*tls.Config, error) {
+	if c.RegistryCAFile == "" {
+		if c.RegistryCertFile != "" {
+			return nil, errors.New("--registry-cert-file needs --registry-ca-file")
+		}
+		return nil, nil
+	}
+	config, err := security.LoadClientTLS(c.RegistryCAFile)
+	if err != nil {
+		return nil, fmt.Errorf("--registry-ca-file: %w", err)
+	}
+	if c.RegistryCertFile == "" {
+		return config, nil
+	}
+	// Each handshake reads the files, so a renewal needs no restart.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		certificate, err := tls.LoadX509KeyPair(c.RegistryCertFile, c.RegistryKeyFile)
+		return &certificate, err
+	}
+	if _, err := config.GetClientCertificate(nil); err != nil {
+		return nil, fmt.Errorf("--registry-cert-file: %w", err)
+	}
+	return config, nil
+}
