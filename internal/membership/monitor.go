@@ -41,7 +41,7 @@ type observation struct {
 	hasFailure, isRefused bool
 	// slowSince and probationSince are zero while the condition does not hold.
 	slowSince, probationSince time.Time
-	admittedAt                time.Time
+	admittedAt, lastMemberAt  time.Time
 	removalCount              int
 }
 
@@ -86,7 +86,7 @@ func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 
 func (m *Monitor) findObservation(name string) *observation {
 	if m.observations[name] == nil {
-		m.observations[name] = &observation{lastReply: m.now, hasFailure: true}
+		m.observations[name] = &observation{lastReply: m.now, lastMemberAt: m.now, hasFailure: true}
 	}
 	return m.observations[name]
 }
@@ -148,6 +148,7 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 	}
 	for _, member := range m.listMembers() {
 		server, o := chain.FindServer(member.Name), m.findObservation(member.Name)
+		o.lastMemberAt = m.now
 		// A server that restarted into the next epoch, or was drained, was not removed.
 		if next.FindMember(member.Name) < 0 && server != nil && server.State != cluster.ServerDrained {
 			if m.now.Sub(o.admittedAt) >= healthyPeriod {
@@ -198,9 +199,4 @@ func (m *Monitor) hasPassedProbation(name string) bool {
 	o := m.findObservation(name)
 	probation := min(minimumProbation<<min(max(o.removalCount-1, 0), 5), maximumProbation)
 	return m.MeasureSince(o.probationSince) >= probation
-}
-
-// MeasureAbsence returns how long a server has not answered.
-func (m *Monitor) MeasureAbsence(name string) time.Duration {
-	return m.now.Sub(m.findObservation(name).lastReply)
 }

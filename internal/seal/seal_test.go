@@ -1,0 +1,110 @@
+package seal
+
+import (
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+func newChain(lostName string) *cluster.Chain {
+	chain := &cluster.Chain{}
+	for _, name := range []string{"a", "b", "c"} {
+		chain.Servers = append(chain.Servers, cluster.Server{Name: name, State: cluster.ServerActive})
+		if name == lostName {
+			chain.FindServer(name).State = cluster.ServerLost
+		}
+	}
+	return chain
+}
+
+func newProjection(names ...string) *cluster.Projection {
+	configuration := cluster.Configuration{Epoch: 1}
+	for _, name := range names {
+		configuration.Members = append(configuration.Members, cluster.Member{Name: name, Incarnation: 1})
+	}
+	return cluster.NewProjection(configuration)
+}
+
+// newReport returns the report of a restarted server that holds [start, end).
+func newReport(name string, watermark, start, end uint64) protocol.SealResponse {
+	held := rangeset.Set{}.Add(rangeset.Range{Start: start, End: end})
+	return protocol.SealResponse{Name: name, Incarnation: 2, HasAllDisks: true, Logs: []protocol.LogReport{{Held: held, Watermark: watermark}}}
+}
+
+func TestResolve(t *testing.T) {
+	witness := newReport("a", 10, 0, 20)
+	witness.Logs[0].IsWitness = true
+	withoutDisk := newReport("c", 0, 0, 0)
+	withoutDisk.HasAllDisks = false
+	type reports = []protocol.SealResponse
+	testCases := []struct {
+		name              string
+		previousLength    uint64
+		reports           reports
+		lostName          string
+		memberCount       int
+		expectedExtension rangeset.Range
+		expectedUnheard   []string
+	}{
+		{"a witness makes the longest log final", 0, reports{witness, newReport("b", 5, 0, 30)}, "", 2, rangeset.Range{Start: 10, End: 30}, nil},
+		{"restarted majority is provisional", 0, reports{newReport("a", 10, 0, 20), newReport("b", 5, 0, 20)}, "", 2, rangeset.Range{Start: 10, End: 20}, []string{"c"}},
+		{"every member is heard", 0, reports{newReport("a", 0, 0, 0), newReport("b", 0, 0, 0), newReport("c", 5, 0, 20)}, "", 3, rangeset.Range{Start: 5, End: 20}, nil},
+		{"a member without all disks is not heard", 0, reports{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8), withoutDisk}, "", 3, rangeset.Range{End: 8}, []string{"c"}},
+		{"a lost member counts as heard", 0, reports{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8)}, "c", 2, rangeset.Range{End: 8}, nil},
+		{"reports join", 0, reports{newReport("a", 0, 0, 10), newReport("b", 0, 10, 20)}, "", 2, rangeset.Range{End: 20}, []string{"c"}},
+		{"a hole ends the log", 0, reports{newReport("a", 0, 0, 10), newReport("b", 0, 11, 20)}, "", 2, rangeset.Range{End: 10}, []string{"c"}},
+		{"a hole below the watermark does not", 0, reports{newReport("a", 0, 0, 10), newReport("b", 15, 15, 20)}, "", 2, rangeset.Range{Start: 15, End: 20}, []string{"c"}},
+		{"the length never decreases", 40, reports{newReport("a", 0, 0, 10), newReport("b", 0, 0, 0)}, "", 2, rangeset.Range{Start: 40, End: 40}, []string{"c"}},
+		{"a lone survivor stops at its watermark", 0, reports{witness}, "", 1, rangeset.Range{Start: 10, End: 10}, []string{"a", "b", "c"}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			open := []cluster.Seal{{Epoch: 1, Length: testCase.previousLength, Unheard: []string{"a", "b", "c"}}}
+			actual := Resolve(open, testCase.reports, newChain(testCase.lostName), testCase.memberCount)
+			expected := Resolution{
+				Seals:      []cluster.Seal{{Epoch: 1, Length: testCase.expectedExtension.End, Unheard: testCase.expectedUnheard}},
+				Extensions: []rangeset.Range{testCase.expectedExtension},
+			}
+			if difference := cmp.Diff(expected, actual); difference != "" {
+				t.Errorf("Resolve (-expected +actual):\n%s", difference)
+			}
+		})
+	}
+}
+
+func TestIsFenced(t *testing.T) {
+	testCases := []struct {
+		name        string
+		base        *cluster.Projection
+		sealedNames []string
+		lostName    string
+		memberCount int
+		expected    bool
+	}{
+		{"first epoch with two members", nil, nil, "", 2, true},
+		{"first epoch with one member", nil, []string{"a"}, "", 1, false},
+		{"one member is sealed", newProjection("a", "b"), []string{"b", "c"}, "", 2, true},
+		{"only an outsider is sealed", newProjection("a", "b"), []string{"c"}, "", 1, false},
+		{"a member is lost", newProjection("a", "b"), []string{"c"}, "a", 1, true},
+		{"two servers replace a lone survivor", newProjection("a"), []string{"b", "c"}, "", 2, true},
+		{"one server does not", newProjection("a"), []string{"b"}, "", 1, false},
+	}
+	for _, testCase := range testCases {
+		if actual := IsFenced(testCase.base, newChain(testCase.lostName), testCase.sealedNames, testCase.memberCount); actual != testCase.expected {
+			t.Errorf("%s: IsFenced = %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestOrderMembersPutsIncompleteServersLast(t *testing.T) {
+	reports := []protocol.SealResponse{newReport("a", 0, 0, 5), newReport("b", 20, 0, 20), newReport("c", 20, 0, 20)}
+	actual := OrderMembers(newProjection("a", "b", "c"), newChain(""), reports, Resolution{Extensions: []rangeset.Range{{Start: 20, End: 20}}})
+	expected := []cluster.Member{{Name: "b", Incarnation: 2}, {Name: "c", Incarnation: 2}, {Name: "a", Incarnation: 2, Repairing: true}}
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Errorf("OrderMembers (-expected +actual):\n%s", difference)
+	}
+}
