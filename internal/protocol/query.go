@@ -47,6 +47,9 @@ type Query struct {
 	Limit int `json:"limit"`
 }
 
+// HasValidLimit reports whether Limit is in range.
+func (q *Query) HasValidLimit() bool { return q.Limit >= 1 && q.Limit <= MaxQueryLimit }
+
 // ListRequest asks the tail for one page of QueryChunks, QueryFiles or QueryObjects.
 type ListRequest struct {
 	Epoch cluster.EpochID `json:"epoch"`

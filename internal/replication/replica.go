@@ -153,6 +153,13 @@ func (r *Replica) Seal() {
 	failWrites(abandoned)
 }
 
+// IsWriting reports whether a disk write is running.
+func (r *Replica) IsWriting() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isWriting
+}
+
 // WaitForWriter waits until a sealed replica has finished its last disk write.
 func (r *Replica) WaitForWriter(timeout time.Duration) bool {
 	r.mutex.Lock()

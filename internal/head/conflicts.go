@@ -1,0 +1,130 @@
+package head
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/lookup"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// admitAfterLookup holds a claim on w's target from before the lookup until w is
+// committed. Every competing record is therefore either committed and found, or
+// not yet admitted (R3).
+func (h *Head) admitAfterLookup(w *Write) error {
+	key, claimed := claimKey{request: w.Record.Request}, rangeset.Range{End: 1}
+	findOriginal := h.findOriginalAppend
+	switch {
+	case w.Kind == protocol.KindWrite:
+		key, claimed, findOriginal = claimKey{file: w.Name}, w.Range(), h.findOriginalWrite
+	case w.Kind == protocol.KindObject:
+		key, findOriginal = claimKey{object: w.Name}, h.findOriginalObject
+	case w.hasKey():
+		key = claimKey{key: w.Key}
+	}
+	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
+		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
+	}
+	original, err := findOriginal(w)
+	if original == nil && err == nil {
+		return h.submitWrite(w)
+	}
+	// The answer comes from the index instead of a commit, so it is a read (R7).
+	if err := h.Keeper.Confirm(w.view); err != nil {
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if original.Length != w.Length || original.Checksum != w.Checksum {
+		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
+			original.Length, original.Checksum, w.Length, w.Checksum)
+	}
+	if location := original.Location; location.Log == w.view.Projection.ID() {
+		h.Node.Logger.Debug("retry deduplicated", "epoch", location.Log.Number)
+	} else if err := h.FillMembers(w.view, protocol.LogRange{Log: location.Log, Range: location.Batch}); err != nil {
+		return protocol.Errorf(protocol.Unavailable, "the original record is not on every member: %v", err)
+	} else {
+		h.Node.Logger.Debug("retry deduplicated across epochs", "epoch", location.Log.Number)
+	}
+	w.Complete(original, nil)
+	return nil
+}
+
+// findOriginalAppend returns the visible record of an earlier attempt of an
+// append, a reservation or a redirect, or nil.
+func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
+	if !w.hasKey() {
+		// The first attempt takes no claim. If it has been admitted, it is committed
+		// after the wait. If it arrives later, it is refused.
+		h.mutex.Lock()
+		h.retried.add(w.Record.Request)
+		h.mutex.Unlock()
+		if err := w.view.Replica.WaitForSubmitted(); err != nil {
+			return nil, err
+		}
+	}
+	prefix := w.Name
+	if w.Kind == protocol.KindRedirect {
+		prefix, _ = protocol.SplitFileName(w.Name)
+	}
+	isOriginal := func(entry protocol.Entry) bool {
+		entryPrefix, _ := protocol.SplitFileName(entry.Name)
+		return entryPrefix == prefix && entry.Key == w.Key && (w.hasKey() || entry.Kind == w.Kind)
+	}
+	entries, err := h.finder.Find(w.view, lookup.Search{
+		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: w.Key, Limit: protocol.MaxQueryLimit},
+		FromEpoch:    1,
+		IsSufficient: func(entries []protocol.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
+	})
+	if err != nil {
+		// Ingest goes on without proof, at the price of a possible second copy (R8).
+		h.Node.Logger.Debug("deduplication miss is unproven", "error", err)
+	}
+	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
+		return &entries[index], nil
+	}
+	return nil, nil
+}
+
+// findOriginalWrite returns the visible record of an earlier attempt of a write,
+// nil if its range is reserved and unwritten, or the reason to refuse it.
+func (h *Head) findOriginalWrite(w *Write) (*protocol.Entry, error) {
+	file, err := lookup.ResolveFile(w.view, w.Name)
+	if err != nil {
+		return nil, err
+	}
+	search := lookup.Search{
+		Query:     protocol.Query{Kind: protocol.QueryChunks, Name: w.Name, Range: w.Range(), Limit: 1},
+		FromEpoch: file.Epoch.Number, IsSufficient: lookup.HasEntry,
+	}
+	chunks, err := h.finder.Find(w.view, search)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(chunks) > 0 && chunks[0].Request == w.Record.Request && chunks[0].Kind == w.Kind && chunks[0].Offset == w.Offset:
+		return &chunks[0], nil
+	case len(chunks) > 0:
+		return nil, protocol.Errorf(protocol.Written, "range %v of file %q overlaps the written range %v", w.Range(), w.Name, chunks[0].Range())
+	}
+	search.Kind = protocol.QueryReservations
+	reservations, err := h.finder.Find(w.view, search)
+	if err == nil && (len(reservations) == 0 || !reservations[0].Range().Contains(w.Range())) {
+		err = protocol.Errorf(protocol.InvalidArgument, "range %v of file %q is not inside one reservation", w.Range(), w.Name)
+	}
+	return nil, err
+}
+
+// findOriginalObject returns the visible record of an earlier attempt to create
+// an object, nil if its name is free, or the reason to refuse it.
+func (h *Head) findOriginalObject(w *Write) (*protocol.Entry, error) {
+	query := protocol.Query{Kind: protocol.QueryObject, Name: w.Name, Limit: 1}
+	objects, err := h.finder.Find(w.view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	switch {
+	case err != nil || len(objects) == 0:
+		return nil, err
+	case objects[0].Request == w.Record.Request:
+		return &objects[0], nil
+	}
+	return nil, protocol.Errorf(protocol.Written, "object %q exists", w.Name)
+}

@@ -1,0 +1,130 @@
+// Package manager is the chain manager of one server. It exchanges heartbeats
+// with the chain's other servers, carries out the decisions of package
+// membership, and answers other proposers (R10 to R13).
+package manager
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/epoch"
+	"github.com/rivenmoor/chainstore/internal/membership"
+	"github.com/rivenmoor/chainstore/internal/node"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/repair"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// proposalRetryDelay follows a proposal that did not end in a new epoch.
+	proposalRetryDelay = 250 * time.Millisecond
+)
+
+// Manager is safe for concurrent use.
+type Manager struct {
+	node     *node.Node
+	keeper   *epoch.Keeper
+	repairer *repair.Repairer
+	// tickSignal makes Run decide at once.
+	tickSignal platform.Signal
+	probes     node.DiskTimer
+	spaceLevel atomic.Uint32
+	// At most one task of each kind runs.
+	isProposing, isProbing, isChangingMap atomic.Bool
+
+	mutex   sync.Mutex
+	monitor *membership.Monitor
+	// heartbeatSignals wakes the heartbeat task of each watched peer.
+	heartbeatSignals map[*node.Peer]platform.Signal
+}
+
+// New returns a manager that answers peers. Run makes it act.
+func New(n *node.Node, keeper *epoch.Keeper, repairer *repair.Repairer) *Manager {
+	return &Manager{
+		node: n, keeper: keeper, repairer: repairer, tickSignal: n.Runtime.NewSignal(),
+		monitor: membership.NewMonitor(n.Name, n.Runtime.Now()), heartbeatSignals: map[*node.Peer]platform.Signal{},
+	}
+}
+
+// SpaceLevel returns the level of the member with the least space.
+func (m *Manager) SpaceLevel() protocol.SpaceLevel { return protocol.SpaceLevel(m.spaceLevel.Load()) }
+
+// Run watches the chain. It never returns.
+func (m *Manager) Run() {
+	for {
+		if topology := m.node.Topology(); topology.Chain != nil {
+			m.tick(topology)
+		}
+		m.tickSignal.Wait(context.Background(), tickInterval)
+	}
+}
+
+func (m *Manager) tick(topology *node.Topology) {
+	n, view := m.node, m.keeper.View()
+	if topology.Chain.IsLost(n.Name) {
+		m.keeper.Halt(errors.New("this server was declared lost; power it off"))
+	}
+	state := membership.State{History: view.History, Chain: topology.Chain, ChainsVersion: topology.Map.ChainsVersion, SealedAt: m.keeper.SealedAt()}
+	if view.IsServing() {
+		state.CommitPendingSince = view.Replica.Progress().PendingSince
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	own := m.buildHeartbeat(view)
+	m.monitor.RecordReply(own)
+	level := own.Space
+	for _, peer := range topology.Peers {
+		if m.heartbeatSignals[peer] == nil {
+			signal := m.keeper.Subscribe()
+			m.heartbeatSignals[peer] = signal
+			n.Runtime.Go(func() { m.runHeartbeats(peer, signal) })
+		}
+		if view.Projection.FindMember(peer.Name) >= 0 {
+			level = max(level, peer.LastHeartbeat().Space)
+		}
+	}
+	m.spaceLevel.Store(uint32(level))
+
+	// Test writes of a server on probation are compared with those of the members.
+	if !view.IsServing() || len(view.Projection.Members) <= len(topology.ListAnsweringPeers()) {
+		m.startExclusive(&m.isProbing, m.probeDisk)
+	}
+	if plan := m.monitor.Decide(state); plan != nil {
+		m.startExclusive(&m.isProposing, func() { m.runProposal(view, topology.Chain, plan) })
+	}
+	if view.IsServing() && view.Replica.IsHead() {
+		if next := m.monitor.PlanMapChange(topology.Map, view.History); next != nil {
+			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
+		}
+	}
+}
+
+func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {
+	if isRunning.CompareAndSwap(false, true) {
+		m.node.Runtime.Go(func() {
+			task()
+			isRunning.Store(false)
+		})
+	}
+}
+
+func (m *Manager) changeMap(next *cluster.Map) {
+	n := m.node
+	err := n.RefreshMap()
+	if err == nil && n.Topology().MapVersion() == next.Version-1 {
+		var isCommitted bool
+		if isCommitted, err = n.CommitMap(next); isCommitted {
+			n.Logger.Info("servers of the chain changed in the cluster map", "version", next.Version)
+		}
+	}
+	if err != nil {
+		n.Logger.Warn("changing the cluster map failed", "version", next.Version, "error", err)
+	}
+	platform.Sleep(n.Runtime, time.Second)
+}

@@ -1,0 +1,91 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// writerTimeout is how long a seal waits for the write in progress.
+const writerTimeout = 1500 * time.Millisecond
+
+// Seal seals this server and reports what it holds (R10). It blocks.
+func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, error) {
+	n, view := m.node, m.keeper.View()
+	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
+		return protocol.SealResponse{}, err
+	}
+	if view.History.Length() > request.Epoch.Number || view.History.Contradicts(request.Epoch) {
+		return protocol.SealResponse{}, view.NewWrongEpochError("%s cannot be sealed in epoch %v", n.Name, request.Epoch)
+	}
+	if err := m.keeper.HaltCause(); err != nil {
+		return protocol.SealResponse{}, err
+	}
+	// A one-member epoch commits nothing and confirms through the registry, so its
+	// reads continue until the next epoch is committed (R13).
+	if view.Projection.ID() != request.Epoch || view.Projection != nil && view.Projection.IsWritable() {
+		m.keeper.SealThrough(request.Epoch.Number)
+	}
+
+	response := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}
+	for _, log := range request.Logs {
+		report, err := m.reportLog(log)
+		if err != nil {
+			return response, fmt.Errorf("report log %v: %w", log, err)
+		}
+		response.Logs = append(response.Logs, report)
+	}
+	health := n.Store.Health()
+	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady
+	for _, missing := range m.repairer.MeasureDeficit(view).Missing {
+		if !slices.Contains(request.Logs, view.History.Find(missing.Epoch).ID()) {
+			response.MissingBytes += missing.Ranges.Length()
+		}
+	}
+	// The size of the epochs that this server has not adopted is unknown to it.
+	if view.History.Length() < request.Epoch.Number {
+		response.MissingBytes++
+	}
+	return response, nil
+}
+
+func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
+	store, replica := m.node.Store, m.keeper.FindReplica(log)
+	if replica != nil && !replica.WaitForWriter(writerTimeout) {
+		return protocol.LogReport{}, fmt.Errorf("a write has not returned for %v", writerTimeout)
+	}
+	state := store.State(log)
+	report := protocol.LogReport{Watermark: state.RecordedWatermark}
+	if replica != nil {
+		report.Watermark = max(report.Watermark, replica.Watermark())
+	}
+	// The seal rests on the bytes above the watermark, so they are read back from the disk.
+	for _, unverified := range state.Indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: report.Watermark})) {
+		for !unverified.IsEmpty() {
+			var err error
+			if unverified.Start, err = store.Verify(log, unverified); err != nil {
+				return report, err
+			}
+		}
+	}
+	report.Held = m.repairer.Held(log).Intersect(state.Indexed)
+	if replica != nil {
+		progress := replica.Progress()
+		report.IsWitness = report.Held.Contains(rangeset.Range{Start: progress.Watermark, End: progress.Durable})
+	}
+	return report, nil
+}
+
+// Freeze seals this server in every epoch that it knows, for a rebuild of the registry (R16).
+func (m *Manager) Freeze(request protocol.FreezeRequest) (protocol.FreezeResponse, error) {
+	n, view := m.node, m.keeper.View()
+	if request.ClusterID != n.ClusterID {
+		return protocol.FreezeResponse{}, protocol.Errorf(protocol.InvalidArgument, "%s is in cluster %q, not %q", n.Name, n.ClusterID, request.ClusterID)
+	}
+	m.keeper.SealThrough(view.History.Length())
+	return protocol.FreezeResponse{Name: n.Name, Epoch: view.Projection.ID(), HasAllDisks: n.Store.Health().HasAllDisks}, nil
+}

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"log/slog"
+
+	"github.com/rivenmoor/chainstore/internal/access"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+// Authenticator identifies the caller of a connection from its certificate or
+// from token, which is empty until the caller sends one. It is called after the
+// first bytes were read, so a TLS handshake is complete. It must not block.
+type Authenticator func(conn platform.Conn, token string) (access.Principal, error)
+
+// Config holds the identity and the dependencies of a server.
+type Config struct {
+	ClusterID string
+	Name      string
+
+	Runtime  platform.Runtime
+	Network  platform.Network
+	Registry registry.Registry
+	// Listener is bound to the server's address before Store is opened. Holding
+	// both fences the previous process (R10).
+	Listener platform.Listener
+	// Store is open. New recovers it.
+	Store  *storage.Store
+	Logger *slog.Logger
+	// Authenticate may be nil, which makes every caller a member.
+	Authenticate Authenticator
+
+	// ConnectionLimit keeps file descriptors free for storage. Zero means no limit.
+	ConnectionLimit int
+	// ScrubBytesPerSecond bounds background verification. Zero disables it.
+	ScrubBytesPerSecond uint64
+	// FileBytes is the size at which a prefix gets a new file. Zero means 1 GiB.
+	FileBytes uint64
+}

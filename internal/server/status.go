@@ -1,0 +1,41 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// maxReportedLogs bounds ServerStatus.Missing.
+const maxReportedLogs = 16
+
+// Status returns this server's view of itself. It does not block.
+func (s *Server) Status() protocol.ServerStatus {
+	n, view := s.node, s.keeper.View()
+	topology, health, deficit := n.Topology(), n.Store.Health(), s.repairer.MeasureDeficit(view)
+	status := protocol.ServerStatus{
+		Name: n.Name, ClusterID: n.ClusterID, Incarnation: n.Incarnation, MapVersion: topology.MapVersion(),
+		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull,
+		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
+		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
+		Counters: protocol.Counters{
+			Overloads: s.transport.OverloadCount(), Wedges: n.Counters.Wedges.Load(), ChecksumErrors: health.ChecksumErrors,
+			RepairedBytes: n.Counters.RepairedBytes.Load(), ScrubbedBytes: n.Counters.ScrubbedBytes.Load(),
+			RegistryRequests: n.Counters.RegistryRequests.Load(),
+		},
+	}
+	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = n.Counters.Appends.Snapshot()
+	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = n.Counters.Reads.Snapshot()
+	if view.Projection != nil && topology.Chain != nil {
+		status.MissingBytes = &deficit.MissingBytes
+	}
+	if cause := s.keeper.HaltCause(); cause != nil {
+		status.Alarms = append(status.Alarms, "halted: "+cause.Error())
+	}
+	for _, disk := range health.Disks {
+		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {
+			status.Alarms = append(status.Alarms, fmt.Sprintf("disk %s at %s is %s", disk.ID, disk.Path, disk.State))
+		}
+	}
+	return status
+}

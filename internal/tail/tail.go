@@ -1,0 +1,189 @@
+// Package tail serves reads and listings. Every answer that depends on the log,
+// including "unwritten", follows a confirmation of the epoch (R7).
+package tail
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/epoch"
+	"github.com/rivenmoor/chainstore/internal/lookup"
+	"github.com/rivenmoor/chainstore/internal/node"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/transport"
+)
+
+const (
+	// readConcurrency is the number of blobs of one request that are read at a time.
+	readConcurrency = 32
+	// listedEntryBytes is the memory that is reserved per entry of a listing.
+	listedEntryBytes = 2 << 10
+)
+
+// Tail is safe for concurrent use.
+type Tail struct {
+	node   *node.Node
+	keeper *epoch.Keeper
+	finder lookup.Finder
+}
+
+// New returns the read path of a server.
+func New(n *node.Node, keeper *epoch.Keeper) *Tail {
+	return &Tail{node: n, keeper: keeper, finder: lookup.Finder{Node: n}}
+}
+
+// serveConfirmed runs serve on its own task once this server is confirmed as the
+// tail of the epoch requested. serve replies unless it returns an error.
+func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
+	confirm := func(view *epoch.View) {
+		if !view.Replica.IsTail() {
+			request.Fail(view.NewWrongEpochError("%s is not the tail", t.node.Name))
+			return
+		}
+		t.keeper.StartConfirmation(view, func(err error) {
+			t.node.Runtime.Go(func() {
+				if err == nil {
+					err = serve(view)
+				}
+				if err != nil {
+					request.Fail(err)
+				}
+			})
+		})
+	}
+	if view := t.keeper.TryAdmit(requested); view != nil {
+		confirm(view)
+		return
+	}
+	t.node.Runtime.Go(func() {
+		if view, err := t.keeper.Admit(requested); err != nil {
+			request.Fail(err)
+		} else {
+			confirm(view)
+		}
+	})
+}
+
+// Read answers an authorized read request. It does not block.
+func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest) {
+	arrival := t.node.Runtime.Now()
+	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
+		if read.Mode == protocol.ReadManifest {
+			return t.readManifest(request, view, read.Name, arrival)
+		}
+		file, err := lookup.ResolveFile(view, read.Name)
+		if err != nil {
+			return err
+		}
+		if read.Mode == protocol.ReadCheck {
+			return t.replyWithData(request, 0, arrival, func([]byte) error {
+				return t.visitChunks(view, file, read, func([]protocol.Entry) error { return nil })
+			})
+		}
+		return t.replyWithData(request, read.Length, arrival, func(data []byte) error {
+			return t.visitChunks(view, file, read, func(chunks []protocol.Entry) error { return t.readChunks(chunks, read.Offset, data) })
+		})
+	})
+}
+
+func (t *Tail) replyWithData(request *transport.Request, length uint64, arrival time.Time, fill func(data []byte) error) error {
+	if err := request.ReserveResponse(int(length)); err != nil {
+		return err
+	}
+	data := buffer.Get(int(length))
+	if err := fill(data.Bytes); err != nil {
+		data.Release()
+		return err
+	}
+	t.node.Counters.Reads.Record(length, t.node.Runtime.Now().Sub(arrival))
+	var field [protocol.ReadChecksumBytes]byte
+	request.Reply(codec.AppendUint64(field[:0], uint64(checksum.Compute(data.Bytes))), data)
+	return nil
+}
+
+// visitChunks calls visit with successive pages of the contiguous chunks that
+// cover the range of read, or returns Unwritten at the first proven hole.
+func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *protocol.ReadRequest, visit func(chunks []protocol.Entry) error) error {
+	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
+		coversStart := func(chunks []protocol.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
+		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
+		chunks, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		if err != nil {
+			return err
+		}
+		count := 0
+		for ; coversStart(chunks[count:]); count++ {
+			remaining.Start = chunks[count].Range().End
+		}
+		if count == 0 {
+			return protocol.Errorf(protocol.Unwritten, "offset %d of file %q is not written", remaining.Start, read.Name)
+		}
+		if err := visit(chunks[:count]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
+func (t *Tail) readChunks(chunks []protocol.Entry, dataOffset uint64, data []byte) error {
+	errs := make([]error, len(chunks))
+	platform.RunParallel(t.node.Runtime, len(chunks), readConcurrency, func(index int) {
+		chunk := &chunks[index]
+		part := chunk.Range().Intersect(rangeset.Range{Start: dataOffset, End: dataOffset + uint64(len(data))})
+		errs[index] = t.finder.ReadPayload(chunk, part.Start-chunk.Offset, data[part.Start-dataOffset:part.End-dataOffset])
+	})
+	return errors.Join(errs...)
+}
+
+func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, arrival time.Time) error {
+	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
+		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
+	}
+	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
+	objects, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	if err != nil {
+		return err
+	}
+	if len(objects) == 0 {
+		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	}
+	return t.replyWithData(request, objects[0].Length, arrival, func(data []byte) error { return t.finder.ReadPayload(&objects[0], 0, data) })
+}
+
+// List answers an authorized listing request. It does not block.
+func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
+	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
+		search := lookup.Search{Query: list.Query, FromEpoch: 1}
+		if list.Query.Kind == protocol.QueryChunks {
+			file, err := lookup.ResolveFile(view, list.Query.Name)
+			if err != nil {
+				return err
+			}
+			search.FromEpoch = file.Epoch.Number
+		} else if required := view.Projection.MapVersion; list.MapVersion < required {
+			refusal := protocol.AsError(view.NewWrongEpochError("the listing names cluster map version %d, but version %d added a chain", list.MapVersion, required))
+			refusal.MapVersion = required
+			return refusal
+		}
+		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
+			return err
+		}
+		entries, err := t.finder.Find(view, search)
+		if err != nil {
+			return err
+		}
+		response := protocol.ListResponse{Entries: make([]protocol.Entry, len(entries))}
+		for index, entry := range entries {
+			response.Entries[index] = protocol.Entry{Record: entry.Record, UnixNanos: entry.UnixNanos}
+		}
+		request.ReplyJSON(response, nil)
+		return nil
+	})
+}
