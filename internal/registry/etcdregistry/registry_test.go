@@ -8,13 +8,12 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/google/go-cmp/cmp"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
@@ -104,7 +103,7 @@ func TestStreamsAreOrderedAndWriteOnce(t *testing.T) {
 		expected []registry.Entry
 	}{{0, 10, entries}, {3, 2, entries[1:3]}, {10, 1, entries[2:3]}, {0, 0, nil}} {
 		actual, err := client.Read("chain-1", testCase.from, testCase.limit, timeout)
-		if err != nil || !cmp.Equal(actual, testCase.expected) {
+		if err != nil || !reflect.DeepEqual(actual, testCase.expected) {
 			t.Errorf("Read(from=%d, limit=%d) = %d entries, %v; expected other entries", testCase.from, testCase.limit, len(actual), err)
 		}
 	}
@@ -190,7 +189,7 @@ func TestUnreachableNodes(t *testing.T) {
 	}
 	checkLatestNumber(t, openClient(t, "a", address), "stream", 0)
 	expected := []protocol.RegistryNode{{Name: "first", Role: "voter"}, {Name: closedAddress, Role: "unreachable"}}
-	if actual := openClient(t, "a", "first=http://"+address, closedAddress).ListNodes(timeout); !cmp.Equal(actual, expected) {
+	if actual := openClient(t, "a", "first=http://"+address, closedAddress).ListNodes(timeout); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ListNodes = %v, expected %v", actual, expected)
 	}
 }
@@ -212,7 +211,7 @@ func TestInitializeIsIdempotent(t *testing.T) {
 			t.Errorf("Initialize(%s) = %t, %v", name, actual, err)
 		}
 	}
-	if actual, err := client.ReadClusterMap(timeout); err != nil || !cmp.Equal(actual, newMap("a", "first")) {
+	if actual, err := client.ReadClusterMap(timeout); err != nil || !reflect.DeepEqual(actual, newMap("a", "first")) {
 		t.Errorf("ReadClusterMap = %+v, %v; expected the first map", actual, err)
 	}
 }
