@@ -20,7 +20,10 @@ import (
 
 // loadCommands generate load and check the results.
 type loadCommands struct {
-	Bench benchCommand `cmd:"" group:"Load and testing" help:"Generate load, measure it, and verify the appends."`
+	Bench    benchCommand    `cmd:"" group:"Load and testing" help:"Generate load, measure it, and verify the appends."`
+	Scenario scenarioCommand `cmd:"" group:"Load and testing" help:"Inject faults into a temporary cluster under load, and check the promises."`
+	Record   recordCommand   `cmd:"" group:"Load and testing" help:"Run random operations on a cluster and record their history."`
+	Check    checkCommand    `cmd:"" group:"Load and testing" help:"Check recorded histories against the promises."`
 }
 
 // byteCount is a flag value such as 4096, 10GB or 256MiB.
@@ -86,16 +89,6 @@ func (c *benchCommand) Run(env *environment) error {
 		config.OnAppend = func(result bench.Append) { writer.Write(result.Operation()) }
 		return c.runLoad(env, config)
 	})
-}
-
-// writeHistory creates the file at path and lets record fill it.
-func writeHistory(path string, record func(*history.Writer) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	writer := history.NewWriter(file)
-	return errors.Join(record(writer), writer.Flush(), file.Close())
 }
 
 func (c *benchCommand) prepareTiming(ctx context.Context, stderr io.Writer) error {

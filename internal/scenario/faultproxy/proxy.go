@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -25,6 +26,9 @@ const (
 	BlockConnections
 	// DelayBytes holds each read that goes from From to To for Rule.Delay.
 	DelayBytes
+	// DropBytes is BlockBytes, but a connection that had bytes held is closed
+	// instead of delivering them, as after a retransmission timeout.
+	DropBytes
 )
 
 // Rule applies an Effect to the links from any of From to any of To.
@@ -34,6 +38,11 @@ type Rule struct {
 	Delay    time.Duration
 }
 
+func (r Rule) String() string {
+	effects := map[Effect]string{BlockBytes: "block bytes", BlockConnections: "block connections", DelayBytes: "delay by " + r.Delay.String(), DropBytes: "drop bytes"}
+	return fmt.Sprintf("%s from %s to %s", effects[r.Effect], strings.Join(r.From, ","), strings.Join(r.To, ","))
+}
+
 // Partition returns the rules that block both directions between two groups.
 func Partition(first, second []string) []Rule {
 	return []Rule{{From: first, To: second}, {From: second, To: first}}
@@ -41,12 +50,13 @@ func Partition(first, second []string) []Rule {
 
 // flow is one direction of one connection.
 type flow struct {
-	caller, callee string
-	isResponse     bool
+	findCaller func() string
+	callee     string
+	isResponse bool
 }
 
-func (r *Rule) appliesTo(f flow) bool {
-	from, to := f.caller, f.callee
+func (r Rule) appliesTo(f flow) bool {
+	from, to := f.findCaller(), f.callee
 	if f.isResponse && r.Effect != BlockConnections {
 		from, to = to, from
 	}
@@ -65,8 +75,8 @@ type Network struct {
 	isClosed     bool
 }
 
-// New returns a network without proxies. identify names the caller of each new
-// connection from the two addresses of its socket.
+// New returns a network without proxies. identify names a connection's caller from
+// the two addresses of its socket, once there is a rule to match it against.
 func New(identify func(caller, proxy *net.TCPAddr) string) *Network {
 	n := &Network{identify: identify, listeners: map[string]net.Listener{}}
 	n.rulesChanged.L = &n.mutex
@@ -135,8 +145,10 @@ func (n *Network) Close() {
 }
 
 func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
-	callerName := n.identify(caller.RemoteAddr().(*net.TCPAddr), caller.LocalAddr().(*net.TCPAddr))
-	requests, responses := flow{callerName, callee, false}, flow{callerName, callee, true}
+	findCaller := sync.OnceValue(func() string {
+		return n.identify(caller.RemoteAddr().(*net.TCPAddr), caller.LocalAddr().(*net.TCPAddr))
+	})
+	requests, responses := flow{findCaller, callee, false}, flow{findCaller, callee, true}
 	n.waitForLink(requests)
 	backend, err := net.Dial("tcp4", backendAddress)
 	if err != nil {
@@ -155,8 +167,7 @@ func (n *Network) forward(f flow, source, destination net.Conn) {
 	chunk := make([]byte, 128<<10)
 	for {
 		length, err := source.Read(chunk)
-		n.waitForLink(f)
-		if err != nil {
+		if isDropped := n.waitForLink(f); isDropped || err != nil {
 			return
 		}
 		_, _ = destination.Write(chunk[:length])
@@ -164,17 +175,23 @@ func (n *Network) forward(f flow, source, destination net.Conn) {
 }
 
 // waitForLink returns once no rule blocks f and its delay has passed.
-func (n *Network) waitForLink(f flow) {
+func (n *Network) waitForLink(f flow) (isDropped bool) {
 	n.mutex.Lock()
-	for !n.isClosed && slices.ContainsFunc(n.rules, func(rule *Rule) bool { return rule.Effect != DelayBytes && rule.appliesTo(f) }) {
-		n.rulesChanged.Wait()
-	}
 	var delay time.Duration
-	for _, rule := range n.rules {
-		if rule.appliesTo(f) {
-			delay += rule.Delay
+	for !n.isClosed {
+		isBlocked := false
+		delay = 0
+		for _, rule := range n.rules {
+			if rule.appliesTo(f) {
+				delay, isBlocked, isDropped = delay+rule.Delay, isBlocked || rule.Effect != DelayBytes, isDropped || rule.Effect == DropBytes
+			}
 		}
+		if !isBlocked {
+			break
+		}
+		n.rulesChanged.Wait()
 	}
 	n.mutex.Unlock()
 	time.Sleep(delay)
+	return isDropped
 }
