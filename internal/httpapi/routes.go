@@ -38,9 +38,9 @@ type route struct {
 	serve      func(*handler, *exchange) error
 }
 
-// routes are matched in order. http.ServeMux is unsuitable because it redirects
+// apiRoutes are matched in order. http.ServeMux is unsuitable because it redirects
 // "a//b" and "a/../b" to other names, and answers an unknown path with 404.
-var routes = []route{
+var apiRoutes = []route{
 	{"append", http.MethodPost, "/v1/append/", targetName, access.Write, (*handler).appendBlob},
 	{"reserve", http.MethodPost, "/v1/reserve/", targetName, access.Write, (*handler).reserveRange},
 	{"list_files", http.MethodGet, "/v1/files", targetNone, access.Read, (*handler).listFiles},
@@ -58,7 +58,7 @@ var routes = []route{
 
 // dispatchRequest routes, checks and serves one request.
 func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
-	route, err := findRoute(x)
+	route, err := findRoute(h.routes, x)
 	if err != nil {
 		return "unknown", err
 	}
@@ -69,7 +69,7 @@ func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 }
 
 // findRoute returns the route of x's request and sets x.name.
-func findRoute(x *exchange) (*route, error) {
+func findRoute(routes []route, x *exchange) (*route, error) {
 	method, path := x.request.Method, x.request.URL.Path
 	var allowedMethods []string
 	for index := range routes {

@@ -69,6 +69,7 @@ func NewServer(config Config) *http.Server {
 
 type handler struct {
 	Config
+	routes         []route
 	stallTimeout   time.Duration
 	memory         *memoryBudget
 	crossOrigin    *http.CrossOriginProtection
@@ -80,6 +81,7 @@ type handler struct {
 func newHandler(config Config) *handler {
 	h := &handler{
 		Config:         config,
+		routes:         apiRoutes,
 		stallTimeout:   defaultStallTimeout,
 		memory:         newMemoryBudget(memoryLimitBytes),
 		crossOrigin:    http.NewCrossOriginProtection(),
