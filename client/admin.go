@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const (
@@ -31,7 +32,7 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 	addresses, isAmbiguous := c.topology.listAllAddresses(), false
 	for attempt := 0; ; attempt++ {
 		address := addresses[attempt%len(addresses)]
-		body, err := o.callServer(address, protocol.TypeChangeMap, encodeJSON(next), nil, c.runtime.Now().Add(changeAttemptTimeout))
+		body, err := o.callServer(address, protocol.TypeChangeMap, transport.EncodeJSON(next), nil, c.runtime.Now().Add(changeAttemptTimeout))
 		body.Release()
 		switch {
 		case err == nil:
@@ -142,7 +143,7 @@ func (c *Client) verifyStep(ctx context.Context, address string, cursor protocol
 	o := c.startOperation(ctx)
 	for retryEnd := c.runtime.Now().Add(verifyRetryTimeout); ; {
 		var step protocol.VerifyResponse
-		body, err := o.callServer(address, protocol.TypeVerify, encodeJSON(protocol.VerifyRequest{Cursor: cursor}), nil, o.deadline)
+		body, err := o.callServer(address, protocol.TypeVerify, transport.EncodeJSON(protocol.VerifyRequest{Cursor: cursor}), nil, o.deadline)
 		if err == nil {
 			err = decodeJSON(body, &step)
 		}

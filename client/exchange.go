@@ -2,17 +2,18 @@ package client
 
 import (
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/placement"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
 const (
-	// pollDelay is how long a request is in flight before the client looks for a newer epoch.
-	pollDelay = 200 * time.Millisecond
+	// minPollDelay is how long a request is in flight before the client looks for a
+	// newer epoch, unless its recent appends were slow too.
+	minPollDelay = 200 * time.Millisecond
 	// silenceTimeout is how long a small request is in flight, with no response of
 	// any kind on its connection, before the client connects again.
 	silenceTimeout = 3 * time.Second
@@ -62,11 +63,8 @@ type exchange struct {
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
 	_, _, sizeBytes := r.describe()
-	return exchange{operation: o, chain: chain, request: r, idleTimeout: regularIdleTimeout, pollDelay: pollDelay + estimateTransferTime(sizeBytes)}
+	return exchange{operation: o, chain: chain, request: r, idleTimeout: regularIdleTimeout, pollDelay: max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))}
 }
-
-// estimateTransferTime returns the time that sizeBytes take at 50 MB/s.
-func estimateTransferTime(sizeBytes int) time.Duration { return 20 * time.Duration(sizeBytes) }
 
 func (e *exchange) isInFlight() bool { return e.call.Call != nil }
 
@@ -97,7 +95,7 @@ func (e *exchange) collect(now time.Time) (wakeTime time.Time) {
 // the first may be alive. Each one gives a large request more time, for slow links.
 func (e *exchange) disconnectIfSilent(now time.Time) {
 	_, _, sizeBytes := e.request.describe()
-	timeout := silenceTimeout + estimateTransferTime(sizeBytes)<<min(2+e.attemptCount, 9)
+	timeout := silenceTimeout + placement.EstimateTransferTime(sizeBytes)<<min(2+e.attemptCount, 9)
 	if now.Sub(e.sendTime) >= timeout {
 		e.call.conn.DisconnectIfSilent(timeout)
 	}
@@ -111,6 +109,9 @@ func (e *exchange) finishAttempt(now time.Time) {
 		err = e.request.accept(body)
 	}
 	if err == nil {
+		if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite {
+			c.router.recordReceipt(e.chain, sizeBytes, e.sendTime, now)
+		}
 		e.isDone, e.err = true, nil
 		return
 	}
@@ -266,15 +267,6 @@ func (o *operation) callServer(address string, requestType protocol.Type, prefix
 		o.wait(now, deadline)
 	}
 	return c.pool.finish(call, regularIdleTimeout)
-}
-
-// encodeJSON encodes a request, whose types all have a JSON form.
-func encodeJSON(value any) []byte {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("client: encode %T: %v", value, err))
-	}
-	return encoded
 }
 
 // decodeJSON decodes and releases the body of a response.

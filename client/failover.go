@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+const maxStallDoublings = 4
+
 // failover delivers an append to whichever chain of its ranking answers first.
 //
 // Invariant: only the active candidate starts attempts. The others keep waiting for
@@ -57,7 +59,6 @@ func (f *failover) run() error {
 			wakeTime = earlierTime(wakeTime, c.collect(now))
 			switch {
 			case c.isDone && c.err == nil:
-				f.router.recordReceipt(c.chain, f.sizeBytes, c.sendTime, now)
 				return nil
 			case c.isDone && c.err.Code != ErrNoSpace:
 				return c.err
@@ -134,15 +135,25 @@ func (f *failover) activateNext(now time.Time) bool {
 }
 
 func (f *failover) addCandidate(now time.Time) {
-	rank, chain, stallTimeout := f.router.chooseChain(f.ranking, f.sizeBytes, now, func(rank int) bool {
+	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, func(rank int) bool {
 		return slices.ContainsFunc(f.candidates, func(c candidate) bool { return c.rank == rank })
 	})
 	added := candidate{f.operation.newExchange(chain, f.request), rank}
-	added.pollDelay = max(added.pollDelay, stallTimeout)
 	if rank > 0 {
 		added.idleTimeout = fallbackIdleTimeout
 	}
-	f.candidates, f.stallTimeout = append(f.candidates, added), stallTimeout
+	// Several chains rarely stall at once, so each further copy needs twice the evidence.
+	f.stallTimeout = f.router.computeStallTimeout(f.sizeBytes) << min(f.countInFlight(), maxStallDoublings)
+	f.candidates = append(f.candidates, added)
+}
+
+func (f *failover) countInFlight() (count int) {
+	for index := range f.candidates {
+		if f.candidates[index].isInFlight() {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *failover) findIdleCandidate() int {

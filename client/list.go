@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const (
@@ -281,7 +282,7 @@ func (r *listRequest) describe() (protocol.Type, *buffer.Buffer, int) {
 
 func (r *listRequest) encode(epoch cluster.EpochID, _ bool) []byte {
 	r.Epoch = epoch
-	return encodeJSON(r.ListRequest)
+	return transport.EncodeJSON(r.ListRequest)
 }
 
 func (r *listRequest) accept(body *buffer.Buffer) error {

@@ -20,6 +20,10 @@ const (
 	hedgeDelay = 75 * time.Millisecond
 	// probeTimeout is how long a poller waits before it asks a silent server again.
 	probeTimeout = 3 * time.Second
+	// minPollInterval is the first pause between rounds. It doubles up to maxBackoff.
+	minPollInterval = 25 * time.Millisecond
+	// refreshTimeout is how long a poller without watchers tries to get one answer.
+	refreshTimeout = time.Second
 )
 
 // poller asks a group of servers for their topology, on one task that exists only
@@ -46,7 +50,7 @@ type pollOutcome struct {
 // isFatal reports whether the client's credentials were refused.
 func (o pollOutcome) isFatal() bool { return o.err != nil && !isRetryable(o.err.Code) }
 
-// refresh polls in the background until one server has answered, for at most one round.
+// refresh polls in the background until one server has answered, or refreshTimeout.
 func (p *poller) refresh() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -98,27 +102,34 @@ func (p *poller) run() {
 	t := p.topology
 	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: hedgeDelay}
 	defer session.closeProbes(0)
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	refreshEnd := t.runtime.Now().Add(refreshTimeout)
+	for interval := minPollInterval; ; interval = min(2*interval, maxBackoff) {
 		outcome := session.runRound()
-		if outcome.err != nil && p != &t.mapPoller && backoff == maxBackoff {
+		if outcome.err == nil || outcome.isFatal() {
+			refreshEnd = time.Time{}
+		} else if p != &t.mapPoller && interval == maxBackoff {
 			t.mapPoller.refresh() // Every server of the chain may have been replaced.
 		}
-		if !p.publishOutcome(outcome) {
+		if !p.publishOutcome(outcome, refreshEnd) {
 			return
 		}
-		session.collectResponses(addJitter(t.runtime, backoff), nil)
-		if !p.publishOutcome(outcome) {
+		session.collectResponses(addJitter(t.runtime, interval), nil)
+		if session.round.answerCount > 0 {
+			outcome, refreshEnd = pollOutcome{}, time.Time{}
+		}
+		if !p.publishOutcome(outcome, refreshEnd) {
 			return
 		}
 	}
 }
 
 // publishOutcome reports whether the task must go on, and otherwise marks it as ended.
-func (p *poller) publishOutcome(outcome pollOutcome) bool {
+func (p *poller) publishOutcome(outcome pollOutcome, refreshEnd time.Time) bool {
+	now := p.topology.runtime.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outcome = outcome
-	if len(p.watchers) == 0 || p.topology.pool.isClosed.Load() {
+	if len(p.watchers) == 0 && now.After(refreshEnd) || p.topology.pool.isClosed.Load() {
 		p.isRunning, p.outcome = false, pollOutcome{}
 	}
 	return p.isRunning
@@ -149,7 +160,7 @@ type roundResults struct {
 // runRound asks the servers in turn. It moves on when one responds or stays silent
 // for the hedge delay, since a server that answers may itself be out of date.
 func (s *pollSession) runRound() pollOutcome {
-	s.round = roundResults{}
+	defer func() { s.round = roundResults{} }() // A late response counts toward the next round.
 	addresses := s.listAddresses()
 	for _, address := range addresses {
 		if sent := s.sendProbe(address); sent != nil {
@@ -190,7 +201,7 @@ func (s *pollSession) sendProbe(address string) *probe {
 		index, s.probes = len(s.probes), append(s.probes, &probe{conn: t.pool.acquire(address)})
 	}
 	p := s.probes[index]
-	p.call, p.sendTime = p.conn.Start(protocol.TypeTopology, encodeJSON(t.newRequest()), nil, s.signal), now
+	p.call, p.sendTime = p.conn.Start(protocol.TypeTopology, transport.EncodeJSON(t.newRequest()), nil, s.signal), now
 	return p
 }
 

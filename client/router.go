@@ -56,7 +56,7 @@ func (r *router) rankChains(m *cluster.Map, prefix string) []uint32 {
 // chooseChain returns the index in ranking of the chain that takes a blob, and adds
 // sizeBytes to its load. isExcluded marks indexes that must not be chosen; at least
 // one must remain. The caller must end with releaseChain.
-func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isExcluded func(index int) bool) (index int, chain *chainView, stallTimeout time.Duration) {
+func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isExcluded func(index int) bool) (index int, chain *chainView) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	index = placement.Choose(len(ranking), sizeBytes, func(index int) placement.Condition {
@@ -69,7 +69,7 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 	}
 	chain = r.topology.findChain(ranking[index])
 	chain.load.inFlightBytes += sizeBytes
-	return index, chain, r.timer.Timeout(sizeBytes)
+	return index, chain
 }
 
 // describeChain also polls a chain that lacks members: no response would tell a
@@ -107,6 +107,20 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now ti
 	r.budget.Deposit()
 	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
 	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
+}
+
+// recordDiscovery takes the duration of the first discovery as the first latency
+// sample, so that thousands of clients that start at once do not all see a stall.
+func (r *router) recordDiscovery(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timer.Observe(0, latency)
+}
+
+func (r *router) computeStallTimeout(sizeBytes int) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.timer.Timeout(sizeBytes)
 }
 
 // findLastReceipt returns when chain last made progress for this client.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const (
@@ -148,7 +149,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 // surveyTopology asks addresses for their topology and adopts what is newer.
 func (o *operation) surveyTopology(addresses []string) []surveyResult[protocol.TopologyResponse] {
 	t := o.client.topology
-	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, encodeJSON(t.newRequest()), nil)
+	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, transport.EncodeJSON(t.newRequest()), nil)
 	for index := range results {
 		if result := &results[index]; result.err == nil {
 			result.err = t.observeResponse(addresses[index], &result.response)
@@ -199,7 +200,7 @@ func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
 	addresses := c.topology.listChainAddresses(c.topology.findChain(uint32(chain)))
 	history := []*Projection{}
 	for {
-		request := encodeJSON(protocol.HistoryRequest{FromEpoch: uint64(len(history)) + 1})
+		request := transport.EncodeJSON(protocol.HistoryRequest{FromEpoch: uint64(len(history)) + 1})
 		results := surveyServers[protocol.HistoryResponse](o, addresses, protocol.TypeHistory, request, nil)
 		if err := findSurveyFailure(results); err != nil {
 			return nil, err

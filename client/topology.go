@@ -192,6 +192,7 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		t.refreshMapIfDue(start)
 		return m, nil
 	}
+	isFirstDiscovery := t.clusterMap.Load() == nil
 	defer t.mapPoller.unwatch(o.signal)
 	for {
 		// Watching before loading ensures that no update is missed.
@@ -199,6 +200,9 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		m, now := t.clusterMap.Load(), t.runtime.Now()
 		switch cause := o.checkExpiry(now); {
 		case m != nil && m.Version >= minimumVersion:
+			if isFirstDiscovery {
+				o.client.router.recordDiscovery(now.Sub(start))
+			}
 			return m, nil
 		case cause != nil:
 			return nil, newExpiryError(cause, outcome.err)

@@ -7,14 +7,17 @@ const (
 	maxStallTimeout = 3 * time.Second
 	// latencyMultiple keeps the timeout above the latency tail of a saturated chain.
 	latencyMultiple = 4
-	// nanosecondsPerByte extends the timeout by a blob's transfer time at 50 MB/s.
-	nanosecondsPerByte = 20
 )
+
+// EstimateTransferTime returns the time that sizeBytes take at 50 MB/s.
+func EstimateTransferTime(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * 20 * time.Nanosecond
+}
 
 // StallTimer estimates how long an append may take before its chain counts as
 // stalled. The zero value is ready for use. It is not safe for concurrent use.
 type StallTimer struct {
-	// smallLatency and largeLatency are moving averages, and zero before the first sample.
+	// smallLatency and largeLatency are moving averages.
 	smallLatency, largeLatency time.Duration
 }
 
@@ -28,15 +31,16 @@ func (t *StallTimer) selectAverage(sizeBytes int) *time.Duration {
 // Timeout returns the stall timeout for a blob of sizeBytes.
 func (t *StallTimer) Timeout(sizeBytes int) time.Duration {
 	adaptive := latencyMultiple * max(t.smallLatency, *t.selectAverage(sizeBytes))
-	return min(max(adaptive, minStallTimeout), maxStallTimeout) + time.Duration(sizeBytes)*nanosecondsPerByte
+	return min(max(adaptive, minStallTimeout), maxStallTimeout) + EstimateTransferTime(sizeBytes)
 }
 
-// Observe records the latency of a successful attempt. A sample counts for at most
+// Observe records the latency of a successful attempt. One that exceeded the timeout
+// shows that the timeout is too short, and has twice the weight. It counts for at most
 // twice the timeout, so that one pause does not hide the next.
 func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
-	latency = min(latency, 2*t.Timeout(sizeBytes))
-	if average := t.selectAverage(sizeBytes); *average == 0 {
-		*average = latency / 2
+	timeout, average := t.Timeout(sizeBytes), t.selectAverage(sizeBytes)
+	if latency > timeout {
+		*average += (min(latency, 2*timeout) - *average) / 4
 	} else {
 		*average += (latency - *average) / 8
 	}
@@ -62,7 +66,7 @@ func (b *RetryBudget) Deposit() { b.spentTokens = max(0, b.spentTokens-tokensPer
 
 // Withdraw takes one token, or returns false if there is none.
 func (b *RetryBudget) Withdraw(now time.Time) bool {
-	b.spentTokens = max(0, b.spentTokens-tokensPerSecond*now.Sub(b.refillTime).Seconds())
+	b.spentTokens = max(0, b.spentTokens-tokensPerSecond*max(0, now.Sub(b.refillTime).Seconds()))
 	b.refillTime = now
 	if b.spentTokens+1 > budgetCapacity {
 		return false

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/ordering"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+func collectValues[T any](sequence iter.Seq2[T, error]) (values []T, err error) {
+	for value, err := range sequence {
+		if err != nil {
+			return values, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// TestCatIsOrderedWhileWriterChangesChains lists each chain at a different time, while
+// stalls move a sequential writer between them and leave late copies behind.
+func TestCatIsOrderedWhileWriterChangesChains(t *testing.T) {
+	const blobCount = 400
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		for _, chain := range m.chains {
+			chain.intercept = func(requestType protocol.Type) error {
+				if requestType == protocol.TypeList || requestType == protocol.TypeWrite && m.scheduler.DrawBool(0.1) {
+					m.scheduler.Sleep(m.scheduler.DrawDuration(0, 900*time.Millisecond))
+				}
+				return nil
+			}
+		}
+		receiptCount := 0
+		m.process.Go(func() {
+			for writer := m.newClient(); receiptCount < blobCount; receiptCount++ {
+				m.appendText(writer, "camera", strconv.Itoa(receiptCount))
+				m.scheduler.Sleep(20 * time.Millisecond)
+			}
+			m.scheduler.Sleep(5 * time.Second)
+			m.appendText(m.newClient(), "camera", strconv.Itoa(blobCount))
+		})
+		checkBlob := func(blob Blob, expected int) {
+			if string(blob.Data) != strconv.Itoa(expected) {
+				panic(fmt.Sprintf("blob = %q, expected %d", blob.Data, expected))
+			}
+		}
+		m.process.Go(func() {
+			for receiptCount < blobCount {
+				minimumCount := receiptCount
+				blobs, err := collectValues(c.Cat(t.Context(), "camera"))
+				if err != nil || len(blobs) < minimumCount {
+					t.Errorf("Cat returned %d blobs and %v, expected at least %d", len(blobs), err, minimumCount)
+				}
+				for index, blob := range blobs {
+					checkBlob(blob, index)
+				}
+			}
+		})
+		index := 0
+		for blob, err := range c.Cat(t.Context(), "camera", Follow()) {
+			m.requireSuccess(err)
+			if checkBlob(blob, index); index == blobCount {
+				break
+			}
+			index++
+		}
+		if recordCount := len(m.chains[0].entries) + len(m.chains[1].entries) + len(m.chains[2].entries); recordCount <= blobCount+1 {
+			t.Errorf("%d records, expected the test to create copies", recordCount)
+		}
+	})
+}
+
+func TestScanSearchesForCopiesOutsideWindow(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		first, _ := m.appendText(c, "camera", "original")
+		for range 10 {
+			m.appendText(c, "camera", "later")
+		}
+		// Sequence 2 is hidden for now, like a write whose seal is provisional.
+		source, other := m.chains[first], m.chains[1-first]
+		late := slices.Clone(source.entries[:2])
+		source.entries[1].Kind = protocol.KindReserve
+		scanner, merger := newPrefixScanner(c, "camera"), ordering.NewMerger(2)
+		found, err := scanner.scan(t.Context(), merger.IsUndecidable)
+		m.requireSuccess(err)
+		merger.Advance(found)
+
+		for _, entry := range late {
+			entry.Name = protocol.FileName{Prefix: "camera", Chain: other.projection.Chain, Epoch: other.projection.ID()}.String()
+			other.entries = append(other.entries, entry)
+		}
+		found, err = scanner.scan(t.Context(), merger.IsUndecidable)
+		if err != nil || len(found) != 1 || found[0].Request.Sequence != 2 {
+			t.Errorf("scan = %+v, %v; expected only sequence 2", found, err)
+		}
+	})
+}
+
+func TestListingsIncludeChainThatWasAdded(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "lab/0", "frame")
+		reader := m.newClient()
+		m.appendText(reader, "lab10", "frame")
+		m.addChain()
+		writer := m.newClient()
+		var last Receipt
+		for index := 1; index < 2500; index++ {
+			receipt, err := writer.Append(t.Context(), fmt.Sprintf("lab/%d", index), []byte("frame"))
+			m.requireSuccess(err)
+			if file, _ := protocol.ParseFileName(receipt.File); file.Chain == 1 {
+				last = receipt
+			}
+		}
+		files, err := collectValues(c.ListFiles(t.Context(), "lab"))
+		isSorted := slices.IsSortedFunc(files, func(a, b File) int { return slices.Compare([]byte(a.Name), []byte(b.Name)) })
+		if err != nil || len(files) != 2500 || !isSorted {
+			t.Errorf("listed %d files, sorted=%t, error=%v; expected 2500 in order", len(files), isSorted, err)
+		}
+		_, err = reader.ReadReceipt(t.Context(), last)
+		m.requireSuccess(err)
+		_, err = reader.Read(t.Context(), protocol.FileName{Prefix: "lab", Chain: 2}.String(), 0, 1)
+		expectCode(t, err, ErrInvalidArgument)
+	})
+}
+
+func TestListingsFailIfChainIsUnreadable(t *testing.T) {
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "frame")
+		m.chains[m.rankChains("camera")[2]].servers[2].kill()
+		files, err := collectValues(c.ListFiles(t.Context(), "camera"))
+		expectCode(t, err, ErrUnavailable)
+		blobs, err := collectValues(c.Cat(t.Context(), "camera"))
+		expectCode(t, err, ErrUnavailable)
+		if len(files)+len(blobs) > 0 {
+			t.Errorf("files=%v blobs=%v, expected no partial result", files, blobs)
+		}
+	})
+}

@@ -1,0 +1,349 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/transport"
+)
+
+// mockCluster is a scriptable cluster on a virtual clock, so that tests of retries can
+// assert exact requests and durations. A chain's servers share one list of records.
+type mockCluster struct {
+	t          *testing.T
+	scheduler  *scheduler.Scheduler
+	network    *network.Network
+	clusterMap *cluster.Map
+	chains     []*mockChain
+	// process runs the clients.
+	process *countingProcess
+	sockets platform.Network
+}
+
+// countingProcess counts the tasks that have not ended.
+type countingProcess struct {
+	*scheduler.Process
+	taskCount int
+}
+
+func (p *countingProcess) Go(task func()) {
+	p.taskCount++
+	p.Process.Go(func() {
+		task()
+		p.taskCount--
+	})
+}
+
+type mockChain struct {
+	servers    []*mockServer
+	projection *cluster.Projection
+	entries    []protocol.Entry
+	payloads   [][]byte
+	// writes holds every write request that arrived.
+	writes    []protocol.WriteRequest
+	readBytes uint64
+	// intercept may be nil. It runs on a request's own task and may block or refuse it.
+	intercept func(requestType protocol.Type) error
+	// alterResponse may be nil. It changes the body of a binary response.
+	alterResponse func(body []byte)
+	isFull        bool
+}
+
+type mockServer struct {
+	mock      *mockCluster
+	chain     *mockChain
+	server    cluster.Server
+	host      *network.Host
+	process   *scheduler.Process
+	transport *transport.Server
+}
+
+// runMock runs test once per seed.
+func runMock(t *testing.T, chainCount int, test func(m *mockCluster, c *Client)) {
+	t.Helper()
+	for seed := range uint64(5) {
+		s := scheduler.New(seed)
+		m := &mockCluster{t: t, scheduler: s, network: network.New(s), process: &countingProcess{Process: s.NewProcess("client")}}
+		m.network.MaxLatency, m.network.WindowBytes = 200*time.Microsecond, 1<<20
+		m.sockets = m.network.AddHost("client:1").Attach(m.process.Process)
+		var groups [][]cluster.Server
+		for range chainCount {
+			groups = append(groups, m.startChain())
+		}
+		m.clusterMap = cluster.NewMap("mock", groups)
+		for chain := range chainCount {
+			m.changeEpoch(chain, 0, 1, 2)
+		}
+		m.process.Go(func() {
+			test(m, m.newClient())
+			s.Stop(nil)
+		})
+		if err := s.Run(); err != nil || t.Failed() {
+			t.Fatalf("seed=%d failed; scheduler error: %v", seed, err)
+		}
+	}
+}
+
+func (m *mockCluster) startChain() (servers []cluster.Server) {
+	chain := &mockChain{}
+	for index := range cluster.ReplicaCount {
+		name := fmt.Sprintf("server-%d", cluster.ReplicaCount*len(m.chains)+index)
+		s := &mockServer{mock: m, chain: chain, server: cluster.Server{Name: name, Address: name + ":1", State: cluster.ServerActive}}
+		s.host, s.process = m.network.AddHost(s.server.Address), m.scheduler.NewProcess(name)
+		s.transport = transport.NewServer(s.process, slog.New(slog.DiscardHandler))
+		sockets := s.host.Attach(s.process)
+		s.process.Go(func() {
+			listener, _ := sockets.Listen(s.server.Address)
+			_ = s.transport.Serve(listener, 0, func(platform.Conn) transport.Session { return s })
+		})
+		chain.servers, servers = append(chain.servers, s), append(servers, s.server)
+	}
+	m.chains = append(m.chains, chain)
+	return servers
+}
+
+func (m *mockCluster) addChain() {
+	m.clusterMap = m.clusterMap.Next()
+	m.clusterMap.AddChain(m.startChain())
+	for chain := range m.chains {
+		m.changeEpoch(chain, 0, 1, 2)
+	}
+}
+
+// changeEpoch gives a chain a new epoch with the servers at memberIndexes.
+func (m *mockCluster) changeEpoch(chainID int, memberIndexes ...int) {
+	chain := m.chains[chainID]
+	parent := chain.projection.ID()
+	configuration := cluster.Configuration{ClusterID: "mock", Chain: uint32(chainID), Epoch: parent.Number + 1, Parent: parent, MapVersion: m.clusterMap.ChainsVersion}
+	for _, index := range memberIndexes {
+		server := chain.servers[index].server
+		configuration.Members = append(configuration.Members, cluster.Member{Name: server.Name, Address: server.Address})
+	}
+	chain.projection = cluster.NewProjection(configuration)
+}
+
+func (m *mockCluster) newClient() *Client {
+	c, err := NewOnPlatform(Config{Endpoints: listAddresses(listServers(m.clusterMap)), Timeout: 10 * time.Second}, m.process, m.sockets)
+	m.requireSuccess(err)
+	return c
+}
+
+// requireSuccess ends the run at an error.
+func (m *mockCluster) requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (m *mockCluster) rankChains(prefix string) (ranking []int) {
+	for _, id := range placement.Rank(m.clusterMap.Chains, []byte(prefix)) {
+		ranking = append(ranking, int(id))
+	}
+	return ranking
+}
+
+// appendText returns the chain that sent the receipt, and the virtual time that it took.
+func (m *mockCluster) appendText(c *Client, prefix, text string, options ...AppendOption) (chain int, latency time.Duration) {
+	start := m.scheduler.Now()
+	receipt, err := c.Append(m.t.Context(), prefix, []byte(text), options...)
+	m.requireSuccess(err)
+	file, err := protocol.ParseFileName(receipt.File)
+	m.requireSuccess(err)
+	return int(file.Chain), m.scheduler.Now() - start
+}
+
+func (m *mockCluster) countConnections() (count int) {
+	for _, chain := range m.chains {
+		for _, s := range chain.servers {
+			count += s.transport.ConnectionCount()
+		}
+	}
+	return count
+}
+
+func (s *mockServer) kill() {
+	s.process.Kill()
+	s.host.CloseSockets()
+}
+
+func (s *mockServer) Screen(transport.Header) (bool, error) { return false, nil }
+
+func (s *mockServer) Handle(request *transport.Request) {
+	s.process.Go(func() {
+		if err := s.serve(request); err != nil {
+			request.Fail(err)
+		}
+	})
+}
+
+func (s *mockServer) serve(request *transport.Request) (err error) {
+	chain, m := s.chain, s.mock.clusterMap
+	var write protocol.WriteRequest
+	var payload []byte
+	if request.Type == protocol.TypeWrite {
+		if payload, err = write.Decode(request.Body.Bytes); err != nil {
+			return err
+		}
+		chain.writes = append(chain.writes, write)
+	}
+	if chain.intercept != nil {
+		if err := chain.intercept(request.Type); err != nil {
+			return err
+		}
+	}
+	var response []byte
+	switch request.Type {
+	case protocol.TypeTopology:
+		response = transport.EncodeJSON(protocol.TopologyResponse{ClusterID: m.ClusterID, Map: m, Projection: chain.projection})
+	case protocol.TypeStatus:
+		response = transport.EncodeJSON(ServerStatus{Name: s.server.Name, ClusterID: m.ClusterID, MapVersion: m.Version, Projection: chain.projection, IsServing: true})
+	case protocol.TypeRegistryStatus:
+		response = transport.EncodeJSON([]RegistryNode{{Name: "registry-0", Role: "voter"}})
+	case protocol.TypeWrite:
+		response, err = s.serveWrite(&write, payload)
+	case protocol.TypeRead:
+		response, err = s.serveRead(request.Body.Bytes)
+	case protocol.TypeList:
+		response, err = s.serveList(request)
+	}
+	if err != nil {
+		return err
+	}
+	if chain.alterResponse != nil && (request.Type == protocol.TypeWrite || request.Type == protocol.TypeRead) {
+		chain.alterResponse(response)
+	}
+	request.Reply(nil, buffer.Copy(response))
+	return nil
+}
+
+func (s *mockServer) checkEpoch(epoch cluster.EpochID, expected cluster.Member) error {
+	if epoch.Number != s.chain.projection.Epoch || expected.Name != s.server.Name {
+		return &Error{Code: ErrWrongEpoch, Projection: s.chain.projection}
+	}
+	return nil
+}
+
+func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([]byte, error) {
+	chain, projection := s.chain, s.chain.projection
+	if err := s.checkEpoch(write.Epoch, projection.Head()); err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(chain.entries, func(e protocol.Entry) bool {
+		return write.IsRetry && (e.Request == write.Request || write.Key != protocol.Digest{} && e.Key == write.Key)
+	})
+	entry := protocol.Entry{Record: write.Record, UnixNanos: s.process.Now().UnixNano()}
+	switch {
+	case index >= 0:
+		entry = chain.entries[index]
+	case !projection.IsWritable():
+		return nil, protocol.Errorf(ErrUnavailable, "the epoch has one member")
+	case chain.isFull && write.Kind != protocol.KindRedirect && (write.Kind != protocol.KindObject || write.Length > 4<<10):
+		return nil, protocol.Errorf(ErrNoSpace, "the chain is full")
+	case write.Kind == protocol.KindObject && chain.findObject(write.Name) >= 0:
+		return nil, protocol.Errorf(ErrWritten, "the object exists")
+	default:
+		if write.Kind == protocol.KindAppend || write.Kind == protocol.KindReserve {
+			entry.Name = protocol.FileName{Prefix: write.Name, Chain: projection.Chain, Epoch: projection.ID()}.String()
+			for _, e := range chain.entries {
+				if e.Name == entry.Name {
+					entry.Offset = max(entry.Offset, e.Range().End)
+				}
+			}
+		}
+		chain.entries, chain.payloads = append(chain.entries, entry), append(chain.payloads, bytes.Clone(payload))
+	}
+	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(projection.Members)}
+	return receipt.Append(nil), nil
+}
+
+func (c *mockChain) findObject(name string) int {
+	return slices.IndexFunc(c.entries, func(e protocol.Entry) bool { return e.Kind == protocol.KindObject && e.Name == name })
+}
+
+func isChunk(e *protocol.Entry) bool {
+	return e.Kind == protocol.KindAppend || e.Kind == protocol.KindWrite
+}
+
+func (s *mockServer) serveRead(body []byte) ([]byte, error) {
+	var read protocol.ReadRequest
+	if err := cmp.Or(read.Decode(body), s.checkEpoch(read.Epoch, s.chain.projection.Tail())); err != nil {
+		return nil, err
+	}
+	var data []byte
+	if read.Mode == protocol.ReadManifest {
+		index := s.chain.findObject(read.Name)
+		if index < 0 {
+			return nil, protocol.Errorf(ErrNotFound, "no such object")
+		}
+		data = s.chain.payloads[index]
+	}
+	for read.Mode != protocol.ReadManifest && uint64(len(data)) < read.Length {
+		offset := read.Offset + uint64(len(data))
+		index := slices.IndexFunc(s.chain.entries, func(e protocol.Entry) bool {
+			return isChunk(&e) && e.Name == read.Name && e.Offset <= offset && offset < e.Range().End
+		})
+		if index < 0 {
+			return nil, protocol.Errorf(ErrUnwritten, "offset %d", offset)
+		}
+		rest := s.chain.payloads[index][offset-s.chain.entries[index].Offset:]
+		data = append(data, rest[:min(uint64(len(rest)), read.Length-uint64(len(data)))]...)
+	}
+	if read.Mode == protocol.ReadCheck {
+		data = nil
+	}
+	s.chain.readBytes += uint64(len(data))
+	return append(codec.AppendUint64(nil, uint64(checksum.Compute(data))), data...), nil
+}
+
+func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
+	var list protocol.ListRequest
+	if err := cmp.Or(request.DecodeJSON(&list), s.checkEpoch(list.Epoch, s.chain.projection.Tail())); err != nil {
+		return nil, err
+	}
+	query, version := list.Query, s.mock.clusterMap.ChainsVersion
+	if query.Kind != protocol.QueryChunks && list.MapVersion < version {
+		return nil, &Error{Code: ErrWrongEpoch, MapVersion: version}
+	}
+	var entries []protocol.Entry
+	for _, e := range s.chain.entries {
+		isNameListed := strings.HasPrefix(e.Name, query.Name) && e.Name > query.After
+		switch {
+		case query.Kind == protocol.QueryChunks && isChunk(&e) && e.Name == query.Name && e.Range().Overlaps(query.Range):
+			entries = append(entries, e)
+		case query.Kind == protocol.QueryFiles && isChunk(&e) && isNameListed:
+			entries = append(entries, protocol.Entry{Record: protocol.Record{Name: e.Name, Length: e.Range().End}})
+		case query.Kind == protocol.QueryObjects && e.Kind == protocol.KindObject && isNameListed:
+			entries = append(entries, e)
+		}
+	}
+	slices.SortFunc(entries, func(a, b protocol.Entry) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Offset, b.Offset), cmp.Compare(b.Length, a.Length))
+	})
+	entries = slices.CompactFunc(entries, func(a, b protocol.Entry) bool { return a.Name == b.Name && a.Offset == b.Offset })
+	return transport.EncodeJSON(protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}), nil
+}
+
+// interceptType returns an intercept function that calls action for one request type.
+func interceptType(requestType protocol.Type, action func() error) func(protocol.Type) error {
+	return func(actual protocol.Type) error {
+		if actual != requestType {
+			return nil
+		}
+		return action()
+	}
+}

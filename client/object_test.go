@@ -1,0 +1,158 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// generateBytes returns pseudorandom data whose seed is its size.
+func generateBytes(sizeBytes int) []byte {
+	data := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(sizeBytes), byte(sizeBytes >> 8), byte(sizeBytes >> 16)}).Read(data)
+	return data
+}
+
+func readObjectRange(t *testing.T, c *Client, name string, offset, length int) ([]byte, error) {
+	reader, err := c.OpenObject(t.Context(), name)
+	if err != nil {
+		return nil, err
+	}
+	var output bytes.Buffer
+	err = reader.WriteRange(t.Context(), &output, int64(offset), int64(length))
+	return output.Bytes(), err
+}
+
+func TestInlineObjectOnFullOwnerUsesAnotherChain(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot([]byte("run/a")))].isFull = true
+		expected := generateBytes(20_000)
+		_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(expected))
+		m.requireSuccess(err)
+		if actual, err := readObjectRange(t, c, "run/a", 0, len(expected)); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("read %d bytes, %v; expected the %d that were stored", len(actual), err, len(expected))
+		}
+	})
+}
+
+func TestLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
+	content := generateBytes(5 * MaxBlobBytes)
+	runMock(t, 4, func(m *mockCluster, c *Client) {
+		for range 2 {
+			_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(content))
+			m.requireSuccess(err)
+		}
+		_, err := readObjectRange(t, c, "run/a", MaxBlobBytes-5, 10)
+		m.requireSuccess(err)
+		var writeCount, readBytes int
+		for id, chain := range m.chains {
+			if writeCount, readBytes = writeCount+len(chain.writes), readBytes+int(chain.readBytes); len(chain.writes) == 0 {
+				t.Errorf("chain %d got no blob", id)
+			}
+		}
+		if writeCount != 6 || readBytes > 1000 {
+			t.Errorf("writes=%d read_bytes=%d, expected 5 blobs, 1 manifest and under 1000 bytes", writeCount, readBytes)
+		}
+	})
+}
+
+func TestFailedSourceCreatesNoObject(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		for _, sizeBytes := range []int{0, 100, 3 << 20} {
+			source := io.MultiReader(bytes.NewReader(generateBytes(sizeBytes)), iotest.ErrReader(io.ErrUnexpectedEOF))
+			if _, err := c.PutObject(t.Context(), "run/a", source, BufferBytes(1<<20)); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("size=%d: error = %v, expected the source's", sizeBytes, err)
+			}
+			_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(generateBytes(sizeBytes)), ExpectChecksum(1))
+			expectCode(t, err, ErrChecksumMismatch)
+			_, err = c.StatObject(t.Context(), "run/a")
+			expectCode(t, err, ErrNotFound)
+		}
+	})
+}
+
+func TestWholeReadWithholdsEndOfWrongContent(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		content := generateBytes(1 << 20)
+		_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(content), BufferBytes(1<<20))
+		m.requireSuccess(err)
+		m.chains[0].payloads[0][7] ^= 1
+		actual, err := readObjectRange(t, c, "run/a", 0, len(content))
+		if expectCode(t, err, ErrChecksumMismatch); len(actual) == len(content) {
+			t.Errorf("all %d bytes were written, expected fewer", len(actual))
+		}
+	})
+}
+
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func TestReadAheadIsBounded(t *testing.T) {
+	content := generateBytes(MaxBlobBytes)
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		receipt, err := c.Append(t.Context(), "camera", content)
+		m.requireSuccess(err)
+		err = c.ReadTo(t.Context(), writerFunc(func([]byte) (int, error) { return 0, io.ErrClosedPipe }), receipt.File, 0, receipt.Length)
+		platform.Sleep(m.process, time.Second)
+		if actual := m.chains[0].readBytes; !errors.Is(err, io.ErrClosedPipe) || actual > 1<<20 {
+			t.Errorf("abandoned read fetched %d bytes with error %v, expected at most 1 MiB and the writer's error", actual, err)
+		}
+
+		m.chains[0].readBytes = 0
+		var actual []byte
+		m.requireSuccess(c.ReadTo(t.Context(), writerFunc(func(data []byte) (int, error) {
+			platform.Sleep(m.process, time.Second)
+			if held := int(m.chains[0].readBytes) - len(actual); held > 2<<20 {
+				t.Errorf("%d bytes are buffered, expected at most 2 MiB", held)
+			}
+			actual = append(actual, data...)
+			return len(data), nil
+		}), receipt.File, 0, receipt.Length, BufferBytes(2<<20)))
+		if !bytes.Equal(actual, content) {
+			t.Errorf("read %d bytes that differ from the blob", len(actual))
+		}
+	})
+}
+
+func TestStatusWithSilentServers(t *testing.T) {
+	runMock(t, 20, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "frame")
+		m.changeEpoch(1, 0, 1)
+		m.chains[0].servers[1].host.PowerOff()
+		m.chains[1].servers[2].kill()
+		start := m.scheduler.Now()
+		status, err := c.Status(t.Context())
+		m.requireSuccess(err)
+		if elapsed := m.scheduler.Now() - start; elapsed > time.Second {
+			t.Errorf("Status took %v, expected at most 1s", elapsed)
+		}
+		if len(status.Servers) != 58 || len(status.Registry) != 1 || !slices.Equal(status.Unreachable, []string{"server-1", "server-5"}) {
+			t.Errorf("servers=%d registry=%v unreachable=%v", len(status.Servers), status.Registry, status.Unreachable)
+		}
+		if stalled, degraded := status.Chains[0], status.Chains[1]; stalled.Writable || !degraded.Writable || degraded.Epoch != 2 || degraded.Members[1].Role != "tail" {
+			t.Errorf("chains = %+v and %+v, expected only the second to be writable", stalled, degraded)
+		}
+	})
+}
+
+func TestProvisionalSealNamesCommands(t *testing.T) {
+	projection := cluster.NewProjection(cluster.Configuration{
+		Epoch: 2, Members: []cluster.Member{{Name: "a"}}, Seals: []cluster.Seal{{Epoch: 1, Unheard: []string{"b", "c"}}},
+	})
+	disks := []protocol.DiskStatus{{ID: "disk-1", State: protocol.DiskHealthy}, {ID: "disk-2", State: protocol.DiskMissing}}
+	actual := summarizeChain(&cluster.Chain{}, projection, map[string]*ServerStatus{"c": {Disks: disks}}).ProvisionalSeals[0].Commands
+	expected := []string{"chainstore admin declare-lost server b", "chainstore admin declare-lost disk c disk-2"}
+	if !slices.Equal(actual, expected) {
+		t.Errorf("commands = %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,344 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// The durations in this file are virtual, so they do not depend on the machine.
+
+func expectCode(t *testing.T, actual error, expected Code) {
+	t.Helper()
+	if coded, ok := errors.AsType[*Error](actual); !ok || coded.Code != expected || !strings.HasPrefix(actual.Error(), expected.Error()) {
+		t.Errorf("error = %v, expected an *Error with code %q", actual, expected)
+	}
+}
+
+func TestIdleClientKeepsOneConnectionAndOneTask(t *testing.T) {
+	runMock(t, 4, func(m *mockCluster, c *Client) {
+		for range 10 {
+			m.appendText(c, "camera", "frame")
+		}
+		m.scheduler.Sleep(time.Second)
+		// The tasks are this test and the connection's reader.
+		if connections, tasks := m.countConnections(), m.process.taskCount; connections != 1 || tasks != 2 {
+			t.Errorf("connections=%d tasks=%d, expected 1 and 2", connections, tasks)
+		}
+		for index, write := range m.chains[m.rankChains("camera")[0]].writes {
+			if write.IsRetry || write.Request.Sequence != uint64(index+1) || write.Acknowledged != uint64(index) {
+				t.Errorf("write %d = %+v, expected a first attempt that acknowledges its predecessor", index, write)
+			}
+		}
+		m.requireSuccess(c.Close())
+		m.scheduler.Sleep(time.Second)
+		_, err := c.Append(t.Context(), "camera", []byte("frame"))
+		expectCode(t, err, ErrUnavailable)
+		if connections, tasks := m.countConnections(), m.process.taskCount; connections != 0 || tasks != 1 {
+			t.Errorf("after Close connections=%d tasks=%d, expected 0 and 1", connections, tasks)
+		}
+	})
+}
+
+func TestDiscoveryHedgesPastSilentEndpoints(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.changeEpoch(0, 0, 1)
+		m.chains[0].servers[2].host.PowerOff()
+		if _, latency := m.appendText(c, "camera", "frame"); latency > 200*time.Millisecond {
+			t.Errorf("latency = %v, expected at most 200ms", latency)
+		}
+	})
+}
+
+func TestDiscoveryFailsEarly(t *testing.T) {
+	testCases := []struct {
+		name     string
+		prepare  func(chain *mockChain)
+		expected Code
+		limit    time.Duration
+	}{
+		{"refused token", func(chain *mockChain) {
+			chain.intercept = func(protocol.Type) error { return protocol.Errorf(ErrUnauthenticated, "token is revoked") }
+		}, ErrUnauthenticated, 300 * time.Millisecond},
+		{"no process listens", func(chain *mockChain) {
+			for _, server := range chain.servers {
+				server.kill()
+			}
+		}, ErrUnavailable, 3 * time.Second},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			runMock(t, 1, func(m *mockCluster, c *Client) {
+				testCase.prepare(m.chains[0])
+				_, err := c.Append(t.Context(), "camera", []byte("frame"))
+				expectCode(t, err, testCase.expected)
+				if actual := m.scheduler.Now(); actual > testCase.limit {
+					t.Errorf("failed after %v, expected at most %v", actual, testCase.limit)
+				}
+			})
+		})
+	}
+}
+
+func TestAppendResumesAfterHeadFailure(t *testing.T) {
+	testCases := []struct {
+		name        string
+		fail        func(head *mockServer)
+		changeDelay time.Duration
+	}{
+		{"killed", (*mockServer).kill, 100 * time.Millisecond},
+		{"paused", func(head *mockServer) { head.process.SetPaused(true) }, 5 * time.Second},
+		{"powered off", func(head *mockServer) { head.process.Kill(); head.host.PowerOff() }, 5 * time.Second},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			runMock(t, 1, func(m *mockCluster, c *Client) {
+				m.appendText(c, "camera", "first")
+				testCase.fail(m.chains[0].servers[0])
+				m.scheduler.After(testCase.changeDelay, func() { m.changeEpoch(0, 1, 2) })
+				if _, latency := m.appendText(c, "camera", "second"); latency > testCase.changeDelay+250*time.Millisecond {
+					t.Errorf("latency = %v, expected at most 250ms more than the epoch change at %v", latency, testCase.changeDelay)
+				}
+				if writes := m.chains[0].writes; len(writes) != 2 || !writes[1].IsRetry || writes[1].Request.Sequence != 2 {
+					t.Errorf("writes = %+v, expected sequence 2 once, as a retry", writes)
+				}
+			})
+		})
+	}
+}
+
+func TestPinnedAppendWaitsWithoutResending(t *testing.T) {
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		expected := m.rankChains("camera")[0]
+		m.chains[expected].intercept = interceptType(protocol.TypeWrite, func() error { m.scheduler.Sleep(2 * time.Second); return nil })
+		if actual, _ := m.appendText(c, "camera", "frame", Pinned()); actual != expected || len(m.chains[expected].writes) != 1 {
+			t.Errorf("chain=%d writes=%d, expected chain %d and 1 write", actual, len(m.chains[expected].writes), expected)
+		}
+	})
+}
+
+func TestAppendMovesAndReturns(t *testing.T) {
+	refuseWrites := func(code Code) func(*mockCluster, int) {
+		return func(m *mockCluster, chain int) {
+			m.chains[chain].intercept = interceptType(protocol.TypeWrite, func() error { return protocol.Errorf(code, "injected") })
+		}
+	}
+	testCases := []struct {
+		name string
+		fail func(m *mockCluster, chain int)
+	}{
+		{"paused head", func(m *mockCluster, chain int) { m.chains[chain].servers[0].process.SetPaused(true) }},
+		{"overloaded", refuseWrites(ErrOverloaded)},
+		{"sealed", refuseWrites(ErrWrongEpoch)},
+		{"full", refuseWrites(ErrNoSpace)},
+		{"read-only", func(m *mockCluster, chain int) { m.changeEpoch(chain, 0) }},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			runMock(t, 3, func(m *mockCluster, c *Client) {
+				ranking := m.rankChains("camera")
+				m.appendText(c, "camera", "before")
+				testCase.fail(m, ranking[0])
+				for index, limit := range []time.Duration{110 * time.Millisecond, 5 * time.Millisecond} {
+					if actual, latency := m.appendText(c, "camera", "moved"); actual != ranking[1] || latency > limit {
+						t.Errorf("append %d: chain=%d latency=%v, expected chain %d within %v", index, actual, latency, ranking[1], limit)
+					}
+				}
+				if moved := m.chains[ranking[1]].writes[0]; moved.IsRetry || moved.Request.Sequence != 2 {
+					t.Errorf("moved write = %+v, expected sequence 2 as this chain's first attempt", moved)
+				}
+
+				m.chains[ranking[0]].intercept = nil
+				m.chains[ranking[0]].servers[0].process.SetPaused(false)
+				if testCase.name == "read-only" {
+					m.changeEpoch(ranking[0], 0, 1, 2)
+				}
+				var actual int
+				for range 10 {
+					m.scheduler.Sleep(time.Second)
+					actual, _ = m.appendText(c, "camera", "after")
+				}
+				if connections := m.countConnections(); actual != ranking[0] || connections != 1 {
+					t.Errorf("after recovery chain=%d connections=%d, expected chain %d and 1 connection", actual, connections, ranking[0])
+				}
+			})
+		})
+	}
+}
+
+func TestFirstReceiptWins(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		ranking := m.rankChains("camera")
+		for rank, delay := range []time.Duration{150 * time.Millisecond, time.Second} {
+			m.chains[ranking[rank]].intercept = interceptType(protocol.TypeWrite, func() error { m.scheduler.Sleep(delay); return nil })
+		}
+		actual, latency := m.appendText(c, "camera", "frame")
+		if actual != ranking[0] || latency > 160*time.Millisecond || len(m.chains[ranking[1]].writes) != 1 {
+			t.Errorf("chain=%d latency=%v, expected chain %d after 150ms, with an attempt on the other", actual, latency, ranking[0])
+		}
+	})
+}
+
+func TestSaturationCausesFewDuplicates(t *testing.T) {
+	runMock(t, 8, func(m *mockCluster, c *Client) {
+		const appendCount = 200
+		for _, chain := range m.chains {
+			chain.intercept = interceptType(protocol.TypeWrite, func() error {
+				m.scheduler.Sleep(m.scheduler.DrawDuration(200*time.Millisecond, 600*time.Millisecond))
+				return nil
+			})
+		}
+		for range appendCount {
+			m.appendText(c, "camera", "frame")
+		}
+		writeCount := 0
+		for _, chain := range m.chains {
+			writeCount += len(chain.writes)
+		}
+		if writeCount > appendCount+5 {
+			t.Errorf("%d appends sent %d writes, expected at most 5 more", appendCount, writeCount)
+		}
+	})
+}
+
+func TestAllConcurrentAppendsLeaveStalledChain(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		first, _ := m.appendText(c, "camera", "before")
+		m.chains[first].servers[0].process.SetPaused(true)
+		platform.RunParallel(m.process, 200, 200, func(int) {
+			if _, latency := m.appendText(c, "camera", "frame"); latency > 150*time.Millisecond {
+				t.Errorf("latency = %v, expected at most 150ms", latency)
+			}
+		})
+	})
+}
+
+func TestAppendPrefersThreeMembers(t *testing.T) {
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		ranking := m.rankChains("camera")
+		expectChain := func(rank int) {
+			var actual int
+			for range 5 {
+				m.scheduler.Sleep(time.Second)
+				actual, _ = m.appendText(c, "camera", "frame")
+			}
+			if actual != ranking[rank] {
+				t.Errorf("chain = %d, expected rank %d of %v", actual, rank, ranking)
+			}
+		}
+		m.changeEpoch(ranking[0], 0, 1)
+		expectChain(1)
+		m.changeEpoch(ranking[1], 0, 1)
+		expectChain(0)
+		m.changeEpoch(ranking[1], 0, 1, 2)
+		expectChain(1)
+		m.changeEpoch(ranking[0], 0, 1, 2)
+		expectChain(0)
+	})
+}
+
+func TestFinalErrorReportsAmbiguity(t *testing.T) {
+	testCases := []struct {
+		name     string
+		refusals []Code
+		expected Code
+	}{
+		{"full", []Code{ErrNoSpace}, ErrNoSpace},
+		{"full after overload", []Code{ErrOverloaded, ErrNoSpace}, ErrNoSpace},
+		{"full after an unknown outcome", []Code{ErrUnavailable, ErrNoSpace}, ErrUnavailable},
+		{"overloaded until the timeout", []Code{ErrOverloaded}, ErrOverloaded},
+		{"overloaded after an unknown outcome", []Code{ErrWrongEpoch, ErrOverloaded}, ErrUnavailable},
+		{"sealed until the timeout", []Code{ErrWrongEpoch}, ErrUnavailable},
+		{"outside the scope", []Code{ErrPermissionDenied}, ErrPermissionDenied},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			for _, chainCount := range []int{1, 3} {
+				runMock(t, chainCount, func(m *mockCluster, c *Client) {
+					attemptCount := 0
+					for _, chain := range m.chains {
+						chain.intercept = interceptType(protocol.TypeWrite, func() error {
+							attemptCount++
+							return protocol.Errorf(testCase.refusals[min(attemptCount, len(testCase.refusals))-1], "injected")
+						})
+					}
+					_, err := c.Append(t.Context(), "camera", []byte("frame"))
+					expectCode(t, err, testCase.expected)
+					if attemptCount > 120*chainCount {
+						t.Errorf("%d attempts in 10s on %d chains, expected backoff", attemptCount, chainCount)
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestCancellationIsReported(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.chains[0].servers[0].process.SetPaused(true)
+		ctx, cancel := context.WithCancel(t.Context())
+		m.scheduler.After(time.Second, cancel)
+		_, err := c.Append(ctx, "camera", []byte("frame"))
+		expectCode(t, err, ErrUnavailable)
+		if !errors.Is(err, context.Canceled) || m.scheduler.Now() > 1200*time.Millisecond {
+			t.Errorf("error = %v after %v, expected context.Canceled after 1s", err, m.scheduler.Now())
+		}
+	})
+}
+
+func TestDamagedResponsesAreRetried(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		responseCount := 0
+		m.chains[0].alterResponse = func(body []byte) {
+			if responseCount++; responseCount%2 == 1 {
+				body[len(body)-2] ^= 1
+			}
+		}
+		receipt, err := c.Append(t.Context(), "camera", []byte("frame"))
+		m.requireSuccess(err)
+		actual, err := c.Read(t.Context(), receipt.File, receipt.Offset, receipt.Length)
+		if err != nil || string(actual) != "frame" || receipt.Checksum != ComputeChecksum(actual) || len(m.chains[0].entries) != 1 {
+			t.Errorf("read %q, %v with receipt %+v and %d records; expected the blob once", actual, err, receipt, len(m.chains[0].entries))
+		}
+	})
+}
+
+func TestKeyedAppendOnFullOwnerIsRedirected(t *testing.T) {
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		key := protocol.ComputeKey("camera", "frame-1")
+		owner := m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]
+		owner.isFull = true
+		expected, err := c.Append(t.Context(), "camera", []byte("frame"), WithIdempotencyKey("frame-1"))
+		m.requireSuccess(err)
+		if len(owner.entries) != 1 || owner.entries[0].Kind != protocol.KindRedirect || owner.entries[0].Name != expected.File {
+			t.Errorf("owner has %+v, expected one redirect to %q", owner.entries, expected.File)
+		}
+		owner.isFull = false
+		actual, err := m.newClient().Append(t.Context(), "camera", []byte("frame"), WithIdempotencyKey("frame-1"))
+		if err != nil || actual != expected {
+			t.Errorf("second receipt = %+v, %v; expected %+v", actual, err, expected)
+		}
+		_, err = c.ReadReceipt(t.Context(), actual)
+		m.requireSuccess(err)
+	})
+}
+
+func TestAcknowledgedStaysBelowOutstandingWrites(t *testing.T) {
+	var s sequencer
+	var record protocol.Record
+	for range 4 {
+		s.assign(&record)
+	}
+	for _, step := range []struct{ finished, expected uint64 }{{2, 0}, {4, 0}, {1, 2}, {3, 4}} {
+		s.finish(step.finished)
+		if s.assign(&record); record.Acknowledged != step.expected {
+			t.Errorf("after sequence %d returned, acknowledged = %d, expected %d", step.finished, record.Acknowledged, step.expected)
+		}
+	}
+}
