@@ -2,7 +2,6 @@ package network
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net"
 	"os"
@@ -120,7 +119,7 @@ func (c *Conn) waitFor(signal *scheduler.Signal, deadline time.Duration, failure
 			return os.ErrDeadlineExceeded
 		}
 	}
-	signal.Wait(context.Background(), deadline)
+	signal.WaitFor(deadline)
 	return nil
 }
 

@@ -4,7 +4,6 @@
 package network
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -53,6 +52,8 @@ type Host struct {
 	sockets      *Sockets
 	isPoweredOff bool
 }
+
+func (h *Host) String() string { return h.Address }
 
 // AddHost returns a running host without a process.
 func (n *Network) AddHost(address string) *Host {
@@ -165,7 +166,7 @@ func (l *listener) Accept() (platform.Conn, error) {
 		if l.sockets.listener != l {
 			return nil, net.ErrClosed
 		}
-		l.acceptable.Wait(context.Background(), platform.NoTimeout)
+		l.acceptable.WaitFor(platform.NoTimeout)
 	}
 	conn := l.backlog[0]
 	l.backlog = slices.Delete(l.backlog, 0, 1)

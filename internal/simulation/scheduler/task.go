@@ -123,6 +123,9 @@ func (s *Signal) Notify() {
 	}
 }
 
+// WaitFor is Wait without a context.
+func (s *Signal) WaitFor(timeout time.Duration) bool { return s.Wait(context.Background(), timeout) }
+
 // Wait implements platform.Signal. Other tasks may run even if a notification is pending.
 func (s *Signal) Wait(ctx context.Context, timeout time.Duration) bool {
 	s.scheduler.ExitIfKilled()

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// This file reads segments as docs/disk-format.md specifies them, without the
+// storage package, so that what a server claims can be compared with its disks.
+
+const segmentSuffix = ".log"
+
+// batchKey identifies a batch within one chain.
+type batchKey struct {
+	epoch    uint64
+	logRange rangeset.Range
+}
+
+// storedBatch is an intact, synced batch.
+type storedBatch struct {
+	batchKey
+	checksum  checksum.Sum
+	path      string
+	fileRange rangeset.Range
+}
+
+// visitSegments calls visit with the synced bytes of each segment and the log offset at which they start.
+func visitSegments(disks *memory.FileSystem, visit func(path string, log cluster.EpochID, start uint64, data []byte)) {
+	disks.VisitDurable(func(path string, data []byte) {
+		if !strings.HasSuffix(path, segmentSuffix) {
+			return
+		}
+		var log cluster.EpochID
+		var start uint64
+		name := filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
+		if _, err := fmt.Sscanf(name, "%d-%x/%x-", &log.Number, &log.Checksum, &start); err != nil {
+			panic(fmt.Sprintf("segment path %s: %v", path, err))
+		}
+		visit(path, log, start, data)
+	})
+}
+
+// scanBatches returns the batches that would survive a power loss.
+func scanBatches(disks *memory.FileSystem) (batches []storedBatch) {
+	visitSegments(disks, func(path string, log cluster.EpochID, start uint64, data []byte) {
+		for offset := uint64(0); offset < uint64(len(data)); {
+			b, err := batch.Decode(data[offset:], log, start+offset)
+			if err != nil {
+				offset += batch.Alignment
+				continue
+			}
+			fileRange := rangeset.Range{Start: offset, End: offset + uint64(len(b.Bytes))}
+			batches, offset = append(batches, storedBatch{batchKey{log.Number, b.Range()}, checksum.Compute(b.Bytes), path, fileRange}), fileRange.End
+		}
+	})
+	return batches
+}
+
+// collectRanges returns the log ranges of batches by epoch.
+func collectRanges(batches []storedBatch) map[uint64]rangeset.Set {
+	ranges := map[uint64]rangeset.Set{}
+	for _, b := range batches {
+		ranges[b.epoch] = ranges[b.epoch].Add(b.logRange)
+	}
+	return ranges
+}
+
+// admitLoss reports whether the promises would still hold if victim had only the
+// remaining batches, and if so records the loss. Every other batch of it must have
+// a copy on a server that stays. While a seal is not final that must be a member of
+// the batch's epoch, since only they are asked (P1, R12).
+//
+// The first loss in an epoch may also destroy a last copy above the seal: a batch
+// with one copy was neither committed (R1) nor made visible by an epoch change (R11).
+func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
+	chain := s.findChain(victim)
+	if chain == nil || victim.isLeaving {
+		return false
+	}
+	copies := map[string]map[uint64]rangeset.Set{victim.name: collectRanges(remaining)}
+	isStable := true
+	for _, server := range chain.Servers {
+		if m := s.findMachine(server.Name); m.isLeaving {
+			isStable = false
+		} else if m != victim {
+			copies[m.name] = collectRanges(scanBatches(m.disks))
+		}
+	}
+	projections := s.registry.histories[chain.ID]
+	for _, b := range scanBatches(victim.disks) {
+		seal, isSealed := s.registry.findSeal(chain.ID, b.epoch)
+		isFinal := isSealed && seal.IsFinal()
+		needsMember := !isFinal && projections[b.epoch-1].FindMember(victim.name) >= 0
+		hasCopy := slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
+			return copies[server.Name][b.epoch].Contains(b.logRange) && (!needsMember || projections[b.epoch-1].FindMember(server.Name) >= 0)
+		})
+		isDispensable := b.logRange.Start >= seal.Length && (isFinal || isStable && b.epoch > s.nemesis.lossEpochs[chain.ID])
+		if !hasCopy && !isDispensable {
+			s.counters["loss: refused, it would void P1"]++
+			return false
+		}
+	}
+	victim.hasLostData, s.nemesis.lossEpochs[chain.ID] = true, uint64(len(projections))
+	return true
+}
+
+// admitDamage is admitLoss for the batches of victim that isDamaged selects.
+func (s *simulation) admitDamage(victim *machine, isDamaged func(storedBatch) bool) bool {
+	return s.admitLoss(victim, slices.DeleteFunc(scanBatches(victim.disks), isDamaged))
+}

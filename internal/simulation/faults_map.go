@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+)
+
+// maxMachineCount keeps a run cheap.
+const maxMachineCount = 7
+
+func allowsReplacement(p *profile) bool { return !p.hasRollback && !p.hasSpare }
+
+var mapFaults = []*fault{
+	{name: "new chain", probability: 0.1, inject: (*simulation).addChain},
+	{name: "drained server", probability: 0.1, isAllowed: allowsReplacement, inject: (*simulation).drainServer},
+	{name: "replaced server", probability: 0.12, isAllowed: allowsReplacement, inject: func(s *simulation, target *machine) { s.replaceServer(target, false) }},
+	{name: "destroyed server", probability: 0.2, isAllowed: isLossy, inject: func(s *simulation, target *machine) { s.replaceServer(target, true) }},
+}
+
+// changeMap commits edit as an operator would: through a client, until the latest map satisfies isDone.
+func (s *simulation) changeMap(edit func(next *cluster.Map), isDone func(current *cluster.Map) bool) {
+	for !isDone(s.registry.clusterMap) {
+		next := s.registry.clusterMap.Next()
+		edit(next)
+		if err := pick(s.Scheduler, s.clients...).client.ChangeClusterMap(context.Background(), next); err != nil {
+			s.tracef("map version %d failed: %v", next.Version, err)
+			s.Sleep(200 * time.Millisecond)
+		}
+	}
+}
+
+func (s *simulation) addChain(*machine) {
+	if len(s.machines)+cluster.ReplicaCount > maxMachineCount {
+		return
+	}
+	servers := s.addServers(cluster.ReplicaCount)
+	s.changeMap(
+		func(next *cluster.Map) { next.AddChain(servers) },
+		func(current *cluster.Map) bool { return current.FindChain(servers[0].Name) != nil })
+}
+
+// claimMapEntry runs change unless target is not an active server, or another change concerns it.
+func (s *simulation) claimMapEntry(target *machine, change func()) {
+	if s.findState(s.registry.clusterMap, target) == cluster.ServerActive && !slices.Contains(s.nemesis.changingServers, target) {
+		s.nemesis.changingServers = append(s.nemesis.changingServers, target)
+		change()
+		s.nemesis.changingServers = slices.DeleteFunc(s.nemesis.changingServers, func(m *machine) bool { return m == target })
+	}
+}
+
+// findState returns the state of m in clusterMap, or "" if it is in no chain.
+func (s *simulation) findState(clusterMap *cluster.Map, m *machine) cluster.ServerState {
+	if chain := clusterMap.FindChain(m.name); chain != nil {
+		return chain.FindServer(m.name).State
+	}
+	return ""
+}
+
+func (s *simulation) drainServer(target *machine) {
+	setState := func(state cluster.ServerState) {
+		s.changeMap(
+			func(next *cluster.Map) { next.FindChain(target.name).FindServer(target.name).State = state },
+			func(current *cluster.Map) bool { return s.findState(current, target) == state })
+	}
+	s.claimMapEntry(target, func() {
+		setState(cluster.ServerDrained)
+		s.hold()
+		setState(cluster.ServerActive)
+	})
+}
+
+// replaceServer adds a new machine in place of target, which either retires or is
+// powered off and declared lost.
+func (s *simulation) replaceServer(target *machine, isLost bool) {
+	s.claimMapEntry(target, func() {
+		if len(s.machines) >= maxMachineCount || len(s.findChain(target).UsableServers()) >= cluster.MaxChainServers-1 {
+			return
+		}
+		if target.isClaimed || !s.admitLoss(target, nil) {
+			return
+		}
+		target.isLeaving = true
+		replacement := s.addServers(1)[0]
+		if isLost {
+			target.isDestroyed = true
+			s.stopServer(target, true)
+			s.hold()
+		}
+		s.changeMap(func(next *cluster.Map) {
+			if isLost {
+				next.FindChain(target.name).FindServer(target.name).State = cluster.ServerLost
+			}
+			if err := next.ReplaceServer(target.name, replacement); err != nil {
+				s.failf("replace %s: %w", target.name, err)
+			}
+		}, func(current *cluster.Map) bool { return current.FindChain(replacement.Name) != nil })
+	})
+}

@@ -1,0 +1,243 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/simulation/network"
+)
+
+// monitor holds what the invariants remember. They catch a broken rule at once,
+// whereas a client notices only if the right faults follow.
+type monitor struct {
+	// requests are the data requests that have arrived at a server and have no response yet.
+	requests map[callKey]dataRequest
+	// initialEpochCount is the number of epochs before the first fault.
+	initialEpochCount int
+}
+
+type callKey struct {
+	conn   *network.Conn
+	callID uint64
+}
+
+type dataRequest struct {
+	chain uint32
+	// epoch is the request's, and committedEpoch the latest one when it arrived.
+	epoch, committedEpoch uint64
+	// write is nil for a read or a listing.
+	write *protocol.WriteRequest
+}
+
+type frame struct {
+	frameType protocol.Type
+	callID    uint64
+	body      []byte
+}
+
+// decodeFrames splits one write, which consists of whole frames.
+func decodeFrames(data []byte) iter.Seq[frame] {
+	const headerBytes = 16
+	return func(yield func(frame) bool) {
+		for len(data) > 0 {
+			end := headerBytes + binary.LittleEndian.Uint32(data[4:])
+			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end]}) {
+				return
+			}
+			data = data[end:]
+		}
+	}
+}
+
+var frameEvents = map[protocol.Type]event{
+	protocol.TypeBatch: eventBatch, protocol.TypeDurable: eventDurable, protocol.TypeWatermark: eventWatermark,
+	protocol.TypeConfirm: eventConfirm, protocol.TypeSeal: eventSeal, protocol.TypeFill: eventFill, protocol.TypeFetch: eventFetch,
+}
+
+// findOwner returns the machine at the local end of conn, or nil for a client.
+func (s *simulation) findOwner(conn *network.Conn) *machine {
+	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.host == conn.Host() }); index >= 0 {
+		return s.machines[index]
+	}
+	return nil
+}
+
+func (s *simulation) observeArrival(conn *network.Conn, data []byte) {
+	for f := range decodeFrames(data) {
+		var request dataRequest
+		switch f.frameType {
+		case protocol.TypeWrite:
+			request.write = &protocol.WriteRequest{}
+			_, _ = request.write.Decode(f.body) // The client sends only valid requests.
+			request.epoch = request.write.Epoch.Number
+		case protocol.TypeRead:
+			request.epoch = protocol.ReadEpoch(codec.NewDecoder(f.body)).Number
+		case protocol.TypeList:
+			var list protocol.ListRequest
+			_ = json.Unmarshal(f.body, &list)
+			request.epoch = list.Epoch.Number
+		default:
+			continue
+		}
+		if chain := s.findChain(s.findOwner(conn)); chain != nil {
+			request.chain, request.committedEpoch = chain.ID, uint64(len(s.registry.histories[chain.ID]))
+			s.monitor.requests[callKey{conn, f.callID}] = request
+		}
+	}
+}
+
+func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
+	sender := s.findOwner(conn)
+	if sender == nil {
+		return
+	}
+	for f := range decodeFrames(data) {
+		if e, exists := frameEvents[f.frameType]; exists {
+			s.notifyEvent(e, sender)
+		}
+		key := callKey{conn, f.callID}
+		if request, exists := s.monitor.requests[key]; exists {
+			delete(s.monitor.requests, key)
+			if err := s.checkResponse(sender, request, f); err != nil {
+				s.failf("response of %s to a request in epoch %d: %w", sender.name, request.epoch, err)
+			}
+		}
+	}
+}
+
+func (s *simulation) checkResponse(sender *machine, request dataRequest, response frame) error {
+	isServed := response.frameType == protocol.TypeReply
+	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
+		s.counters["protocol: request in an old epoch"]++
+		var refusal protocol.Error
+		_ = json.Unmarshal(response.body, &refusal) // A reply has no code.
+		if isServed || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {
+			return fmt.Errorf("P4: it was served, although it arrived after epoch %d was committed", request.committedEpoch)
+		}
+	}
+	if !isServed || request.write == nil {
+		return nil
+	}
+	s.notifyEvent(eventReceipt, sender)
+	var receipt protocol.Receipt
+	if err := receipt.Decode(response.body); err != nil {
+		return err
+	}
+	if file, err := protocol.ParseFileName(receipt.File); err == nil && file.Epoch.Number < request.epoch {
+		s.counters[fmt.Sprintf("protocol: receipt for a file of an earlier epoch, %s", describeWrite(request.write))]++
+	}
+	return s.checkCopies(request, receipt)
+}
+
+func describeWrite(write *protocol.WriteRequest) string {
+	switch {
+	case write.Kind == protocol.KindWrite:
+		return "positional write"
+	case write.Key != protocol.Digest{}:
+		return "repeated key"
+	}
+	return "deduplicated retry"
+}
+
+// checkCopies verifies that the record of a receipt is synced on as many servers as it claims (R1, R2).
+func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
+	// A record's binary form starts with the fields that its receipt repeats.
+	pattern := codec.AppendVarint(codec.AppendVarint(codec.AppendString(nil, receipt.File), receipt.Offset), receipt.Length)
+	var holders []string
+	for _, m := range s.machines {
+		if chain := s.findChain(m); (chain == nil || chain.ID == request.chain) && (m.hasLostData || holdsRecord(m, pattern)) {
+			holders = append(holders, m.name)
+		}
+	}
+	if len(holders) < max(receipt.Copies, 2) {
+		return fmt.Errorf("R1, R2: the record of receipt %+v is synced only on %v", receipt, holders)
+	}
+	return nil
+}
+
+// holdsRecord reports whether the metadata of a synced batch contains pattern.
+func holdsRecord(m *machine, pattern []byte) (isFound bool) {
+	const metadataLengthOffset = 64
+	m.disks.VisitDurable(func(path string, data []byte) {
+		if isFound || classifyFile(path) != "segment" {
+			return
+		}
+		for offset := len(data)/batch.Alignment*batch.Alignment - batch.Alignment; offset >= 0 && !isFound; offset -= batch.Alignment {
+			if block := data[offset:]; bytes.HasPrefix(block, []byte("CSLB")) {
+				isFound = bytes.Contains(block[:min(int(binary.LittleEndian.Uint32(block[metadataLengthOffset:])), len(block))], pattern)
+			}
+		}
+	})
+	return isFound
+}
+
+// checkProjection verifies a new projection against its chain's history and disks, and counts its kind.
+func (s *simulation) checkProjection(next *cluster.Projection) error {
+	parent := s.registry.findLatestProjection(next.Chain)
+	if next.Parent != parent.ID() {
+		return fmt.Errorf("R11: epoch %d has parent %v, expected %v", next.Epoch, next.Parent, parent.ID())
+	}
+	s.counters[fmt.Sprintf("projection: %d members", len(next.Members))]++
+	if next.Tail() != next.Members[len(next.Members)-1] {
+		s.counters["projection: repairing member"]++
+	}
+	if parent == nil {
+		return nil
+	}
+	openSeals := append(slices.DeleteFunc(slices.Clone(parent.Seals), cluster.Seal.IsFinal), cluster.Seal{Epoch: parent.Epoch})
+	if !slices.EqualFunc(openSeals, next.Seals, func(previous, seal cluster.Seal) bool {
+		return previous.Epoch == seal.Epoch && previous.Length <= seal.Length
+	}) {
+		return fmt.Errorf("R11: seals %v do not extend the open seals %v", next.Seals, openSeals)
+	}
+	held := map[string]map[uint64]rangeset.Set{}
+	for _, m := range s.machines {
+		if !m.hasLostData {
+			held[m.name] = collectRanges(scanBatches(m.disks))
+		}
+	}
+	for index, seal := range next.Seals {
+		s.countSeal(openSeals[index], seal)
+		sealed, added := s.registry.histories[next.Chain][seal.Epoch-1], rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
+		uncommitted, uncopied := findMissing(held, sealed, seal.Epoch, added), findMissing(held, next, seal.Epoch, added)
+		if len(uncommitted) > 0 {
+			s.counters["seal: includes uncommitted batches"]++
+		}
+		if uncommitted.Subtract(uncopied).Length() < uncommitted.Length() {
+			return fmt.Errorf("R11: seal %v includes the uncommitted ranges %v, but a new member lacks %v", seal, uncommitted, uncopied)
+		}
+	}
+	return nil
+}
+
+// findMissing returns the parts of a range of an epoch's log that some member of projection lacks.
+// held omits the servers that may have lost them.
+func findMissing(held map[string]map[uint64]rangeset.Set, projection *cluster.Projection, epoch uint64, r rangeset.Range) (missing rangeset.Set) {
+	for _, member := range projection.Members {
+		if ranges, isIntact := held[member.Name]; isIntact {
+			missing = missing.Union(ranges[epoch].Gaps(r))
+		}
+	}
+	return missing
+}
+
+func (s *simulation) countSeal(previous, seal cluster.Seal) {
+	switch {
+	case previous.IsFinal() && !seal.IsFinal():
+		s.counters["seal: provisional"]++
+	case !previous.IsFinal() && seal.IsFinal():
+		s.counters["seal: provisional became final"]++
+	}
+	if !previous.IsFinal() && seal.Length > previous.Length {
+		s.counters["seal: provisional was extended"]++
+	}
+}

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+)
+
+// unprovenMissMessage is what a head logs before it stores a record that may be a duplicate (R8).
+const unprovenMissMessage = "deduplication miss is unproven"
+
+// logHandler counts a server's log messages and copies them to the trace.
+type logHandler struct {
+	simulation *simulation
+	name       string
+	attributes []slog.Attr
+}
+
+func (h logHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	s := h.simulation
+	s.counters["log: "+record.Message]++
+	if record.Message == unprovenMissMessage {
+		s.recordUnprovenMiss()
+	}
+	if s.trace != nil {
+		var text strings.Builder
+		record.AddAttrs(h.attributes...)
+		record.Attrs(func(attribute slog.Attr) bool {
+			fmt.Fprint(&text, " ", attribute)
+			return true
+		})
+		s.tracef("%s %s:%s", h.name, record.Message, text.String())
+	}
+	return nil
+}
+
+func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	h.attributes = slices.Concat(h.attributes, attributes)
+	return h
+}
+
+func (h logHandler) WithGroup(string) slog.Handler { return h }

@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
+)
+
+const (
+	reserveBytes = 256 << 10
+	// restartDelay is how long a machine's service manager waits after the server exits.
+	restartDelay = 500 * time.Millisecond
+)
+
+// machine is a host with disks and at most one server process.
+type machine struct {
+	name        string
+	host        *network.Host
+	disks       *memory.FileSystem
+	directories []string
+
+	// process is nil while the server is down, and server is nil until it has started.
+	process *scheduler.Process
+	server  *server.Server
+	// isClaimed is true while a fault controls the process and the directories.
+	isClaimed bool
+	// isDestroyed machines never start again.
+	isDestroyed bool
+	// isLeaving machines are being replaced, so their copies cannot be relied on.
+	isLeaving bool
+	// needsFormat is true from emptying a directory until the store has opened.
+	needsFormat bool
+	// hasLostData is true once a fault has destroyed or hidden synced data here.
+	hasLostData bool
+	// backup is an earlier state of the disks, or nil.
+	backup *memory.FileSystem
+
+	diskFault diskFault
+}
+
+// diskFault is the misbehavior of a machine's disks under one directory.
+type diskFault struct {
+	directory    string
+	isHung       bool
+	extraLatency time.Duration
+	// failingOperations fail with errorProbability.
+	failingOperations []memory.Operation
+	errorProbability  float64
+}
+
+// addServers starts count new machines.
+func (s *simulation) addServers(count int) []cluster.Server {
+	servers := make([]cluster.Server, count)
+	for index := range servers {
+		name := fmt.Sprintf("server-%d", len(s.machines))
+		m := &machine{name: name, host: s.network.AddHost(name + ":7100"), disks: memory.New(), needsFormat: true}
+		for disk := range s.profile.diskCount {
+			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
+		}
+		m.disks.Hook = func(operation memory.Operation, path string) error { return s.simulateDisk(m, operation, path) }
+		s.machines = append(s.machines, m)
+		s.startServer(m)
+		servers[index] = cluster.Server{Name: name, Address: m.host.Address, State: cluster.ServerActive}
+	}
+	return servers
+}
+
+// findChain returns the chain of m in the latest map, or nil.
+func (s *simulation) findChain(m *machine) *cluster.Chain {
+	return s.registry.clusterMap.FindChain(m.name)
+}
+
+func (s *simulation) findMachine(name string) *machine {
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })]
+}
+
+// startServer starts a process on m unless it has one. Like a service manager, it
+// starts another one if that exits.
+func (s *simulation) startServer(m *machine) {
+	if m.process != nil || m.isDestroyed {
+		return
+	}
+	s.tracef("%s starts", m.name)
+	process := s.NewProcess(m.name)
+	m.process = process
+	sockets := m.host.Attach(process)
+	exit := func(err error) {
+		if m.process != process {
+			return
+		}
+		s.counters["process: exited by itself"]++
+		s.tracef("%s exits: %v", m.name, err)
+		s.killServer(m)
+		s.After(restartDelay, func() {
+			if !m.isClaimed {
+				s.startServer(m)
+			}
+		})
+	}
+	process.Go(func() { exit(s.runServer(m, sockets)) })
+}
+
+func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
+	logger := slog.New(logHandler{simulation: s, name: m.name})
+	listener, err := sockets.Listen(m.host.Address)
+	if err != nil {
+		return err
+	}
+	store, err := storage.Open(storage.Config{
+		ClusterID: clusterID, ServerName: m.name, Directories: m.directories, FormatEmpty: m.needsFormat,
+		Runtime: m.process, FileSystem: m.disks, Logger: logger,
+		OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
+		SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes,
+	})
+	if err != nil {
+		return err
+	}
+	m.needsFormat = false
+	m.server, err = server.New(server.Config{
+		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
+		Listener: listener, Store: store, Logger: logger,
+		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, FileBytes: s.profile.fileBytes,
+	})
+	if err != nil {
+		return err
+	}
+	return m.server.Run()
+}
+
+// killServer ends the process. Its connections close, and the page cache survives.
+func (s *simulation) killServer(m *machine) {
+	if m.process != nil {
+		m.process.Kill()
+	}
+	m.process, m.server = nil, nil
+	m.host.CloseSockets()
+	m.disks.Restart()
+}
+
+// cutPower silences the host and loses any part of the unsynced data.
+func (s *simulation) cutPower(m *machine) {
+	m.host.PowerOff()
+	s.killServer(m)
+	m.disks.Crash(s.Random)
+}
+
+// simulateDisk gives a filesystem operation its latency and its injected error.
+func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path string) error {
+	const hangPollInterval = 50 * time.Millisecond
+	s.ExitIfKilled()
+	latency := s.DrawDuration(0, s.profile.maxDiskLatency)
+	switch operation {
+	case memory.OperationSync:
+		s.notifyEvent(eventSync, m)
+	case memory.OperationCreate:
+		s.notifyEvent(eventFileCreated, m)
+	default:
+		latency /= 10
+	}
+	s.Sleep(latency)
+	for m.diskFault.isHung && m.diskFault.covers(path) {
+		s.Sleep(hangPollInterval)
+	}
+	fault := m.diskFault
+	if !fault.covers(path) {
+		return nil
+	}
+	if operation == memory.OperationSync || operation == memory.OperationRead {
+		s.Sleep(fault.extraLatency)
+	}
+	if !slices.Contains(fault.failingOperations, operation) || !s.DrawBool(fault.errorProbability) {
+		return nil
+	}
+	s.counters["disk error: "+string(operation)]++
+	s.tracef("%s disk fails to %s %s", m.name, operation, path)
+	if operation == memory.OperationWrite && s.DrawBool(0.5) {
+		return errors.Join(syscall.EIO, io.ErrShortWrite)
+	}
+	return syscall.EIO
+}
+
+func (f *diskFault) covers(path string) bool {
+	return f.directory != "" && strings.HasPrefix(path, f.directory)
+}

@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+)
+
+// fault is one kind of failure.
+type fault struct {
+	name string
+	// probability is the chance that a seed enables the fault.
+	probability float64
+	// isAllowed, unless nil, says whether the promises cover the fault under a profile.
+	isAllowed func(p *profile) bool
+	// inject causes the fault at or around target, waits, and undoes it.
+	inject func(s *simulation, target *machine)
+}
+
+func (f *fault) String() string { return f.name }
+
+func drawFaults(s *scheduler.Scheduler, p *profile) []*fault {
+	var enabled []*fault
+	for len(enabled) == 0 {
+		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, mapFaults) {
+			if (f.isAllowed == nil || f.isAllowed(p)) && s.DrawBool(f.probability) {
+				enabled = append(enabled, f)
+			}
+		}
+	}
+	return enabled
+}
+
+// event is a step of the protocol at which a fault is most likely to expose a bug.
+type event string
+
+const (
+	eventBatch       event = "batch sent"
+	eventSync        event = "sync started"
+	eventDurable     event = "durable position sent"
+	eventWatermark   event = "watermark sent"
+	eventReceipt     event = "receipt sent"
+	eventConfirm     event = "confirmation requested"
+	eventFileCreated event = "file created"
+	eventSeal        event = "seal requested"
+	eventFill        event = "fill requested"
+	eventFetch       event = "log range requested"
+	eventProposal    event = "compare-and-swap sent"
+	eventCommit      event = "compare-and-swap committed"
+)
+
+var (
+	dataEvents   = []event{eventBatch, eventSync, eventDurable, eventWatermark, eventReceipt, eventConfirm, eventFileCreated}
+	changeEvents = []event{eventSeal, eventSeal, eventFill, eventFetch, eventProposal, eventCommit}
+)
+
+// nemesis is the state of the fault phase.
+type nemesis struct {
+	end        time.Duration
+	faultCount int
+	waiters    []*eventWaiter
+	// lossEpochs holds, by chain, the latest epoch at the time of the last loss of data.
+	lossEpochs map[uint32]uint64
+	// changingServers are the subjects of the map changes in progress.
+	changingServers []*machine
+}
+
+type eventWaiter struct {
+	event    event
+	occurred *scheduler.Signal
+	source   *machine
+}
+
+// injectFaults runs the fault phase. When it returns, every fault has been undone.
+func (s *simulation) injectFaults() {
+	if s.profile.isBenign || s.DrawBool(0.9) {
+		if err := s.waitUntil(convergenceTimeout, s.checkConvergence); err != nil {
+			s.failf("cluster did not start: %w", err)
+		}
+		s.monitor.initialEpochCount = s.countEpochs()
+	}
+	s.nemesis.lossEpochs = map[uint32]uint64{}
+	endFaults := s.recorder.StartFault("fault phase", false)
+	s.nemesis.end = s.Now() + s.profile.faultDuration
+	s.runConcurrently(s.profile.injectorCount, func(int) {
+		for s.holdFor(s.DrawDuration(0, 2*s.profile.meanFaultGap)) {
+			s.injectRandomFault()
+		}
+	})
+	endFaults()
+	s.tracef("faults have stopped")
+}
+
+func (s *simulation) injectRandomFault() {
+	f, target := pick(s.Scheduler, s.profile.faults...), s.pickMachine()
+	if s.profile.isLossy && s.DrawBool(0.3) {
+		s.takeBackup(s.pickMachine())
+	}
+	if s.DrawBool(0.7) {
+		s.startBurst(1 + s.Random.IntN(8))
+	}
+	if s.DrawBool(s.profile.triggerProbability) {
+		events := pick(s.Scheduler, dataEvents, dataEvents, changeEvents)
+		if source := s.waitForEvent(pick(s.Scheduler, events...), 2*time.Second); source != nil && !source.isDestroyed {
+			target = pick(s.Scheduler, source, source, target)
+		}
+	}
+	s.runFault(f, target)
+}
+
+func (s *simulation) runFault(f *fault, target *machine) {
+	s.nemesis.faultCount++
+	s.counters["fault: "+f.name]++
+	s.tracef("FAULT %s at %s", f.name, target.name)
+	f.inject(s, target)
+	s.tracef("END of %s at %s", f.name, target.name)
+}
+
+// startBurst issues about operationCount extra operations at once.
+func (s *simulation) startBurst(operationCount int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.After(s.profile.maxTaskDelay, cancel)
+	for range operationCount {
+		s.startWorker(ctx, pick(s.Scheduler, s.clients...))
+	}
+}
+
+// holdFor sleeps for duration or until the fault phase ends, and reports whether the phase goes on.
+func (s *simulation) holdFor(duration time.Duration) bool {
+	s.Sleep(min(duration, s.nemesis.end-s.Now()))
+	return s.Now() < s.nemesis.end
+}
+
+// hold waits for the duration of one fault: often brief, and often around the
+// timeout after which a silent member is removed.
+func (s *simulation) hold() {
+	const shortest, longest = 5 * time.Millisecond, 12 * time.Second
+	duration := time.Duration(float64(shortest) * math.Pow(float64(longest/shortest), s.Random.Float64()))
+	s.holdFor(pick(s.Scheduler, duration, s.DrawDuration(time.Second, 8*time.Second)))
+}
+
+// waitForEvent returns the machine on which e next occurs, or nil after timeout. No
+// virtual time passes between the event and the return, unless tasks are delayed.
+func (s *simulation) waitForEvent(e event, timeout time.Duration) *machine {
+	waiter := &eventWaiter{event: e, occurred: s.NewSignal()}
+	s.nemesis.waiters = append(s.nemesis.waiters, waiter)
+	if waiter.occurred.WaitFor(min(timeout, s.nemesis.end-s.Now())) {
+		s.counters["trigger: "+string(e)]++
+		s.tracef("trigger: %s on %s", e, waiter.source.name)
+	}
+	s.nemesis.waiters = slices.DeleteFunc(s.nemesis.waiters, func(other *eventWaiter) bool { return other == waiter })
+	return waiter.source
+}
+
+func (s *simulation) notifyEvent(e event, source *machine) {
+	for _, waiter := range s.nemesis.waiters {
+		if waiter.event == e && waiter.source == nil {
+			waiter.source = source
+			waiter.occurred.Notify()
+		}
+	}
+}
+
+func (s *simulation) pickMachine() *machine {
+	return pick(s.Scheduler, slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.isDestroyed })...)
+}
+
+// pickGroup returns target and up to count-1 other machines of its chain.
+func (s *simulation) pickGroup(target *machine, count int) []*machine {
+	group := []*machine{target}
+	for _, index := range s.Random.Perm(len(s.machines)) {
+		if m := s.machines[index]; len(group) < count && m != target && !m.isDestroyed && s.findChain(m) == s.findChain(target) {
+			group = append(group, m)
+		}
+	}
+	return group
+}

@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const defaultSeedCount = 400
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "first seed")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds")
+	isTraced  = flag.Bool("trace-seed", false, "run only -seed and print its trace")
+)
+
+// rarePaths are counters that the default seeds must all reach.
+var rarePaths = []string{}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The live heap is small, and most of a seed's time would go to collection.
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	if *isTraced {
+		if err := Run(*firstSeed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var mutex sync.Mutex
+	var virtualTime time.Duration
+	totals, seedCounts := map[string]int{}, map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			result := Run(seed, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.Err != nil {
+				t.Errorf("seed=%d: %v", seed, result.Err)
+			}
+			virtualTime += result.Duration
+			for name, count := range result.Counters {
+				totals[name] += count
+				seedCounts[name] += min(count, 1)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+
+	var table strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&table, "\n%10d %7d  %s", totals[name], seedCounts[name], name)
+	}
+	t.Logf("%d seeds simulated %v; counters by total and by seeds:%s", *seedCount, virtualTime.Round(time.Second), table.String())
+	for _, name := range rarePaths {
+		if totals[name] == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
+		expected, actual := Run(seed, nil), Run(seed, io.Discard)
+		if actual.TraceHash != expected.TraceHash || !maps.Equal(actual.Counters, expected.Counters) {
+			t.Errorf("seed=%d: trace hash = %x, expected %x", seed, actual.TraceHash, expected.TraceHash)
+		}
+	}
+}
+
+func TestRunLeaksNoGoroutine(t *testing.T) {
+	expected := runtime.NumGoroutine()
+	Run(*firstSeed, nil)
+	if actual := runtime.NumGoroutine(); actual > expected {
+		t.Errorf("goroutine count = %d, expected at most %d", actual, expected)
+	}
+}
