@@ -166,9 +166,13 @@ func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error 
 	return err
 }
 
-// writeFile replaces a small file on d, and uses the reserve if it must.
+// writeFile replaces a small file on d.
 func (s *Store) writeFile(d *disk, path string, data []byte) error {
-	write := func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) }
+	return s.writeWithReserve(d, func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) })
+}
+
+// writeWithReserve repeats write without the ballast if d is full.
+func (s *Store) writeWithReserve(d *disk, write func() error) error {
 	return s.trackWrite(d, 0, func() error {
 		err := write()
 		if filesystem.IsNoSpace(err) {
@@ -210,6 +214,7 @@ func (s *Store) monitorDisk(d *disk) {
 			if d.writeCount > 0 && s.runtime.Now().Sub(d.lastProgress) > hangTimeout {
 				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTimeout))
 				d.isHung = d.isFailed
+				s.changed.Broadcast()
 			}
 			needsProbe = (d.isFailed || d.failureCount > 0) && d.writeCount == 0
 			isDone, isIdle = s.isClosed || d.IsLost, !d.isActive && d.writeCount == 0 && !needsProbe && !s.isFull(d)

@@ -60,15 +60,13 @@ func (s *Store) writeCopies(holders []*disk, name string, data []byte) error {
 	candidates := slices.DeleteFunc(s.listUsableDisks(), func(d *disk) bool { return slices.Contains(holders, d) })
 	copyCount, err := len(holders), errNoDisk
 	for copyCount < metadataCopyCount && len(candidates) > 0 {
-		results := make([]error, min(metadataCopyCount-copyCount, len(candidates)))
-		platform.RunParallel(s.runtime, len(results), len(results), func(position int) {
-			d := candidates[position]
-			if directory := filepath.Dir(name); directory != "." {
-				results[position] = s.makeDurableDirectory(d.Path, directory)
-			}
-			if results[position] == nil {
-				results[position] = s.writeFile(d, filepath.Join(d.Path, name), data)
-			}
+		results := s.runOnDisks(candidates[:min(metadataCopyCount-copyCount, len(candidates))], func(d *disk) error {
+			return s.writeWithReserve(d, func() error {
+				if err := s.makeDurableDirectory(d.Path, filepath.Dir(name)); err != nil {
+					return err
+				}
+				return filesystem.WriteFileAtomically(s.fileSystem, filepath.Join(d.Path, name), data)
+			})
 		})
 		for _, result := range results {
 			if result == nil {
@@ -82,6 +80,32 @@ func (s *Store) writeCopies(holders []*disk, name string, data []byte) error {
 	}
 	return err
 }
+
+// runOnDisks calls action for all disks in parallel. It stops waiting for a disk that
+// hangs, which stays unusable until that call returns.
+func (s *Store) runOnDisks(disks []*disk, action func(*disk) error) (results []error) {
+	pending := slices.Repeat([]error{errInProgress}, len(disks))
+	s.withMutex(func() {
+		for position, d := range disks {
+			s.startTask(func() {
+				err := action(d)
+				s.withMutex(func() { pending[position] = err })
+			})
+		}
+	})
+	s.waitUntil(platform.NoTimeout, func() bool {
+		results = slices.Clone(pending)
+		for position, d := range disks {
+			if errors.Is(results[position], errInProgress) && !d.isHung && !s.isClosed {
+				return false
+			}
+		}
+		return true
+	})
+	return results
+}
+
+var errInProgress = errors.New("write did not complete")
 
 func formatProjectionPath(number uint64) string {
 	return filepath.Join(projectionsDirectory, fmt.Sprintf("%010d", number))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/cluster"
@@ -21,10 +22,11 @@ type Builder struct {
 	runs   []*memoryRun
 	tables [namedTableCount]nameTable
 	// keys and writers find runs by request ID.
-	keys        map[protocol.Digest][]*memoryRun
-	writers     map[protocol.Digest]*writerRequests
-	recordCount int
-	scratch     []byte
+	keys    map[protocol.Digest][]*memoryRun
+	writers map[protocol.Digest]*writerRequests
+	scratch []byte
+	// recordCount is read without the mutex, which a listing can hold for long.
+	recordCount atomic.Int64
 }
 
 type memoryRun struct {
@@ -76,11 +78,7 @@ func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 }
 
 // RecordCount returns the number of indexed records.
-func (b *Builder) RecordCount() int {
-	b.mutex.RLock()
-	defer b.mutex.RUnlock()
-	return b.recordCount
-}
+func (b *Builder) RecordCount() int { return int(b.recordCount.Load()) }
 
 // Add indexes the batch that follows the previous one.
 func (b *Builder) Add(next *batch.Batch) {
@@ -90,7 +88,7 @@ func (b *Builder) Add(next *batch.Batch) {
 		panic(fmt.Sprintf("index: batch at log %v offset %d does not follow log %v range %v", next.Log, next.Offset, b.summary.Log, b.summary.Range))
 	}
 	b.summary.Range.End, b.summary.Watermark = next.Range().End, max(b.summary.Watermark, next.Watermark)
-	b.recordCount += len(next.Entries)
+	b.recordCount.Add(int64(len(next.Entries)))
 	for position := range next.Entries {
 		entry := &next.Entries[position]
 		run := b.selectRun(entry)

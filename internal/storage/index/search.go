@@ -72,20 +72,25 @@ func (s *Search) Finish() ([]protocol.Entry, error) {
 	}
 	compare := func(a, b protocol.Entry) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), compareLogOrder(a, b)) }
 	isSame := func(a, b protocol.Entry) bool { return compare(a, b) == 0 }
+	// Of the entries that are the same, the first in this order is kept.
 	switch s.Query.Kind {
 	case protocol.QueryRequest:
 		compare = compareLogOrder
-	case protocol.QueryFiles, protocol.QueryObjects, protocol.QueryObject:
-		// The first entry of a name is the oldest object, or a file's greatest length.
+	case protocol.QueryFiles:
 		compare = func(a, b protocol.Entry) int {
-			return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b), cmp.Compare(b.Length, a.Length))
+			return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(b.Length, a.Length))
 		}
-		isSame = func(a, b protocol.Entry) bool { return a.Name == b.Name }
+		isSame = hasSameName
+	case protocol.QueryObjects, protocol.QueryObject:
+		compare = func(a, b protocol.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b)) }
+		isSame = hasSameName
 	}
 	slices.SortStableFunc(s.entries, compare)
 	entries := slices.CompactFunc(s.entries, isSame)
 	return entries[:min(len(entries), s.Query.Limit)], nil
 }
+
+func hasSameName(a, b protocol.Entry) bool { return a.Name == b.Name }
 
 // compareLogOrder also separates records without a payload, which share a position.
 func compareLogOrder(a, b protocol.Entry) int {

@@ -1,0 +1,292 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"reflect"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+// failMatching fails the first count of these operations on paths that match pattern.
+func failMatching(pattern string, err error, count int64, operations ...memory.Operation) func(memory.Operation, string) error {
+	var failedCount atomic.Int64
+	expression := regexp.MustCompile(pattern)
+	return func(operation memory.Operation, path string) error {
+		if slices.Contains(operations, operation) && expression.MatchString(path) && failedCount.Add(1) <= count {
+			return err
+		}
+		return nil
+	}
+}
+
+func TestFileDamageIsDetectedAndRepaired(t *testing.T) {
+	faults := map[string]func(m *machine, path string, size int64){
+		"first byte":  func(m *machine, path string, _ int64) { m.disks.FlipBit(path, 0) },
+		"middle byte": func(m *machine, path string, size int64) { m.disks.FlipBit(path, size/2+77) },
+		"last byte":   func(m *machine, path string, size int64) { m.disks.FlipBit(path, size-1) },
+		"truncated":   func(m *machine, path string, size int64) { m.disks.Truncate(path, size/2+1) },
+		"deleted":     func(m *machine, path string, _ int64) { m.disks.Delete(path) },
+		"misdirected": func(m *machine, path string, size int64) {
+			m.disks.Overwrite(path, size/2, m.disks.Content(path)[:size/2])
+		},
+	}
+	for _, files := range []string{`\.log$`, `\.idx$`, `rows$`, `\.(log|idx)$`, `\.idx$|rows$`, `\.log$|rows$`, `\.(log|idx)$|rows$`} {
+		for name, damage := range faults {
+			for _, isRestarted := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/restart=%t", files, name, isRestarted), func(t *testing.T) {
+					t.Parallel()
+					runMachine(t, 2, func(m *machine) {
+						expected, log := m.startWithLog()
+						for _, path := range m.findFiles(files) {
+							damage(m, path, int64(len(m.disks.Content(path))))
+						}
+						if isRestarted {
+							m.restart()
+						}
+						m.verifyLog(log)
+						m.repairLog(log)
+						m.checkComplete(expected)
+						m.restart()
+						m.checkComplete(expected)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestRestoreFetchesOnlyTheDamagedBatch(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		damaged, segmentCount := log.batches[1].Range(), len(m.findFiles(`\.log$`))
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], int64(damaged.Start))
+		m.verifyLog(log)
+		waitForBackgroundTasks()
+		m.restart()
+		if actual := m.State(log.id).Damaged; !slices.Equal(actual, rangeset.Set{damaged}) {
+			m.t.Fatalf("damaged ranges after a restart = %v, expected %v", actual, damaged)
+		}
+		if actual := m.repairLog(log); actual != damaged.Length() {
+			m.t.Errorf("fetched bytes = %d, expected %d", actual, damaged.Length())
+		}
+		if actual := len(m.findFiles(`\.log`)); actual != segmentCount {
+			m.t.Errorf("segment count = %d, expected %d", actual, segmentCount)
+		}
+		m.checkComplete(expected)
+	})
+}
+
+func TestRestoreMergesDifferentlyDamagedCopies(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected := newModel(1)
+		log := expected.addLog(3, 0)
+		m.start()
+		m.writeLog(log)
+		b := log.batches[0]
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], batch.HeaderBytes)
+		peer := slices.Clone(log.data)
+		peer[b.Entries[0].Location.Position] ^= 1
+		m.ReportDamage(log.id, b.Range())
+		m.check(m.Restore(log.id, b.Range(), newFetch(peer)))
+		m.checkComplete(expected)
+	})
+}
+
+func TestRestoreKeepsPartialProgressAndDoesNotRewriteInVain(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		lost, peer := log.batches[1].Range(), slices.Clone(log.data)
+		clear(peer[lost.Start:lost.End])
+		m.disks.Delete(m.findFiles(`\.log$`)[0])
+		m.verifyLog(log)
+		var paths [2]string
+		for attempt := range paths {
+			err := m.Restore(log.id, lost, newFetch(peer))
+			if actual := m.State(log.id).Damaged; err == nil || !slices.Equal(actual, rangeset.Set{lost}) {
+				m.t.Fatalf("Restore = %v with damaged ranges %v, expected an error and %v", err, actual, lost)
+			}
+			paths[attempt] = m.findFiles(`\.log$`)[0]
+		}
+		if paths[0] != paths[1] {
+			m.t.Errorf("a restore without progress replaced %s with %s", paths[0], paths[1])
+		}
+		m.check(m.Write(log.batches[1:2]))
+		m.checkComplete(expected)
+	})
+}
+
+func TestRecoveryScansPastDamage(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.config.SegmentBytes = 1 << 30
+		log := newModel(1).addLog(8, 0)
+		m.start()
+		m.writeLog(log)
+		m.kill()
+		header, payload, last := log.batches[1].Range(), log.batches[3].Range(), log.batches[7]
+		for _, offset := range []uint64{header.Start, payload.End - 1, last.Range().End - 1} {
+			m.disks.FlipBit(m.findFiles(`\.log$`)[0], int64(offset))
+		}
+		expected := storage.LogState{
+			Indexed: rangeset.Set{{End: header.Start}, {Start: header.End, End: last.Offset}},
+			Damaged: rangeset.Set{payload}, RecordedWatermark: last.Watermark,
+		}
+		for range 2 {
+			m.restart()
+			if actual := m.State(log.id); !reflect.DeepEqual(actual, expected) {
+				m.t.Errorf("state = %+v, expected %+v", actual, expected)
+			}
+			waitForBackgroundTasks()
+		}
+	})
+}
+
+func TestDamagedIndexFailsLookupsUntilItIsRebuilt(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, _ := m.startWithLog()
+		path := m.findFiles(`\.idx$`)[0]
+		original := m.disks.Content(path)
+		m.disks.Overwrite(path, 0, make([]byte, len(original)))
+		query := protocol.Query{Kind: protocol.QueryChunks, Name: "a/1", Range: rangeset.Range{End: 1 << 40}, Limit: 1000}
+		if entries, err := m.Lookup(query, expected.visibleLength); err == nil {
+			m.t.Errorf("Lookup returned %d entries from a damaged index", len(entries))
+		}
+		waitForBackgroundTasks()
+		if !bytes.Equal(m.disks.Content(path), original) {
+			m.t.Error("the rebuilt index differs from the original")
+		}
+		m.checkComplete(expected)
+	})
+}
+
+func TestFailedSegmentIsNeverWrittenAgain(t *testing.T) {
+	for name, fault := range map[string]struct {
+		operation memory.Operation
+		err       error
+	}{
+		"write": {memory.OperationWrite, syscall.EIO}, "short write": {memory.OperationWrite, io.ErrShortWrite}, "sync": {memory.OperationSync, syscall.EIO},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMachine(t, 1, func(m *machine) {
+				expected := newModel(1)
+				log := expected.addLog(10, 0)
+				m.start()
+				m.check(m.Write(log.batches[:1]))
+				failedPath, hasFailed := m.findFiles(`\.log$`)[0], false
+				m.setFault(func(operation memory.Operation, path string) error {
+					if path != failedPath {
+						return nil
+					}
+					if hasFailed {
+						m.t.Errorf("%s of %s after it failed", operation, path)
+					}
+					if hasFailed = operation == fault.operation; hasFailed {
+						return fault.err
+					}
+					return nil
+				})
+				m.writeLog(log)
+				m.kill()
+				m.clearFault()
+				m.disks.Crash(nil)
+				m.start()
+				m.checkComplete(expected)
+			})
+		})
+	}
+}
+
+func TestBytesOfAFailedSyncAreNotRecoveredFromThePageCache(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newModel(1).addLog(2, 0)
+		m.start()
+		m.check(m.Write(log.batches[:1]))
+		m.setFault(failMatching("", syscall.EIO, math.MaxInt, memory.OperationSync))
+		if m.Write(log.batches[1:]) == nil {
+			m.t.Fatal("Write succeeded without a sync")
+		}
+		m.kill()
+		m.clearFault()
+		m.start()
+		if actual, expected := m.State(log.id).Indexed, (rangeset.Set{log.batches[0].Range()}); !slices.Equal(actual, expected) {
+			m.t.Errorf("indexed ranges = %v, expected %v", actual, expected)
+		}
+	})
+}
+
+func TestReadErrorsDuringRecoveryAreNotAbsence(t *testing.T) {
+	for _, operation := range []memory.Operation{memory.OperationRead, memory.OperationOpen, memory.OperationList, memory.OperationSize} {
+		for _, errorCount := range []int64{1, math.MaxInt} {
+			runMachine(t, 1, func(m *machine) {
+				log := newModel(1).addLog(2, 0)
+				m.start()
+				m.writeLog(log)
+				m.setFault(failMatching("/logs", syscall.EIO, errorCount, operation))
+				m.restart()
+				isComplete := m.State(log.id).Indexed.Length() == log.length()
+				if hasAllDisks := m.Health().HasAllDisks; isComplete != (errorCount == 1) || hasAllDisks != isComplete {
+					m.t.Errorf("%d errors of %s: is_complete=%t has_all_disks=%t", errorCount, operation, isComplete, hasAllDisks)
+				}
+			})
+		}
+	}
+}
+
+func TestProjectionsAreWriteOnceAndRepaired(t *testing.T) {
+	runMachine(t, 4, func(m *machine) {
+		m.start()
+		expected := [][]byte{[]byte("first"), []byte("second"), []byte("third")}
+		for position, encoded := range expected {
+			m.check(m.PutProjection(uint64(position+1), encoded))
+		}
+		m.check(m.PutProjection(2, expected[1]))
+		if err := m.PutProjection(2, []byte("other")); !errors.Is(err, storage.ErrProjectionConflict) {
+			m.t.Errorf("PutProjection = %v, expected %v", err, storage.ErrProjectionConflict)
+		}
+		checkLoad := func(expected [][]byte) {
+			m.t.Helper()
+			m.restart()
+			if actual := m.LoadProjections(); !slices.EqualFunc(actual, expected, bytes.Equal) {
+				m.t.Fatalf("projections = %q, expected %q", actual, expected)
+			}
+		}
+		copies := m.findFiles(`projections/0*2$`)
+		m.disks.FlipBit(copies[0], 18)
+		m.disks.Delete(copies[1])
+		checkLoad(expected)
+		m.disks.Delete(copies[2])
+		checkLoad(expected)
+		for _, path := range copies {
+			m.disks.Truncate(path, 20)
+		}
+		checkLoad(expected[:1])
+		m.check(m.PutProjection(2, expected[1]))
+		checkLoad(expected)
+	})
+}
+
+func TestClusterMapNeverStepsBack(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		for _, version := range []uint64{1, 3, 2} {
+			m.check(m.PutClusterMap(version, fmt.Append(nil, version)))
+		}
+		m.disks.FlipBit("/data/disk1/cluster-map", 9)
+		m.restart()
+		if actual := m.LoadClusterMap(); string(actual) != "3" {
+			m.t.Errorf("cluster map = %q, expected version 3", actual)
+		}
+	})
+}

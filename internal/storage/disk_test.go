@@ -1,0 +1,216 @@
+package storage_test
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+func (m *machine) checkDiskStates(hasAllDisks bool, expected ...protocol.DiskState) {
+	m.t.Helper()
+	health := m.Health()
+	slices.SortFunc(health.Disks, func(a, b protocol.DiskStatus) int { return strings.Compare(a.Path, b.Path) })
+	if health.HasAllDisks != hasAllDisks || !slices.EqualFunc(health.Disks, expected, func(d protocol.DiskStatus, state protocol.DiskState) bool { return d.State == state }) {
+		m.t.Fatalf("health = %+v, expected has_all_disks=%t and states %v", health, hasAllDisks, expected)
+	}
+}
+
+func TestWrongDirectoriesAreRefused(t *testing.T) {
+	for expected, change := range map[string]func(m *machine){
+		`expected server "other"`: func(m *machine) { m.config.ServerName = "other" },
+		`of cluster "other"`:      func(m *machine) { m.config.ClusterID = "other" },
+		"--format-empty":          func(m *machine) { m.disks.Delete("/data") },
+		"is a copy of":            func(m *machine) { m.disks.Restore("/data/disk1", m.disks.Snapshot("/data/disk0")) },
+		"no valid identity file": func(m *machine) {
+			m.config.FormatEmpty = true
+			m.disks.Delete("/data/disk1/identity")
+			m.disks.Delete("/data/disk1/identity.copy")
+		},
+		"locked by another process": func(m *machine) {
+			m.operationsUntilKill.Store(math.MaxInt64)
+			_, err := m.disks.Lock("/data/disk1")
+			m.check(err)
+		},
+	} {
+		runMachine(t, 2, func(m *machine) {
+			m.start()
+			m.kill()
+			change(m)
+			if err := m.tryStart(nil); err == nil || !strings.Contains(err.Error(), expected) {
+				m.t.Errorf("error = %v, expected one that contains %q", err, expected)
+			}
+		})
+	}
+}
+
+func TestExchangedMountPointsAndADamagedIdentityAreTolerated(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		expected, _ := m.startWithLog()
+		m.kill()
+		first, second := m.disks.Snapshot("/data/disk0"), m.disks.Snapshot("/data/disk1")
+		m.disks.Restore("/data/disk0", second)
+		m.disks.Restore("/data/disk1", first)
+		for _, name := range []string{"identity", "identity.copy"} {
+			m.disks.FlipBit("/data/disk0/"+name, 30)
+			m.restart()
+			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+			m.checkComplete(expected)
+		}
+	})
+}
+
+func TestMissingDiskCostsOnlyItsOwnSegments(t *testing.T) {
+	resolutions := map[string]func(m *machine, path string, snapshot memory.Snapshot){
+		"returns":   func(m *machine, path string, snapshot memory.Snapshot) { m.disks.Restore(path, snapshot) },
+		"formatted": func(m *machine, _ string, _ memory.Snapshot) { m.config.FormatEmpty = true },
+		"declared lost": func(m *machine, _ string, _ memory.Snapshot) {
+			disks := m.Health().Disks
+			m.check(m.DeclareDisksLost([]string{disks[len(disks)-1].ID, "unknown"}))
+		},
+	}
+	for name, resolve := range resolutions {
+		// One of the disks has the catalog.
+		for _, path := range []string{"/data/disk0", "/data/disk1"} {
+			t.Run(name+path, func(t *testing.T) {
+				runMachine(t, 2, func(m *machine) {
+					expected, log := m.startWithLog()
+					m.kill()
+					var lostBytes uint64
+					for _, segment := range m.findFiles(path + `.*\.log$`) {
+						lostBytes += m.disks.UsedBytes(segment)
+					}
+					snapshot := m.disks.Snapshot(path)
+					m.disks.Delete(path)
+					m.start()
+					state := m.State(log.id)
+					if actual := log.length() - state.Indexed.Subtract(state.Damaged).Length(); actual != lostBytes || m.Health().HasAllDisks {
+						m.t.Fatalf("missing bytes = %d with %+v, expected %d and a missing disk", actual, m.Health(), lostBytes)
+					}
+					m.repairLog(log)
+					m.checkComplete(expected)
+					resolve(m, path, snapshot)
+					for range 2 {
+						m.restart()
+						m.checkComplete(expected)
+						if !m.Health().HasAllDisks {
+							m.t.Errorf("health = %+v, expected all disks", m.Health())
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestFailingDiskIsAvoidedUntilItWorksAgain(t *testing.T) {
+	for number, path := range []string{"/data/disk0", "/data/disk1"} {
+		runMachine(t, 2, func(m *machine) {
+			expected, log := m.startWithLog()
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationWrite, memory.OperationRead, memory.OperationSync))
+			m.check(m.PutProjection(1, []byte("projection")))
+			m.writeLog(expected.addLog(40, 0))
+			for range 2 {
+				waitForBackgroundTasks()
+			}
+			states := []protocol.DiskState{protocol.DiskHealthy, protocol.DiskHealthy}
+			states[number] = protocol.DiskFailed
+			m.checkDiskStates(false, states...)
+			m.check(m.Probe())
+			m.repairLog(log)
+			m.checkComplete(expected)
+			m.clearFault()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+			m.restart()
+			m.checkComplete(expected)
+		})
+	}
+}
+
+func TestHungDiskFails(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		expected, log := m.startWithLog()
+		release := make(chan struct{})
+		m.setFault(func(operation memory.Operation, path string) error {
+			if operation == memory.OperationSync && strings.HasPrefix(path, "/data/disk0/") {
+				<-release
+			}
+			return nil
+		})
+		go func() { _ = m.PutClusterMap(1, nil) }() // It hangs on the first disk.
+		time.Sleep(20 * time.Second)
+		m.checkDiskStates(false, protocol.DiskFailed, protocol.DiskHealthy)
+		m.check(m.PutProjection(1, []byte("projection")))
+		m.writeLog(expected.addLog(20, 0))
+		m.repairLog(log)
+		m.checkComplete(expected)
+		close(release)
+		waitForBackgroundTasks()
+		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+	})
+}
+
+func TestFullDiskServesReadsAndEpochChangesAcrossRestarts(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		const directory = "/data/disk0"
+		m.disks.SetCapacity(directory, 6*reserveBytes)
+		expected := newModel(1)
+		log := expected.addLog(300, 0)
+		m.start()
+		var bytesAfterFull uint64
+		for _, b := range log.batches {
+			if err := m.Write([]*batch.Batch{b}); errors.Is(err, storage.ErrNoSpace) {
+				break
+			} else {
+				m.check(err)
+			}
+			if log.acknowledged = log.acknowledged.Add(b.Range()); m.Health().IsFull {
+				bytesAfterFull += b.Range().Length()
+			}
+			time.Sleep(time.Second)
+		}
+		if bytesAfterFull < reserveBytes || log.acknowledged.Length() == log.length() {
+			m.t.Fatalf("%d of %d bytes were written, %d of them after IsFull", log.acknowledged.Length(), log.length(), bytesAfterFull)
+		}
+		// Another program takes all that is left.
+		m.kill()
+		m.disks.SetCapacity(directory, m.disks.UsedBytes(directory))
+		for number := range uint64(2) {
+			m.restart()
+			m.checkDiskStates(true, protocol.DiskFull)
+			m.check(errors.Join(m.Probe(), m.PutProjection(number+1, []byte("projection")), expected.compare(m.Store)))
+			waitForBackgroundTasks()
+		}
+		m.disks.SetCapacity(directory, 0)
+		waitForBackgroundTasks()
+		m.checkDiskStates(true, protocol.DiskHealthy)
+		if actual := m.disks.UsedBytes(directory + "/ballast"); actual != reserveBytes {
+			m.t.Errorf("ballast has %d bytes, expected %d", actual, reserveBytes)
+		}
+		m.writeLog(log)
+		m.checkComplete(expected)
+	})
+}
+
+func TestSegmentsMoveOffAFullDisk(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.disks.SetCapacity("/data/disk0", 4*reserveBytes)
+		m.disks.SetCapacity("/data/disk1", 16*reserveBytes)
+		expected := newModel(1)
+		m.start()
+		m.writeLog(expected.addLog(200, 0))
+		if m.Health().IsFull {
+			m.t.Errorf("health = %+v, expected space on one disk", m.Health())
+		}
+		m.checkComplete(expected)
+	})
+}
