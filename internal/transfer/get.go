@@ -51,8 +51,7 @@ func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, erro
 	}
 	defer root.Close()
 	c.setTotal(object.Size)
-	result, err := c.getObject(ctx, object, root, filepath.Base(target))
-	return result, annotateError("get", name, err)
+	return c.getObject(ctx, object, root, filepath.Base(target))
 }
 
 // GetTree copies each object whose name starts with name + "/" to its relative
@@ -77,8 +76,7 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 				err = openRoot()
 			}
 			if !yield(task{object.Size, func(ctx context.Context) (Result, error) {
-				result, err := c.getObject(ctx, object, root, strings.TrimPrefix(object.Name, namePrefix))
-				return result, annotateError("get", object.Name, err)
+				return c.getObject(ctx, object, root, strings.TrimPrefix(object.Name, namePrefix))
 			}}, err) {
 				return
 			}
@@ -93,13 +91,21 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 	return summary, err
 }
 
+// getObject copies object to target in root. The names "a" and "a/b" can both be
+// objects but not both be files: whichever comes second fails.
 func (c *Copier) getObject(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
+	result, err := c.compareOrDownload(ctx, object, root, target)
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrExist) {
+		err = protocol.Errorf(protocol.Written, "another file or directory occupies the path %q: %v", filepath.Join(root.Name(), target), err)
+	}
+	return result, annotateError("get", object.Name, err)
+}
+
+func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
 	info, err := root.Lstat(target)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, false)
-	case errors.Is(err, syscall.ENOTDIR):
-		return Result{}, protocol.Errorf(protocol.Written, "a parent of %q exists as a file, expected a directory", filepath.Join(root.Name(), target))
 	case err != nil:
 		return Result{}, err
 	case !info.Mode().IsRegular():

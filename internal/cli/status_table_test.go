@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+func TestPrintStatusListsProblemsAfterChains(t *testing.T) {
+	status := client.Status{
+		Chains: []client.ChainStatus{{
+			Epoch: 7, Writable: true, Reason: "c returned", StoredBytes: 9e9, RepairSeconds: new(89.5),
+			Members: []client.MemberStatus{{Name: "a", Role: "head"}, {Name: "b", Role: "tail"}, {Name: "c", Role: "repairing", MissingBytes: new(uint64(2e9))}},
+		}, {
+			ID: 1, Epoch: 12, Reason: "e stopped", Absent: []string{"e"}, Alarms: []string{"d: histories conflict"},
+			Members:          []client.MemberStatus{{Name: "d", Role: "only", Reachable: true}},
+			ProvisionalSeals: []client.ProvisionalSeal{{Epoch: 11, Unheard: []string{"e"}, Commands: []string{"COMMAND"}}},
+		}},
+		Servers: []client.ServerStatus{{Name: "spare"}, {
+			Name: "d", Projection: cluster.NewProjection(cluster.Configuration{Chain: 1}), Counters: protocol.Counters{Wedges: 4},
+			Disks: []protocol.DiskStatus{{ID: "1f", Path: "/a", State: protocol.DiskFailed}, {ID: "2e", State: protocol.DiskHealthy}},
+		}},
+		Unreachable: []string{"e"},
+	}
+	const expected = `CHAIN  STATE      EPOCH  STORED  WEDGES  MEMBERS                    REASON
+0      repairing  7      9.0 GB  0       a:head b:tail c:repairing  c returned
+1      read-only  12     0 B     4       d:only                     e stopped
+
+Problems:
+  d: disk 1f at "/a" is failed
+  no response from e
+  chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 1m30s left
+  chain 1: not in the current epoch: e
+  chain 1: the seal of epoch 11 is provisional until e reports. If that data is gone for good, run:
+      COMMAND
+  chain 1: d: histories conflict
+
+Chains:   1 repairing, 1 read-only
+Registry: no response
+Spares:   spare
+`
+	var actual strings.Builder
+	if err := printStatus(&environment{stdout: &actual}, status); err != nil {
+		t.Fatal(err)
+	}
+	if difference := cmp.Diff(expected, actual.String()); difference != "" {
+		t.Errorf("output differs (-expected +actual):\n%s", difference)
+	}
+}

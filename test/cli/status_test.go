@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+func (s *shell) getStatus() client.Status {
+	s.Helper()
+	return decodeJSON[client.Status](s, s.run("status", "--json"))
+}
+
+func TestStatusAndEpochsFollowFailures(t *testing.T) {
+	s := newShell(t, startCluster(t, 1))
+	receipt, chain := s.appendBlob("ACGT", "status"), s.getStatus().Chains[0]
+	head, middle, tail := chain.Members[0].Name, chain.Members[1].Name, chain.Members[2].Name
+	checkContains(t, s.run("status"), "1 healthy", fmt.Sprintf("%s:head %s:middle %s:tail", head, middle, tail), "registry-0:voter")
+	checkEqual(t, "intact replicas", strings.Count(s.run("verify"), "intact"), 3)
+
+	waitForState := func(state string) {
+		waitUntil(t, "the chain is "+state, func() bool { return strings.Contains(s.run("status"), "1 "+state) })
+	}
+	requireNoError(t, s.cluster.Kill(head))
+	waitForState("degraded")
+	chain = s.getStatus().Chains[0]
+	checkContains(t, s.run("status"), "not in the current epoch: "+head, "no response from "+head, chain.Reason)
+	checkContains(t, s.run("epochs", "0"), head+":head", middle+":head", chain.Reason)
+	epochs := decodeJSON[[]struct{ Reason string }](t, s.run("epochs", "0", "--json"))
+	checkEqual(t, "reason of the latest epoch", epochs[chain.Epoch-1].Reason, chain.Reason)
+	s.newCommand("verify", "--timeout", "2s").requireFailure("unavailable", head)
+
+	requireNoError(t, s.cluster.Kill(middle))
+	waitForState("read-only")
+	checkContains(t, s.run("status"), tail+":only", "provisional", "chainstore admin")
+	checkEqual(t, "content", s.run("read", receipt.File, "0", "4"), "ACGT")
+	s.newCommand("append", "status", "--timeout", "1s").withInput("A").requireFailure("unavailable")
+
+	s.cluster.Stop()
+	s.newCommand("status", "--timeout", "1s").requireFailure("unavailable")
+}

@@ -1,0 +1,84 @@
+// Package datapath tests appends, writes and reads through the Go client against
+// clusters of real processes.
+package datapath
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+)
+
+const waitTimeout = time.Minute
+
+func startCluster(t *testing.T, chainCount int) *localcluster.Cluster {
+	t.Helper()
+	return clustertest.Start(t, localcluster.Config{Chains: chainCount, RegistryNodes: 1})
+}
+
+func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
+	t.Helper()
+	store, err := client.New(cluster.ClientConfig())
+	requireNoError(t, err)
+	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func generateData(seed uint64, sizeBytes int) []byte {
+	data := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte(codec.AppendUint64(make([]byte, 24), seed))).Read(data)
+	return data
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkError(t *testing.T, operation string, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Errorf("%s: error = %v, expected %v", operation, actual, expected)
+	}
+}
+
+func appendBlob(t *testing.T, store *client.Client, prefix string, data []byte) client.Receipt {
+	t.Helper()
+	receipt, err := store.Append(t.Context(), prefix, data, client.Pinned())
+	requireNoError(t, err)
+	return receipt
+}
+
+func checkRead(t *testing.T, store *client.Client, file string, offset int64, expected []byte) {
+	t.Helper()
+	actual, err := store.Read(t.Context(), file, offset, int64(len(expected)))
+	if err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("Read(%q, %d, %d) = %d bytes with %v, %v; expected %v",
+			file, offset, len(expected), len(actual), client.ComputeChecksum(actual), err, client.ComputeChecksum(expected))
+	}
+}
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
+		}
+	}
+}
+
+// getProjection returns the latest epoch of chain 0.
+func getProjection(t *testing.T, store *client.Client) *client.Projection {
+	t.Helper()
+	projections, err := store.Epochs(t.Context(), 0)
+	requireNoError(t, err)
+	return projections[len(projections)-1]
+}
