@@ -1,0 +1,76 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/scenario"
+)
+
+// TestScenario runs short versions of the scenarios, and ignores their speed targets.
+func TestScenario(t *testing.T) {
+	t.Parallel()
+	testCases := []struct {
+		scenario, name string
+		duration       time.Duration
+		isSecure       bool
+	}{
+		{"random-faults", "soak", 15 * time.Second, true},
+		{"pause-flapping", "every-5s", 7 * time.Second, false},
+		{"pause-near-timeout", "all-roles", time.Second, false},
+		{"crash-loop", "before-admission", 5 * time.Second, false},
+		{"partitions", "between-head-and-tail", 10 * time.Second, false},
+		{"partitions", "bytes-from-tail-to-middle", 10 * time.Second, false},
+		{"partitions", "connections-from-head-to-middle", 10 * time.Second, false},
+		{"hung-disk", "middle", time.Second, false},
+		{"proposer-crash", "after-seal", time.Second, false},
+		{"failover", "kill-head", time.Second, false},
+		{"failover", "silent-middle-several-chains", time.Second, false},
+		{"repair", "steady", time.Second, false},
+		{"repair", "interrupted", 0, false},
+		{"stale-head", "paused-head", 0, false},
+		{"stale-head", "cut-off-head", 0, false},
+		{"stale-head", "paused-tail", 0, false},
+		{"stale-head", "cut-off-tail", 0, false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.scenario+"/"+testCase.name, func(t *testing.T) {
+			t.Parallel()
+			options := newOptions(t)
+			options.Duration, options.Secure = testCase.duration, testCase.isSecure
+			options.Chains, options.Rate, options.Connections, options.DeficitBytes = 2, 100, 16, 256<<20
+			runScenario(t, testCase.scenario, testCase.name, options)
+		})
+	}
+}
+
+// TestOverload runs before the parallel tests, because it takes all cores for a moment.
+func TestOverload(t *testing.T) {
+	for name, clientCount := range map[string]int{"full-queue": 600, "reconnect": 2000} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions(t)
+			options.Rate, options.Connections = 100, clientCount
+			runScenario(t, "overload", name, options)
+		})
+	}
+}
+
+func runScenario(t *testing.T, scenarioName, caseName string, options scenario.Options) {
+	t.Helper()
+	selected, err := scenario.Find(scenarioName, caseName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := selected.Run(t.Context(), selected.Cases[0], options)
+	if report.Skipped != "" {
+		t.Skip(report.Skipped)
+	}
+	if report.Failure != "" {
+		t.Fatal(report.Failure)
+	}
+	for _, figure := range report.Figures {
+		if figure.Missed && !figure.IsSpeed {
+			t.Errorf("%s = %g, expected %s", figure.Name, figure.Value, figure.Target)
+		}
+	}
+}
