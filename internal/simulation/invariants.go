@@ -171,7 +171,7 @@ func holdsRecord(m *machine, pattern []byte) (isFound bool) {
 		if isFound || classifyFile(path) != "segment" {
 			return
 		}
-		for offset := len(data)/batch.Alignment*batch.Alignment - batch.Alignment; offset >= 0 && !isFound; offset -= batch.Alignment {
+		for offset := (len(data) - batch.HeaderBytes) &^ (batch.Alignment - 1); offset >= 0 && !isFound; offset -= batch.Alignment {
 			if block := data[offset:]; bytes.HasPrefix(block, []byte("CSLB")) {
 				isFound = bytes.Contains(block[:min(int(binary.LittleEndian.Uint32(block[metadataLengthOffset:])), len(block))], pattern)
 			}
