@@ -1,0 +1,95 @@
+package http_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/test/http/gateway"
+)
+
+// largeObjectBytes exceeds a stream's read-ahead and the socket buffers, so a
+// download that has just begun still needs the cluster.
+const largeObjectBytes = 96 << 20
+
+// openDownload returns the unread body of a successful GET request.
+func (c caller) openDownload(path string) io.Reader {
+	c.t.Helper()
+	download, err := c.openRequest("GET", path, nil)
+	if err != nil || download.StatusCode != http.StatusOK {
+		c.t.Fatalf("GET %s: %v, %v", path, download, err)
+	}
+	c.t.Cleanup(func() { download.Body.Close() })
+	return download.Body
+}
+
+func TestRequestsWaitOutFailOver(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, gateway.Start(t, localcluster.Config{RegistryNodes: 1}))
+	expected := gateway.GenerateContent(largeObjectBytes)
+	c.PutObject(t, "run/large", expected)
+	download := c.openDownload("/v1/objects/run/large")
+
+	c.KillTails(t)
+
+	c.expectContent(expected[5:10], "/v1/objects/run/large", "bytes=5-9")
+	c.expectStatus(404, "GET", "/v1/objects/run/absent", nil)
+	c.expectStatus(201, "PUT", "/v1/objects/run/later", []byte("x"))
+	if receipt := c.expectReceipt("POST", "/v1/append/degraded", []byte("x")); receipt.Copies != 2 {
+		t.Errorf("receipt = %+v, expected 2 copies", receipt)
+	}
+	if actual, err := io.ReadAll(download); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("download has %d bytes with error %v, expected the %d stored", len(actual), err, len(expected))
+	}
+	if page := c.expectStatus(200, "GET", "/", nil).body; !bytes.Contains(page, []byte("2 of 3 copies")) {
+		t.Errorf("the status page does not report the degraded chains:\n%s", page)
+	}
+}
+
+func TestLostChainIsNeverAbsence(t *testing.T) {
+	t.Parallel()
+	c := newCaller(t, gateway.Start(t, localcluster.Config{RegistryNodes: 1}))
+	// These names hash to both chains.
+	const nameCount = 16
+	for index := range nameCount {
+		c.PutObject(t, fmt.Sprintf("run/%d", index), []byte("abc"))
+	}
+	expected := gateway.GenerateContent(largeObjectBytes)
+	c.PutObject(t, "run/large", expected)
+	download := c.openDownload("/v1/objects/run/large")
+
+	for _, node := range c.Nodes() {
+		if node.Chain == 1 {
+			if err := c.Kill(node.Name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+
+	// The requests run together because each failure takes the gateway's whole timeout.
+	var requests sync.WaitGroup
+	expectOneOf := func(path string, expectedStatuses ...int) {
+		requests.Go(func() {
+			actual, err := c.sendRequest("GET", path, nil, "Range", "bytes=1-")
+			if err != nil || !slices.Contains(expectedStatuses, actual.StatusCode) || actual.StatusCode == 206 && string(actual.body) != "bc" {
+				t.Errorf("GET %s: %v %q, %v; expected one of %v", path, actual.Response, actual.body, err, expectedStatuses)
+			}
+		})
+	}
+	for index := range nameCount {
+		expectOneOf(fmt.Sprintf("/v1/objects/run/%d", index), 206, 503)
+		expectOneOf(fmt.Sprintf("/v1/objects/run/absent-%d", index), 503)
+	}
+	for _, path := range []string{"/v1/objects/run", "/v1/objects/run/", "/v1/objects/run/?format=json", "/v1/files"} {
+		expectOneOf(path, 503)
+	}
+	if actual, err := io.ReadAll(download); err == nil || !bytes.HasPrefix(expected, actual) {
+		t.Errorf("download has %d bytes with error %v, expected a correct prefix and an abort", len(actual), err)
+	}
+	requests.Wait()
+}
