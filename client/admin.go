@@ -45,7 +45,7 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 			return reportAmbiguity(classifyError(err), isAmbiguous)
 		}
 		isAmbiguous = isAmbiguous || mayHaveStored(err)
-		if cause := o.pause(maxBackoff); cause != nil {
+		if cause := o.pause(recheckInterval); cause != nil {
 			return reportAmbiguity(newExpiryError(cause, classifyError(err)), isAmbiguous)
 		}
 	}
@@ -66,17 +66,6 @@ func (o *operation) resolveMapConflict(next *ClusterMap, conflict error, isAmbig
 		return nil
 	}
 	return conflict
-}
-
-// pause sleeps for duration, and returns the reason why o must stop, if there is one.
-func (o *operation) pause(duration time.Duration) error {
-	runtime := o.client.runtime
-	for now, end := runtime.Now(), runtime.Now().Add(duration); ; now = runtime.Now() {
-		if cause := o.checkExpiry(now); cause != nil || !now.Before(end) {
-			return cause
-		}
-		o.wait(now, end)
-	}
 }
 
 // VerifyResult is the progress or the outcome of the verification of one server.
@@ -150,7 +139,7 @@ func (c *Client) verifyStep(ctx context.Context, address string, cursor protocol
 		if err == nil {
 			return step, nil
 		}
-		if failure := classifyError(err); !isRetryable(failure.Code) || c.runtime.Now().After(retryEnd) || o.pause(maxBackoff) != nil {
+		if failure := classifyError(err); !isRetryable(failure.Code) || c.runtime.Now().After(retryEnd) || o.pause(recheckInterval) != nil {
 			return protocol.VerifyResponse{}, failure
 		}
 	}

@@ -19,7 +19,6 @@
 package client
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"net"
@@ -141,55 +140,6 @@ func (c *Client) Direct(address string, epoch uint64) *Client {
 	view := *c
 	view.direct = &directTarget{address, cluster.EpochID{Number: epoch}}
 	return &view
-}
-
-// operation is the timeout and the wake-up signal of one request with its retries.
-// It belongs to one task.
-type operation struct {
-	ctx      context.Context
-	client   *Client
-	signal   platform.Signal
-	deadline time.Time
-}
-
-func (c *Client) startOperation(ctx context.Context) *operation {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		deadline = c.runtime.Now().Add(c.timeout)
-	}
-	return &operation{ctx, c, c.runtime.NewSignal(), deadline}
-}
-
-// checkExpiry returns the reason why o must stop, if there is one.
-func (o *operation) checkExpiry(now time.Time) error {
-	switch {
-	case o.client.pool.isClosed.Load():
-		return errClientClosed
-	case o.ctx.Err() != nil:
-		return o.ctx.Err()
-	case !now.Before(o.deadline):
-		return context.DeadlineExceeded
-	}
-	return nil
-}
-
-// wait blocks until a notification, wakeTime or the end of o.
-func (o *operation) wait(now, wakeTime time.Time) {
-	o.signal.Wait(o.ctx, max(0, earlierTime(wakeTime, o.deadline).Sub(now)))
-}
-
-func earlierTime(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
-}
-
-func laterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }
 
 // sequencer assigns request IDs. It is safe for concurrent use.

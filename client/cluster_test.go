@@ -328,7 +328,6 @@ func TestCredentials(t *testing.T) {
 		"no token":           {func(c *client.Config) { c.Token = "" }, false},
 		"malformed token":    {func(c *client.Config) { c.Token = "malformed" }, false},
 		"untrusted server":   {func(c *client.Config) { c.TLS = c.TLS.Clone(); c.TLS.RootCAs = nil }, false},
-		"no TLS":             {func(c *client.Config) { c.TLS = nil }, false},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
@@ -345,5 +344,12 @@ func TestCredentials(t *testing.T) {
 				client.ExpectCode(t, err, client.ErrUnauthenticated)
 			}
 		})
+	}
+	// A TLS server closes a plaintext connection without a response.
+	plaintext, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	requireSuccess(t, err)
+	defer plaintext.Close()
+	if _, err := plaintext.Status(t.Context()); errors.Is(err, context.DeadlineExceeded) || !strings.Contains(fmt.Sprint(err), "TLS settings") {
+		t.Errorf("error without TLS = %v, expected a hint before the timeout", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -72,9 +73,20 @@ func isRetryable(code Code) bool {
 	return code == ErrWrongEpoch || code == ErrUnavailable || code == ErrOverloaded
 }
 
+// isLocalFailure reports that this process has run out of descriptors or ports, which
+// says nothing about the server.
+func isLocalFailure(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+func isDialFailure(err error) bool {
+	networkError, ok := errors.AsType[*net.OpError](err)
+	return ok && networkError.Op == "dial" || errors.Is(err, syscall.ECONNREFUSED)
+}
+
 // mayHaveStored reports whether a write that failed with err can still become visible.
 func mayHaveStored(err error) bool {
-	if networkError, ok := errors.AsType[*net.OpError](err); ok && networkError.Op == "dial" {
+	if isDialFailure(err) {
 		return false
 	}
 	code := classifyError(err).Code

@@ -17,8 +17,9 @@ const (
 	// silenceTimeout is how long a small request is in flight, with no response of
 	// any kind on its connection, before the client connects again.
 	silenceTimeout = 3 * time.Second
-	// maxOverloadBackoff bounds the backoff after ErrOverloaded.
-	maxOverloadBackoff = time.Second
+	// The backoff between attempts in one epoch doubles. A newer epoch ends it at once.
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
 )
 
 // request is a message for the head (TypeWrite) or the tail (any other type) of a chain.
@@ -44,26 +45,30 @@ type exchange struct {
 	// pollDelay is how long an attempt is in flight before the chain is polled.
 	pollDelay time.Duration
 
-	call         pooledCall
-	attemptCount int
-	// epoch and sendTime belong to the last attempt.
+	// call is an attempt, or while epoch is zero a request for the first projection.
+	call pooledCall
+	// callCount counts both kinds of calls.
+	callCount int
+	// epoch belongs to the last attempt.
 	epoch      uint64
-	sendTime   time.Time
 	retryTime  time.Time
 	backoff    time.Duration
 	isWatching bool
 
 	// isDone is true after a response or a failure that a retry cannot fix.
 	isDone bool
-	// err is the failure of the last attempt that ended.
-	err *Error
+	// err is the failure of the last call that ended. isLocalError is true if that
+	// says nothing about the chain.
+	err          *Error
+	isLocalError bool
 	// isAmbiguous is true if an attempt that ended may have stored a record.
 	isAmbiguous bool
 }
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
 	_, _, sizeBytes := r.describe()
-	return exchange{operation: o, chain: chain, request: r, idleTimeout: regularIdleTimeout, pollDelay: max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))}
+	pollDelay := max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))
+	return exchange{operation: o, chain: chain, request: r, idleTimeout: regularIdleTimeout, pollDelay: pollDelay}
 }
 
 func (e *exchange) isInFlight() bool { return e.call.Call != nil }
@@ -77,15 +82,15 @@ func (e *exchange) collect(now time.Time) (wakeTime time.Time) {
 	if !e.isInFlight() {
 		return e.operation.deadline
 	}
-	if pollTime := e.sendTime.Add(e.pollDelay); now.Before(pollTime) {
+	if pollTime := e.call.sendTime.Add(e.pollDelay); now.Before(pollTime) {
 		wakeTime = pollTime
 	} else if !e.call.IsDone() {
-		wakeTime = now.Add(maxBackoff)
+		wakeTime = now.Add(recheckInterval)
 		e.watchChain()
 		e.disconnectIfSilent(now)
 	}
 	if e.call.IsDone() || e.hasNewerEpoch() {
-		e.finishAttempt(now)
+		e.finishCall(now)
 		return e.operation.deadline
 	}
 	return wakeTime
@@ -95,63 +100,108 @@ func (e *exchange) collect(now time.Time) (wakeTime time.Time) {
 // the first may be alive. Each one gives a large request more time, for slow links.
 func (e *exchange) disconnectIfSilent(now time.Time) {
 	_, _, sizeBytes := e.request.describe()
-	timeout := silenceTimeout + placement.EstimateTransferTime(sizeBytes)<<min(2+e.attemptCount, 9)
-	if now.Sub(e.sendTime) >= timeout {
+	timeout := silenceTimeout + placement.EstimateTransferTime(sizeBytes)<<min(2+e.callCount, 9)
+	if now.Sub(e.call.sendTime) >= timeout {
 		e.call.conn.DisconnectIfSilent(timeout)
 	}
 }
 
-func (e *exchange) finishAttempt(now time.Time) {
-	c := e.operation.client
-	body, err := c.pool.finish(e.call, e.idleTimeout)
+func (e *exchange) finishCall(now time.Time) {
+	c, call := e.operation.client, e.call
 	e.call = pooledCall{}
+	if e.epoch == 0 {
+		// The connection stays open briefly, since the request most likely goes there next.
+		body, err := c.pool.finish(call, fallbackIdleTimeout)
+		if err == nil {
+			err = c.topology.acceptResponse(call.conn.address, body)
+		}
+		if err != nil && !e.hasNewerEpoch() {
+			e.recordFailure(err, now)
+		}
+		return
+	}
+	body, err := c.pool.finish(call, e.idleTimeout)
 	if err == nil {
 		err = e.request.accept(body)
 	}
-	if err == nil {
-		if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite {
-			c.router.recordReceipt(e.chain, sizeBytes, e.sendTime, now)
-		}
-		e.isDone, e.err = true, nil
+	if err != nil {
+		e.isAmbiguous = e.isAmbiguous || mayHaveStored(err)
+		e.recordFailure(err, now)
 		return
 	}
-	e.err, e.isAmbiguous = classifyError(err), e.isAmbiguous || mayHaveStored(err)
+	if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite {
+		c.router.recordReceipt(e.chain, sizeBytes, call.sendTime, now)
+	}
+	e.isDone, e.err = true, nil
+}
+
+func (e *exchange) recordFailure(err error, now time.Time) {
+	c := e.operation.client
+	e.err, e.isLocalError = classifyError(err), isLocalFailure(err)
 	c.topology.observeProjection(e.err.Projection)
 	// A listing that names an old cluster map must start again with the new one.
 	listing, isListing := e.request.(*listRequest)
 	e.isDone = !isRetryable(e.err.Code) || isListing && e.err.MapVersion > listing.MapVersion
-	limit := maxBackoff
-	if e.err.Code == ErrOverloaded {
-		limit = maxOverloadBackoff
+	if e.backoff = min(max(2*e.backoff, minBackoff), maxBackoff); e.isLocalError {
+		e.backoff = maxBackoff
 	}
-	e.backoff = min(max(2*e.backoff, minBackoff), limit)
 	e.retryTime = now.Add(addJitter(c.runtime, e.backoff))
 }
 
-// send starts an attempt if none is in flight and one is due. It returns the time
-// by which collect and send must be called again.
+// suspectsNewerEpoch reports whether an epoch that the client does not know yet could
+// explain why there is no result.
+func (e *exchange) suspectsNewerEpoch() bool {
+	if e.err == nil {
+		return e.callCount > 0 && !e.hasNewerEpoch()
+	}
+	return e.err.Code != ErrOverloaded && !e.isLocalError && !e.hasNewerEpoch()
+}
+
+// send starts a call if none is in flight and one is due. It returns the time by which
+// collect and send must be called again.
 func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	if e.isDone || e.isInFlight() {
 		return e.operation.deadline
 	}
-	projection := e.chain.projection.Load()
-	if projection == nil || e.err != nil && e.err.Code != ErrOverloaded && !e.hasNewerEpoch() {
-		if outcome := e.watchChain(); projection == nil && outcome.err != nil {
+	if e.suspectsNewerEpoch() {
+		if outcome := e.watchChain(); e.epoch == 0 && outcome.err != nil {
 			e.err, e.isDone = outcome.err, outcome.isFatal()
 		}
-		projection = e.chain.projection.Load() // An update before watchChain sent no notification.
 	}
+	// Watching before loading ensures that no update is missed.
+	projection := e.chain.projection.Load()
 	switch {
 	case e.isDone:
 		return now
-	case projection == nil:
-		return now.Add(maxBackoff)
-	case projection.Epoch == e.epoch && now.Before(e.retryTime):
-		return e.retryTime
-	case projection.Epoch > e.epoch:
+	case projection.ID().Number > e.epoch:
 		e.backoff = 0
 		e.unwatchChain()
+	case now.Before(e.retryTime):
+		return earlierTime(e.retryTime, now.Add(recheckInterval))
+	case projection == nil && e.isWatching:
+		return now.Add(recheckInterval)
 	}
+	if e.callCount++; projection == nil {
+		e.requestProjection()
+	} else {
+		e.startAttempt(projection)
+	}
+	return now.Add(e.pollDelay)
+}
+
+// requestProjection asks the server that has the request's role in the preferred chain
+// order, so that a healthy chain costs no extra connection.
+func (e *exchange) requestProjection() {
+	c := e.operation.client
+	servers := c.topology.clusterMap.Load().Chains[e.chain.id].UsableServers()
+	target := servers[len(servers)-1]
+	if requestType, _, _ := e.request.describe(); requestType == protocol.TypeWrite {
+		target = servers[0]
+	}
+	e.call = c.pool.start(target.Address, protocol.TypeTopology, c.topology.encodeRequest(), nil, e.operation.signal)
+}
+
+func (e *exchange) startAttempt(projection *cluster.Projection) {
 	requestType, payload, _ := e.request.describe()
 	target := projection.Tail()
 	if requestType == protocol.TypeWrite {
@@ -160,11 +210,9 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	if payload != nil {
 		payload.Retain()
 	}
-	prefix := e.request.encode(projection.ID(), e.attemptCount > 0)
+	prefix := e.request.encode(projection.ID(), e.epoch > 0)
 	e.call = e.operation.client.pool.start(target.Address, requestType, prefix, payload, e.operation.signal)
-	e.attemptCount++
-	e.epoch, e.sendTime = projection.Epoch, now
-	return now.Add(e.pollDelay)
+	e.epoch = projection.Epoch
 }
 
 func (e *exchange) watchChain() pollOutcome {
@@ -185,17 +233,9 @@ func (e *exchange) close() {
 	if !e.isInFlight() {
 		return
 	}
-	// A caller that cancels early says nothing about the health of the connection.
-	c := e.operation.client
-	isSilent := !e.call.IsDone() && c.runtime.Now().Sub(e.sendTime) >= e.pollDelay
-	body, _ := e.call.Finish()
+	body, _ := e.operation.client.pool.finish(e.call, e.idleTimeout)
 	body.Release()
-	if isSilent {
-		c.pool.discard(e.call.conn)
-	} else {
-		c.pool.release(e.call.conn, e.idleTimeout)
-	}
-	e.call, e.isAmbiguous = pooledCall{}, true
+	e.call, e.isAmbiguous = pooledCall{}, e.isAmbiguous || e.epoch > 0
 }
 
 // describeFailure returns the most informative error of an exchange that is not done.
@@ -238,7 +278,7 @@ func (e *exchange) run() error {
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
 		}
-		o.wait(now, earlierTime(wakeTime, e.send(now)))
+		o.wait(earlierTime(wakeTime, e.send(now)))
 	}
 }
 
@@ -264,7 +304,7 @@ func (o *operation) callServer(address string, requestType protocol.Type, prefix
 	}
 	call := c.pool.start(address, requestType, prefix, payload, o.signal)
 	for now := c.runtime.Now(); !call.IsDone() && now.Before(deadline) && o.checkExpiry(now) == nil; now = c.runtime.Now() {
-		o.wait(now, deadline)
+		o.wait(deadline)
 	}
 	return c.pool.finish(call, regularIdleTimeout)
 }

@@ -5,7 +5,8 @@ import (
 	"time"
 )
 
-const maxStallDoublings = 4
+// movablePollDelay is the poll delay of an append that can move instead.
+const movablePollDelay = time.Second
 
 // failover delivers an append to whichever chain of its ranking answers first.
 //
@@ -22,9 +23,9 @@ type failover struct {
 	// active indexes candidates.
 	active         int
 	activationTime time.Time
-	// activationAttempts is the active candidate's attemptCount at activationTime.
-	activationAttempts int
-	stallTimeout       time.Duration
+	// activationCalls is the active candidate's callCount at activationTime.
+	activationCalls int
+	stallTimeout    time.Duration
 }
 
 // candidate is the exchange with the chain at ranking[rank].
@@ -74,9 +75,9 @@ func (f *failover) run() error {
 		if stallTime := f.computeStallTime(now); stallTime.After(now) {
 			wakeTime = earlierTime(wakeTime, stallTime)
 		} else {
-			wakeTime = earlierTime(wakeTime, now.Add(maxBackoff))
+			wakeTime = earlierTime(wakeTime, now.Add(recheckInterval))
 		}
-		o.wait(now, wakeTime)
+		o.wait(wakeTime)
 	}
 }
 
@@ -94,31 +95,22 @@ func (f *failover) computeStallTime(now time.Time) time.Time {
 // appends avoid the chain.
 func (f *failover) mustLeaveActive(now time.Time) bool {
 	c := &f.candidates[f.active]
-	hasFailed := !c.isInFlight() && c.attemptCount > f.activationAttempts
 	projection := c.chain.projection.Load()
+	isReadOnly := projection != nil && !projection.IsWritable()
+	hasFailed := !c.isInFlight() && c.callCount > f.activationCalls && c.err != nil
 	switch {
 	case c.isDone:
-		return f.router.avoidChain(c.chain, now, fullAvoidance, false)
-	case c.attemptCount == 0 && projection != nil && len(f.candidates) == 1 && !projection.IsWritable():
+		return f.router.avoidChain(c.chain, causeFull, now)
+	case isReadOnly && !c.isInFlight() && (hasFailed || len(f.candidates) == 1):
 		return true
+	case hasFailed && c.isLocalError:
+		return false
 	case hasFailed && c.err.Code == ErrOverloaded:
-		return f.router.avoidChain(c.chain, now, overloadAvoidance, true)
-	case hasFailed && (!c.hasNewerEpoch() || !projection.IsWritable()):
-		if !c.isWatching {
-			c.chain.poller.refresh() // A later append can then return to the chain's next epoch.
-		}
-		return f.router.avoidChain(c.chain, now, stallAvoidance, false)
-	case !now.Before(f.computeStallTime(now)):
-		if !f.router.avoidChain(c.chain, now, stallAvoidance, true) {
-			return false
-		}
-		c.pollDelay = min(c.pollDelay, f.stallTimeout)
-		if !c.isWatching {
-			c.watchChain()
-		}
-		return true
+		return f.router.avoidChain(c.chain, causeOverload, now)
+	case hasFailed && !c.hasNewerEpoch():
+		return f.router.avoidChain(c.chain, causeFailure, now)
 	}
-	return false
+	return !now.Before(f.computeStallTime(now)) && f.router.avoidChain(c.chain, causeStall, now)
 }
 
 // activateNext makes an untried chain active, or else the next tried one that can
@@ -130,7 +122,8 @@ func (f *failover) activateNext(now time.Time) bool {
 	} else if next = f.findIdleCandidate(); next < 0 {
 		return false
 	}
-	f.active, f.activationTime, f.activationAttempts = next, now, f.candidates[next].attemptCount
+	f.candidates[f.active].unwatchChain()
+	f.active, f.activationTime, f.activationCalls = next, now, f.candidates[next].callCount
 	return true
 }
 
@@ -139,11 +132,12 @@ func (f *failover) addCandidate(now time.Time) {
 		return slices.ContainsFunc(f.candidates, func(c candidate) bool { return c.rank == rank })
 	})
 	added := candidate{f.operation.newExchange(chain, f.request), rank}
+	added.pollDelay = max(added.pollDelay, movablePollDelay)
 	if rank > 0 {
 		added.idleTimeout = fallbackIdleTimeout
 	}
-	// Several chains rarely stall at once, so each further copy needs twice the evidence.
-	f.stallTimeout = f.router.computeStallTimeout(f.sizeBytes) << min(f.countInFlight(), maxStallDoublings)
+	// Several chains rarely stall at once, so each further copy waits 4 times as long.
+	f.stallTimeout = f.router.computeStallTimeout(f.sizeBytes) << (2 * min(f.countInFlight(), 2))
 	f.candidates = append(f.candidates, added)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/platform"
@@ -13,15 +12,25 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
+// Thousands of clients poll at once when a chain fails or their own host is overloaded,
+// so a poller uses few connections, and slows down the longer it runs.
 const (
-	minBackoff = 5 * time.Millisecond
-	maxBackoff = 100 * time.Millisecond
-	// hedgeDelay is how long a poller waits for one server before it also asks the next.
-	hedgeDelay = 75 * time.Millisecond
+	// The pause between rounds is an eighth of the poller's age, within these bounds.
+	minPollInterval = 25 * time.Millisecond
+	maxPollInterval = 160 * time.Millisecond
+	// A poller waits for a server before it also asks the next. The delay triples
+	// with each silent server.
+	minHedgeDelay = 100 * time.Millisecond
+	maxHedgeDelay = time.Second
+	// probeLimit bounds a poller's connections.
+	probeLimit = 2
 	// probeTimeout is how long a poller waits before it asks a silent server again.
 	probeTimeout = 3 * time.Second
-	// minPollInterval is the first pause between rounds. It doubles up to maxBackoff.
-	minPollInterval = 25 * time.Millisecond
+	// roundLength bounds the servers that one round tries.
+	roundLength = 6
+	// rotationInterval is how long a poller stays with a server that answers, which
+	// may be cut off from its chain and out of date.
+	rotationInterval = 500 * time.Millisecond
 	// refreshTimeout is how long a poller without watchers tries to get one answer.
 	refreshTimeout = time.Second
 )
@@ -29,10 +38,9 @@ const (
 // poller asks a group of servers for their topology, on one task that exists only
 // while somebody needs an answer. It is safe for concurrent use.
 type poller struct {
-	topology      *topology
+	topology *topology
+	// listAddresses returns the servers in random order.
 	listAddresses func() []string
-	// probeLimit bounds the open connections, and the responses of one round.
-	probeLimit int
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -40,10 +48,10 @@ type poller struct {
 	outcome   pollOutcome
 }
 
-// pollOutcome describes the last round of the running task.
+// pollOutcome describes the failures of the running task since its last answer.
 type pollOutcome struct {
-	// err is nil if a server answered.
-	err          *Error
+	err *Error
+	// isAllRefused is true if every server refused or closed the connection.
 	isAllRefused bool
 }
 
@@ -85,12 +93,6 @@ func (p *poller) notifyWatchers() {
 	p.watchers = nil
 }
 
-func (p *poller) hasWatchers() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.watchers) > 0
-}
-
 func (p *poller) startTask() {
 	if !p.isRunning && !p.topology.pool.isClosed.Load() {
 		p.isRunning = true
@@ -100,39 +102,19 @@ func (p *poller) startTask() {
 
 func (p *poller) run() {
 	t := p.topology
-	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: hedgeDelay}
+	start := t.runtime.Now()
+	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: minHedgeDelay, refreshEnd: start.Add(refreshTimeout)}
 	defer session.closeProbes(0)
-	refreshEnd := t.runtime.Now().Add(refreshTimeout)
-	for interval := minPollInterval; ; interval = min(2*interval, maxBackoff) {
-		outcome := session.runRound()
-		if outcome.err == nil || outcome.isFatal() {
-			refreshEnd = time.Time{}
-		} else if p != &t.mapPoller && interval == maxBackoff {
+	for session.runRound(); session.publishOutcome(); session.runRound() {
+		age := t.runtime.Now().Sub(start)
+		if session.failures.err != nil && p != &t.mapPoller && age > probeTimeout {
 			t.mapPoller.refresh() // Every server of the chain may have been replaced.
 		}
-		if !p.publishOutcome(outcome, refreshEnd) {
-			return
-		}
-		session.collectResponses(addJitter(t.runtime, interval), nil)
-		if session.round.answerCount > 0 {
-			outcome, refreshEnd = pollOutcome{}, time.Time{}
-		}
-		if !p.publishOutcome(outcome, refreshEnd) {
+		session.collectResponses(addJitter(t.runtime, min(max(age/8, minPollInterval), maxPollInterval)), nil)
+		if !session.publishOutcome() {
 			return
 		}
 	}
-}
-
-// publishOutcome reports whether the task must go on, and otherwise marks it as ended.
-func (p *poller) publishOutcome(outcome pollOutcome, refreshEnd time.Time) bool {
-	now := p.topology.runtime.Now()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.outcome = outcome
-	if len(p.watchers) == 0 && now.After(refreshEnd) || p.topology.pool.isClosed.Load() {
-		p.isRunning, p.outcome = false, pollOutcome{}
-	}
-	return p.isRunning
 }
 
 // pollSession is the state of a poller's task.
@@ -140,9 +122,24 @@ type pollSession struct {
 	*poller
 	signal     platform.Signal
 	hedgeDelay time.Duration
+	// refreshEnd is zero once a server has answered.
+	refreshEnd time.Time
+	// queue holds the rest of a random order of addressCount servers. Its first is
+	// asked next, until rotationTime if that is set.
+	queue        []string
+	addressCount int
+	rotationTime time.Time
 	// probes are in the order of their creation.
-	probes []*probe
-	round  roundResults
+	probes      []*probe
+	answerCount int
+	failures    pollFailures
+}
+
+// pollFailures counts the requests that failed since the last answer.
+type pollFailures struct {
+	count, refusalCount int
+	err                 *Error
+	isLocal             bool
 }
 
 // probe is the connection to one server, and the request in flight on it, if any.
@@ -152,38 +149,56 @@ type probe struct {
 	sendTime time.Time
 }
 
-type roundResults struct {
-	answerCount, rejectionCount, refusalCount int
-	err                                       *Error
+// publishOutcome reports whether the task must go on, and otherwise marks it as ended.
+func (s *pollSession) publishOutcome() bool {
+	now := s.topology.runtime.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failures := &s.failures
+	s.outcome = pollOutcome{failures.err, failures.refusalCount >= max(s.addressCount, failures.count)}
+	if len(s.watchers) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
+		s.isRunning, s.outcome = false, pollOutcome{}
+	}
+	return s.isRunning
 }
 
-// runRound asks the servers in turn. It moves on when one responds or stays silent
-// for the hedge delay, since a server that answers may itself be out of date.
-func (s *pollSession) runRound() pollOutcome {
-	defer func() { s.round = roundResults{} }() // A late response counts toward the next round.
-	addresses := s.listAddresses()
-	for _, address := range addresses {
-		if sent := s.sendProbe(address); sent != nil {
+// runRound asks servers in turn until one answers.
+func (s *pollSession) runRound() {
+	t, answerCount := s.topology, s.answerCount
+	for range roundLength {
+		now := t.runtime.Now()
+		if !s.rotationTime.IsZero() && now.After(s.rotationTime) {
+			s.rotate()
+		}
+		if len(s.queue) == 0 {
+			s.queue = s.listAddresses()
+			s.addressCount = len(s.queue)
+		}
+		sent := s.sendProbe(s.queue[0], now)
+		if sent != nil {
 			s.collectResponses(s.hedgeDelay, sent)
 		}
-		isSatisfied := s.round.answerCount > 0 && !s.hasWatchers()
-		if isSatisfied || s.round.answerCount+s.round.rejectionCount >= s.probeLimit || s.topology.pool.isClosed.Load() {
-			break
+		if s.answerCount > answerCount {
+			if s.rotationTime.IsZero() {
+				s.rotationTime = now.Add(rotationInterval)
+			}
+			return
+		}
+		if sent != nil && sent.call != nil {
+			s.hedgeDelay = min(3*s.hedgeDelay, maxHedgeDelay)
+			s.recordFailure(protocol.Errorf(ErrUnavailable, "no response from server %s", sent.conn.address))
+		}
+		if s.rotate(); len(s.queue) == 0 || s.failures.isLocal || t.pool.isClosed.Load() {
+			return
 		}
 	}
-	switch {
-	case s.round.answerCount > 0:
-		return pollOutcome{}
-	case s.round.err == nil:
-		return pollOutcome{err: protocol.Errorf(ErrUnavailable, "no response from server %s or any other that was asked", addresses[0])}
-	}
-	return pollOutcome{s.round.err, s.round.refusalCount >= len(addresses)}
 }
 
+func (s *pollSession) rotate() { s.queue, s.rotationTime = s.queue[1:], time.Time{} }
+
 // sendProbe returns nil if a recent request to address is still in flight.
-func (s *pollSession) sendProbe(address string) *probe {
+func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 	t := s.topology
-	now := t.runtime.Now()
 	index := slices.IndexFunc(s.probes, func(p *probe) bool { return p.conn.address == address })
 	if index >= 0 && s.probes[index].call != nil {
 		if now.Sub(s.probes[index].sendTime) < probeTimeout {
@@ -193,57 +208,61 @@ func (s *pollSession) sendProbe(address string) *probe {
 		index = -1
 	}
 	if index < 0 {
-		if len(s.probes) >= s.probeLimit && s.probes[0].call != nil {
-			// A slow network must not have every probe closed before its response.
-			s.hedgeDelay = min(2*s.hedgeDelay, time.Second)
+		// A silent probe stays if it can, so that its server is not waited for again.
+		if idle := slices.IndexFunc(s.probes, func(p *probe) bool { return p.call == nil }); idle >= 0 {
+			s.closeProbe(idle)
 		}
-		s.closeProbes(s.probeLimit - 1)
+		s.closeProbes(probeLimit - 1)
 		index, s.probes = len(s.probes), append(s.probes, &probe{conn: t.pool.acquire(address)})
 	}
 	p := s.probes[index]
-	p.call, p.sendTime = p.conn.Start(protocol.TypeTopology, transport.EncodeJSON(t.newRequest()), nil, s.signal), now
+	p.call, p.sendTime = p.conn.Start(protocol.TypeTopology, t.encodeRequest(), nil, s.signal), now
 	return p
 }
 
-// collectResponses handles responses until timeout, until awaited has one, or until
-// no watcher is left after an answer. awaited may be nil.
+// collectResponses handles responses until timeout, until any server answers, or until
+// awaited, which may be nil, fails.
 func (s *pollSession) collectResponses(timeout time.Duration, awaited *probe) {
-	runtime := s.topology.runtime
-	for deadline := runtime.Now().Add(timeout); s.signal.Wait(context.Background(), max(0, deadline.Sub(runtime.Now()))); {
+	runtime, answerCount := s.topology.runtime, s.answerCount
+	for deadline := runtime.Now().Add(timeout); waitWithGrace(context.Background(), runtime, s.signal, deadline, deadline.Add(maxGrace)); {
 		for _, p := range s.probes {
 			if p.call != nil && p.call.IsDone() {
 				s.handleResponse(p)
 			}
 		}
-		if awaited != nil && awaited.call == nil || s.round.answerCount > 0 && !s.hasWatchers() {
+		if s.answerCount > answerCount || awaited != nil && awaited.call == nil {
 			return
 		}
 	}
 }
 
 func (s *pollSession) handleResponse(p *probe) {
-	var response protocol.TopologyResponse
 	body, err := p.call.Finish()
 	p.call = nil
 	if err == nil {
-		err = decodeJSON(body, &response)
+		err = s.topology.acceptResponse(p.conn.address, body)
 	}
-	if err == nil {
-		err = s.topology.observeResponse(p.conn.address, &response)
-	}
-	if err == nil {
-		s.round.answerCount++
+	if err != nil {
+		s.recordFailure(err)
 		return
 	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		s.round.refusalCount++
+	s.answerCount++
+	s.failures, s.refreshEnd = pollFailures{}, time.Time{}
+	s.hedgeDelay = min(max(minHedgeDelay, 2*s.topology.runtime.Now().Sub(p.sendTime)), maxHedgeDelay)
+}
+
+func (s *pollSession) recordFailure(err error) {
+	failures, failure := &s.failures, classifyError(err)
+	failures.count++
+	failures.isLocal = isLocalFailure(err)
+	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal {
+		failures.refusalCount++
+		if !isDialFailure(err) {
+			failure.Message += " (check the port and the TLS settings)"
+		}
 	}
-	failure := classifyError(err)
-	if !isRetryable(failure.Code) {
-		s.round.rejectionCount++
-		s.round.err = failure
-	} else if s.round.rejectionCount == 0 {
-		s.round.err = failure
+	if failures.err == nil || isRetryable(failures.err.Code) {
+		failures.err = failure
 	}
 }
 
@@ -256,7 +275,7 @@ func (s *pollSession) closeProbes(limit int) {
 
 func (s *pollSession) closeProbe(index int) {
 	if p := s.probes[index]; p.call != nil {
-		body, _ := s.topology.pool.finish(pooledCall{p.call, p.conn}, discoveryIdleTimeout)
+		body, _ := s.topology.pool.finish(pooledCall{p.call, p.conn, p.sendTime}, discoveryIdleTimeout)
 		body.Release()
 	} else {
 		s.topology.pool.release(p.conn, discoveryIdleTimeout)

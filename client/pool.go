@@ -40,6 +40,9 @@ type connection struct {
 	address   string
 	userCount int
 	expiry    time.Time
+	// silenceStart is the send time of the first call that was abandoned since the
+	// last one that had a result, or zero.
+	silenceStart time.Time
 }
 
 // acquire returns the connection to address, which the caller must release.
@@ -63,6 +66,10 @@ func (p *connectionPool) release(conn *connection, idleTimeout time.Duration) {
 	now := p.runtime.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.releaseLocked(conn, idleTimeout, now)
+}
+
+func (p *connectionPool) releaseLocked(conn *connection, idleTimeout time.Duration, now time.Time) {
 	conn.userCount--
 	conn.expiry = laterTime(conn.expiry, now.Add(idleTimeout))
 	p.closeIfExpired(conn, now)
@@ -72,15 +79,6 @@ func (p *connectionPool) release(conn *connection, idleTimeout time.Duration) {
 			p.closeIfExpired(p.connections[address], now)
 		}
 	}
-}
-
-// discard releases a connection that did not answer. It is closed as soon as it
-// has no other user, which also frees the payloads queued on it.
-func (p *connectionPool) discard(conn *connection) {
-	p.mutex.Lock()
-	conn.expiry = time.Time{}
-	p.mutex.Unlock()
-	p.release(conn, 0)
 }
 
 func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
@@ -102,23 +100,33 @@ func (p *connectionPool) close() {
 // pooledCall is a request in flight that holds its connection. The zero value is no call.
 type pooledCall struct {
 	*transport.Call
-	conn *connection
+	conn     *connection
+	sendTime time.Time
 }
 
 // start sends a request. It takes over one reference to payload, which may be nil.
 func (p *connectionPool) start(address string, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
 	conn := p.acquire(address)
-	return pooledCall{conn.Start(requestType, prefix, payload, done), conn}
+	return pooledCall{conn.Start(requestType, prefix, payload, done), conn, p.runtime.Now()}
 }
 
-// finish returns the result of call, or abandons it, and releases its connection.
+// finish returns the result of call, or abandons it, and releases its connection. A
+// connection that is merely slow stays open, since reconnecting adds to an overload.
+// One that has been silent for long is closed, which also frees its queued payloads.
 func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*buffer.Buffer, error) {
-	isDone := call.IsDone()
+	conn, isDone, now := call.conn, call.IsDone(), p.runtime.Now()
 	body, err := call.Finish()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if isDone {
-		p.release(call.conn, idleTimeout)
-	} else {
-		p.discard(call.conn)
+		conn.silenceStart = time.Time{}
+	} else if conn.silenceStart.IsZero() {
+		conn.silenceStart = call.sendTime
 	}
+	if !isDone && conn.userCount == 1 && now.Sub(conn.silenceStart) >= silenceTimeout {
+		conn.DisconnectIfSilent(silenceTimeout)
+		conn.silenceStart = time.Time{}
+	}
+	p.releaseLocked(conn, idleTimeout, now)
 	return body, err
 }

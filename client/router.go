@@ -8,15 +8,28 @@ import (
 	"github.com/rivenmoor/chainstore/internal/placement"
 )
 
+// recoveryPollInterval is how often a client checks whether a chain that it would
+// prefer has regained its members.
+const recoveryPollInterval = 2 * time.Second
+
+// avoidanceCause is the reason why an append leaves a chain.
+type avoidanceCause int
+
 const (
-	// How long appends avoid a chain, unless it changes its epoch or sends a receipt.
-	stallAvoidance    = time.Second
-	overloadAvoidance = 200 * time.Millisecond
-	fullAvoidance     = 5 * time.Second
-	// recoveryPollInterval is how often a client checks whether a chain that it would
-	// prefer has regained its members.
-	recoveryPollInterval = 2 * time.Second
+	causeStall avoidanceCause = iota
+	causeFailure
+	causeOverload
+	causeFull
 )
+
+// avoidanceDurations says how long appends avoid a chain, unless it changes its epoch
+// or sends a receipt.
+var avoidanceDurations = [...]time.Duration{
+	causeStall:    time.Second,
+	causeFailure:  time.Second,
+	causeOverload: 200 * time.Millisecond,
+	causeFull:     5 * time.Second,
+}
 
 // router holds the state behind one client's placement decisions. It is safe for
 // concurrent use.
@@ -38,6 +51,7 @@ type chainLoad struct {
 	inFlightBytes int
 	lastReceipt   time.Time
 	// The chain is avoided until avoidanceEnd, as long as it stays in avoidedEpoch.
+	// A receipt resets avoidanceEnd to zero.
 	avoidanceEnd     time.Time
 	avoidedEpoch     uint64
 	nextRecoveryPoll time.Time
@@ -130,19 +144,23 @@ func (r *router) findLastReceipt(chain *chainView) time.Time {
 	return chain.load.lastReceipt
 }
 
-// avoidChain steers appends away from chain for duration. If isBudgeted, that takes
-// a token, which covers every append that leaves the chain meanwhile; without a
-// token it returns false.
-func (r *router) avoidChain(chain *chainView, now time.Time, duration time.Duration, isBudgeted bool) bool {
+// avoidChain steers appends away from chain. Unless the chain is full that takes a token
+// of the retry budget, which covers every append that leaves the chain meanwhile.
+// Without a token it returns false.
+func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if isAvoided(chain, now) {
 		return true
 	}
-	if isBudgeted && !r.budget.Withdraw(now) {
+	if cause != causeFull && !r.budget.Withdraw(now) {
 		return false
 	}
-	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, duration))
+	// A single stall is rarely an epoch change, and may be this client's own overload.
+	if isRepeated := !chain.load.avoidanceEnd.IsZero(); cause == causeFailure || cause == causeStall && isRepeated {
+		chain.poller.refresh()
+	}
+	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, avoidanceDurations[cause]))
 	chain.load.avoidedEpoch = chain.projection.Load().ID().Number
 	return true
 }

@@ -38,7 +38,7 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 		now := c.runtime.Now()
 		isOver := !now.Before(deadline) || o.checkExpiry(now) != nil
 		if !isOver {
-			o.wait(now, deadline)
+			o.wait(deadline)
 		}
 		for index, call := range calls {
 			if call.Call == nil || !isOver && !call.IsDone() {
@@ -149,7 +149,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 // surveyTopology asks addresses for their topology and adopts what is newer.
 func (o *operation) surveyTopology(addresses []string) []surveyResult[protocol.TopologyResponse] {
 	t := o.client.topology
-	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, transport.EncodeJSON(t.newRequest()), nil)
+	results := surveyServers[protocol.TopologyResponse](o, addresses, protocol.TypeTopology, t.encodeRequest(), nil)
 	for index := range results {
 		if result := &results[index]; result.err == nil {
 			result.err = t.observeResponse(addresses[index], &result.response)

@@ -6,15 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const (
 	// mapRefreshInterval is the mean time between map refreshes of an active client.
 	mapRefreshInterval = time.Minute
-	// refusalTimeout ends the first discovery if every endpoint refuses connections.
+	// refusalTimeout ends the first discovery if every endpoint refuses or closes connections.
 	refusalTimeout = 2 * time.Second
 )
 
@@ -43,7 +45,7 @@ type chainView struct {
 
 func newTopology(runtime platform.Runtime, pool *connectionPool, endpoints []string) *topology {
 	t := &topology{runtime: runtime, pool: pool, endpoints: endpoints, chains: map[uint32]*chainView{}}
-	t.mapPoller = poller{topology: t, probeLimit: 3, listAddresses: t.listAllAddresses}
+	t.mapPoller = poller{topology: t, listAddresses: t.listAllAddresses}
 	return t
 }
 
@@ -54,7 +56,7 @@ func (t *topology) findChain(id uint32) *chainView {
 	chain := t.chains[id]
 	if chain == nil {
 		chain = &chainView{id: id}
-		chain.poller = poller{topology: t, probeLimit: cluster.MaxChainServers, listAddresses: func() []string { return t.listChainAddresses(chain) }}
+		chain.poller = poller{topology: t, listAddresses: func() []string { return t.listChainAddresses(chain) }}
 		t.chains[id] = chain
 	}
 	return chain
@@ -111,11 +113,21 @@ func addJitter(runtime platform.Runtime, mean time.Duration) time.Duration {
 	return mean*3/4 + time.Duration(runtime.Uint64()%uint64(mean/2+1))
 }
 
-func (t *topology) newRequest() protocol.TopologyRequest {
+func (t *topology) encodeRequest() []byte {
+	var request protocol.TopologyRequest
 	if m := t.clusterMap.Load(); m != nil {
-		return protocol.TopologyRequest{KnownMapVersion: m.Version}
+		request.KnownMapVersion = m.Version
 	}
-	return protocol.TopologyRequest{}
+	return transport.EncodeJSON(request)
+}
+
+// acceptResponse is observeResponse for an encoded response, which it releases.
+func (t *topology) acceptResponse(address string, body *buffer.Buffer) error {
+	var response protocol.TopologyResponse
+	if err := decodeJSON(body, &response); err != nil {
+		return err
+	}
+	return t.observeResponse(address, &response)
 }
 
 // observeResponse adopts whatever is newer in the response of the server at address.
@@ -209,7 +221,7 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		case outcome.isFatal(), m == nil && outcome.isAllRefused && now.Sub(start) >= refusalTimeout:
 			return nil, outcome.err
 		}
-		o.wait(now, now.Add(maxBackoff))
+		o.wait(now.Add(recheckInterval))
 	}
 }
 

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/platform"
+)
+
+const (
+	// recheckInterval is how often an operation without a pending event looks for a
+	// failed poll, a closed client or a recovered retry budget.
+	recheckInterval = 100 * time.Millisecond
+
+	// A timer that is late by more than minLag is extended by graceFactor times its lag.
+	minLag      = 2 * time.Millisecond
+	graceFactor = 8
+	maxGrace    = time.Second
+)
+
+// operation is the timeout and the wake-up signal of one request with its retries.
+// It belongs to one task.
+type operation struct {
+	ctx      context.Context
+	client   *Client
+	signal   platform.Signal
+	deadline time.Time
+}
+
+func (c *Client) startOperation(ctx context.Context) *operation {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = c.runtime.Now().Add(c.timeout)
+	}
+	return &operation{ctx, c, c.runtime.NewSignal(), deadline}
+}
+
+// checkExpiry returns the reason why o must stop, if there is one.
+func (o *operation) checkExpiry(now time.Time) error {
+	switch {
+	case o.client.pool.isClosed.Load():
+		return errClientClosed
+	case o.ctx.Err() != nil:
+		return o.ctx.Err()
+	case !now.Before(o.deadline):
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
+// wait blocks until a notification, wakeTime or the end of o.
+func (o *operation) wait(wakeTime time.Time) {
+	waitWithGrace(o.ctx, o.client.runtime, o.signal, earlierTime(wakeTime, o.deadline), o.deadline)
+}
+
+// pause sleeps for duration, and returns the reason why o must stop, if there is one.
+func (o *operation) pause(duration time.Duration) error {
+	runtime := o.client.runtime
+	for now, end := runtime.Now(), runtime.Now().Add(duration); ; now = runtime.Now() {
+		if cause := o.checkExpiry(now); cause != nil || !now.Before(end) {
+			return cause
+		}
+		o.wait(end)
+	}
+}
+
+// waitWithGrace is signal.Wait until wakeTime. A late timer shows that this process is
+// starved of CPU, so that a response may have arrived and not be read yet. The wait then
+// goes on, at most until limit, or every timeout would add work to the overload.
+func waitWithGrace(ctx context.Context, runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
+	start := runtime.Now()
+	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
+		return true
+	}
+	now := runtime.Now()
+	lag := now.Sub(laterTime(start, wakeTime))
+	return lag > minLag && signal.Wait(ctx, max(0, min(graceFactor*lag, maxGrace, limit.Sub(now))))
+}
+
+func earlierTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func laterTime(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
