@@ -93,7 +93,11 @@ func (s *Store) failCatalog(handle *catalogHandle, cause error) {
 // if the catalog has them.
 func (s *Store) insertExtentRows(handle *catalogHandle, e *extent, summary *index.Summary) error {
 	var key, value []byte
-	s.withMutex(func() { key, value = encodeExtentRow(e, s.logs[e.segment.log].RecordedWatermark) })
+	var watermark uint64
+	if summary != nil {
+		watermark = summary.Watermark
+	}
+	s.withMutex(func() { key, value = encodeExtentRow(e, max(watermark, s.logs[e.segment.log].RecordedWatermark)) })
 	err := handle.Insert(func(yield func(key, value []byte) bool) {
 		if yield(key, value) && summary != nil {
 			summary.Rows()(yield)
@@ -219,14 +223,9 @@ func (s *Store) recatalogExtent(handle *catalogHandle, e *extent) error {
 	if _, summary, err := s.readIndex(view); err == nil {
 		return s.insertExtentRows(handle, e, summary)
 	}
-	var table *logTable
-	s.withMutex(func() { table = s.logs[view.segment.log] })
-	table.writeLock.Acquire(s.runtime)
+	table := s.lockLog(view.segment.log)
 	defer table.writeLock.Release()
-	s.withMutex(func() {
-		table.removeExtent(e)
-		view.segment.disk.isPartlyUnread = view.segment.disk.isPartlyUnread || !view.isReadable
-	})
-	s.adoptBatches(view, view.End)
+	s.withMutex(func() { table.removeExtent(e) })
+	s.adoptBatches([]extentView{view}, view.End)
 	return nil
 }

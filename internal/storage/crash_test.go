@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,11 +74,13 @@ func runUntilCrash(m *machine, expected *model) {
 	m.start()
 	// Whatever recovery reports must survive the next power loss too.
 	for _, log := range expected.logs {
+		// The peer supplies only torn batches: acknowledged ones must be intact here.
+		peer := slices.Clone(log.data)
+		for _, r := range log.acknowledged {
+			clear(peer[r.Start:r.End])
+		}
 		for damaged := m.State(log.id).Damaged; len(damaged) > 0; damaged = m.State(log.id).Damaged {
-			if !log.acknowledged.Contains(damaged[0]) {
-				m.check(m.Restore(log.id, damaged[0], newFetch(log.data)))
-			}
-			m.check(m.Restore(log.id, damaged[0], newFetch()))
+			m.check(m.Restore(log.id, damaged[0], newFetch(peer)))
 		}
 		log.acknowledged = log.acknowledged.Union(m.State(log.id).Indexed)
 	}

@@ -153,6 +153,21 @@ func TestRecoveryScansPastDamage(t *testing.T) {
 	})
 }
 
+func TestTornBatchDoesNotHideItsValidCopy(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected := newModel(1)
+		log := expected.addLog(4, 0)
+		m.start()
+		m.check(m.Write(log.batches[:2]))
+		m.kill()
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], int64(log.batches[1].Range().End-1))
+		m.start()
+		m.writeLog(log)
+		m.restart()
+		m.checkComplete(expected)
+	})
+}
+
 func TestDamagedIndexFailsLookupsUntilItIsRebuilt(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		expected, _ := m.startWithLog()
@@ -230,7 +245,9 @@ func TestReadErrorsDuringRecoveryAreNotAbsence(t *testing.T) {
 	for _, operation := range []memory.Operation{memory.OperationRead, memory.OperationOpen, memory.OperationList, memory.OperationSize} {
 		for _, errorCount := range []int64{1, math.MaxInt} {
 			runMachine(t, 1, func(m *machine) {
-				log := newModel(1).addLog(2, 0)
+				m.config.SegmentBytes = 1 << 30
+				expected := newModel(1)
+				log := expected.addLog(2, 0)
 				m.start()
 				m.writeLog(log)
 				m.setFault(failMatching("/logs", syscall.EIO, errorCount, operation))
@@ -239,6 +256,11 @@ func TestReadErrorsDuringRecoveryAreNotAbsence(t *testing.T) {
 				if hasAllDisks := m.Health().HasAllDisks; isComplete != (errorCount == 1) || hasAllDisks != isComplete {
 					m.t.Errorf("%d errors of %s: is_complete=%t has_all_disks=%t", errorCount, operation, isComplete, hasAllDisks)
 				}
+				m.clearFault()
+				waitForBackgroundTasks()
+				m.checkDiskStates(true, protocol.DiskHealthy)
+				log.acknowledged = rangeset.Set{{End: log.length()}}
+				m.check(expected.compare(m.Store))
 			})
 		}
 	}

@@ -50,8 +50,8 @@ type disk struct {
 	isActive         bool
 	hasBallast       bool
 	isFailed, isHung bool
-	// isPartlyUnread is set if recovery could not read everything on the disk.
-	isPartlyUnread bool
+	// readErrorCount is positive while recovery has not read everything on the disk.
+	readErrorCount int
 }
 
 func (d *disk) isPresent() bool  { return d.lock != nil }
@@ -88,13 +88,13 @@ func (s *Store) Health() Health {
 			continue
 		case !d.isPresent():
 			state = protocol.DiskMissing
-		case d.isFailed:
+		case d.isFailed || d.readErrorCount > 0:
 			state = protocol.DiskFailed
 		case s.isFull(d):
 			state = protocol.DiskFull
 		}
-		health.IsFull = health.IsFull && state != protocol.DiskHealthy
-		health.HasAllDisks = health.HasAllDisks && d.isUsable() && !d.isPartlyUnread
+		health.IsFull = health.IsFull && (!d.isUsable() || s.isFull(d))
+		health.HasAllDisks = health.HasAllDisks && d.isUsable() && d.readErrorCount == 0
 		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
 	}
 	return health

@@ -156,6 +156,7 @@ func TestHungDiskFails(t *testing.T) {
 		close(release)
 		waitForBackgroundTasks()
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+		m.checkComplete(expected)
 	})
 }
 

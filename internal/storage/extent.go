@@ -113,6 +113,13 @@ func (s *Store) ensureTable(log cluster.EpochID) *logTable {
 	return s.logs[log]
 }
 
+// lockLog returns the table of log with its writeLock held.
+func (s *Store) lockLog(log cluster.EpochID) (table *logTable) {
+	s.withMutex(func() { table = s.ensureTable(log) })
+	table.writeLock.Acquire(s.runtime)
+	return table
+}
+
 // listExtentsFrom returns the extents that end after offset. t may be nil.
 func (t *logTable) listExtentsFrom(offset uint64) []*extent {
 	if t == nil {

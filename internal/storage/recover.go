@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,14 +30,15 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
 			return err
 		}
 	}
-	logDisks := s.listLogs()
-	for _, log := range slices.SortedFunc(maps.Keys(logDisks), compareLogs) {
-		length, isFinal := finalLengths[log]
-		if !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
-			s.recoverLog(handle, log, logDisks[log], length)
-		}
-	}
+	s.finalLengths = maps.Clone(finalLengths)
+	s.recoverDisks(handle, s.listUsableDisks())
 	s.withMutex(func() {
+		s.isRecovered = true
+		for _, d := range s.disks {
+			if d.readErrorCount > 0 {
+				s.startRereading(d)
+			}
+		}
 		isFailed := handle.isFailed
 		if handle.isComplete, handle.isFailed = true, false; isFailed {
 			s.failCatalog(handle, errors.New("catalog failed during recovery"))
@@ -84,32 +84,71 @@ func (s *Store) loadCatalog() (*catalogHandle, error) {
 	return handle, rows.Close()
 }
 
-// listLogs returns the disks that have a directory of each log.
-func (s *Store) listLogs() map[cluster.EpochID][]*disk {
-	logDisks := map[cluster.EpochID][]*disk{}
-	for log := range s.logs {
-		logDisks[log] = nil
-	}
-	for _, d := range s.listUsableDisks() {
+// recoverDisks examines the logs on disks that are not Indexed up to a final length.
+func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk) {
+	directories := map[cluster.EpochID][]*disk{}
+	s.withMutex(func() {
+		for log := range s.logs {
+			directories[log] = nil
+		}
+	})
+	for _, d := range disks {
 		names, err := s.listDurably(filepath.Join(d.Path, logsDirectory))
 		s.checkRecoveryError(d, err)
 		for _, name := range names {
 			var log cluster.EpochID
 			if _, err := fmt.Sscanf(name, "%d-%x", &log.Number, &log.Checksum); err == nil && name == formatLogName(log) {
-				logDisks[log] = append(logDisks[log], d)
+				directories[log] = append(directories[log], d)
 			}
 		}
 	}
-	return logDisks
+	for _, log := range slices.SortedFunc(maps.Keys(directories), compareLogs) {
+		if length, isFinal := s.finalLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
+			s.recoverLog(handle, log, disks, s.listSegments(log, directories[log]))
+		}
+	}
 }
 
-// checkRecoveryError records that d may hold more than was found, so that its
-// server does not count as heard (R12).
+// checkRecoveryError records that d may hold more than was found. Its server does not
+// count as heard (R12) until a later pass reads it without an error.
 func (s *Store) checkRecoveryError(d *disk, err error) {
-	if err != nil && !isAbsent(err) {
-		s.logger.Error("recovery could not read a disk", "disk", d.ID, "error", err)
-		s.withMutex(func() { d.isPartlyUnread = true })
+	if err == nil || isAbsent(err) {
+		return
 	}
+	s.withMutex(func() {
+		if d.readErrorCount++; d.readErrorCount == 1 {
+			s.logger.Error("recovery could not read a disk", "disk", d.ID, "error", err)
+			if s.isRecovered {
+				s.startRereading(d)
+			}
+		}
+	})
+}
+
+// startRereading needs the mutex.
+func (s *Store) startRereading(d *disk) {
+	s.startTask(func() { s.retryUntilClosed("disk is still unreadable", func() error { return s.rereadDisk(d) }) })
+}
+
+func (s *Store) rereadDisk(d *disk) error {
+	handle, err := s.acquireCatalog()
+	if err != nil {
+		return err
+	}
+	defer s.releaseCatalog(handle)
+	var isGone, isUsable bool
+	var errorCount int
+	s.withMutex(func() { isGone, isUsable, errorCount = d.IsLost || !d.isPresent(), d.isUsable(), d.readErrorCount })
+	if isUsable {
+		s.recoverDisks(handle, []*disk{d})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isGone && (!isUsable || d.readErrorCount != errorCount) {
+		return fmt.Errorf("disk %s at %q has failed or returned read errors", d.ID, d.Path)
+	}
+	d.readErrorCount = 0
+	return nil
 }
 
 // segmentFiles is what a directory listing shows of one segment.
@@ -127,7 +166,10 @@ func (s *Store) listSegments(log cluster.EpochID, disks []*disk) (segments []*se
 		for _, name := range names {
 			g, r := segment{disk: d, log: log}, rangeset.Range{}
 			if strings.HasSuffix(name, filesystem.TemporarySuffix) {
-				_ = s.fileSystem.Remove(filepath.Join(directory, name)) // It only takes space.
+				// After recovery, a temporary file may be in use.
+				if !s.isRecovered {
+					_ = s.fileSystem.Remove(filepath.Join(directory, name)) // It only takes space.
+				}
 				continue
 			}
 			if _, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id); err != nil {
@@ -153,64 +195,65 @@ func (s *Store) listSegments(log cluster.EpochID, disks []*disk) (segments []*se
 }
 
 // recoverLog adopts the index files that the catalog lacks, and scans the bytes that
-// no index covers. Bytes below committedLength are known to be committed.
-func (s *Store) recoverLog(handle *catalogHandle, log cluster.EpochID, disks []*disk, committedLength uint64) {
-	segments := s.listSegments(log, disks)
+// no index covers. segments are the log's files on disks.
+func (s *Store) recoverLog(handle *catalogHandle, log cluster.EpochID, disks []*disk, segments []*segmentFiles) {
+	table := s.lockLog(log)
+	defer table.writeLock.Release()
 	isListed, isCataloged := map[segment]bool{}, map[segment]bool{}
 	for _, files := range segments {
 		isListed[files.segment] = files.hasLog
 	}
-	var views []extentView
+	var suspects []extentView
 	s.withMutex(func() {
-		for _, e := range s.ensureTable(log).extents {
-			views, isCataloged[e.segment] = append(views, e.view()), e.isWholeFile
+		// Sizes are checked only at the end of the log, which a seal reports.
+		const checkedExtentCount = 8
+		for position, e := range table.extents {
+			isCataloged[e.segment] = e.isWholeFile
+			if (!isListed[e.segment] || position >= len(table.extents)-checkedExtentCount) && slices.Contains(disks, e.segment.disk) {
+				suspects = append(suspects, e.view())
+			}
 		}
 	})
-	// Sizes are checked only at the end of the log, which a seal reports.
-	const checkedExtentCount = 8
-	for position, view := range views {
-		if !isListed[view.segment] || position >= len(views)-checkedExtentCount {
-			s.checkSegmentSize(view)
+	for _, view := range suspects {
+		if end, err := s.measureSegment(view.segment, false); (err == nil || isAbsent(err)) && end < view.End {
+			s.markDamaged(view, view.Range)
 		}
 	}
+	var stored []extentView
 	for _, files := range segments {
 		if isCataloged[files.segment] {
 			continue
 		}
-		size, err := s.syncSegment(files.segment)
-		s.checkRecoveryError(files.disk, err)
-		stored := rangeset.Range{Start: files.start, End: files.start + (size+batch.Alignment-1)/batch.Alignment*batch.Alignment}
-		for _, r := range files.indexes {
-			s.adoptIndex(handle, &extent{Range: r, segment: files.segment, isWholeFile: r == stored}, files.start+size)
+		end, _ := s.measureSegment(files.segment, true)
+		r := rangeset.Range{Start: files.start, End: (end + batch.Alignment - 1) / batch.Alignment * batch.Alignment}
+		for _, indexed := range files.indexes {
+			s.adoptIndex(handle, &extent{Range: indexed, segment: files.segment, isWholeFile: indexed == r}, end)
 		}
-		for _, gap := range s.State(log).Indexed.Gaps(stored) {
-			s.adoptBatches(extentView{Range: gap, segment: files.segment, isReadable: true}, committedLength)
-		}
+		stored = append(stored, extentView{Range: r, segment: files.segment, isReadable: true})
 	}
+	s.adoptBatches(stored, s.finalLengths[log])
 }
 
-// syncSegment returns the size of a file and makes it durable: after SIGKILL its last
-// write may not be. The sync precedes the scan, which reads from the device.
-func (s *Store) syncSegment(g segment) (uint64, error) {
-	file, err := retryTransient(func() (filesystem.File, error) { return s.fileSystem.Open(g.path(), 0) })
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	if err := file.Sync(); err != nil {
-		s.logger.Warn("segment sync failed during recovery", "path", g.path(), "error", err)
-	}
-	size, err := retryTransient(file.Size)
-	return uint64(size), err
-}
-
-func (s *Store) checkSegmentSize(view extentView) {
-	if !view.isReadable {
-		return
-	}
-	if size, _ := s.syncSegment(view.segment); view.segment.start+size < view.End {
-		s.markDamaged(view, view.Range)
-	}
+// measureSegment returns the log offset at which a file ends. A file that will be
+// adopted needs a sync, because after SIGKILL its last write may not be durable. If
+// that sync fails, the scan still sees only what the device has.
+func (s *Store) measureSegment(g segment, needsSync bool) (end uint64, err error) {
+	size, err := retryTransient(func() (int64, error) {
+		file, err := s.fileSystem.Open(g.path(), 0)
+		if err != nil {
+			return 0, err
+		}
+		defer file.Close()
+		if needsSync {
+			if err := file.Sync(); err != nil {
+				s.logger.Warn("segment sync failed during recovery", "path", g.path(), "error", err)
+			}
+			needsSync = false
+		}
+		return file.Size()
+	})
+	s.checkRecoveryError(g.disk, err)
+	return g.start + uint64(size), err
 }
 
 // adoptIndex adds e if its index file is valid and none of its range is Indexed. Its
@@ -226,65 +269,77 @@ func (s *Store) adoptIndex(handle *catalogHandle, e *extent, storedEnd uint64) {
 		s.logger.Warn("rebuilding a damaged index", "path", e.segment.indexPath(e.Range), "error", err)
 		return
 	}
-	s.withMutex(func() { s.logs[e.segment.log].insertExtent(e, summary.Watermark) })
-	if err := s.insertExtentRows(handle, e, summary); err != nil {
-		s.withMutex(func() { s.failCatalog(handle, err) })
-	}
-	if storedEnd < e.End {
+	err = s.insertExtentRows(handle, e, summary)
+	var isAdopted bool
+	s.withMutex(func() {
+		if err != nil {
+			s.failCatalog(handle, err)
+		}
+		// A rebuild that has started would miss e. The scan that follows adopts its batches.
+		if isAdopted = !handle.isFailed || !s.isRecovered; isAdopted {
+			s.logs[e.segment.log].insertExtent(e, summary.Watermark)
+		}
+	})
+	if isAdopted && storedEnd < e.End {
 		s.markDamaged(view, e.Range)
 	}
 }
 
-// adoptBatches scans a range that is not Indexed and adds an extent for each sequence
-// of batches. A batch with a damaged payload is Indexed and Damaged if it is known to
-// be committed. Otherwise it may be a torn write, and is a gap like any other damage.
-func (s *Store) adoptBatches(view extentView, committedLength uint64) {
-	s.waitForIndexing()
-	scanner := s.newScanner(view)
-	defer scanner.close()
-	extents, watermark := collectExtents(scanner, math.MaxUint64)
-	committedLength = max(committedLength, watermark, s.State(view.segment.log).RecordedWatermark)
-	if slices.ContainsFunc(extents, func(e *extent) bool { return len(e.damaged) > 0 && e.damaged[len(e.damaged)-1].End > committedLength }) {
-		extents, _ = collectExtents(scanner, committedLength)
-	}
-	if view.isReadable {
-		s.checkRecoveryError(view.segment.disk, scanner.err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	table, unusedBytes := s.logs[view.segment.log], view.Length()
-	table.RecordedWatermark = max(table.RecordedWatermark, watermark)
-	for _, e := range extents {
-		table.insertExtent(e, watermark)
-		s.builders = append(slices.Clip(s.builders), e.builder)
-		s.checksumErrors.Add(uint64(len(e.damaged)))
-		s.scheduleMaintenance(e)
-		unusedBytes -= e.Length() - e.damaged.Length()
-	}
-	if unusedBytes > 0 {
-		s.logger.Warn("recovery skipped invalid log bytes", "path", view.segment.path(), "bytes", unusedBytes)
+// adoptBatches adds extents for the batches in stored that are not Indexed. The caller
+// has locked their log, whose first committedLength bytes are known to be committed.
+//
+// Intact batches of all files come first, so that a torn write never hides a later,
+// valid copy. Then a committed batch with a damaged payload becomes Indexed and Damaged.
+// Any other damage stays a gap.
+func (s *Store) adoptBatches(stored []extentView, committedLength uint64) {
+	for _, isIntact := range [...]bool{true, false} {
+		for _, view := range stored {
+			state := s.State(view.segment.log)
+			for _, view.Range = range state.Indexed.Gaps(view.Range) {
+				if !isIntact {
+					s.logger.Warn("recovery found invalid log bytes", "path", view.segment.path(), "range", view.Range)
+				}
+				s.adoptSpans(view, func(found span) bool {
+					return found.isIntact || !isIntact && found.End <= max(committedLength, state.RecordedWatermark)
+				})
+			}
+		}
 	}
 }
 
-// collectExtents keeps a damaged batch only if it ends at or below committedLength.
-func collectExtents(scanner *scanner, committedLength uint64) (extents []*extent, watermark uint64) {
-	g := scanner.view.segment
-	for found := range scanner.scanRange(scanner.view.Range) {
+// adoptSpans scans view, and adds an extent for each sequence of accepted batches.
+func (s *Store) adoptSpans(view extentView, isAccepted func(span) bool) {
+	s.waitForIndexing()
+	scanner := s.newScanner(view)
+	defer scanner.close()
+	var extents []*extent
+	var watermark uint64
+	for found := range scanner.scanRange(view.Range) {
 		if found.batch == nil {
 			continue
 		}
-		if watermark = max(watermark, found.batch.Watermark); !found.isIntact && found.End > committedLength {
+		if watermark = max(watermark, found.batch.Watermark); !isAccepted(found) {
 			continue
 		}
 		if len(extents) == 0 || extents[len(extents)-1].End != found.Start {
-			extents = append(extents, &extent{Range: found.Range, segment: g, builder: index.NewBuilder(g.log, found.Start)})
+			extents = append(extents, &extent{Range: found.Range, segment: view.segment, builder: index.NewBuilder(view.segment.log, found.Start)})
 		}
 		e := extents[len(extents)-1]
 		e.End = found.End
 		e.builder.Add(found.batch)
 		if !found.isIntact {
+			s.checksumErrors.Add(1)
 			e.damaged = e.damaged.Add(found.Range)
 		}
 	}
-	return extents, watermark
+	s.checkRecoveryError(view.segment.disk, scanner.err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	table := s.logs[view.segment.log]
+	table.RecordedWatermark = max(table.RecordedWatermark, watermark)
+	for _, e := range extents {
+		table.insertExtent(e, watermark)
+		s.builders = append(slices.Clip(s.builders), e.builder)
+		s.scheduleMaintenance(e)
+	}
 }

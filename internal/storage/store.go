@@ -82,6 +82,9 @@ type Store struct {
 	metadataLock, identityLock platform.Lock
 	// disks is not modified after Open.
 	disks []*disk
+	// finalLengths and isRecovered are not modified after Recover.
+	finalLengths map[cluster.EpochID]uint64
+	isRecovered  bool
 
 	// mutex guards the fields below, and the mutable fields of disks, logs and extents.
 	mutex sync.Mutex

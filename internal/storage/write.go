@@ -48,10 +48,8 @@ func (s *Store) Write(batches []*batch.Batch) error {
 // appendMissing stores the batches that are not Indexed. After an error it tries
 // again in a new segment, never in the same one (R5).
 func (s *Store) appendMissing(batches []*batch.Batch) error {
-	var table *logTable
-	s.withMutex(func() { table = s.ensureTable(batches[0].Log) })
 	s.waitForIndexing()
-	table.writeLock.Acquire(s.runtime)
+	table := s.lockLog(batches[0].Log)
 	defer table.writeLock.Release()
 	for failureCount := 0; len(batches) > 0; {
 		count, err := s.appendToSegment(table, batches)

@@ -165,7 +165,9 @@ func (f *file) Sync() error {
 
 func (f *file) Size() (size int64, err error) {
 	err = f.run(OperationSize, func(injected error) error {
-		size = f.node.size()
+		if injected == nil {
+			size = f.node.size()
+		}
 		return injected
 	})
 	return size, err
