@@ -17,7 +17,7 @@ import (
 const (
 	// The pause between rounds is an eighth of the poller's age, within these bounds.
 	minPollInterval = 25 * time.Millisecond
-	maxPollInterval = 160 * time.Millisecond
+	maxPollInterval = 120 * time.Millisecond
 	// A poller waits for a server before it also asks the next. The delay triples
 	// with each silent server.
 	minHedgeDelay = 100 * time.Millisecond
@@ -165,7 +165,7 @@ func (s *pollSession) publishOutcome() bool {
 // runRound asks servers in turn until one answers.
 func (s *pollSession) runRound() {
 	t, answerCount := s.topology, s.answerCount
-	for range roundLength {
+	for tried := 1; ; tried++ {
 		now := t.runtime.Now()
 		if !s.rotationTime.IsZero() && now.After(s.rotationTime) {
 			s.rotate()
@@ -188,7 +188,7 @@ func (s *pollSession) runRound() {
 			s.hedgeDelay = min(3*s.hedgeDelay, maxHedgeDelay)
 			s.recordFailure(protocol.Errorf(ErrUnavailable, "no response from server %s", sent.conn.address))
 		}
-		if s.rotate(); len(s.queue) == 0 || s.failures.isLocal || t.pool.isClosed.Load() {
+		if s.rotate(); tried >= min(roundLength, s.addressCount) || s.failures.isLocal || t.pool.isClosed.Load() {
 			return
 		}
 	}
