@@ -96,6 +96,9 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	if err != nil {
 		return nil, err
 	}
+	if disk.ID == "" {
+		return nil, refusef("data directory %q of %s was never formatted: format it, or remove it from the server's configuration", disk.Path, name)
+	}
 	if !isDiskAbsent(disk) {
 		return nil, refusef("disk %s (%q) of %s is %s: restart the server without it first", disk.ID, disk.Path, name, disk.State)
 	}

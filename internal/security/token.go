@@ -122,7 +122,7 @@ func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 	if err != nil {
 		return access.Principal{}, protocol.Errorf(protocol.Unauthenticated, "%v", err)
 	}
-	return access.Principal{Role: claims.Role, Scope: claims.Scope, TokenID: claims.ID}, nil
+	return access.Principal{Role: claims.Role, Scope: claims.Scope, TokenID: claims.ID, Expiry: claims.Expiry}, nil
 }
 
 // ReadTokenFile returns the token in path, without surrounding white space.

@@ -1,0 +1,192 @@
+//go:build linux
+
+// Package admin_test runs the procedures of docs/runbook.md against real
+// processes under load, and checks the recorded history.
+package admin_test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+var check = deploymenttest.Check
+
+func expectText(t *testing.T, actual, expected string) {
+	t.Helper()
+	if !strings.Contains(actual, expected) {
+		t.Errorf("output = %q, expected %q in it", actual, expected)
+	}
+}
+
+// expectIntactReplicas reads every replica from its disks.
+func expectIntactReplicas(t *testing.T, c *deploymenttest.Cluster) {
+	t.Helper()
+	results, err := c.Client.Verify(t.Context(), nil)
+	check(t, err)
+	for _, result := range results {
+		if result.CheckedBytes == 0 || result.DamagedBytes > 0 {
+			t.Errorf("verification = %+v, expected data without damage", result)
+		}
+	}
+}
+
+func listSegments(t *testing.T, directory string) (paths []string) {
+	t.Helper()
+	// The server may remove a temporary file during the walk.
+	check(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		if strings.HasSuffix(path, ".log") {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
+}
+
+func waitForSegments(t *testing.T, c *deploymenttest.Cluster, directory string) {
+	t.Helper()
+	c.WaitUntil(func() error {
+		if len(listSegments(t, directory)) == 0 {
+			return fmt.Errorf("%s has no segment", directory)
+		}
+		return nil
+	})
+}
+
+func TestRollingRestartFailsNoAppend(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 3})
+	load := c.StartLoad()
+	expectText(t, c.Run("admin", "drain", "h0", "--dry-run"), "from 3 to 2 complete copies (h1-s0, h2-s0)")
+	if actual := c.FetchClusterMap().Version; actual != 1 {
+		t.Errorf("map version after a dry run = %d, expected 1", actual)
+	}
+	for index, server := range c.Inventory.Servers {
+		c.Run("admin", "drain", server.Host)
+		c.ExpectFailure("with 1 complete copy", "admin", "drain", c.Inventory.Servers[(index+1)%cluster.ReplicaCount].Name)
+		c.Kill(server.Name)
+		load.WaitForProgress()
+		c.Restart(server.Name)
+		c.Run("admin", "undrain", server.Host)
+		c.Restart(c.Inventory.Registry.Nodes[index].Name)
+		c.WaitUntil(func() error {
+			status, err := c.Client.Status(t.Context())
+			if slices.ContainsFunc(status.Registry, func(node protocol.RegistryNode) bool { return node.Role != "voter" }) {
+				return fmt.Errorf("registry = %+v, expected only voters", status.Registry)
+			}
+			return err
+		})
+	}
+	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
+	expectIntactReplicas(t, c)
+}
+
+func TestRestartScriptDrainsEachHost(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	script, err := filepath.Abs("../../deploy/restart-hosts.sh")
+	check(t, err)
+	output, err := c.TryProgram(script, `chainstore status --json >"$1.json"`, "h1")
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	status, err := os.ReadFile(c.JoinPath("h1.json"))
+	check(t, err)
+	expectText(t, string(status), `"absent":["h1-s0"]`)
+}
+
+func TestDiskIsAddedLostAndRepaired(t *testing.T) {
+	t.Parallel()
+	const name = "h1-s0"
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	load := c.StartLoad()
+
+	c.Config.DiskCount = 2
+	c.Init()
+	newDirectory := c.FindNode(name).ListDataDirectories()[1]
+	c.Run("admin", "drain", name)
+	c.Kill(name)
+	c.Run(append(c.BuildNodeArguments(name), "--format-only")...)
+	c.Restart(name, "--segment-size", "1MiB")
+	c.Run("admin", "undrain", name)
+	waitForSegments(t, c, newDirectory)
+	c.ExpectFailure("is healthy", "admin", "declare-lost", "disk", name, newDirectory)
+
+	// The disk disappears under the running server.
+	before := c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	check(t, os.Rename(newDirectory, newDirectory+".unmounted"))
+	check(t, os.WriteFile(newDirectory, nil, 0o600))
+	c.WaitForStatus(name, "a failed disk", func(s protocol.ServerStatus) bool { return s.Disks[1].State == protocol.DiskFailed })
+	expectText(t, c.Run("admin", "declare-lost", "disk", name, filepath.Dir(newDirectory), "--wait", "1m"), "2 complete copies (h0-s0, h2-s0)")
+	load.WaitForProgress()
+	after := c.WaitForStatus(name, "one disk", func(s protocol.ServerStatus) bool { return len(s.Disks) == 1 })
+	if after.Projection.Epoch != before.Projection.Epoch || after.Counters.RepairedBytes == before.Counters.RepairedBytes {
+		t.Errorf("status = %+v, expected a repair within epoch %d", after, before.Projection.Epoch)
+	}
+
+	// A new disk takes its place.
+	check(t, os.Remove(newDirectory))
+	c.Run("admin", "drain", name)
+	c.FormatAndRestart(name)
+	c.Run("admin", "undrain", name)
+	c.WaitForStatus(name, "two healthy disks", func(s protocol.ServerStatus) bool { return len(s.Disks) == 2 && len(s.Alarms) == 0 })
+	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
+	expectIntactReplicas(t, c)
+}
+
+func TestServerIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	load := c.StartLoad()
+	c.ExpectFailure("none of the spares", "admin", "replace", "h0-s0")
+	c.Config.HostCount++
+	c.Init()
+	c.ExpectFailure("--format-", c.BuildNodeArguments("h3-s0")...)
+	c.ExpectFailure("does not answer", "admin", "add-spare", "h3")
+	c.FormatAndRestart("h3-s0")
+	c.Client = c.NewClient(c.Directory.AdminTokenFile())
+	c.WaitUntil(func() error {
+		_, err := c.TryProgram("chainstore", "admin", "add-spare", "h3")
+		return err
+	})
+	expectText(t, c.Run("admin", "replace", "h0-s0", "--wait", "1m"), "h3-s0 joins chain 0, which has 3 complete copies")
+	if chain := c.FetchClusterMap().FindChain("h0-s0"); chain != nil {
+		t.Errorf("chain = %+v, expected none with the replaced server", chain)
+	}
+	c.ExpectFailure("holds data of chain 0", "admin", "add-spare", "h0-s0")
+	c.Kill("h0-s0")
+	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
+	expectIntactReplicas(t, c)
+}
+
+func TestSpareReplacesAbsentServer(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 4, SpareCount: 1})
+	load := c.StartLoad()
+	first := c.FetchClusterMap()
+	if expected := uint64(4 * 3600); first.SpareDelaySeconds != expected {
+		t.Errorf("spare delay = %d s, expected %d", first.SpareDelaySeconds, expected)
+	}
+	c.Run("admin", "set-spare-delay", "2s")
+	absent := first.Chains[0].Servers[0].Name
+	c.Kill(absent)
+	c.WaitForStatus(first.Spares[0].Name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	c.WaitUntilHealthy()
+	expectText(t, c.Run("admin", "map"), `"version":`)
+	c.WaitUntil(func() error {
+		if chain := c.FetchClusterMap().FindChain(absent); chain != nil {
+			return fmt.Errorf("chain = %+v, expected none with %s", chain, absent)
+		}
+		return nil
+	})
+	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
+	expectIntactReplicas(t, c)
+}
