@@ -23,6 +23,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 )
 
+// maxEqualPriorityServers is the size above which servers run at a lower priority,
+// because their number would otherwise leave the registry no processor time.
+const maxEqualPriorityServers = 100
+
 // Config describes a cluster. A zero count or port means the stored value if
 // Directory holds a cluster, and otherwise the default.
 type Config struct {
@@ -135,7 +139,8 @@ func (c *Cluster) Restart(name string, extraArguments ...string) error {
 	if c.isStopped || c.processes[name].isRunning() {
 		return fmt.Errorf("start node %s: the cluster was stopped or the node restarted concurrently", name)
 	}
-	p, err := startProcess(slices.Concat(node.Command, extraArguments), c.LogPath(name))
+	hasLowPriority := node.Kind == KindServer && c.layout.countServers() > maxEqualPriorityServers
+	p, err := startProcess(slices.Concat(node.Command, extraArguments), c.LogPath(name), hasLowPriority)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}

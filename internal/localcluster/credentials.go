@@ -3,8 +3,10 @@ package localcluster
 import (
 	"errors"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/security"
@@ -42,11 +44,11 @@ func (c *Cluster) prepareCredentials() error {
 		if node.Kind == KindRegistry {
 			kind = security.KindRegistry
 		}
-		if _, err := c.loadOrIssueCredentials(authority, node.Name, kind); err != nil {
+		if _, err := c.loadOrIssueCredentials(authority, node.Name, kind, node.advertisedAddress); err != nil {
 			return err
 		}
 	}
-	operator, err := c.loadOrIssueCredentials(authority, OperatorName, security.KindOperator)
+	operator, err := c.loadOrIssueCredentials(authority, OperatorName, security.KindOperator, formatAddress(0))
 	if err != nil {
 		return err
 	}
@@ -67,12 +69,16 @@ func (c *Cluster) prepareCredentials() error {
 	return err
 }
 
-func (c *Cluster) loadOrIssueCredentials(authority *security.Authority, name string, kind security.NodeKind) (*security.Credentials, error) {
+func (c *Cluster) loadOrIssueCredentials(authority *security.Authority, name string, kind security.NodeKind, address string) (*security.Credentials, error) {
 	directory := c.CredentialsDirectory(name)
 	if credentials, err := security.LoadCredentials(directory); err == nil {
 		return credentials, nil
 	}
-	if err := authority.IssueNode(directory, name, []string{loopbackHost, "localhost"}, kind); err != nil {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if err := authority.IssueNode(directory, name, slices.Compact([]string{host, loopbackHost, "localhost"}), kind); err != nil {
 		return nil, err
 	}
 	return security.LoadCredentials(directory)

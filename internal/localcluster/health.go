@@ -27,40 +27,26 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	return c.waitUntil(ctx, func() error {
-		clusterMap, err := store.ClusterMap(ctx)
-		if err != nil {
-			return err
-		}
-		return checkChains(ctx, store, clusterMap, func(cluster.Server) requirement { return requireComplete })
-	})
+	return c.waitUntil(ctx, newChainCheck(ctx, store, func(cluster.Server) requirement { return requireComplete }))
 }
 
 // waitForChains waits for the servers of this cluster, and not for those that an
 // operator added, which may be down, nor for a repair, which may take long.
-func (c *Cluster) waitForChains(ctx context.Context, registry *etcdregistry.Client) error {
+func (c *Cluster) waitForChains(ctx context.Context) error {
 	store, err := client.New(c.ClientConfig())
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return c.waitForStartup(ctx, func() error {
-		clusterMap, err := registry.ReadClusterMap(registryTimeout)
-		if errors.Is(err, etcdregistry.ErrNotInitialized) {
-			return fmt.Errorf("%w; run 'chainstore admin rebuild-registry'", err)
-		} else if err != nil {
-			return err
+	return c.waitUntil(ctx, newChainCheck(ctx, store, func(server cluster.Server) requirement {
+		if slices.ContainsFunc(c.servers(), func(node Node) bool { return node.Name == server.Name }) {
+			return requireMember
 		}
-		return checkChains(ctx, store, clusterMap, func(server cluster.Server) requirement {
-			if slices.ContainsFunc(c.servers(), func(node Node) bool { return node.Name == server.Name }) {
-				return requireMember
-			}
-			return requireNothing
-		})
-	})
+		return requireNothing
+	}))
 }
 
-// requirement is what checkChains demands of an active server.
+// requirement is what a check demands of an active server.
 type requirement int
 
 const (
@@ -70,26 +56,45 @@ const (
 	requireComplete
 )
 
-// checkChains returns the first unmet requirement as an error.
-func checkChains(ctx context.Context, store *client.Client, clusterMap *cluster.Map, require func(cluster.Server) requirement) error {
-	status, err := store.Status(ctx)
-	if err != nil {
+// newChainCheck returns a check that succeeds once each chain has passed in some
+// call. On a busy machine a thousand servers rarely all answer the same poll.
+func newChainCheck(ctx context.Context, store *client.Client, require func(cluster.Server) requirement) func() error {
+	var mapVersion uint64
+	var pending []cluster.Chain
+	return func() error {
+		clusterMap, err := store.ClusterMap(ctx)
+		if err != nil {
+			return err
+		}
+		if clusterMap.Version != mapVersion {
+			mapVersion, pending = clusterMap.Version, slices.Clone(clusterMap.Chains)
+		}
+		status, err := store.Status(ctx)
+		if err != nil {
+			return err
+		}
+		statuses := map[string]protocol.ServerStatus{}
+		for _, server := range status.Servers {
+			statuses[server.Name] = server
+		}
+		pending = slices.DeleteFunc(pending, func(chain cluster.Chain) bool {
+			chainError := checkChain(chain, statuses, require)
+			err = cmp.Or(err, chainError)
+			return chainError == nil
+		})
 		return err
 	}
-	statuses := map[string]protocol.ServerStatus{}
-	for _, server := range status.Servers {
-		statuses[server.Name] = server
+}
+
+func checkChain(chain cluster.Chain, statuses map[string]protocol.ServerStatus, require func(cluster.Server) requirement) error {
+	var latestEpoch uint64
+	for _, server := range chain.Servers {
+		latestEpoch = max(latestEpoch, statuses[server.Name].Projection.ID().Number)
 	}
-	for _, chain := range clusterMap.Chains {
-		var latestEpoch uint64
-		for _, server := range chain.Servers {
-			latestEpoch = max(latestEpoch, statuses[server.Name].Projection.ID().Number)
-		}
-		for _, server := range chain.Servers {
-			if level := require(server); server.State == cluster.ServerActive && level != requireNothing {
-				if err := checkMember(statuses[server.Name], latestEpoch, level); err != nil {
-					return fmt.Errorf("%s of chain %d %w", server.Name, chain.ID, err)
-				}
+	for _, server := range chain.Servers {
+		if level := require(server); server.State == cluster.ServerActive && level != requireNothing {
+			if err := checkMember(statuses[server.Name], latestEpoch, level); err != nil {
+				return fmt.Errorf("%s of chain %d %w", server.Name, chain.ID, err)
 			}
 		}
 	}
@@ -121,29 +126,16 @@ func checkRegistry(registry *etcdregistry.Client) error {
 	return nil
 }
 
-// waitForStartup is waitUntil, and also fails as soon as a child exits.
-func (c *Cluster) waitForStartup(ctx context.Context, check func() error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var exitError error
-	err := c.waitUntil(ctx, func() error {
-		if exitError = c.checkProcesses(); exitError != nil {
-			cancel()
-			return exitError
-		}
-		return check()
-	})
-	return cmp.Or(exitError, err)
-}
-
-func (c *Cluster) checkProcesses() error {
-	for _, node := range c.nodes {
-		if p := c.lookupProcess(node.Name); p != nil && !p.isRunning() {
-			path := c.LogPath(node.Name)
-			return fmt.Errorf("%s ended with %s; %s ends with:\n%s", node.Name, p.command.ProcessState, path, ReadLogTail(path, 10))
+// cancelOnExit cancels with the reason once a child has exited. It returns when ctx ends.
+func (c *Cluster) cancelOnExit(ctx context.Context, cancel context.CancelCauseFunc) {
+	for ; ctx.Err() == nil; time.Sleep(minPollInterval) {
+		for _, node := range c.nodes {
+			if p := c.lookupProcess(node.Name); p != nil && !p.isRunning() {
+				path := c.LogPath(node.Name)
+				cancel(fmt.Errorf("%s ended with %s; %s ends with:\n%s", node.Name, p.command.ProcessState, path, ReadLogTail(path, 10)))
+			}
 		}
 	}
-	return nil
 }
 
 // waitUntil polls until check returns nil. A poll queries every server, so the
@@ -166,6 +158,9 @@ func (c *Cluster) waitUntil(ctx context.Context, check func() error) error {
 		}
 		select {
 		case <-ctx.Done():
+			if cause := context.Cause(ctx); !errors.Is(cause, ctx.Err()) {
+				return cause
+			}
 			return fmt.Errorf("wait for the cluster in %s: %w: %w", c.config.Directory, ctx.Err(), lastError)
 		case <-time.After(interval):
 		}

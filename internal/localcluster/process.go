@@ -16,7 +16,7 @@ type process struct {
 
 // startProcess starts a child that appends its output to logPath and does not
 // outlive this process.
-func startProcess(arguments []string, logPath string) (*process, error) {
+func startProcess(arguments []string, logPath string, hasLowPriority bool) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -29,7 +29,11 @@ func startProcess(arguments []string, logPath string) (*process, error) {
 		// The kernel sends the parent-death signal when the forking thread exits, so
 		// this goroutine keeps its thread for as long as the child runs.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if hasLowPriority {
+			lowerThreadPriority() // The thread stays locked, so it ends with the goroutine.
+		} else {
+			defer runtime.UnlockOSThread()
+		}
 		err := p.command.Start()
 		startError <- err
 		if err == nil {

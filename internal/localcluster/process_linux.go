@@ -15,6 +15,12 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// lowerThreadPriority raises the nice value of the calling thread, which its children inherit.
+func lowerThreadPriority() {
+	const niceValue = 10
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), niceValue) // It fails if the value is already higher.
+}
+
 // findProcess returns the ID of a process that was started with the arguments
 // of command and possibly more, or zero.
 func findProcess(command []string) int {

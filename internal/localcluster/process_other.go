@@ -8,5 +8,8 @@ import "syscall"
 // there is no parent-death signal.
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
+// lowerThreadPriority needs Linux's per-thread nice values.
+func lowerThreadPriority() {}
+
 // findProcess needs Linux's /proc.
 func findProcess([]string) int { return 0 }

@@ -131,31 +131,32 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		return err
 	}
 	defer registry.Close()
-	if err := c.startStoppedNodes(c.registryNodes()); err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go c.cancelOnExit(ctx, cancel)
+	if err := c.startNewNodes(c.registryNodes()); err != nil {
 		return err
 	}
-	var clusterMap *cluster.Map
-	if err := c.waitForStartup(ctx, func() (err error) {
-		clusterMap, err = c.loadClusterMap(registry)
-		return err
-	}); err != nil {
+	if err := c.waitUntil(ctx, func() error { return checkRegistry(registry) }); err != nil {
 		return err
 	}
-	if err := c.startStoppedNodes(c.selectServers(clusterMap)); err != nil {
+	clusterMap, err := c.waitForClusterMap(ctx, registry)
+	if err != nil {
 		return err
 	}
-	if err := c.waitForStartup(ctx, func() error { return checkRegistry(registry) }); err != nil {
+	if err := c.startNewNodes(c.selectServers(clusterMap)); err != nil {
 		return err
 	}
-	if err := c.waitForChains(ctx, registry); err != nil {
+	if err := c.waitForChains(ctx); err != nil {
 		return err
 	}
 	return writeJSONFile(c.DescriptionPath(), Description{ClusterID: c.layout.ClusterID, Endpoints: c.Endpoints(), Nodes: c.Nodes()})
 }
 
-func (c *Cluster) startStoppedNodes(nodes []Node) error {
+// startNewNodes starts those of nodes that have had no process yet.
+func (c *Cluster) startNewNodes(nodes []Node) error {
 	for _, node := range nodes {
-		if node.PID == 0 {
+		if node.PID == 0 && c.lookupProcess(node.Name) == nil {
 			if err := c.Restart(node.Name); err != nil {
 				return err
 			}
@@ -164,30 +165,32 @@ func (c *Cluster) startStoppedNodes(nodes []Node) error {
 	return nil
 }
 
-// loadClusterMap initializes a new cluster's registry and returns the latest map.
-// It returns nil for a registry that has to be rebuilt, which needs the servers.
-func (c *Cluster) loadClusterMap(registry *etcdregistry.Client) (*cluster.Map, error) {
+// waitForClusterMap initializes a new cluster's registry, and returns the latest map.
+func (c *Cluster) waitForClusterMap(ctx context.Context, registry *etcdregistry.Client) (clusterMap *cluster.Map, err error) {
 	if !c.layout.IsInitialized {
-		if _, err := registry.Initialize(c.buildInitialMap(), registryTimeout); err != nil {
+		if err := c.waitUntil(ctx, func() error {
+			_, err := registry.Initialize(c.buildInitialMap(), registryTimeout)
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		c.layout.IsInitialized = true
+		if err := c.saveLayout(); err != nil {
+			return nil, err
+		}
 	}
-	if err := c.saveLayout(); err != nil {
-		return nil, err
-	}
-	clusterMap, err := registry.ReadClusterMap(registryTimeout)
-	if errors.Is(err, etcdregistry.ErrNotInitialized) {
-		return nil, nil
-	}
+	err = c.waitUntil(ctx, func() (err error) {
+		if clusterMap, err = registry.ReadClusterMap(registryTimeout); errors.Is(err, etcdregistry.ErrNotInitialized) {
+			// The rebuild reads the servers' projection stores.
+			return cmp.Or(c.startNewNodes(c.servers()), fmt.Errorf("%w; run 'chainstore admin rebuild-registry'", err))
+		}
+		return err
+	})
 	return clusterMap, err
 }
 
 // selectServers omits the servers that were declared lost, which must stay off (R10).
 func (c *Cluster) selectServers(clusterMap *cluster.Map) []Node {
-	if clusterMap == nil {
-		return c.servers()
-	}
 	return slices.DeleteFunc(slices.Clone(c.servers()), func(node Node) bool {
 		chain := clusterMap.FindChain(node.Name)
 		isLost := chain != nil && chain.FindServer(node.Name).State == cluster.ServerLost

@@ -55,7 +55,8 @@ func checkDevFails(t *testing.T, expected string, arguments ...string) {
 // checkExited accepts a zombie, which a container's init process may never reap.
 func checkExited(pid int) error {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err == nil && !(strings.Contains(string(status), "State:\tZ") && strings.Contains(string(status), "Threads:\t1\n")) {
+	isZombie := strings.Contains(string(status), "State:\tZ") && strings.Contains(string(status), "Threads:\t1\n")
+	if err == nil && !isZombie {
 		return fmt.Errorf("process %d is running", pid)
 	}
 	return nil

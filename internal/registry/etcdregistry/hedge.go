@@ -1,6 +1,7 @@
 package etcdregistry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -11,10 +12,13 @@ import (
 )
 
 const (
-	// hedgeDelay is how long an attempt runs alone in the first round over the endpoints.
-	hedgeDelay = 50 * time.Millisecond
-	// retryDelay separates later attempts, which wait for an election or a restart.
-	retryDelay = 150 * time.Millisecond
+	// The delay before a second attempt is latencyFactor times the recent latency,
+	// within these bounds. It doubles for each further attempt. A slow registry
+	// therefore gets fewer duplicates, not more.
+	minHedgeDelay, maxHedgeDelay = 50 * time.Millisecond, 600 * time.Millisecond
+	latencyFactor                = 3
+	// retryDelay follows a failure once every endpoint has been tried.
+	retryDelay = 100 * time.Millisecond
 )
 
 // callHedged returns the first successful response of call, which must be safe
@@ -29,6 +33,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 ) (response Response, attemptCount int, err error) {
 	type result struct {
 		endpointIndex int
+		latency       time.Duration
 		response      Response
 		err           error
 	}
@@ -36,41 +41,51 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	defer cancel()
 	results := make(chan result)
 	firstIndex := int(c.preferredIndex.Load())
+	hedgeDelay := max(minHedgeDelay, latencyFactor*time.Duration(c.recentLatency.Load()))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	lastError := context.DeadlineExceeded
+	var lastError error
 	for {
 		select {
 		case <-timer.C:
 			index := (firstIndex + attemptCount) % len(c.endpoints)
 			go func() {
+				startTime := time.Now()
 				response, err := call(ctx, c.endpoints[index].conn)
 				select {
-				case results <- result{index, response, err}:
+				case results <- result{index, time.Since(startTime), response, err}:
 				case <-ctx.Done():
 				}
 			}()
-			if attemptCount++; attemptCount < len(c.endpoints) {
-				timer.Reset(hedgeDelay)
-			} else {
-				timer.Reset(retryDelay)
-			}
+			attemptCount++
+			timer.Reset(hedgeDelay)
+			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
 		case result := <-results:
 			if result.err == nil {
 				c.preferredIndex.Store(int64(result.endpointIndex))
+				c.recordLatency(result.latency)
 				return result.response, attemptCount, nil
 			}
 			lastError = fmt.Errorf("node %s: %w", c.endpoints[result.endpointIndex].name, result.err)
-			if isPermanent(result.err) {
+			switch {
+			case isPermanent(result.err):
 				return response, attemptCount, lastError
-			}
-			if attemptCount < len(c.endpoints) {
+			case attemptCount < len(c.endpoints):
 				timer.Reset(0)
+			default:
+				timer.Reset(retryDelay)
 			}
 		case <-ctx.Done():
-			return response, attemptCount, fmt.Errorf("no answer from a quorum within %s: %w", timeout, lastError)
+			c.recordLatency(timeout)
+			return response, attemptCount, fmt.Errorf("no answer from a quorum within %s: %w", timeout, cmp.Or(lastError, ctx.Err()))
 		}
 	}
+}
+
+// recordLatency updates the moving average. Concurrent calls may lose a sample.
+func (c *Client) recordLatency(latency time.Duration) {
+	average := (time.Duration(c.recentLatency.Load()) + latency) / 2
+	c.recentLatency.Store(int64(min(average, maxHedgeDelay/latencyFactor)))
 }
 
 // isPermanent reports whether every node would reject the request.

@@ -49,6 +49,8 @@ type Client struct {
 	endpoints []endpoint
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
+	// recentLatency is a time.Duration: the moving average of recent attempts.
+	recentLatency atomic.Int64
 }
 
 var _ registry.Registry = (*Client)(nil)

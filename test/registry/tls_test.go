@@ -1,0 +1,52 @@
+package registry_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+)
+
+func requestVersion(address string, tlsConfig *tls.Config) (statusCode int, err error) {
+	client := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
+	response, err := client.Get("https://" + address + "/version")
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}
+
+func TestEveryRegistryListenerRequiresMemberCertificate(t *testing.T) {
+	t.Parallel()
+	local := clustertest.Start(t, localcluster.Config{Chains: 1, Secure: true})
+	foreign := issueCredentials(t, t.TempDir(), "foreign").ClientTLS()
+	foreign.RootCAs = local.ClientConfig().TLS.RootCAs
+	checkListener := func(address string, expectedStatus int) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if actual, err := requestVersion(address, local.RegistryConfig().TLS); actual != expectedStatus {
+				return fmt.Errorf("%s answered a member with status %d, error %w; expected %d", address, actual, err, expectedStatus)
+			}
+			return nil
+		})
+		for name, tlsConfig := range map[string]*tls.Config{"no": local.ClientConfig().TLS, "a foreign": foreign} {
+			if actual, err := requestVersion(address, tlsConfig); err == nil {
+				t.Errorf("%s answered %s certificate with status %d, expected a failed handshake", address, name, actual)
+			}
+		}
+	}
+	node := local.Nodes()[3]
+	checkListener(node.Address, http.StatusOK)
+	checkListener(node.PeerAddress, http.StatusOK)
+
+	// Without the others, the node answers probes and does not start etcd.
+	for _, name := range registryNames {
+		requireNoError(t, local.Kill(name))
+	}
+	requireNoError(t, local.Restart(node.Name))
+	checkListener(node.PeerAddress, http.StatusServiceUnavailable)
+}
