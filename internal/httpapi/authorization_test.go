@@ -139,6 +139,15 @@ func TestNamesAreNeverRewritten(t *testing.T) {
 	}
 }
 
+func TestColonGuardIsAcceptedOnlyInReads(t *testing.T) {
+	server := startServer(t, newAdmissionHandler())
+	if actual, expected := sendRequest(t, server, "GET", "/v1/objects/a/./15:04/b", nil), "a/15:04/b"; string(actual.body) != expected {
+		t.Errorf("name = %q, expected %q", actual.body, expected)
+	}
+	expectStatus(t, "PUT", sendRequest(t, server, "PUT", "/v1/objects/a/./15:04/b", nil), http.StatusBadRequest)
+	expectStatus(t, "two dots", sendRequest(t, server, "GET", "/v1/objects/a/../15:04", nil), http.StatusBadRequest)
+}
+
 func TestWrongMethodListsAllowedOnes(t *testing.T) {
 	server := startServer(t, newAdmissionHandler())
 	for path, expected := range map[string]string{"/v1/objects/a": "GET, HEAD, PUT", "/v1/append/a": "POST", "/metrics": "GET, HEAD"} {

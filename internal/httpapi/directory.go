@@ -18,11 +18,17 @@ import (
 
 const htmlContentType = "text/html; charset=utf-8"
 
+type indexedDirectory struct {
+	name string
+	// linkBase precedes each link. Without it links are relative, and so work behind a proxy.
+	linkBase string
+}
+
 // indexFormat renders a directory index as a stream.
 type indexFormat struct {
 	contentType       string
-	writeStart        func(w io.Writer, directory string) error
-	writeEntry        func(w io.Writer, directory string, entry client.Object) error
+	writeStart        func(w io.Writer, directory indexedDirectory) error
+	writeEntry        func(w io.Writer, directory indexedDirectory, entry client.Object) error
 	separator, ending string
 }
 
@@ -55,9 +61,16 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	x.header.Set("Content-Security-Policy", pagePolicy)
 	x.header.Set("Vary", "Accept")
 
+	directory := indexedDirectory{name: x.name}
+	if requested := x.request.URL.Path; strings.Contains(requested, "/./") {
+		// See colonGuardPattern. rclone silently drops a link that does not resolve
+		// to the path that it requested, and only an encoded dot survives resolution.
+		directory.linkBase = strings.ReplaceAll(escapePath(requested), "/./", "/%2E/")
+	}
+
 	// A failure within the first buffer still gets a status code.
 	body := bufio.NewWriterSize(x, requestBytes)
-	if err := format.writeStart(body, x.name); err != nil {
+	if err := format.writeStart(body, directory); err != nil {
 		return err
 	}
 	isEmpty := true
@@ -69,7 +82,7 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 			body.WriteString(format.separator) //nolint:errcheck // A bufio.Writer repeats its error on the next write.
 		}
 		isEmpty = false
-		if err := format.writeEntry(body, x.name, entry); err != nil {
+		if err := format.writeEntry(body, directory, entry); err != nil {
 			return err
 		}
 	}
@@ -111,17 +124,17 @@ tr > :nth-child(2) { text-align: right }
 <tr><th>Name<th>Bytes<th>Created (UTC)
 `
 
-func writeHTMLStart(w io.Writer, directory string) error {
-	_, err := fmt.Fprintf(w, htmlStart, html.EscapeString(directory))
-	if err == nil && directory != "" {
+func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
+	_, err := fmt.Fprintf(w, htmlStart, html.EscapeString(directory.name))
+	if err == nil && directory.name != "" {
 		_, err = io.WriteString(w, "<tr><td><a href=\"../\">../</a>\n")
 	}
 	return err
 }
 
-func writeHTMLEntry(w io.Writer, directory string, entry client.Object) error {
-	name := strings.TrimPrefix(entry.Name, directory)
-	link := escapePath(name)
+func writeHTMLEntry(w io.Writer, directory indexedDirectory, entry client.Object) error {
+	name := strings.TrimPrefix(entry.Name, directory.name)
+	link := directory.linkBase + escapePath(name)
 	if strings.HasPrefix(link, "http") {
 		// fsspec takes such a link for an absolute URL and drops it from the listing.
 		link = "%68" + link[1:]
@@ -134,12 +147,12 @@ func writeHTMLEntry(w io.Writer, directory string, entry client.Object) error {
 	return err
 }
 
-func writeJSONStart(w io.Writer, _ string) error {
+func writeJSONStart(w io.Writer, _ indexedDirectory) error {
 	_, err := io.WriteString(w, `{"entries":[`)
 	return err
 }
 
-func writeJSONEntry(w io.Writer, _ string, entry client.Object) error {
+func writeJSONEntry(w io.Writer, _ indexedDirectory, entry client.Object) error {
 	var value any = entry
 	if entry.IsDirectory() {
 		value = map[string]string{"name": entry.Name}

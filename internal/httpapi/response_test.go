@@ -177,7 +177,7 @@ func TestIndexLinksAreRelativeAndInert(t *testing.T) {
 		"http.log":     `<a href="%68ttp.log">http.log</a>`,
 	} {
 		var actual strings.Builder
-		if err := writeHTMLEntry(&actual, "d/", client.Object{Name: "d/" + name}); err != nil || !strings.Contains(actual.String(), expected) {
+		if err := writeHTMLEntry(&actual, indexedDirectory{name: "d/"}, client.Object{Name: "d/" + name}); err != nil || !strings.Contains(actual.String(), expected) {
 			t.Errorf("entry %q = %q, %v; expected it to contain %q", name, actual.String(), err, expected)
 		}
 	}

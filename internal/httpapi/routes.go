@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -56,6 +57,11 @@ var apiRoutes = []route{
 	{"health", http.MethodGet, "/healthz", targetNone, "", (*handler).serveHealth},
 }
 
+// colonGuardPattern matches the "./" that RFC 3986, 4.2 puts before a relative path
+// with a colon in its first segment. rclone sends it unresolved, so without this one
+// exception it could not read a name such as "15:04.tif".
+var colonGuardPattern = regexp.MustCompile(`/\.(/[^/]*:)`)
+
 // dispatchRequest routes, checks and serves one request.
 func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 	route, err := findRoute(h.routes, x)
@@ -71,6 +77,9 @@ func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 // findRoute returns the route of x's request and sets x.name.
 func findRoute(routes []route, x *exchange) (*route, error) {
 	method, path := x.request.Method, x.request.URL.Path
+	if (method == http.MethodGet || method == http.MethodHead) && strings.Contains(path, "/./") {
+		path = colonGuardPattern.ReplaceAllString(path, "$1")
+	}
 	var allowedMethods []string
 	for index := range routes {
 		route := &routes[index]

@@ -1,0 +1,154 @@
+//go:build tools
+
+// Package tools_test runs the recipes of docs/tools.md against clusters of real
+// processes. It needs the programs that .ci/install-tools installs.
+package tools_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+
+	"github.com/rivenmoor/chainstore/internal/access"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/test/http/gateway"
+)
+
+// fewRetries makes rclone report a permanent failure sooner.
+var fewRetries = []string{"RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=2"}
+
+func TestOpenCluster(t *testing.T) {
+	f := createFixture(t)
+	recipes, _ := loadRecipes(t, f)
+	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
+	f.upload(t, cluster)
+
+	t.Run("healthy", func(t *testing.T) { expectSuccess(t, recipes, "URL="+cluster.URL) })
+	t.Run("fsspec listing", func(t *testing.T) { testListing(t, f, cluster) })
+	t.Run("refused", func(t *testing.T) { runWithFaults(t, recipes, refuseResponse, cluster) })
+	t.Run("cut off", func(t *testing.T) { runWithFaults(t, recipes, cutOffResponse, cluster) })
+	t.Run("tails killed", func(t *testing.T) { testKilledTails(t, recipes, cluster) })
+}
+
+func TestSecureCluster(t *testing.T) {
+	f := createFixture(t)
+	_, recipes := loadRecipes(t, f)
+	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1, Secure: true})
+	f.upload(t, cluster)
+	listVariables := func(scope string) []string {
+		token, _ := cluster.IssueToken(t, access.RoleRead, scope)
+		tokenFile := filepath.Join(t.TempDir(), "token")
+		if err := os.WriteFile(tokenFile, []byte(token+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return append([]string{"URL=" + cluster.URL, "CA_FILE=" + cluster.CAFile(), "TOKEN_FILE=" + tokenFile}, fewRetries...)
+	}
+
+	expectSuccess(t, recipes, listVariables("lab1")...)
+	for _, recipe := range recipes {
+		if recipe.run(t, listVariables("lab")...) == nil {
+			t.Errorf("%s succeeded with a token of another scope", recipe.tool)
+		}
+	}
+}
+
+func expectSuccess(t *testing.T, recipes []recipe, variables ...string) {
+	t.Helper()
+	for _, recipe := range recipes {
+		if err := recipe.run(t, variables...); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func testListing(t *testing.T, f fixture, cluster *gateway.Cluster) {
+	var expected []string
+	for name, content := range f.run {
+		expected = append(expected, fmt.Sprintf("%s\t%d\n", name, len(content)))
+	}
+	slices.Sort(expected)
+	output := runProgram(t, nil, findCondaProgram(t, "python"), "testdata/list_directory.py", cluster.URL+"/v1/objects/"+strings.TrimSuffix(runPrefix, "/"))
+	if actual := slices.Sorted(strings.Lines(string(output))); !slices.Equal(actual, expected) {
+		t.Errorf("objects = %q, expected %q", actual, expected)
+	}
+}
+
+// testKilledTails kills the tails while every tool runs in a loop.
+func testKilledTails(t *testing.T, recipes []recipe, cluster *gateway.Cluster) {
+	var isKilled atomic.Bool
+	var warmedUp, loops sync.WaitGroup
+	for _, recipe := range recipes {
+		warmedUp.Add(1)
+		loops.Go(func() {
+			for runCount, isLast := 0, false; !isLast; runCount++ {
+				isLast = isKilled.Load()
+				if err := recipe.run(t, "URL="+cluster.URL); err != nil {
+					t.Logf("a failure is allowed during the fail-over: %v", err)
+				}
+				if runCount == 0 {
+					warmedUp.Done()
+				}
+			}
+		})
+	}
+	warmedUp.Wait()
+	func() {
+		defer loops.Wait()
+		defer isKilled.Store(true)
+		cluster.KillTails(t)
+	}()
+	expectSuccess(t, recipes, "URL="+cluster.URL)
+}
+
+// refuseResponse and cutOffResponse imitate the two ways in which a server reports trouble.
+func refuseResponse(response *http.Response) {
+	response.StatusCode, response.Header, response.ContentLength = http.StatusServiceUnavailable, http.Header{}, -1
+	response.Body = io.NopCloser(strings.NewReader(`{"error":"unavailable","message":"injected"}`))
+}
+
+func cutOffResponse(response *http.Response) {
+	keptBytes := min(response.ContentLength/2, 1<<20)
+	if response.Request.Method == http.MethodGet {
+		response.Body = io.NopCloser(io.MultiReader(io.LimitReader(response.Body, keptBytes), iotest.ErrReader(errors.New("injected"))))
+	}
+}
+
+// runWithFaults runs each recipe through a proxy that damages every response for
+// reads.bam and for one zarr chunk.
+func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Response), cluster *gateway.Cluster) {
+	target, err := url.Parse(cluster.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) },
+		ModifyResponse: func(response *http.Response) error {
+			if path := response.Request.URL.Path; strings.HasSuffix(path, "/reads.bam") || strings.HasSuffix(path, "/chunked/c/1/1") {
+				damageResponse(response)
+			}
+			return nil
+		},
+		FlushInterval: -1,
+		ErrorLog:      log.New(io.Discard, "", 0),
+	})
+	defer proxy.Close()
+	for _, recipe := range recipes {
+		// A tool that resumes after each cut may still succeed; run then checks its output.
+		if err := recipe.run(t, append([]string{"URL=" + proxy.URL}, fewRetries...)...); err != nil {
+			t.Logf("failed as expected: %.200v", err)
+		}
+	}
+}
