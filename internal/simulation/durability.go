@@ -44,8 +44,7 @@ func visitSegments(disks *memory.FileSystem, visit func(path string, log cluster
 		if _, err := fmt.Sscanf(name, "%d-%x/%x-", &log.Number, &log.Checksum, &start); err != nil {
 			panic(fmt.Sprintf("segment path %s: %v", path, err))
 		}
-		// A power loss may cut off only the padding of the last batch.
-		visit(path, log, start, append(slices.Clip(data), make([]byte, -len(data)&(batch.Alignment-1))...))
+		visit(path, log, start, data)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
@@ -32,10 +33,14 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	stopWorkload()
 	err = errors.Join(err, s.waitUntil(convergenceTimeout, s.checkWorkersEnded))
 	if err == nil {
+		s.remountDisks()
 		err = s.waitUntil(convergenceTimeout, s.checkConvergence)
 	}
-	if s.registry.hasForked {
-		return s.checkForkAlarm(err)
+	// Conflicting histories stop a chain, but must raise an alarm (R16).
+	if s.registry.hasForked && slices.ContainsFunc(s.machines, isHalted) {
+		s.counters["registry: fork raised an alarm"]++
+		s.registry.hasStoppedChain = true
+		return nil
 	}
 	if err != nil {
 		return err
@@ -82,18 +87,20 @@ func (s *simulation) checkWorkersEnded() error {
 	return nil
 }
 
-// checkForkAlarm accepts a failure to recover from conflicting histories if a server reports them (R16).
-func (s *simulation) checkForkAlarm(recoveryErr error) error {
+func isHalted(m *machine) bool {
+	return m.server != nil && slices.ContainsFunc(m.server.Status().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "halted") })
+}
+
+// remountDisks does what an operator does about a disk that was unreadable when
+// its server started, and is therefore reported missing: restart that server.
+func (s *simulation) remountDisks() {
 	for _, m := range s.machines {
-		if m.server != nil && slices.ContainsFunc(m.server.Status().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "halted") }) {
-			s.counters["registry: fork raised an alarm"]++
-			return nil
+		if m.server != nil && slices.ContainsFunc(m.server.Status().Disks, func(disk protocol.DiskStatus) bool { return disk.State == protocol.DiskMissing }) {
+			s.counters["recovery: restart for a missing disk"]++
+			s.killServer(m)
+			s.startServer(m)
 		}
 	}
-	if recoveryErr != nil {
-		return fmt.Errorf("R16: history forked, and no server raised an alarm: %w", recoveryErr)
-	}
-	return nil
 }
 
 // checkConvergence returns nil if every chain is back to full members with complete replicas and final seals.

@@ -25,12 +25,12 @@ type registryStore struct {
 	// lossProbability is the chance that a request is delayed beyond its timeout or loses its reply.
 	lossProbability float64
 
-	// clusterMap and histories hold everything that was ever committed, despite rollbacks.
+	// clusterMap and histories hold what was committed. Only a fork, not a rollback, shortens a history.
 	clusterMap *cluster.Map
 	histories  map[uint32][]*cluster.Projection
-	// hasForked is true once a number was committed again with another value, after which
-	// a chain may stop. mayBreakFencing is true if a rollback voided P4 (R16).
-	hasForked, mayBreakFencing bool
+	// hasForked is true once a number was committed again with another value, and hasStoppedChain
+	// if that halted a server. mayBreakFencing is true if a rollback voided P4 (R16).
+	hasForked, hasStoppedChain, mayBreakFencing bool
 }
 
 func newRegistryStore(s *simulation, clusterMap *cluster.Map) *registryStore {
@@ -100,12 +100,14 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 	s.tracef("registry commits chain %d epoch %v: members %s seals %v: %s", next.Chain, next.ID(), formatMembers(next), next.Seals, next.Reason)
 	projections := r.histories[next.Chain]
 	switch {
-	case r.hasForked:
 	case next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded):
 		s.counters["registry: projection restored"]++
 	case next.Epoch <= uint64(len(projections)):
 		s.counters["registry: history forked"]++
 		r.hasForked, r.mayBreakFencing = true, true
+		r.histories[next.Chain] = append(projections[:next.Epoch-1], next)
+	case r.hasForked:
+		r.histories[next.Chain] = append(projections, next)
 	default:
 		if err := s.checkProjection(next); err != nil {
 			return err

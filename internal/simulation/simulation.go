@@ -175,7 +175,7 @@ func (s *simulation) checkHistory(isComplete bool) error {
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
 		case violation.Promise == "P4" && s.registry.mayBreakFencing:
-		case violation.Promise == "P5" && s.registry.hasForked:
+		case violation.Promise == "P5" && s.registry.hasStoppedChain:
 		default:
 			reported.Violations = append(reported.Violations, violation)
 		}

@@ -20,6 +20,8 @@ func (n *node) visitDurable(path string, visit func(path string, data []byte)) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(n.durableEntries)) {
-		n.durableEntries[name].visitDurable(path+"/"+name, visit)
+		if child := n.durableEntries[name]; child == n.entries[name] {
+			child.visitDurable(path+"/"+name, visit)
+		}
 	}
 }
