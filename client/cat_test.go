@@ -131,7 +131,7 @@ func TestListingsIncludeChainThatWasAdded(t *testing.T) {
 func TestListingsFailIfChainIsUnreadable(t *testing.T) {
 	runMock(t, 3, func(m *mockCluster, c *Client) {
 		m.appendText(c, "camera", "frame")
-		m.chains[m.rankChains("camera")[2]].servers[2].kill()
+		m.chains[m.rankChains()[2]].servers[2].kill()
 		files, err := collectValues(c.ListFiles(t.Context(), "camera"))
 		expectCode(t, err, ErrUnavailable)
 		blobs, err := collectValues(c.Cat(t.Context(), "camera"))

@@ -150,8 +150,9 @@ func (m *mockCluster) requireSuccess(err error) {
 	}
 }
 
-func (m *mockCluster) rankChains(prefix string) (ranking []int) {
-	for _, id := range placement.Rank(m.clusterMap.Chains, []byte(prefix)) {
+// rankChains returns the ranking of the prefix "camera".
+func (m *mockCluster) rankChains() (ranking []int) {
+	for _, id := range placement.Rank(m.clusterMap.Chains, []byte("camera")) {
 		ranking = append(ranking, int(id))
 	}
 	return ranking
@@ -338,10 +339,10 @@ func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
 	return transport.EncodeJSON(protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}), nil
 }
 
-// interceptType returns an intercept function that calls action for one request type.
-func interceptType(requestType protocol.Type, action func() error) func(protocol.Type) error {
-	return func(actual protocol.Type) error {
-		if actual != requestType {
+// interceptWrites returns an intercept function that calls action for each write.
+func interceptWrites(action func() error) func(protocol.Type) error {
+	return func(requestType protocol.Type) error {
+		if requestType != protocol.TypeWrite {
 			return nil
 		}
 		return action()

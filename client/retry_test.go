@@ -31,7 +31,7 @@ func TestIdleClientKeepsOneConnectionAndOneTask(t *testing.T) {
 		if connections, tasks := m.countConnections(), m.process.taskCount; connections != 1 || tasks != 2 {
 			t.Errorf("connections=%d tasks=%d, expected 1 and 2", connections, tasks)
 		}
-		for index, write := range m.chains[m.rankChains("camera")[0]].writes {
+		for index, write := range m.chains[m.rankChains()[0]].writes {
 			if write.IsRetry || write.Request.Sequence != uint64(index+1) || write.Acknowledged != uint64(index) {
 				t.Errorf("write %d = %+v, expected a first attempt that acknowledges its predecessor", index, write)
 			}
@@ -115,8 +115,8 @@ func TestAppendResumesAfterHeadFailure(t *testing.T) {
 
 func TestPinnedAppendWaitsWithoutResending(t *testing.T) {
 	runMock(t, 3, func(m *mockCluster, c *Client) {
-		expected := m.rankChains("camera")[0]
-		m.chains[expected].intercept = interceptType(protocol.TypeWrite, func() error { m.scheduler.Sleep(2 * time.Second); return nil })
+		expected := m.rankChains()[0]
+		m.chains[expected].intercept = interceptWrites(func() error { m.scheduler.Sleep(2 * time.Second); return nil })
 		if actual, _ := m.appendText(c, "camera", "frame", Pinned()); actual != expected || len(m.chains[expected].writes) != 1 {
 			t.Errorf("chain=%d writes=%d, expected chain %d and 1 write", actual, len(m.chains[expected].writes), expected)
 		}
@@ -126,7 +126,7 @@ func TestPinnedAppendWaitsWithoutResending(t *testing.T) {
 func TestAppendMovesAndReturns(t *testing.T) {
 	refuseWrites := func(code Code) func(*mockCluster, int) {
 		return func(m *mockCluster, chain int) {
-			m.chains[chain].intercept = interceptType(protocol.TypeWrite, func() error { return protocol.Errorf(code, "injected") })
+			m.chains[chain].intercept = interceptWrites(func() error { return protocol.Errorf(code, "injected") })
 		}
 	}
 	testCases := []struct {
@@ -142,7 +142,7 @@ func TestAppendMovesAndReturns(t *testing.T) {
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			runMock(t, 3, func(m *mockCluster, c *Client) {
-				ranking := m.rankChains("camera")
+				ranking := m.rankChains()
 				m.appendText(c, "camera", "before")
 				testCase.fail(m, ranking[0])
 				for index, limit := range []time.Duration{110 * time.Millisecond, 5 * time.Millisecond} {
@@ -174,9 +174,9 @@ func TestAppendMovesAndReturns(t *testing.T) {
 
 func TestFirstReceiptWins(t *testing.T) {
 	runMock(t, 2, func(m *mockCluster, c *Client) {
-		ranking := m.rankChains("camera")
+		ranking := m.rankChains()
 		for rank, delay := range []time.Duration{150 * time.Millisecond, time.Second} {
-			m.chains[ranking[rank]].intercept = interceptType(protocol.TypeWrite, func() error { m.scheduler.Sleep(delay); return nil })
+			m.chains[ranking[rank]].intercept = interceptWrites(func() error { m.scheduler.Sleep(delay); return nil })
 		}
 		actual, latency := m.appendText(c, "camera", "frame")
 		if actual != ranking[0] || latency > 160*time.Millisecond || len(m.chains[ranking[1]].writes) != 1 {
@@ -189,7 +189,7 @@ func TestSaturationCausesFewDuplicates(t *testing.T) {
 	runMock(t, 8, func(m *mockCluster, c *Client) {
 		const appendCount = 200
 		for _, chain := range m.chains {
-			chain.intercept = interceptType(protocol.TypeWrite, func() error {
+			chain.intercept = interceptWrites(func() error {
 				m.scheduler.Sleep(m.scheduler.DrawDuration(200*time.Millisecond, 600*time.Millisecond))
 				return nil
 			})
@@ -221,7 +221,7 @@ func TestAllConcurrentAppendsLeaveStalledChain(t *testing.T) {
 
 func TestAppendPrefersThreeMembers(t *testing.T) {
 	runMock(t, 3, func(m *mockCluster, c *Client) {
-		ranking := m.rankChains("camera")
+		ranking := m.rankChains()
 		expectChain := func(rank int) {
 			var actual int
 			for range 5 {
@@ -263,7 +263,7 @@ func TestFinalErrorReportsAmbiguity(t *testing.T) {
 				runMock(t, chainCount, func(m *mockCluster, c *Client) {
 					attemptCount := 0
 					for _, chain := range m.chains {
-						chain.intercept = interceptType(protocol.TypeWrite, func() error {
+						chain.intercept = interceptWrites(func() error {
 							attemptCount++
 							return protocol.Errorf(testCase.refusals[min(attemptCount, len(testCase.refusals))-1], "injected")
 						})

@@ -138,12 +138,24 @@ func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
 	return blob, nil
 }
 
+type storedBlob struct {
+	blob   *buffer.Buffer
+	extent manifest.Extent
+}
+
 // storeBlobs appends the content and its index blobs, and returns the root of their tree.
 func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.Extent, error) {
-		return u.appendBlob(ctx, buffer.Copy(encoded))
+		blob := buffer.Copy(encoded)
+		defer blob.Release()
+		return u.appendBlob(ctx, blob)
 	}}
-	appends := newPipeline(ctx, u.client.runtime, min(u.bufferBytes/u.selectBlobBytes(), maxUploadDepth), builder.Add)
+	appends := newPipeline(ctx, u.client.runtime, min(u.bufferBytes/u.selectBlobBytes(), maxUploadDepth), func(stored storedBlob) error {
+		// A buffer that another task released would stay in that processor's private
+		// slot of the pool, which nearly doubles the memory of a long upload.
+		stored.blob.Release()
+		return builder.Add(stored.extent)
+	})
 	defer appends.close()
 	for {
 		blob, err := u.readBlob(ctx)
@@ -153,7 +165,11 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		if blob == nil {
 			break
 		}
-		if err := appends.submit(func(ctx context.Context) (manifest.Extent, error) { return u.appendBlob(ctx, blob) }); err != nil {
+		err = appends.submit(func(ctx context.Context) (storedBlob, error) {
+			extent, err := u.appendBlob(ctx, blob)
+			return storedBlob{blob, extent}, err
+		})
+		if err != nil {
 			return manifest.Node{}, err
 		}
 	}
@@ -163,9 +179,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	return builder.Finish()
 }
 
-// appendBlob stores and releases blob.
 func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer) (manifest.Extent, error) {
-	defer blob.Release()
 	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: u.name}, blob, appendOptions{})
 	if err != nil {
 		return manifest.Extent{}, err

@@ -185,7 +185,7 @@ func (r *writeRequest) describe() (protocol.Type, *buffer.Buffer, int) {
 func (r *writeRequest) encode(epoch cluster.EpochID, isRetry bool) []byte {
 	// Another client may have sent the same key before.
 	r.Epoch, r.IsRetry = epoch, isRetry || r.Key != protocol.Digest{}
-	return r.WriteRequest.Append(r.encoding[:0])
+	return r.Append(r.encoding[:0])
 }
 
 func (r *writeRequest) accept(body *buffer.Buffer) error {
