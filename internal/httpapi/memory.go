@@ -8,7 +8,7 @@ import (
 
 const (
 	// memoryLimitBytes bounds the buffers of all requests together.
-	memoryLimitBytes = 1 << 30
+	memoryLimitBytes = 512 << 20
 	// requestBytes is the charge for any admitted request. It covers a small body.
 	requestBytes = 64 << 10
 	// A request above smallRequestBytes cannot take the last quarter of the budget,
@@ -16,9 +16,10 @@ const (
 	smallRequestBytes = 256 << 10
 
 	// The Nth concurrent stream buffers maxWindowBytes/N, or minWindowBytes if that is
-	// more. A lone stream runs at full speed, and several hundred fit in the budget.
+	// more or a quarter of the budget is in use. So a lone stream runs at full speed,
+	// and over 250 fit in the budget.
 	minWindowBytes = 1 << 20
-	maxWindowBytes = 96 << 20
+	maxWindowBytes = 48 << 20
 )
 
 // memoryBudget bounds the buffers of concurrent requests. It never waits: a caller
@@ -71,8 +72,8 @@ func (l *memoryLease) acquireWindow(transferBytes int64) (windowBytes int, err e
 	if l.isStream = transferBytes > minWindowBytes; l.isStream {
 		l.budget.mutex.Lock()
 		l.budget.streamCount++
-		freeBytes := l.budget.bulkLimitBytes - l.budget.usedBytes
-		shareBytes = max(shareBytes, min(maxWindowBytes/l.budget.streamCount, freeBytes/2))
+		spareBytes := l.budget.limitBytes/4 - l.budget.usedBytes
+		shareBytes = max(shareBytes, min(maxWindowBytes/l.budget.streamCount, spareBytes))
 		l.budget.mutex.Unlock()
 	}
 	return int(shareBytes), l.growTo(min(shareBytes, transferBytes))

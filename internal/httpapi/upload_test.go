@@ -138,8 +138,8 @@ func TestBulkTransfersLeaveRoomForSmallRequests(t *testing.T) {
 		}
 		totalBytes += windowBytes
 	}
-	if len(leases) < 300 || totalBytes > memoryLimitBytes {
-		t.Errorf("%d streams got %d bytes, expected at least 300 within %d", len(leases), totalBytes, memoryLimitBytes)
+	if len(leases) < 250 || totalBytes > memoryLimitBytes {
+		t.Errorf("%d streams got %d bytes, expected at least 250 within %d", len(leases), totalBytes, memoryLimitBytes)
 	}
 
 	refused := readResponse(t, sendRaw(t, server, formatUploadHead(4<<20)+strings.Repeat("x", 2*requestBytes)))
