@@ -193,7 +193,7 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 	for range 4 {
 		expected.addLog(60, 5)
 	}
-	store := openStore(t, config, nil)
+	store := openStore(t, config)
 	if _, err := storage.Open(config); !errors.Is(err, filesystem.ErrLocked) {
 		t.Errorf("second Open = %v, expected %v", err, filesystem.ErrLocked)
 	}
@@ -229,7 +229,7 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 				}
 			}
 		}
-		store = openStore(t, config, nil)
+		store = openStore(t, config)
 		// Damage that recovery does not read fails a lookup, which starts a rebuild.
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 			err := expected.compare(store)
@@ -246,11 +246,11 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 	}
 }
 
-func openStore(t testing.TB, config storage.Config, finalLengths map[cluster.EpochID]uint64) *storage.Store {
+func openStore(t testing.TB, config storage.Config) *storage.Store {
 	t.Helper()
 	store, err := storage.Open(config)
 	if err == nil {
-		err = store.Recover(finalLengths)
+		err = store.Recover(nil)
 	}
 	if err != nil {
 		t.Fatal(err)

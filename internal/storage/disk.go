@@ -17,13 +17,13 @@ import (
 const (
 	ballastName = "ballast"
 	probeName   = "probe"
-	// hangTimeout is how long a write and its sync may take before the disk has failed.
-	hangTimeout = 10 * time.Second
 	// A disk is measured every activeInterval while it is written, full or failing.
 	activeInterval = 250 * time.Millisecond
 	idleInterval   = 5 * time.Second
-	// probeInterval is the time between probes of a failed disk.
-	probeInterval = 2 * time.Second
+	// A disk has hung if no write ends in hangTickCount intervals, and a failing one is
+	// probed every probeTickCount. Unlike a clock, a count ignores a paused process.
+	hangTickCount  = 40
+	probeTickCount = 8
 )
 
 // disk is one data directory. With a reserve of R bytes, it is full below 2R of
@@ -42,9 +42,8 @@ type disk struct {
 	ballastLock, probeLock platform.Lock
 
 	space filesystem.Space
-	// writeCount writes are in progress, and none has ended since lastProgress.
-	writeCount   int
-	lastProgress time.Time
+	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
+	writeCount, stalledTickCount int
 	// failureCount is the number of consecutive failed writes.
 	failureCount     int
 	isActive         bool
@@ -139,9 +138,7 @@ func (s *Store) selectDisk(accept func(*disk) bool) (selected *disk) {
 // trackWrite runs a write of sizeBytes to d and updates the disk's state from the result.
 func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error {
 	s.withMutex(func() {
-		if d.writeCount++; d.writeCount == 1 {
-			d.lastProgress = s.runtime.Now()
-		}
+		d.writeCount++
 		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
 		if !d.isActive {
 			d.isActive = true
@@ -151,7 +148,7 @@ func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error 
 	err := write()
 	s.withMutex(func() {
 		d.writeCount--
-		d.lastProgress, d.isHung = s.runtime.Now(), false
+		d.stalledTickCount, d.isHung = 0, false
 		switch {
 		case err == nil:
 			d.failureCount = 0
@@ -207,30 +204,28 @@ func (s *Store) applyDiskChange(d *disk) {
 
 // monitorDisk measures d's space, detects hung writes and probes a failing disk.
 func (s *Store) monitorDisk(d *disk) {
-	var lastProbe time.Time
-	for {
-		var isDone, isIdle, needsProbe bool
+	for tickCount := 0; ; tickCount++ {
+		var isIdle bool
 		s.withMutex(func() {
-			if d.writeCount > 0 && s.runtime.Now().Sub(d.lastProgress) > hangTimeout {
-				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTimeout))
+			if d.writeCount > 0 {
+				d.stalledTickCount++
+			}
+			if d.stalledTickCount > hangTickCount && !d.isHung {
+				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTickCount*activeInterval))
 				d.isHung = d.isFailed
 				s.changed.Broadcast()
 			}
-			needsProbe = (d.isFailed || d.failureCount > 0) && d.writeCount == 0
-			isDone, isIdle = s.isClosed || d.IsLost, !d.isActive && d.writeCount == 0 && !needsProbe && !s.isFull(d)
-			d.isActive = false
+			isFailing := d.isFailed || d.failureCount > 0
+			if isFailing && d.writeCount == 0 && tickCount%probeTickCount == 0 {
+				s.startTask(func() { _ = s.probeDisk(d) }) // trackWrite records the result.
+			}
+			isIdle, d.isActive = !d.isActive && d.writeCount == 0 && !isFailing && !s.isFull(d) && !s.isClosed, false
 		})
-		if isDone {
-			return
-		}
 		if isIdle {
 			d.wakeup.Wait(context.Background(), idleInterval)
-		} else if s.waitUntil(activeInterval, func() bool { return s.isClosed }) {
-			return
 		}
-		if now := s.runtime.Now(); needsProbe && now.Sub(lastProbe).Abs() >= probeInterval {
-			lastProbe = now
-			_ = s.probeDisk(d) // trackWrite records the result.
+		if s.waitUntil(activeInterval, func() bool { return s.isClosed || d.IsLost }) {
+			return
 		}
 		s.refreshSpace(d)
 	}

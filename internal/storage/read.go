@@ -111,11 +111,14 @@ func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte)
 	return nil
 }
 
-// ReadRaw reads unverified bytes from the device. It returns at most 16 MiB of the
-// prefix of r that is Indexed, with zeros for what is unreadable. It fails only if r is
-// not aligned or r.Start is not Indexed.
+// ReadRaw reads unverified bytes from the device. It returns at most 16 MiB from
+// r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
+// It fails only if r is not aligned or nothing in that range is Indexed.
 func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
-	end := min(r.End, r.Start+transferBytes, s.State(log).Indexed.ContiguousEnd(r.Start))
+	stored, end := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}}), r.Start
+	if len(stored) > 0 {
+		end = stored[len(stored)-1].End
+	}
 	if end <= r.Start || (r.Start|end)%batch.Alignment != 0 {
 		return nil, fmt.Errorf("range %v of log %v is not stored, or not aligned to %d bytes", r, log, batch.Alignment)
 	}
@@ -129,8 +132,8 @@ func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, 
 		})
 		switch {
 		case view.extent == nil:
-			clear(result.Bytes[offset-r.Start:])
-			return result, nil
+			view.End = offset + batch.Alignment
+			clear(result.Bytes[offset-r.Start : view.End-r.Start])
 		case !view.isReadable:
 			clear(result.Bytes[offset-r.Start : min(end, view.End)-r.Start])
 		case err != nil:

@@ -225,7 +225,7 @@ func (s *Store) recoverLog(handle *catalogHandle, log cluster.EpochID, disks []*
 			continue
 		}
 		end, _ := s.measureSegment(files.segment, true)
-		r := rangeset.Range{Start: files.start, End: (end + batch.Alignment - 1) / batch.Alignment * batch.Alignment}
+		r := rangeset.Range{Start: files.start, End: end - end%batch.Alignment}
 		for _, indexed := range files.indexes {
 			s.adoptIndex(handle, &extent{Range: indexed, segment: files.segment, isWholeFile: indexed == r}, end)
 		}

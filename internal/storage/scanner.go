@@ -24,6 +24,8 @@ type scanner struct {
 	file filesystem.File
 	// err is the latest lasting error. The bytes that it affects read as zeros.
 	err error
+	// absent holds the log ranges that lie beyond the end of a truncated file.
+	absent rangeset.Set
 
 	storage *buffer.Buffer
 	// buffered is the log range at the start of storage.
@@ -72,6 +74,9 @@ func (c *scanner) read(destination []byte, offset uint64) {
 	case isAbsent(err) || len(destination) <= isolationBytes:
 		c.err = err
 		clear(destination[count:])
+		if isAbsent(err) {
+			c.absent = c.absent.Add(rangeset.Range{Start: offset + uint64(count), End: offset + uint64(len(destination))})
+		}
 	default:
 		for part := range slices.Chunk(destination, isolationBytes) {
 			c.read(part, offset)
@@ -108,7 +113,8 @@ func (c *scanner) decodeMetadata(offset uint64) *batch.Batch {
 // scan returns the batch at offset, or else the range up to the next batch or to limit (R15).
 func (c *scanner) scan(offset, limit uint64) span {
 	if b := c.decodeMetadata(offset); b != nil {
-		return span{b.Range(), b, b.VerifyPayloads() == nil}
+		// Recovery drops a batch whose padding was cut off, so that is damage too.
+		return span{b.Range(), b, b.VerifyPayloads() == nil && !slices.ContainsFunc(c.absent, b.Range().Overlaps)}
 	}
 	end := offset + batch.Alignment
 	for end < limit && (c.file == nil || c.decodeMetadata(end) == nil) {

@@ -1,0 +1,89 @@
+package storage_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+func openBenchmarkStore(b *testing.B) *storage.Store {
+	store := openStore(b, newRealConfig(b.TempDir()))
+	b.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+// BenchmarkWrite includes building each batch.
+func BenchmarkWrite(b *testing.B) {
+	for _, size := range [][2]int{{tinyBlobBytes, 1000}, {4096, 256}, {protocol.MaxBlobBytes, 1}} {
+		blobBytes, blobsPerBatch := size[0], size[1]
+		b.Run(fmt.Sprintf("blob_bytes=%d", blobBytes), func(b *testing.B) {
+			store, w := openBenchmarkStore(b), newWorkload(1, 450, blobBytes)
+			b.SetBytes(int64(blobBytes * blobsPerBatch))
+			for b.Loop() {
+				w.write(b, store, blobsPerBatch, blobsPerBatch)
+			}
+			b.ReportMetric(float64(w.blobCount)/b.Elapsed().Seconds(), "blobs/s")
+		})
+	}
+}
+
+func BenchmarkIndexBatch(b *testing.B) {
+	const blobsPerBatch = 1000
+	w := newWorkload(1, 450, tinyBlobBytes)
+	var batches []*batch.Batch
+	for range 128 {
+		built, _ := w.buildBatch(blobsPerBatch)
+		batches = append(batches, built)
+	}
+	for b.Loop() {
+		builder := index.NewBuilder(w.log, 0)
+		for _, next := range batches {
+			builder.Add(next)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*w.blobCount), "ns/record")
+}
+
+func BenchmarkLookupAndRead(b *testing.B) {
+	for name, blobCount := range map[string]int{"open_segment": 100_000, "catalog": 500_000} {
+		b.Run(name, func(b *testing.B) {
+			store, w := openBenchmarkStore(b), newWorkload(1, 450, tinyBlobBytes)
+			w.write(b, store, blobCount, 1000)
+			b.ResetTimer()
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					readBlob(b, store, w.files[rand.IntN(len(w.files))], rand.IntN(blobCount/len(w.files)))
+				}
+			})
+		})
+	}
+}
+
+func BenchmarkMaintenance(b *testing.B) {
+	store, w := openBenchmarkStore(b), newWorkload(1, 450, 13<<10)
+	w.write(b, store, 19_000, 100)
+	whole := rangeset.Range{End: w.length}
+	b.Run("verify", func(b *testing.B) {
+		b.SetBytes(int64(w.length))
+		for b.Loop() {
+			for offset := uint64(0); offset < w.length; {
+				offset, _ = store.Verify(w.log, rangeset.Range{Start: offset, End: w.length})
+			}
+		}
+	})
+	b.Run("restore", func(b *testing.B) {
+		b.SetBytes(int64(w.length))
+		for b.Loop() {
+			store.ReportDamage(w.log, whole)
+			if err := store.Restore(w.log, whole, newFetch()); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
