@@ -114,7 +114,7 @@ func testBadInput(s *shell) {
 		{[]string{"read", file, "--", "0", "-4"}, "", "invalid argument", "-4"},
 		{[]string{"read", file, "0", "0"}, "", "invalid argument", "length"},
 		{[]string{"read", file, "0", "99999999999999999999"}, "", "invalid argument", "99999999999999999999"},
-		{[]string{"read", "input", "0", "1"}, "", "invalid argument", `"input"`},
+		{[]string{"read", "input", "0", "1"}, "", "unwritten", "not a name from a receipt"},
 		{[]string{"reserve", "input", "0"}, "", "invalid argument", "length"},
 		{[]string{"epochs", "7"}, "", "invalid argument", "7"},
 		{[]string{"status", "--timeout", "0"}, "", "invalid argument", "--timeout"},
