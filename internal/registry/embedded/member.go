@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 )
@@ -55,7 +56,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	exclusion := make(chan struct{})
-	go n.promoteMember(ctx, etcd)
+	go n.promoteMember(ctx, etcd.Server)
 	go func() {
 		if n.waitForExclusion(ctx, etcd) {
 			close(exclusion)
@@ -73,29 +74,36 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	}
 }
 
-func (n *node) promoteMember(ctx context.Context, etcd *embed.Etcd) {
-	// A member is ready once it has applied an entry that it proposed after it
-	// started, and hence everything that was committed before.
-	select {
-	case <-etcd.Server.ReadyNotify():
-	case <-ctx.Done():
-	}
-	for id := etcd.Server.MemberID(); ctx.Err() == nil; sleep(ctx, pollInterval) {
-		if member := etcd.Server.Cluster().Member(id); member != nil && !member.IsLearner {
-			n.Logger.Info("registry node is a voter", "member_id", id.String())
+// promoteMember returns once the member has caught up and is a voter, or ctx ends.
+func (n *node) promoteMember(ctx context.Context, server *etcdserver.EtcdServer) {
+	for ; ctx.Err() == nil; sleep(ctx, pollInterval) {
+		err := attemptPromotion(ctx, server)
+		if err == nil {
+			n.Logger.Info("registry node is a voter", "member_id", server.MemberID().String())
 			return
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, changeTimeout)
-		if _, err := etcd.Server.PromoteMember(attemptContext, uint64(id)); err != nil {
-			n.Logger.Debug("promotion failed", "error", err)
-		}
-		cancel()
+		n.Logger.Debug("promotion failed", "error", err)
 	}
 }
 
+func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	// A linearizable read waits until the member has applied every committed entry.
+	// etcd's own check accepts 90% of them, and its ReadyNotify comes 6 s late when
+	// the member receives a snapshot.
+	if err := server.LinearizableReadNotify(ctx); err != nil {
+		return err
+	}
+	if member := server.Cluster().Member(server.MemberID()); member != nil && !member.IsLearner {
+		return nil
+	}
+	_, err := server.PromoteMember(ctx, uint64(server.MemberID()))
+	return err
+}
+
 // waitForExclusion reports whether, before ctx ended, the other nodes had a
-// quorum that does not know this member. Its disk is then from an earlier registry,
-// whose removed members they cannot know either.
+// quorum that does not know this member. Its disk is then from an earlier registry.
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
 	for ctx.Err() == nil {
