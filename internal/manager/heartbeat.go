@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	heartbeatInterval = 250 * time.Millisecond
+	heartbeatInterval = 330 * time.Millisecond
 	// minimumHeartbeatInterval bounds the heartbeats that events trigger.
 	minimumHeartbeatInterval = 5 * time.Millisecond
 	probeInterval            = 500 * time.Millisecond
@@ -107,7 +107,7 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 
 func hasNews(previous, next *protocol.Heartbeat) bool {
 	return previous.Incarnation != next.Incarnation || previous.Epoch != next.Epoch || previous.HasFailed != next.HasFailed ||
-		previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches)
+		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches)
 }
 
 // runHeartbeats watches one peer until it leaves the cluster map.
@@ -131,8 +131,9 @@ func (m *Manager) runHeartbeats(peer *node.Peer, signal platform.Signal) {
 				}
 			})
 		}
-		platform.Sleep(n.Runtime, minimumHeartbeatInterval)
-		signal.Wait(context.Background(), heartbeatInterval)
+		if signal.Wait(context.Background(), heartbeatInterval) {
+			platform.Sleep(n.Runtime, minimumHeartbeatInterval)
+		}
 	}
 	peer.Control.Disconnect()
 	peer.Disconnect()

@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	tickInterval = 100 * time.Millisecond
+	// Each tick wakes the process, so a settled chain ticks less often.
+	tickInterval        = 100 * time.Millisecond
+	settledTickInterval = 500 * time.Millisecond
 	// proposalRetryDelay follows a proposal that did not end in a new epoch.
 	proposalRetryDelay = 250 * time.Millisecond
 )
@@ -57,14 +59,15 @@ func (m *Manager) SpaceLevel() protocol.SpaceLevel { return protocol.SpaceLevel(
 // Run watches the chain. It never returns.
 func (m *Manager) Run() {
 	for {
-		if topology := m.node.Topology(); topology.Chain != nil {
-			m.tick(topology)
+		interval := tickInterval
+		if topology := m.node.Topology(); topology.Chain != nil && m.tick(topology) {
+			interval = settledTickInterval
 		}
-		m.tickSignal.Wait(context.Background(), tickInterval)
+		m.tickSignal.Wait(context.Background(), interval)
 	}
 }
 
-func (m *Manager) tick(topology *node.Topology) {
+func (m *Manager) tick(topology *node.Topology) (isSettled bool) {
 	n, view := m.node, m.keeper.View()
 	if topology.Chain.IsLost(n.Name) {
 		m.keeper.Halt(errors.New("this server was declared lost; power it off"))
@@ -103,6 +106,7 @@ func (m *Manager) tick(topology *node.Topology) {
 			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
 		}
 	}
+	return m.monitor.IsSettled()
 }
 
 func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {

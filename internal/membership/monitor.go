@@ -73,15 +73,21 @@ func (m *Monitor) Tick(now time.Time) {
 }
 
 // MeasureSince returns the time since start that this process was running, or
-// zero if start is zero.
+// zero if start is zero. Another task may have read start after the last Tick.
 func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 	if start.IsZero() {
 		return 0
 	}
-	if age := m.now.Sub(start); age >= 0 && start.After(m.resumedAt) {
-		return age
-	}
-	return m.now.Sub(m.resumedAt)
+	return min(max(m.now.Sub(start), 0), m.now.Sub(m.resumedAt))
+}
+
+// IsSettled reports whether every member answers and no change is pending, so
+// that no timer of Decide is about to expire.
+func (m *Monitor) IsSettled() bool {
+	return m.dueSince.IsZero() && m.isMember(m.name) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
+		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
+		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency
+	})
 }
 
 func (m *Monitor) findObservation(name string) *observation {

@@ -162,3 +162,11 @@ func TestSealedMemberTakesOverFromDeadProposer(t *testing.T) {
 	f.state.SealedAt = f.now
 	f.expectPlan(sealedTimeout, sealedTimeout+3*step, "a", "b", "c")
 }
+
+func TestWriteThatStartsAfterTickHasNoLatency(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.expectNoPlan(time.Minute)
+	if actual := f.monitor.MeasureSince(f.now.Add(time.Microsecond)); actual != 0 {
+		t.Errorf("MeasureSince = %v, expected 0", actual)
+	}
+}

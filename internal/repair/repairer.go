@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// checkInterval is how soon new damage is noticed. A pass that repairs nothing
-	// doubles the delay up to maximumRetryDelay.
+	// checkInterval separates passes. One that repairs nothing doubles the delay up
+	// to maximumRetryDelay, which is therefore how soon new damage is noticed.
 	checkInterval     = 250 * time.Millisecond
-	maximumRetryDelay = 2 * time.Second
+	maximumRetryDelay = time.Second
 )
 
 // Repairer is safe for concurrent use.
@@ -101,7 +101,7 @@ func (r *Repairer) Run() {
 	for delay := checkInterval; ; {
 		view := r.keeper.View()
 		deficit := r.FindDeficit(view)
-		if hasProgress := r.repairDeficit(view, deficit); hasProgress || deficit.MissingBytes == 0 {
+		if r.repairDeficit(view, deficit) {
 			delay = checkInterval
 		} else {
 			delay = min(2*delay, maximumRetryDelay)
