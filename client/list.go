@@ -286,6 +286,9 @@ func (r *listRequest) encode(epoch cluster.EpochID, _ bool) []byte {
 }
 
 func (r *listRequest) accept(body *buffer.Buffer) error {
-	r.response = protocol.ListResponse{}
-	return decodeJSON(body, &r.response)
+	defer body.Release()
+	if err := r.response.Decode(body.Bytes); err != nil {
+		return protocol.Errorf(ErrUnavailable, "%s", protocol.AsError(err).Message)
+	}
+	return nil
 }

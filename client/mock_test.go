@@ -336,7 +336,7 @@ func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Offset, b.Offset), cmp.Compare(b.Length, a.Length))
 	})
 	entries = slices.CompactFunc(entries, func(a, b protocol.Entry) bool { return a.Name == b.Name && a.Offset == b.Offset })
-	return transport.EncodeJSON(protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}), nil
+	return (&protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}).Append(nil), nil
 }
 
 // interceptWrites returns an intercept function that calls action for each write.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/codec"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
@@ -60,5 +61,26 @@ type ListRequest struct {
 
 // ListResponse is a complete page. Its entries have no Location.
 type ListResponse struct {
-	Entries []Entry `json:"entries"`
+	Entries []Entry
+}
+
+// Append appends the binary form of r to data: each entry's record and time.
+func (r *ListResponse) Append(data []byte) []byte {
+	for _, entry := range r.Entries {
+		entry.Kind = max(entry.Kind, KindAppend) // A file or a directory has no kind.
+		data = codec.AppendUint64(entry.Append(data), uint64(entry.UnixNanos))
+	}
+	return data
+}
+
+// Decode reads the binary form into r.
+func (r *ListResponse) Decode(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
+		var entry Entry
+		entry.Decode(decoder)
+		entry.UnixNanos = int64(decoder.ReadUint64())
+		r.Entries = append(r.Entries, entry)
+	}
+	return finishDecoding(decoder, "list response")
 }

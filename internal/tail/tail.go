@@ -179,11 +179,8 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 		if err != nil {
 			return err
 		}
-		response := protocol.ListResponse{Entries: make([]protocol.Entry, len(entries))}
-		for index, entry := range entries {
-			response.Entries[index] = protocol.Entry{Record: entry.Record, UnixNanos: entry.UnixNanos}
-		}
-		request.ReplyJSON(response, nil)
+		response := protocol.ListResponse{Entries: entries}
+		request.Reply(response.Append(nil), nil)
 		return nil
 	})
 }
