@@ -9,7 +9,7 @@ binary=$1 chain_count=$3 seconds=$4 base_port=${BASE_PORT:-7100}
 directory=$(mktemp -d -p "$2")
 shift 4
 
-"$binary" dev --dir "$directory" --chains "$chain_count" --base-port "$base_port" >/dev/null &
+"$binary" dev --dir "$directory" --chains "$chain_count" --base-port "$base_port" >"$directory/dev.log" 2>&1 &
 cluster_pid=$!
 trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
 until [[ -f $directory/cluster.json ]]; do
