@@ -53,7 +53,7 @@ func describeGrowth(result *deployment.Result) []string {
 	var lines []string
 	if len(result.CreatedNodes) > 0 {
 		lines = append(lines, "new: "+strings.Join(result.CreatedNodes, " "),
-			"  copy, format and start them, then run `chainstore admin add-chain` or `add-spare` with their names or hosts")
+			"  copy, format and start them; servers join through `chainstore admin add-chain` or `add-spare`")
 	}
 	if len(result.UpdatedNodes) > 0 {
 		lines = append(lines, "changed: "+strings.Join(result.UpdatedNodes, " "), "  copy their files and restart them, one host at a time")

@@ -21,6 +21,14 @@ import (
 // issueConcurrency overlaps the syncs of different nodes' files.
 const issueConcurrency = 32
 
+func (d Directory) openAuthority() (*security.Authority, error) {
+	authority, err := security.OpenAuthority(d.authorityDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%q has no authority: pass the --deployment directory of a secure cluster, with its authority/ in place: %w", d, err)
+	}
+	return authority, err
+}
+
 // issueCredentials creates what is missing. It opens the authority only if
 // something is, so that the authority can be kept offline.
 func (d Directory) issueCredentials(inventory *Inventory, isNew bool) error {
@@ -40,7 +48,7 @@ func (d Directory) issueCredentials(inventory *Inventory, isNew bool) error {
 	if len(requests) == 0 && !isNew {
 		return nil
 	}
-	authority, err := security.OpenAuthority(d.authorityDirectory())
+	authority, err := d.openAuthority()
 	if isNew && errors.Is(err, fs.ErrNotExist) {
 		authority, err = security.CreateAuthority(d.authorityDirectory(), inventory.ClusterID)
 	}
@@ -71,7 +79,7 @@ func (d Directory) RenewCertificates(names []string, expiry time.Time) ([]string
 	if err != nil {
 		return nil, err
 	}
-	authority, err := security.OpenAuthority(d.authorityDirectory())
+	authority, err := d.openAuthority()
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +108,7 @@ func (d Directory) CreateToken(outputPath string, role access.Role, scope string
 	if _, err := os.Lstat(outputPath); err == nil {
 		return security.Claims{}, fmt.Errorf("token file %s: %w", outputPath, fs.ErrExist)
 	}
-	authority, err := security.OpenAuthority(d.authorityDirectory())
+	authority, err := d.openAuthority()
 	if err != nil {
 		return security.Claims{}, err
 	}

@@ -294,7 +294,7 @@ func (p *fileParser) addExistingEtcd(schema registrySchema) error {
 			return p.errorf("registry.etcd", "etcd endpoint is %q, expected https://HOST:PORT", endpoint)
 		case scheme == "http" && !p.file.isInsecure:
 			return p.errorf("registry.etcd", "etcd endpoint %q is not encrypted: use https://, or set insecure = true", endpoint)
-		case scheme == "https" && !(path.IsAbs(schema.CAFile) && path.IsAbs(schema.CertFile) && path.IsAbs(schema.KeyFile)):
+		case scheme == "https" && (!path.IsAbs(schema.CAFile) || !path.IsAbs(schema.CertFile) || !path.IsAbs(schema.KeyFile)):
 			return p.errorf("registry.etcd", "etcd endpoint %q needs absolute paths, but ca-file=%q cert-file=%q key-file=%q",
 				endpoint, schema.CAFile, schema.CertFile, schema.KeyFile)
 		}

@@ -184,7 +184,7 @@ func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.
 		return warnings
 	}
 	if len(firstMap.Spares) > file.spareCount {
-		addWarning("%d servers are spares instead of %d, because the rest do not form a chain on separate hosts", len(firstMap.Spares), file.spareCount)
+		addWarning("the number of spares is %d instead of %d, because the extra servers do not complete a chain on separate hosts", len(firstMap.Spares), file.spareCount)
 	}
 	var domains []string
 	chainCounts := map[string]int{}
