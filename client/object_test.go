@@ -65,6 +65,27 @@ func TestLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
 	})
 }
 
+type readerFunc func(data []byte) (int, error)
+
+func (f readerFunc) Read(data []byte) (int, error) { return f(data) }
+
+func TestObjectFromSlowSourceSpreads(t *testing.T) {
+	content := generateBytes(MaxBlobBytes)
+	runMock(t, 3, func(m *mockCluster, c *Client) {
+		source := bytes.NewReader(content)
+		_, err := c.PutObject(t.Context(), "run/a", readerFunc(func(data []byte) (int, error) {
+			platform.Sleep(m.process, time.Second)
+			return source.Read(data)
+		}), BufferBytes(1<<20))
+		m.requireSuccess(err)
+		for id, chain := range m.chains {
+			if actual := len(chain.writes); actual < 4 {
+				t.Errorf("chain %d got %d of 32 blobs, expected at least 4", id, actual)
+			}
+		}
+	})
+}
+
 func TestFailedSourceCreatesNoObject(t *testing.T) {
 	runMock(t, 2, func(m *mockCluster, c *Client) {
 		for _, sizeBytes := range []int{0, 100, 3 << 20} {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/manifest"
@@ -148,7 +149,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.Extent, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
-		return u.appendBlob(ctx, blob)
+		return u.appendBlob(ctx, blob, 0)
 	}}
 	appends := newPipeline(ctx, u.client.runtime, min(u.bufferBytes/u.selectBlobBytes(), maxUploadDepth), func(stored storedBlob) error {
 		// A buffer that another task released would stay in that processor's private
@@ -157,7 +158,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		return builder.Add(stored.extent)
 	})
 	defer appends.close()
-	for {
+	for blobIndex := 0; ; blobIndex++ {
 		blob, err := u.readBlob(ctx)
 		if err != nil {
 			return manifest.Node{}, err
@@ -166,7 +167,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 			break
 		}
 		err = appends.submit(func(ctx context.Context) (storedBlob, error) {
-			extent, err := u.appendBlob(ctx, blob)
+			extent, err := u.appendBlob(ctx, blob, blobIndex)
 			return storedBlob{blob, extent}, err
 		})
 		if err != nil {
@@ -179,8 +180,11 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	return builder.Finish()
 }
 
-func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer) (manifest.Extent, error) {
-	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: u.name}, blob, appendOptions{})
+// appendBlob ranks the chains anew for each blobIndex, so that a slow source spreads its
+// object too and later reads use every chain.
+func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.Extent, error) {
+	settings := appendOptions{placementName: u.name + "/" + strconv.Itoa(blobIndex)}
+	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: u.name}, blob, settings)
 	if err != nil {
 		return manifest.Extent{}, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -28,6 +29,8 @@ type appendOptions struct {
 	isPinned, hasKey, hasChecksum bool
 	key                           string
 	checksum                      Checksum
+	// placementName, unless empty, ranks the chains instead of the prefix.
+	placementName string
 }
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
@@ -112,13 +115,13 @@ func (c *Client) writeRecord(ctx context.Context, record protocol.Record, payloa
 	if settings.hasChecksum && settings.checksum != r.Checksum {
 		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
 	}
-	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings.isPinned); err != nil {
+	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings); err != nil {
 		return Receipt{}, reportAmbiguity(err, isAmbiguous)
 	}
 	return Receipt{r.receipt.File, int64(r.receipt.Offset), int64(r.receipt.Length), r.receipt.Checksum, r.receipt.Copies}, nil
 }
 
-func (o *operation) routeWrite(r *writeRequest, isPinned bool) (isAmbiguous bool, err error) {
+func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbiguous bool, err error) {
 	if o.client.direct != nil {
 		return false, o.callDirect(r)
 	}
@@ -134,8 +137,8 @@ func (o *operation) routeWrite(r *writeRequest, isPinned bool) (isAmbiguous bool
 	case r.Key != protocol.Digest{}:
 		return o.appendKeyed(m, r)
 	}
-	ranking := o.client.router.rankChains(m, r.Name)
-	if isPinned || len(ranking) == 1 {
+	ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
+	if settings.isPinned || len(ranking) == 1 {
 		return o.callChain(ranking[0], r)
 	}
 	return o.callRanking(ranking, r)
