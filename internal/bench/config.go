@@ -25,7 +25,8 @@ const (
 
 // Config describes a load.
 type Config struct {
-	Client client.Config
+	// NewClient returns another client of the cluster.
+	NewClient func() (*client.Client, error)
 	// Profile names the distribution of blob sizes: 4k, mixed, 1m or 8m.
 	Profile string
 	// Connections is the number of independent clients.

@@ -95,7 +95,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 }
 
 func (l *Load) prepare(ctx context.Context) (err error) {
-	if l.clients, err = openClients(l.config.Client, l.config.Connections); err != nil {
+	if l.clients, err = openClients(l.config.NewClient, l.config.Connections); err != nil {
 		return err
 	}
 	for index, opened := range l.clients {
@@ -221,10 +221,10 @@ func (l *Load) reportFailure(err error) {
 }
 
 // openClients returns the clients that it opened, also after an error.
-func openClients(config client.Config, count int) ([]*client.Client, error) {
+func openClients(newClient func() (*client.Client, error), count int) ([]*client.Client, error) {
 	clients := make([]*client.Client, 0, count)
 	for range count {
-		opened, err := client.New(config)
+		opened, err := newClient()
 		if err != nil {
 			return clients, err
 		}

@@ -87,7 +87,7 @@ func (l *Load) checkExtent(ctx context.Context, reader *client.Client, target ex
 // numbers of compared blobs and failed reads. After a failed read it starts no
 // more, since each could take the whole timeout.
 func (l *Load) verifyBlobs(ctx context.Context) (verified, failedReads uint64, err error) {
-	readers, err := openClients(l.config.Client, verifyClientCount)
+	readers, err := openClients(l.config.NewClient, verifyClientCount)
 	defer closeClients(readers)
 	if err != nil {
 		return 0, 0, err

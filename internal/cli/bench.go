@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -75,7 +76,8 @@ func (c *benchCommand) Run(env *environment) error {
 		return protocol.Errorf(protocol.InvalidArgument, "--duration is %v, expected a positive duration", c.Duration)
 	}
 	config := bench.Config{
-		Client: clientConfig, Profile: c.Profile, Connections: c.Connections, InFlight: c.InFlight,
+		NewClient: func() (*client.Client, error) { return client.New(clientConfig) },
+		Profile:   c.Profile, Connections: c.Connections, InFlight: c.InFlight,
 		Duration: c.Duration, Rate: c.Rate, Prefix: c.Prefix, Prefixes: c.Prefixes, Zipf: c.Zipf,
 		ReadFraction: c.ReadFraction, LargeBlobRate: c.LargeBlobRate, Pin: c.Pin,
 		MaxBytes: uint64(c.MaxBytes), VerifyEvery: c.VerifyEvery,

@@ -147,7 +147,7 @@ func (t *Testbed) CountEpochs(ctx context.Context) (uint64, error) {
 
 // FetchServerStatus asks one server for its status, bypassing its proxy.
 func (t *Testbed) FetchServerStatus(ctx context.Context, name string) (status protocol.ServerStatus, err error) {
-	connection := transport.NewClient(platform.System{}, t.selectNetwork(), t.findNode(name).Address, t.cluster.ClientConfig().Token)
+	connection := transport.NewClient(platform.System{}, t.selectNetwork(OrdinaryClients), t.findNode(name).Address, t.cluster.ClientConfig().Token)
 	defer connection.Disconnect()
 	return status, connection.CallJSON(ctx, protocol.TypeStatus, nil, &status, 5*time.Second)
 }

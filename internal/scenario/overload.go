@@ -55,7 +55,7 @@ func (t *Testbed) runClients(clientCount int, run func(index int, c *client.Clie
 	done.Add(clientCount)
 	for index := range clientCount {
 		group.Go(func() error {
-			opened, err := client.New(t.ClientConfig())
+			opened, err := t.NewClient()
 			ready.Done()
 			if ready.Wait(); err == nil {
 				defer opened.Close()

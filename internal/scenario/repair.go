@@ -101,7 +101,7 @@ func (r *repairRun) measureRepair(ctx context.Context, report *Report) error {
 	if _, err := r.WaitForRemoval(ctx, 0, r.victim); err != nil {
 		return err
 	}
-	deficitLoad := bench.Config{Client: r.ClientConfig(), Profile: "mixed", Connections: 512, Pin: true, MaxBytes: r.deficitBytes}
+	deficitLoad := bench.Config{NewClient: r.NewClient, Profile: "mixed", Connections: 512, Pin: true, MaxBytes: r.deficitBytes}
 	deficit, err := bench.Start(ctx, deficitLoad)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,18 +19,17 @@ import (
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
 )
 
-// A proxy listens on its node's port of proxyHost. The clients that a partition
-// can separate from the others connect from isolatedClientHost.
-const (
-	proxyHost          = "127.0.0.2"
-	isolatedClientHost = "127.0.0.3"
-)
+// proxyHost is where a proxy listens, on its node's port.
+const proxyHost = "127.0.0.2"
 
 // The names of the two groups of clients in partition rules.
 const (
 	OrdinaryClients = "clients"
 	IsolatedClients = "isolated-clients"
 )
+
+// clientHosts holds the address from which each group of clients connects.
+var clientHosts = map[string]net.IP{OrdinaryClients: {127, 0, 0, 3}, IsolatedClients: {127, 0, 0, 4}}
 
 // Layout describes the cluster of a Testbed.
 type Layout struct {
@@ -163,43 +161,45 @@ func (t *Testbed) findPublicAddress(node localcluster.Node) string {
 }
 
 func (t *Testbed) identifyCaller(caller, proxy *net.TCPAddr) string {
-	if caller.IP.String() == isolatedClientHost {
-		return IsolatedClients
+	for group, host := range clientHosts {
+		if caller.IP.Equal(host) {
+			return group
+		}
 	}
 	pids := map[string]int{}
 	for _, node := range t.cluster.Nodes() {
 		pids[node.Name] = node.PID
 	}
 	// The lookup fails for a socket that is already closed, whose caller no longer matters.
-	if name, _ := faultproxy.FindSocketOwner(pids, caller, proxy); name != "" {
-		return name
-	}
-	return OrdinaryClients
+	name, _ := faultproxy.FindSocketOwner(pids, caller, proxy)
+	return name
 }
 
 // ClientConfig returns the configuration of a client with every permission.
 func (t *Testbed) ClientConfig() client.Config { return t.cluster.ClientConfig() }
 
+// NewClient returns an ordinary client, which the caller closes.
+func (t *Testbed) NewClient() (*client.Client, error) {
+	return client.NewOnPlatform(t.ClientConfig(), platform.System{}, t.selectNetwork(OrdinaryClients))
+}
+
 // OpenClient returns a client of group that is closed with the testbed.
 func (t *Testbed) OpenClient(group string, timeout time.Duration) (*client.Client, error) {
 	config := t.ClientConfig()
 	config.Timeout = timeout
-	network := t.selectNetwork()
-	if group == IsolatedClients {
-		network = sourceNetwork{source: net.ParseIP(isolatedClientHost), tls: config.TLS}
-	}
-	opened, err := client.NewOnPlatform(config, platform.System{}, network)
+	opened, err := client.NewOnPlatform(config, platform.System{}, t.selectNetwork(group))
 	if err == nil {
 		t.addCleanup(func() { opened.Close() })
 	}
 	return opened, err
 }
 
-func (t *Testbed) selectNetwork() platform.Network {
-	if config := t.ClientConfig().TLS; config != nil {
-		return platform.TLS{Client: func() *tls.Config { return config }}
+func (t *Testbed) selectNetwork(group string) platform.Network {
+	network := sourceNetwork{tls: t.ClientConfig().TLS}
+	if t.proxies != nil {
+		network.source = &net.TCPAddr{IP: clientHosts[group]}
 	}
-	return platform.TCP{}
+	return network
 }
 
 func (t *Testbed) findNode(name string) localcluster.Node {
@@ -234,31 +234,4 @@ func (t *Testbed) listServers(chain int) []string {
 // exclude returns names without excluded.
 func exclude(names []string, excluded ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
-}
-
-// sourceNetwork dials from a fixed IP address, by which proxies recognize the caller.
-type sourceNetwork struct {
-	platform.TCP
-	source net.IP
-	// tls is nil for a cluster without credentials.
-	tls *tls.Config
-}
-
-// Dial implements platform.Network.
-func (n sourceNetwork) Dial(address string, timeout time.Duration) (platform.Conn, error) {
-	dialer := &net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: n.source}}
-	dial := dialer.Dial
-	if n.tls != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: n.tls}).Dial
-	}
-	conn, err := dial("tcp", address)
-	return sourceConn{conn}, err
-}
-
-type sourceConn struct{ net.Conn }
-
-// WriteBuffers implements platform.Conn.
-func (c sourceConn) WriteBuffers(buffers [][]byte) error {
-	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)
-	return err
 }

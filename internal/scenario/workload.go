@@ -168,7 +168,7 @@ func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) 
 // its appends. Options.Rate and Options.Connections override those of an open
 // loop. A mismatch is an error; failed appends are left to the caller.
 func (t *Testbed) RunLoad(ctx context.Context, config bench.Config, during func(*bench.Load) error) (bench.Result, error) {
-	config.Client = t.ClientConfig()
+	config.NewClient = t.NewClient
 	if config.Rate > 0 {
 		config.Rate, config.Connections = cmp.Or(t.options.Rate, config.Rate), cmp.Or(t.options.Connections, config.Connections)
 	}

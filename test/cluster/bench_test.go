@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/cli"
 	"github.com/rivenmoor/chainstore/internal/history"
@@ -74,7 +75,7 @@ func TestOpenLoopCountsTheWaitBeforeSending(t *testing.T) {
 	runCluster(t, oneChain, func(f *fixture) {
 		const pause = 1500 * time.Millisecond
 		load, err := bench.Start(f.ctx, bench.Config{
-			Client: f.ClientConfig(), Profile: "4k", Connections: 1, InFlight: 1, Rate: 50, Duration: time.Second,
+			NewClient: f.NewClient, Profile: "4k", Connections: 1, InFlight: 1, Rate: 50, Duration: time.Second,
 			BeforeTiming: func(context.Context) error {
 				resume, err := f.Pause(f.members[0])
 				time.AfterFunc(pause, func() { _ = resume() })
@@ -94,8 +95,8 @@ func TestOpenLoopCountsTheWaitBeforeSending(t *testing.T) {
 func TestBenchFailsWhenAppendsFail(t *testing.T) {
 	t.Parallel()
 	runCluster(t, oneChain, func(f *fixture) {
-		config := bench.Config{Client: f.ClientConfig(), Profile: "4k", Connections: 1, Duration: time.Millisecond}
-		config.Client.Timeout = 2 * time.Second
+		config := bench.Config{Profile: "4k", Connections: 1, Duration: 100 * time.Millisecond}
+		config.NewClient = func() (*client.Client, error) { return f.OpenClient(scenario.OrdinaryClients, 2*time.Second) }
 		config.BeforeTiming = func(context.Context) error {
 			f.kill(f.members...)
 			return nil

@@ -154,7 +154,7 @@ func TestLoneSurvivorServesReadsAndRefusesAppends(t *testing.T) {
 func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 	runUnderWorkload(t, scenario.Layout{Chains: 1, HasProxies: true}, func(f *fixture) {
 		complete, emptied := f.members[0], f.members[1:]
-		stored, err := bench.Start(f.ctx, bench.Config{Client: f.ClientConfig(), Profile: "1m", Connections: 4, MaxBytes: 64 << 20})
+		stored, err := bench.Start(f.ctx, bench.Config{NewClient: f.NewClient, Profile: "1m", Connections: 4, MaxBytes: 64 << 20})
 		f.check(err)
 		<-stored.Done()
 		recent := f.appendBlob()

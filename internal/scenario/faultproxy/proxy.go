@@ -56,11 +56,11 @@ type flow struct {
 }
 
 func (r Rule) appliesTo(f flow) bool {
-	from, to := f.findCaller(), f.callee
+	callers, callees := r.From, r.To
 	if f.isResponse && r.Effect != BlockConnections {
-		from, to = to, from
+		callers, callees = callees, callers
 	}
-	return slices.Contains(r.From, from) && slices.Contains(r.To, to)
+	return slices.Contains(callees, f.callee) && slices.Contains(callers, f.findCaller())
 }
 
 // Network is a set of proxies and the rules between them. It is safe for concurrent use.
@@ -68,19 +68,16 @@ type Network struct {
 	identify func(caller, proxy *net.TCPAddr) string
 
 	mutex sync.Mutex
-	// rulesChanged is signaled when a rule is removed or the network closes.
-	rulesChanged sync.Cond
-	rules        []*Rule
-	listeners    map[string]net.Listener
-	isClosed     bool
+	// rules is replaced, never modified. nextRemoval is closed when it loses a rule.
+	rules       []*Rule
+	nextRemoval chan struct{}
+	listeners   map[string]net.Listener
 }
 
 // New returns a network without proxies. identify names a connection's caller from
 // the two addresses of its socket, once there is a rule to match it against.
 func New(identify func(caller, proxy *net.TCPAddr) string) *Network {
-	n := &Network{identify: identify, listeners: map[string]net.Listener{}}
-	n.rulesChanged.L = &n.mutex
-	return n
+	return &Network{identify: identify, nextRemoval: make(chan struct{}), listeners: map[string]net.Listener{}}
 }
 
 // Listen starts the proxy of the process called name, which listens on backendAddress.
@@ -123,25 +120,27 @@ func (n *Network) Apply(rules ...Rule) (remove func()) {
 	for _, rule := range rules {
 		added = append(added, &rule)
 	}
-	n.rules = append(n.rules, added...)
-	return func() {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.rules = slices.DeleteFunc(n.rules, func(rule *Rule) bool { return slices.Contains(added, rule) })
-		n.rulesChanged.Broadcast()
-	}
+	n.rules = slices.Concat(n.rules, added)
+	return func() { n.removeRules(func(rule *Rule) bool { return slices.Contains(added, rule) }) }
 }
 
-// Close stops the proxies and disables all rules. A connection ends when
-// either of its sides does.
+func (n *Network) removeRules(isRemoved func(*Rule) bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.rules = slices.DeleteFunc(slices.Clone(n.rules), isRemoved)
+	close(n.nextRemoval)
+	n.nextRemoval = make(chan struct{})
+}
+
+// Close stops the proxies and removes all rules. A connection ends when either
+// of its sides does.
 func (n *Network) Close() {
+	n.removeRules(func(*Rule) bool { return true })
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, listener := range n.listeners {
 		listener.Close()
 	}
-	n.isClosed = true
-	n.rulesChanged.Broadcast()
 }
 
 func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
@@ -176,22 +175,22 @@ func (n *Network) forward(f flow, source, destination net.Conn) {
 
 // waitForLink returns once no rule blocks f and its delay has passed.
 func (n *Network) waitForLink(f flow) (isDropped bool) {
-	n.mutex.Lock()
-	var delay time.Duration
-	for !n.isClosed {
+	for {
+		n.mutex.Lock()
+		rules, removal := n.rules, n.nextRemoval
+		n.mutex.Unlock()
+		// Identifying a caller takes milliseconds, for which no other link may wait.
+		var delay time.Duration
 		isBlocked := false
-		delay = 0
-		for _, rule := range n.rules {
+		for _, rule := range rules {
 			if rule.appliesTo(f) {
 				delay, isBlocked, isDropped = delay+rule.Delay, isBlocked || rule.Effect != DelayBytes, isDropped || rule.Effect == DropBytes
 			}
 		}
 		if !isBlocked {
-			break
+			time.Sleep(delay)
+			return isDropped
 		}
-		n.rulesChanged.Wait()
+		<-removal
 	}
-	n.mutex.Unlock()
-	time.Sleep(delay)
-	return isDropped
 }
