@@ -1,0 +1,49 @@
+# Keeping 9,000 clients stable
+
+All figures are from one 32-core machine that other jobs shared (load average in parentheses), with 20 chains on tmpfs,
+4 KiB appends, 9,000 clients in one process and a limit of 20,000 descriptors. They show stability, not peak speed.
+
+## Problem
+
+The first client reacted to every 100 ms timeout by opening connections: it hedged discovery to 3 servers, asked a
+separate server for each chain's projection, polled all 3 servers of a slow chain every 5 to 100 ms, moved to further
+chains, and closed any connection on which it had abandoned a request. Each rule was reasonable for one client and a
+failed server, and the tests on a virtual clock passed. The wrong guess was that a timeout says something about the
+server. With 9,000 clients in one process it mostly says that the process is short of CPU, and the reaction costs more
+CPU: `bench` stayed at 19,999 descriptors, 1,900% CPU and 2,000 appends/s while the servers were idle.
+
+## Changes
+
+They were made together and not measured one by one.
+
+| Before | After |
+| --- | --- |
+| Projection from a separate connection | Asked on the connection that the request will use |
+| An abandoned request closes its connection | Only after 3 s without any response |
+| Every stall polls all servers | The second stall in a row polls one; a poller has at most 2 connections and slows from 25 to 120 ms |
+| A timer that fires is a timeout | A timer that is late by more than 2 ms waits 8 times its lag longer, up to 1 s |
+| `EMFILE` is a failed chain | It backs off 500 ms and moves nowhere |
+| Each further copy after 100 ms | After 1, 4 and 16 stall timeouts; refusals also use the retry budget |
+| Latency estimate starts at zero | It starts from the duration of discovery |
+
+Rejected without measuring: one limiter for all clients of a process. It would hide the problem in `bench` and leave it
+in a fleet of instruments.
+
+## Results
+
+A driver that starts all 9,000 clients at once, with no warm-up:
+
+| Load | Descriptors | Appends/s after the first 2 s | Errors |
+| --- | --- | --- | --- |
+| (10 to 40) | 11,900 in the first second, then 10,400 to 11,300 | 67,000 to 163,000 | 0 |
+| (120) | reached the limit in the first second, 9,018 after 4 s | 122,000 to 192,000 | 0 |
+| (280) | 16,400, then 9,500 after 4 s | 37,000 to 63,000 | 0 |
+| (400) | 16,000 to 18,500 for all 8 s | 12,000 to 61,000 | 0 |
+
+`bench` itself reached only 2,600 to 23,000 appends/s at load 120 to 200, without errors. Where they were sampled its
+descriptors settled near 9,000, but it got 2.5 cores, with 6,000 runnable goroutines and 2,500 blocked in allocation.
+The difference from the driver is not explained.
+
+The slower polling costs little. At 5,000 appends/s on one chain the longest append after a SIGKILL was 192 ms (head),
+48 ms (middle) and 265 ms (tail). With a head stopped for 7 s it was 5.3 s on one chain, and 371 ms on four
+(p99.9 128 ms). One run each.
