@@ -37,6 +37,8 @@ func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (ch
 				length = gaps[0].Start
 			}
 			checked.Range.End, err = r.node.Store.Verify(log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
+			// Damage that hides the batch boundaries can extend beyond the visible log.
+			checked.Range.End = min(checked.Range.End, length)
 		}
 		if err == nil {
 			cursor.Offset = checked.Range.End
