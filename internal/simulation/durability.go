@@ -32,25 +32,22 @@ type storedBatch struct {
 	fileRange rangeset.Range
 }
 
-// visitSegments calls visit with the synced bytes of each segment and the log offset at which they start.
-func visitSegments(disks *memory.FileSystem, visit func(path string, log cluster.EpochID, start uint64, data []byte)) {
-	disks.VisitDurable(func(path string, data []byte) {
-		if !strings.HasSuffix(path, segmentSuffix) {
-			return
-		}
-		var log cluster.EpochID
-		var start uint64
-		name := filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
-		if _, err := fmt.Sscanf(name, "%d-%x/%x-", &log.Number, &log.Checksum, &start); err != nil {
-			panic(fmt.Sprintf("segment path %s: %v", path, err))
-		}
-		visit(path, log, start, data)
-	})
+// parseSegmentPath returns a segment's log and the log offset at which it starts.
+func parseSegmentPath(path string) (log cluster.EpochID, start uint64) {
+	name := filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
+	if _, err := fmt.Sscanf(name, "%d-%x/%x-", &log.Number, &log.Checksum, &start); err != nil {
+		panic(fmt.Sprintf("segment path %s: %v", path, err))
+	}
+	return log, start
 }
 
 // scanBatches returns the batches that would survive a power loss.
 func scanBatches(disks *memory.FileSystem) (batches []storedBatch) {
-	visitSegments(disks, func(path string, log cluster.EpochID, start uint64, data []byte) {
+	disks.VisitDurable(func(path string, data []byte) {
+		if !strings.HasSuffix(path, segmentSuffix) {
+			return
+		}
+		log, start := parseSegmentPath(path)
 		for offset := uint64(0); offset < uint64(len(data)); {
 			b, err := batch.Decode(data[offset:], log, start+offset)
 			if err != nil {
@@ -115,4 +112,26 @@ func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
 // admitDamage is admitLoss for the batches of victim that isDamaged selects.
 func (s *simulation) admitDamage(victim *machine, isDamaged func(storedBatch) bool) bool {
 	return s.admitLoss(victim, slices.DeleteFunc(scanBatches(victim.disks), isDamaged))
+}
+
+// admitSegmentDamage is admitLoss for a range of one segment. Damage beyond the synced
+// end of an open segment destroys batches that have yet to be committed, and nothing
+// shows where their other copies will be, so it must be the first loss in its epoch.
+func (s *simulation) admitSegmentDamage(victim *machine, path string, damaged rangeset.Range) bool {
+	chain, syncedBytes := s.findChain(victim), uint64(0)
+	if chain == nil {
+		return false
+	}
+	victim.disks.VisitDurable(func(durablePath string, data []byte) {
+		if durablePath == path {
+			syncedBytes = uint64(len(data))
+		}
+	})
+	log, _ := parseSegmentPath(path)
+	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
+	mayBeOpen := victim.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())
+	if mayBeOpen && damaged.End > syncedBytes && log.Number <= s.nemesis.lossEpochs[chain.ID] {
+		return false
+	}
+	return s.admitDamage(victim, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) })
 }

@@ -164,7 +164,7 @@ func (s *simulation) damageFile(m *machine, class, path string) {
 	offset = min(offset, pick(s.Scheduler, offset, blockStart+s.Random.Uint64N(400)))
 	admit := func(kind string, start, end uint64) bool {
 		damaged := rangeset.Range{Start: start, End: end}
-		if class == "segment" && !s.admitDamage(m, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) }) {
+		if class == "segment" && !s.admitSegmentDamage(m, path, damaged) {
 			return false
 		}
 		s.recordLoss(m, kind+" "+class, []any{path, damaged})

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
 )
 
 func isLossy(p *profile) bool { return p.isLossy }
@@ -13,6 +15,7 @@ var processFaults = []*fault{
 	{name: "restart of a chain", probability: 0.4, inject: newOutage(3, nil)},
 	{name: "restart with an empty disk", probability: 0.35, isAllowed: isLossy, inject: newOutage(0, (*simulation).emptyDisks)},
 	{name: "restart with an old disk", probability: 0.45, isAllowed: isLossy, inject: newOutage(0, (*simulation).restoreBackup)},
+	{name: "old disks behind an absent member", probability: 0.25, isAllowed: isLossy, inject: (*simulation).rewindMajority},
 	{name: "restart with damaged files", probability: 0.4, isAllowed: isLossy, inject: newOutage(0, (*simulation).damageFiles)},
 	{name: "restart without a directory", probability: 0.25, isAllowed: isLossy, inject: (*simulation).unmountDirectory},
 	{name: "crash loop", probability: 0.1, inject: (*simulation).loopCrashes},
@@ -76,6 +79,26 @@ func newOutage(serverCount int, modifyDisks func(*simulation, *machine)) func(*s
 			})
 		})
 	}
+}
+
+// rewindMajority restarts a chain so that only the server that returns last has the latest receipts.
+func (s *simulation) rewindMajority(target *machine) {
+	group := s.pickGroup(target, cluster.ReplicaCount)
+	for _, m := range group[1:] {
+		s.takeBackup(m)
+	}
+	s.startBurst(6)
+	s.hold()
+	s.claimServers(group, func(claimed []*machine) {
+		for _, m := range claimed {
+			s.stopServer(m, true)
+		}
+		for _, m := range claimed[1:] {
+			s.restoreBackup(m)
+			s.startServer(m)
+		}
+		s.holdFor(s.DrawDuration(2*time.Second, 6*time.Second))
+	})
 }
 
 func (s *simulation) loopCrashes(target *machine) {

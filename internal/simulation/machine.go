@@ -20,6 +20,7 @@ import (
 )
 
 const (
+	serverPort   = ":7100"
 	reserveBytes = 256 << 10
 	// restartDelay is how long a machine's service manager waits after the server exits.
 	restartDelay = 500 * time.Millisecond
@@ -61,12 +62,14 @@ type diskFault struct {
 	errorProbability  float64
 }
 
+func formatServerName(index int) string { return fmt.Sprintf("server-%d", index) }
+
 // addServers starts count new machines.
 func (s *simulation) addServers(count int) []cluster.Server {
 	servers := make([]cluster.Server, count)
 	for index := range servers {
-		name := fmt.Sprintf("server-%d", len(s.machines))
-		m := &machine{name: name, host: s.network.AddHost(name + ":7100"), disks: memory.New(), needsFormat: true}
+		name := formatServerName(len(s.machines))
+		m := &machine{name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true}
 		for disk := range s.profile.diskCount {
 			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
 		}

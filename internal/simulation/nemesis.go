@@ -96,7 +96,7 @@ func (s *simulation) injectFaults() {
 
 func (s *simulation) injectRandomFault() {
 	f, target := pick(s.Scheduler, s.profile.faults...), s.pickMachine()
-	if s.profile.isLossy && s.DrawBool(0.3) {
+	if s.profile.isLossy && s.DrawBool(0.5) {
 		s.takeBackup(s.pickMachine())
 	}
 	if s.DrawBool(0.7) {
@@ -137,9 +137,9 @@ func (s *simulation) holdFor(duration time.Duration) bool {
 // hold waits for the duration of one fault: often brief, and often around the
 // timeout after which a silent member is removed.
 func (s *simulation) hold() {
-	const shortest, longest = 5 * time.Millisecond, 12 * time.Second
+	shortest, longest := 5*time.Millisecond, s.profile.maxHoldDuration
 	duration := time.Duration(float64(shortest) * math.Pow(float64(longest/shortest), s.Random.Float64()))
-	s.holdFor(pick(s.Scheduler, duration, s.DrawDuration(time.Second, 8*time.Second)))
+	s.holdFor(pick(s.Scheduler, duration, s.DrawDuration(0, longest*2/3)))
 }
 
 // waitForEvent returns the machine on which e next occurs, or nil after timeout. No

@@ -23,9 +23,9 @@ type profile struct {
 	taskDelayProbability                            float64
 	windowBytes                                     int
 
-	faultDuration, meanFaultGap time.Duration
-	injectorCount               int
-	faults                      []*fault
+	faultDuration, meanFaultGap, maxHoldDuration time.Duration
+	injectorCount                                int
+	faults                                       []*fault
 	// triggerProbability is the chance that a fault waits for a protocol event.
 	triggerProbability float64
 	// isBenign limits the faults to short pauses, which must change no epoch.
@@ -59,8 +59,9 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		windowBytes:          pick(s, 16*kibibyte, 1024*kibibyte),
 
 		faultDuration:      s.DrawDuration(5*time.Second, 25*time.Second),
-		meanFaultGap:       pick(s, 200*time.Millisecond, time.Second, 3*time.Second),
-		injectorCount:      pick(s, 1, 2, 2, 3),
+		meanFaultGap:       pick(s, 200*time.Millisecond, 200*time.Millisecond, time.Second, 3*time.Second),
+		injectorCount:      pick(s, 1, 2, 3, 5),
+		maxHoldDuration:    pick(s, time.Second, 12*time.Second, 12*time.Second, 12*time.Second),
 		triggerProbability: pick(s, 0.2, 0.8),
 		isBenign:           s.DrawBool(0.02),
 		isLossy:            s.DrawBool(0.6),

@@ -136,8 +136,9 @@ func (s *simulation) startCluster() error {
 
 func (s *simulation) addClient(timeout time.Duration) (*clientHost, error) {
 	config := client.Config{Timeout: timeout}
-	for _, m := range s.machines {
-		config.Endpoints = append(config.Endpoints, m.host.Address)
+	// The endpoints include future machines, because every initial one may be replaced.
+	for index := range maxMachineCount {
+		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
 	}
 	host := s.network.AddHost(fmt.Sprintf("client-%d", len(s.clients)))
 	c, err := client.NewOnPlatform(config, s.control, host.Attach(s.control))

@@ -26,7 +26,36 @@ var (
 )
 
 // rarePaths are counters that the default seeds must all reach.
-var rarePaths = []string{}
+var rarePaths = []string{
+	"history: periods checked for P5",
+	"log: block read from a peer",
+	"log: damaged segment restored",
+	"log: epoch confirmed through the registry",
+	"log: log repaired from several sources",
+	"log: lookup answered by a peer",
+	"log: rebuilding a damaged index",
+	"log: rebuilding the catalog",
+	"log: retry deduplicated across epochs",
+	"log: seal extension copied",
+	"log: server omitted from the proposal",
+	"log: server wedged",
+	"log: " + unprovenMissMessage,
+	"loss: empty disk",
+	"loss: missing directory",
+	"loss: old disk",
+	"operation: append no_space",
+	"operation: put_object written",
+	"operation: read unwritten",
+	"operation: write written",
+	"projection: 1 members",
+	"projection: repairing member",
+	"protocol: request in an old epoch",
+	"registry: compare-and-swap lost",
+	"registry: projection restored",
+	"seal: includes uncommitted batches",
+	"seal: provisional became final",
+	"seal: provisional was extended",
+}
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(400) // The live heap is small, and most of a seed's time would go to collection.
