@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -141,7 +142,7 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, t
 		return err
 	}
 	defer func() { _ = root.Remove(temporaryPath) }() // It is gone after a rename.
-	if err = c.writeObject(ctx, reader, file); err == nil {
+	if err = c.fillFile(ctx, reader, file); err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
@@ -155,6 +156,14 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, t
 		}
 	}
 	return root.Rename(temporaryPath, target)
+}
+
+func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, file *os.File) error {
+	if reader.Size < directThresholdBytes {
+		return c.writeObject(ctx, reader, file)
+	}
+	output := newDirectWriter(file, reader.Size)
+	return cmp.Or(c.writeObject(ctx, reader, output), output.Close())
 }
 
 func (c *Copier) writeObject(ctx context.Context, reader *client.ObjectReader, output io.Writer) error {

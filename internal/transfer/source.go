@@ -54,7 +54,7 @@ func newStableReader(file *os.File) (*stableReader, error) {
 func (r *stableReader) Read(data []byte) (int, error) {
 	count, err := r.file.Read(data)
 	r.readBytes += int64(count)
-	if err != io.EOF && r.readBytes <= r.version.sizeBytes {
+	if !errors.Is(err, io.EOF) && r.readBytes <= r.version.sizeBytes {
 		return count, err
 	}
 	version, err := readVersion(r.file)

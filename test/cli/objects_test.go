@@ -230,10 +230,15 @@ func testInterruptedStream(s *shell) {
 	checkEqual(s, "names", s.listNames("interrupted"), "")
 }
 
-func TestFailedGetLeavesNoFile(t *testing.T) {
+func TestLargeGetIsCompleteOrLeavesNoFile(t *testing.T) {
 	s := newShell(t, startCluster(t, 1))
-	// The object is larger than what a download prefetches.
-	s.newCommand("put", "-", "large").withInput(strings.Repeat("A", 12*client.MaxBlobBytes)).requireSuccess()
+	// The object is larger than what a download prefetches, and is written with direct I/O.
+	content := generateContent(1, 13*client.MaxBlobBytes+1)
+	s.newCommand("put", "-", "large").withInput(content).requireSuccess()
+	s.run("get", "large", "target")
+	s.checkFiles(".", map[string]string{"target": content})
+	requireNoError(t, os.Remove(s.resolvePath("target")))
+
 	config := s.cluster.ClientConfig()
 	config.Timeout = 3 * time.Second
 	store, err := client.New(config)
