@@ -3,56 +3,62 @@ package history
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
-// objectStep is the effect of one operation on one object name. The zero value
-// means that the object is absent.
+// objectStep is what one operation put or saw under one object name. The zero value
+// means that it found the object absent.
 type objectStep struct {
 	operation *Operation
 	value     Extent
 }
 
-// objectModel is a write-once register.
-var objectModel = porcupine.Model{
-	Init: func() any { return Extent{} },
-	Step: func(state, input, _ any) (bool, any) {
-		step, _ := input.(objectStep)
-		switch isAbsent := state == (Extent{}); {
-		case step.operation.Kind != KindPutObject:
-			return state == step.value, state
-		case step.operation.Error == protocol.Written:
-			return !isAbsent && state != step.value, state
-		case isAbsent:
-			return true, step.value
-		}
-		return state == step.value || step.operation.Error != "", state
-	},
+// showsObject reports whether the step proves that the object exists.
+func (s objectStep) showsObject() bool {
+	return s.value != Extent{} && (s.operation.Error == "" || s.operation.Error == protocol.Written)
 }
 
 // checkObjects verifies that the operations on each object name are linearizable.
 func (c *checker) checkObjects() {
 	steps := c.collectObjectSteps()
 	for _, name := range slices.Sorted(maps.Keys(steps)) {
-		var calls []porcupine.Operation
-		var operations []*Operation
-		for _, step := range steps[name] {
-			o := step.operation
-			call := porcupine.Operation{Input: step, Call: o.Start, Return: o.End + c.clockSkew}
-			if o.Kind == KindPutObject && o.Error != "" && o.mayTakeEffect() {
-				call.Return = math.MaxInt64
-			}
-			calls, operations = append(calls, call), append(operations, o)
+		c.checkObject(name, steps[name])
+	}
+}
+
+// checkObject uses that a write-once value changes at one instant: no later than the
+// end of the first step that shows it, and no earlier than the start of the put that
+// won and of each step that misses it. A general search takes exponential time when
+// many puts have an unknown outcome.
+func (c *checker) checkObject(name string, steps []objectStep) {
+	slices.SortStableFunc(steps, func(a, b objectStep) int { return compareEnds(a.operation, b.operation) })
+	firstIndex := slices.IndexFunc(steps, objectStep.showsObject)
+	if firstIndex < 0 {
+		return
+	}
+	first, rejected := steps[firstIndex].operation, map[Extent]bool{}
+	var winner objectStep
+	for _, step := range steps {
+		switch {
+		case step.value == Extent{} && c.precedes(first, step.operation):
+			c.addViolation("P3", fmt.Sprintf("object %q is absent after it was seen", name), step.operation, first)
+		case !step.showsObject():
+		case step.operation.Error == protocol.Written:
+			rejected[step.value] = true
+		case winner.operation == nil:
+			winner = step
+		case winner.value != step.value:
+			c.addViolation("P2", fmt.Sprintf("object %q has two values", name), step.operation, winner.operation)
 		}
-		if !porcupine.CheckOperations(objectModel, calls) {
-			c.addViolation("P2", fmt.Sprintf("object %q is not a linearizable write-once value", name), operations...)
-		}
+	}
+	if !slices.ContainsFunc(steps, func(step objectStep) bool {
+		o := step.operation
+		return o.Kind == KindPutObject && o.mayTakeEffect() && !c.precedes(first, o) && !rejected[step.value] && (winner.operation == nil || winner.value == step.value)
+	}) {
+		c.addViolation("P2", fmt.Sprintf("object %q exists, but no put can have won", name), first)
 	}
 }
 
