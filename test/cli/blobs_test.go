@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 )
 
 func TestBlobCommands(t *testing.T) {
@@ -125,4 +128,18 @@ func testBadInput(s *shell) {
 		s.newCommand(testCase.arguments...).withInput(testCase.input).requireFailure(testCase.words, testCase.detail)
 	}
 	checkEqual(s, "content", s.run("cat", "input"), "ACGT")
+}
+
+func TestCredentialFlags(t *testing.T) {
+	s := newShell(t, clustertest.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
+	authority := "--ca-file=" + s.cluster.CAFile()
+	s.newCommand("append", "secure", authority).withInput("ACGT").requireFailure("unauthenticated")
+
+	token, err := os.ReadFile(s.cluster.TokenFile())
+	requireNoError(t, err)
+	s.writeFiles(map[string]string{"token": "\ufeff" + strings.TrimSpace(string(token)) + "\r\n\r\n"})
+	s.appendBlob("ACGT", "secure", authority, "--token-file=token")
+	cat := s.newCommand("cat", "secure")
+	cat.Env = append(cat.Env, "CHAINSTORE_CA_FILE="+s.cluster.CAFile(), "CHAINSTORE_TOKEN_FILE=token")
+	checkEqual(t, "content", cat.requireSuccess(), "ACGT")
 }
