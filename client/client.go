@@ -15,7 +15,7 @@
 //
 // The deadline of a context bounds the whole call. Without one, Config.Timeout
 // bounds each request with its retries, so a long transfer fails only if it
-// stops making progress.
+// stops making progress. Cancellation takes effect within about 100 ms.
 package client
 
 import (

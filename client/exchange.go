@@ -177,7 +177,7 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 		e.backoff = 0
 		e.unwatchChain()
 	case now.Before(e.retryTime):
-		return earlierTime(e.retryTime, now.Add(recheckInterval))
+		return e.retryTime
 	case projection == nil && e.isWatching:
 		return now.Add(recheckInterval)
 	}

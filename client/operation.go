@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// recheckInterval is how often an operation without a pending event looks for a
-	// failed poll, a closed client or a recovered retry budget.
+	// recheckInterval is how often an operation without a pending event looks for an
+	// ended context, a failed poll, a closed client or a recovered retry budget.
 	recheckInterval = 100 * time.Millisecond
 
 	// A timer that is late by more than minLag is extended by graceFactor times its lag.
@@ -48,9 +48,13 @@ func (o *operation) checkExpiry(now time.Time) error {
 	return nil
 }
 
-// wait blocks until a notification, wakeTime or the end of o.
+// wait blocks until a notification, wakeTime, the deadline or the next check of o.ctx.
+// It polls the context because selecting on one that thousands of calls share makes
+// them all contend for the lock of its channel (journal/client-overload.md).
 func (o *operation) wait(wakeTime time.Time) {
-	waitWithGrace(o.ctx, o.client.runtime, o.signal, earlierTime(wakeTime, o.deadline), o.deadline)
+	runtime := o.client.runtime
+	wakeTime = earlierTime(earlierTime(wakeTime, o.deadline), runtime.Now().Add(recheckInterval))
+	waitWithGrace(runtime, o.signal, wakeTime, o.deadline)
 }
 
 // pause sleeps for duration, and returns the reason why o must stop, if there is one.
@@ -67,8 +71,8 @@ func (o *operation) pause(duration time.Duration) error {
 // waitWithGrace is signal.Wait until wakeTime. A late timer shows that this process is
 // starved of CPU, so that a response may have arrived and not be read yet. The wait then
 // goes on, at most until limit, or every timeout would add work to the overload.
-func waitWithGrace(ctx context.Context, runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
-	start := runtime.Now()
+func waitWithGrace(runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
+	ctx, start := context.Background(), runtime.Now()
 	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
 		return true
 	}

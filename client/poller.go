@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -224,7 +223,7 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 // awaited, which may be nil, fails.
 func (s *pollSession) collectResponses(timeout time.Duration, awaited *probe) {
 	runtime, answerCount := s.topology.runtime, s.answerCount
-	for deadline := runtime.Now().Add(timeout); waitWithGrace(context.Background(), runtime, s.signal, deadline, deadline.Add(maxGrace)); {
+	for deadline := runtime.Now().Add(timeout); waitWithGrace(runtime, s.signal, deadline, deadline.Add(maxGrace)); {
 		for _, p := range s.probes {
 			if p.call != nil && p.call.IsDone() {
 				s.handleResponse(p)

@@ -26,7 +26,7 @@ On tmpfs, on a shared 32-core machine, 200,000 blobs of 4 KiB on one chain:
 | --- | --- | --- | --- |
 | `ReadTo` of the same file, for reference | | 1,070 to 1,150 | 0.5 s |
 | Listing pages in JSON | 710 to 730 ms | 640 | 3.5 to 3.7 s |
-| Listing pages in the binary record format | 310 to 320 ms | 850 to 870 | 1.5 s |
+| Listing pages in the binary record format (chosen) | 310 to 320 ms | 850 to 870 | 1.5 s |
 
 JSON decoding was half of the client's CPU. Blobs of 8 MiB on 4 chains gave 2,400 MB/s.
 

@@ -40,9 +40,11 @@ A driver that starts all 9,000 clients at once, with no warm-up:
 | (280) | 16,400, then 9,500 after 4 s | 37,000 to 63,000 | 0 |
 | (400) | 16,000 to 18,500 for all 8 s | 12,000 to 61,000 | 0 |
 
-`bench` itself reached only 2,600 to 23,000 appends/s at load 120 to 200, without errors. Where they were sampled its
-descriptors settled near 9,000, but it got 2.5 cores, with 6,000 runnable goroutines and 2,500 blocked in allocation.
-The difference from the driver is not explained.
+`bench` itself still reached only 2,600 to 23,000 appends/s at load 120 to 200, on 2.5 cores, with 6,000 runnable
+goroutines. Garbage collection was the first guess, and `GOMAXPROCS=8` changed little. Unlike the driver, `bench` passes
+one cancelable context to every call, and each wait selected on its channel, whose lock all 9,000 goroutines shared.
+A wait now checks the context every 100 ms instead. Alternating runs at load 130 gave 39,188 (after), 12,877 (before)
+and 49,611 (after) appends/s. That is still below the driver, and the rest of the difference is not explained.
 
 The slower polling costs little. At 5,000 appends/s on one chain the longest append after a SIGKILL was 192 ms (head),
 48 ms (middle) and 265 ms (tail). With a head stopped for 7 s it was 5.3 s on one chain, and 371 ms on four
