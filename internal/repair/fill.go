@@ -155,7 +155,7 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pa
 		}
 	}
 	for {
-		damaged := rangeset.Set{target.Range}.Intersect(n.Store.State(target.Log).Damaged)
+		damaged := n.Store.State(target.Log).Damaged.Intersect(rangeset.Set{}.Add(target.Range))
 		if len(damaged) == 0 {
 			return
 		}

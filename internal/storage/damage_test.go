@@ -312,3 +312,47 @@ func TestClusterMapNeverStepsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreKeepsBytesThatItCannotRead(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		lastCopy, peer := log.batches[1].Range(), slices.Clone(log.data)
+		clear(peer[lastCopy.Start:lastCopy.End])
+		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.verifyLog(log)
+		if err := m.Restore(log.id, lastCopy, newFetch(peer)); err == nil {
+			m.t.Fatalf("Restore succeeded without a readable copy of %v", lastCopy)
+		}
+		m.clearFault()
+		for damaged := m.State(log.id).Damaged; len(damaged) > 0; damaged = m.State(log.id).Damaged {
+			m.check(m.Restore(log.id, damaged[0], newFetch(peer)))
+		}
+		waitForBackgroundTasks()
+		m.checkComplete(expected)
+	})
+}
+
+func TestReadRawReturnsWhatFollowsAGap(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newModel(1).addLog(2, 0)
+		m.start()
+		m.check(m.Write(log.batches[1:2]))
+		stored := log.batches[1].Range()
+		actual, err := m.ReadRaw(log.id, rangeset.Range{End: log.length()})
+		m.check(err)
+		if expected := append(make([]byte, stored.Start), log.data[stored.Start:stored.End]...); !slices.Equal(actual.Bytes, expected) {
+			m.t.Errorf("ReadRaw returned %d bytes, expected zeros and then range %v", len(actual.Bytes), stored)
+		}
+	})
+}
+
+func TestVerifyFindsTruncatedPadding(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		path := m.findFiles(`\.log$`)[0]
+		m.disks.Truncate(path, int64(len(m.disks.Content(path))-1))
+		if m.verifyLog(log); len(m.State(log.id).Damaged) == 0 {
+			m.t.Errorf("no damage was found after %s lost its last byte", path)
+		}
+	})
+}

@@ -251,6 +251,11 @@ func (r *restorer) writeSegment(target segment) (builder *index.Builder, remaini
 			pending = pending[:0]
 		}
 	}
+	// What could not be read this time may be the last copy, so it is not replaced with zeros.
+	var isLost bool
+	if s.withMutex(func() { isLost = r.view.segment.disk.IsLost }); len(remaining) > 0 && r.scanner.hasUnreadBytes && !isLost {
+		return nil, nil, fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", remaining, r.view.segment.path(), r.scanner.err)
+	}
 	return builder, remaining, s.trackWrite(target.disk, 0, func() error {
 		if err := file.Sync(); err != nil {
 			return err

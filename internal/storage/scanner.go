@@ -24,6 +24,8 @@ type scanner struct {
 	file filesystem.File
 	// err is the latest lasting error. The bytes that it affects read as zeros.
 	err error
+	// hasUnreadBytes is true if bytes that may exist could not be read.
+	hasUnreadBytes bool
 	// absent holds the log ranges that lie beyond the end of a truncated file.
 	absent rangeset.Set
 
@@ -65,6 +67,7 @@ func (c *scanner) close() {
 // read fills destination, which is aligned, from a log offset.
 func (c *scanner) read(destination []byte, offset uint64) {
 	if c.file == nil {
+		c.hasUnreadBytes = !isAbsent(c.err)
 		clear(destination)
 		return
 	}
@@ -72,7 +75,7 @@ func (c *scanner) read(destination []byte, offset uint64) {
 	switch {
 	case err == nil:
 	case isAbsent(err) || len(destination) <= isolationBytes:
-		c.err = err
+		c.err, c.hasUnreadBytes = err, c.hasUnreadBytes || !isAbsent(err)
 		clear(destination[count:])
 		if isAbsent(err) {
 			c.absent = c.absent.Add(rangeset.Range{Start: offset + uint64(count), End: offset + uint64(len(destination))})
