@@ -91,6 +91,10 @@ func (c *Chain) FindServer(name string) *Server {
 	return nil
 }
 
+// HasDeparted reports whether the server called name will never report again: it was
+// declared lost, or it left the map because the other servers held all that it did (R14).
+func (c *Chain) HasDeparted(name string) bool { return c.FindServer(name) == nil || c.IsLost(name) }
+
 // IsLost reports whether the server called name was declared lost.
 func (c *Chain) IsLost(name string) bool {
 	server := c.FindServer(name)

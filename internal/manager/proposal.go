@@ -51,7 +51,8 @@ func (p *proposal) changeEpoch() error {
 	if err := p.keeper.SynchronizeWithRegistry(); err != nil {
 		return err
 	}
-	if p.keeper.View() != p.base {
+	// With an older map, a server that joined since would be taken for one that left.
+	if p.keeper.View() != p.base || n.Topology().Chain != p.chain {
 		return errSuperseded
 	}
 	if err := p.checkOlderChains(); err != nil {

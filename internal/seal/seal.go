@@ -53,7 +53,7 @@ func Resolve(openSeals []cluster.Seal, reports []protocol.SealResponse, chain *c
 	var resolution Resolution
 	for index, seal := range openSeals {
 		var held rangeset.Set
-		hasWitness, unheard := false, slices.DeleteFunc(slices.Clone(seal.Unheard), chain.IsLost)
+		hasWitness, unheard := false, slices.DeleteFunc(slices.Clone(seal.Unheard), chain.HasDeparted)
 		for _, report := range reports {
 			log := report.Logs[index]
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness

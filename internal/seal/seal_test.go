@@ -108,3 +108,11 @@ func TestOrderMembersPutsIncompleteServersLast(t *testing.T) {
 		t.Errorf("OrderMembers (-expected +actual):\n%s", difference)
 	}
 }
+
+func TestResolveDoesNotWaitForAServerThatLeftTheMap(t *testing.T) {
+	open := []cluster.Seal{{Epoch: 1, Unheard: []string{"a", "b", "retired"}}}
+	reports := []protocol.SealResponse{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8)}
+	if actual := Resolve(open, reports, newChain(""), 2).Seals[0]; !actual.IsFinal() {
+		t.Errorf("seal = %+v, expected a final one", actual)
+	}
+}
