@@ -21,6 +21,8 @@ import (
 type monitor struct {
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest
+	// readErrorTimes are the Unix times, in nanoseconds, at which a disk failed to read.
+	readErrorTimes []int64
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }

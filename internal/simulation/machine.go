@@ -46,6 +46,9 @@ type machine struct {
 	needsFormat bool
 	// hasLostData is true once a fault has destroyed or hidden synced data here.
 	hasLostData bool
+	// shadowedBatches are second copies of damaged batches. A store uses one copy of
+	// a batch, so it may not know of these.
+	shadowedBatches []storedBatch
 	// backup is an earlier state of the disks, or nil.
 	backup *memory.FileSystem
 
@@ -188,6 +191,9 @@ func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path s
 		return nil
 	}
 	s.counters["disk error: "+string(operation)]++
+	if operation == memory.OperationRead || operation == memory.OperationOpen {
+		s.monitor.readErrorTimes = append(s.monitor.readErrorTimes, s.control.Now().UnixNano())
+	}
 	s.tracef("%s disk fails to %s %s", m.name, operation, path)
 	if operation == memory.OperationWrite && s.DrawBool(0.5) {
 		return errors.Join(syscall.EIO, io.ErrShortWrite)

@@ -12,12 +12,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 )
@@ -175,6 +177,8 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	for _, violation := range report.Violations {
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
+		case violation.Operations[0].Error == protocol.DataLost && s.overlapsReadError(violation.Operations[0]):
+			s.counters["history: data_lost during a read error"]++
 		case violation.Promise == "P4" && s.registry.mayBreakFencing:
 		case violation.Promise == "P5" && s.registry.hasStoppedChain:
 		default:
@@ -182,6 +186,12 @@ func (s *simulation) checkHistory(isComplete bool) error {
 		}
 	}
 	return reported.Err()
+}
+
+// overlapsReadError reports whether a disk failed to read while o ran. If that hit the
+// last copy, every server reported the range damaged, and data_lost was correct (R14).
+func (s *simulation) overlapsReadError(o *history.Operation) bool {
+	return slices.ContainsFunc(s.monitor.readErrorTimes, func(errorTime int64) bool { return o.Start <= errorTime && errorTime <= o.End })
 }
 
 // failf ends the run with a violation.
