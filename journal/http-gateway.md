@@ -34,7 +34,7 @@ after their sockets closed. A blob's buffer grows with the bytes received, so `C
 
 ## Speed of a large read
 
-The target is 80% of the Go client. Against a client that discards the bytes in its own process, five runs gave 63, 90, 80,
+The target is 80% of the Go client. Against a client that discards the bytes in its own process, six runs gave 63, 63, 90, 80,
 77 and 63%: a miss at the median. Against `chainstore get NAME -`, curl reaches about 115%.
 
 The limit is the single TCP connection. A bare `net/http` server that sends 512 MiB from memory over loopback gave, in two runs:

@@ -76,7 +76,7 @@ func TestLostChainIsNeverAbsence(t *testing.T) {
 	expectOneOf := func(path string, expectedStatuses ...int) {
 		requests.Go(func() {
 			actual, err := c.sendRequest("GET", path, nil, "Range", "bytes=1-")
-			if err != nil || !slices.Contains(expectedStatuses, actual.StatusCode) || actual.StatusCode == 206 && string(actual.body) != "bc" {
+			if err != nil || !slices.Contains(expectedStatuses, actual.StatusCode) || actual.StatusCode == http.StatusPartialContent && string(actual.body) != "bc" {
 				t.Errorf("GET %s: %v %q, %v; expected one of %v", path, actual.Response, actual.body, err, expectedStatuses)
 			}
 		})
