@@ -61,21 +61,26 @@ type repairRun struct {
 func (c repairCase) run(ctx context.Context, options Options, report *Report) error {
 	deficitBytes := max(cmp.Or(options.DeficitBytes, defaultDeficitBytes)/c.divisor, 1)
 	return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
-		// Three copies of the live load may fill half of the space that the deficit leaves.
 		space, err := filesystem.OS{}.MeasureSpace(t.directory)
-		if neededBytes := 4 * deficitBytes; err != nil || space.AvailableBytes < neededBytes {
-			return cmp.Or(err, fmt.Errorf("%w: %s has %d bytes available, the deficit needs %d", errUnsupported, t.directory, space.AvailableBytes, neededBytes))
+		if err != nil {
+			return err
 		}
-		c.load.MaxBytes = (space.AvailableBytes - 3*deficitBytes) / 6
+		limitBytes := min(cmp.Or(options.MaxDiskBytes, space.AvailableBytes), space.AvailableBytes/10*8)
+		if neededBytes := 4 * deficitBytes; limitBytes < neededBytes {
+			return fmt.Errorf("the deficit needs %d bytes of disk space, but %d may be used in %s", neededBytes, limitBytes, t.directory)
+		}
+		c.load.MaxBytes = limitBytes/3 - deficitBytes
 		members, _, err := t.ListMembers(ctx, 0)
 		if err != nil {
 			return err
 		}
 		r := &repairRun{repairCase: c, Testbed: t, victim: members[len(members)-1], deficitBytes: deficitBytes}
 		if c.comparesLoad {
-			if _, err := t.RunLoad(ctx, c.load, func(load *bench.Load) error { return r.measureBaseline(ctx, load) }); err != nil {
+			baseline, err := t.RunLoad(ctx, c.load, func(load *bench.Load) error { return r.measureBaseline(ctx, load) })
+			if err != nil {
 				return err
 			}
+			r.load.MaxBytes -= min(baseline.AppendedBytes, r.load.MaxBytes-1)
 		}
 		if err := r.measureRepair(ctx, report); err != nil {
 			return err

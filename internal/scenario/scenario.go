@@ -39,7 +39,8 @@ type Options struct {
 	Connections int
 	// DeficitBytes is the payload that a server misses before it is repaired.
 	DeficitBytes uint64
-	// MaxDiskBytes is the disk usage at which random faults move to a new cluster.
+	// MaxDiskBytes is the disk usage at which random faults move to a new cluster,
+	// and at which a repair that has not finished fails.
 	MaxDiskBytes uint64
 }
 
