@@ -149,8 +149,11 @@ func (m *Manager) exchangeHeartbeats(peer *node.Peer) (*protocol.Heartbeat, erro
 	if err == nil && response.Name != peer.Name {
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
-	if errors.Is(err, transport.ErrTimeout) {
+	if err != nil {
+		// If the peer's machine restarted, the idle connections are dead too, and would fail their next call.
 		peer.Disconnect()
+	}
+	if errors.Is(err, transport.ErrTimeout) {
 		if view := m.keeper.View(); view.IsServing() {
 			view.Replica.ResetLink(peer.Name)
 		}
