@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
@@ -73,6 +74,7 @@ func Check(operations []Operation, clockSkew time.Duration) *Report {
 	c.checkResults()
 	c.checkFiles()
 	c.checkKeys()
+	c.checkCats()
 	c.checkObjects()
 	c.checkFencing()
 	c.checkRecovery()
@@ -142,6 +144,32 @@ func (c *checker) checkKeys() {
 			firstAppends[key] = o
 		case firstAppends[key].Result != o.Result:
 			c.addViolation("R4", fmt.Sprintf("idempotency key %q has two receipts", o.Key), o, firstAppends[key])
+		}
+	}
+}
+
+// checkCats verifies that Cat shows each earlier append, and shows it once although
+// the append may have been stored on several chains.
+func (c *checker) checkCats() {
+	appendsByPrefix := map[string][]*Operation{}
+	for _, o := range c.selectOperations(KindAppend) {
+		appendsByPrefix[o.Name] = append(appendsByPrefix[o.Name], o)
+	}
+	for _, cat := range c.selectOperations(KindCat) {
+		if cat.Error != "" {
+			continue
+		}
+		counts := map[checksum.Sum]int{}
+		for _, blob := range cat.Entries {
+			counts[blob.Checksum]++
+		}
+		for _, o := range appendsByPrefix[cat.Name] {
+			switch isUnique := o.Key == "" && o.Length >= cellBytes; {
+			case counts[o.Checksum] == 0 && o.Error == "" && c.precedes(o, cat):
+				c.addViolation("P3", "cat omits an append", cat, o)
+			case counts[o.Checksum] > 1 && isUnique:
+				c.addViolation("R4", "cat repeats an append", cat, o)
+			}
 		}
 	}
 }

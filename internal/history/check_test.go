@@ -56,6 +56,13 @@ func newChunkListing(chunks ...Extent) Operation {
 	return Operation{Kind: KindListChunks, Name: testFile, Entries: chunks}
 }
 
+func newCat(blobs ...Extent) Operation {
+	for index := range blobs {
+		blobs[index].Name = testFile
+	}
+	return Operation{Kind: KindCat, Name: testPrefix, Entries: blobs}
+}
+
 func newObject(seed uint64) Extent {
 	return Extent{Name: "run/1", Length: blobBytes, Checksum: checksum.Compute(newPayload(seed))}
 }
@@ -79,8 +86,8 @@ func withKey(o Operation) Operation {
 	return o
 }
 
-func withEpoch(o Operation, epoch uint64) Operation {
-	o.Server, o.Epoch = "server-0", epoch
+func inFirstEpoch(o Operation) Operation {
+	o.Server, o.Epoch = "server-0", 1
 	return o
 }
 
@@ -120,15 +127,16 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 		"moved append has two copies": {
 			newAppend(1, 0), newChunkListing(newChunk(1, 0), newChunk(1, blobBytes)), newRead(blobBytes, newPayload(1)),
 		},
-		"one write wins": {newReserve(0, 4000), newWrite(1, 0), withError(newWrite(2, 500), protocol.Written), newChunkListing(newChunk(1, 0))},
-		"repeated key":   {withKey(newAppend(1, 0)), withKey(newAppend(1, 0))},
+		"cat shows the other copy": {newAppend(1, 0), newCat(newChunk(1, blobBytes))},
+		"one write wins":           {newReserve(0, 4000), newWrite(1, 0), withError(newWrite(2, 500), protocol.Written), newChunkListing(newChunk(1, 0))},
+		"repeated key":             {withKey(newAppend(1, 0)), withKey(newAppend(1, 0))},
 		"key during a fault that hides records": {
 			withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), withTimes(Operation{Kind: KindFault, HidesRecords: true}, 2, 4),
 		},
 		"one put wins":                        {newPut(1), withError(newPut(2), protocol.Written), newPut(1), newGet(1)},
 		"failed put appears":                  {withError(newPut(1), protocol.Unavailable), withError(newGet(1), protocol.NotFound), newGet(1)},
-		"old epoch refused":                   {{Kind: KindEpoch, Epoch: 2}, withEpoch(withError(newAppend(1, 0), protocol.WrongEpoch), 1)},
-		"request races with the epoch change": {withTimes(withEpoch(newAppend(1, 0), 1), 0, 9), {Kind: KindEpoch, Epoch: 2}},
+		"old epoch refused":                   {{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(withError(newAppend(1, 0), protocol.WrongEpoch))},
+		"request races with the epoch change": {withTimes(inFirstEpoch(newAppend(1, 0)), 0, 9), {Kind: KindEpoch, Epoch: 2}},
 		"direct listing omits other chains":   {newAppend(1, 0), {Kind: KindListFiles, Name: "lab", Server: "server-3", Chain: 1, Epoch: 1}},
 		"timely recovery":                     {withTimes(fault, 0, 10), withTimes(newAppend(1, 0), 1, 24), withTimes(newAppend(2, blobBytes), 30, 31)},
 		"failure during the next fault": {
@@ -179,6 +187,9 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"stale size", "P3: file_size", []Operation{newAppend(1, 0), newAppend(2, blobBytes), {Kind: KindFileSize, Name: testFile, Result: fileEntry}}},
 		{"size without a chunk", "P3: list_chunks", []Operation{{Kind: KindFileSize, Name: testFile, Result: fileEntry}, newChunkListing()}},
 		{"repeated file", "P2: listing repeats", []Operation{newAppend(1, 0), {Kind: KindListFiles, Name: "lab", Entries: []Extent{fileEntry, fileEntry}}}},
+		{"cat omits a blob", "P3: cat", []Operation{newAppend(1, 0), newCat()}},
+		{"cat repeats a blob", "R4: cat", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(1, blobBytes))}},
+		{"cat returns other bytes", "P2: no write", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(2, blobBytes))}},
 		{"two receipts for a key", "R4", []Operation{withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), fault}},
 		{"two winners of a name", "P2: object", []Operation{withTimes(newPut(1), 0, 9), newPut(2)}},
 		{"no winner of a name", "P2: object", []Operation{withError(newPut(1), protocol.Written)}},
@@ -187,8 +198,8 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"object with other bytes", "P2: object", []Operation{newPut(1), newGet(2)}},
 		{"omitted object", "P3: object", []Operation{newPut(1), {Kind: KindListObjects, Name: "run/"}}},
 		{"unknown object", "P2: listing has", []Operation{{Kind: KindListObjects, Name: "run/", Entries: []Extent{newObject(1)}}}},
-		{"stale head", "P4", []Operation{{Kind: KindEpoch, Epoch: 2}, withEpoch(newAppend(1, 0), 1)}},
-		{"stale tail", "P4", []Operation{modifyOperation(newAppend(1, 0), func(o *Operation) { o.Result.Name = formatFile(2) }), withEpoch(newUnwrittenRead(0), 1)}},
+		{"stale head", "P4", []Operation{{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(newAppend(1, 0))}},
+		{"stale tail", "P4", []Operation{modifyOperation(newAppend(1, 0), func(o *Operation) { o.Result.Name = formatFile(2) }), inFirstEpoch(newUnwrittenRead(0))}},
 		{"late append", "P5", []Operation{fault, withTimes(newAppend(1, 0), 5, 26)}},
 		{"failure after recovery", "P5", []Operation{fault, withTimes(failedAppend, 30, 31)}},
 	}

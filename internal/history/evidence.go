@@ -102,6 +102,10 @@ func (e *evidenceCollector) addOperation(o *Operation) {
 		e.addRead(o)
 	case o.Kind == KindListChunks:
 		e.addChunks(o)
+	case o.Kind == KindCat:
+		for _, blob := range o.Entries {
+			e.addChunk(blob.Name, blob, o)
+		}
 	case o.Kind == KindListFiles:
 		for _, entry := range o.Entries {
 			e.getFile(entry.Name)
@@ -166,10 +170,14 @@ func (e *evidenceCollector) addChunks(o *Operation) {
 			e.addViolation("P2", fmt.Sprintf("chunk %v starts before the previous one ends", chunk.Range()), o)
 		}
 		previousEnd = chunk.Range().End
-		if source := e.findSource(e.writesByChecksum[chunk.Checksum], o.Name, chunk.Offset, o); source != nil && source.Length == chunk.Length {
-			e.getFile(o.Name).addBlob(chunk.Offset, source, o)
-		} else {
-			e.addViolation("P2", fmt.Sprintf("no write can have stored the listed chunk %v", chunk.Range()), o)
-		}
+		e.addChunk(o.Name, chunk, o)
+	}
+}
+
+func (e *evidenceCollector) addChunk(file string, chunk Extent, witness *Operation) {
+	if source := e.findSource(e.writesByChecksum[chunk.Checksum], file, chunk.Offset, witness); source != nil && source.Length == chunk.Length {
+		e.getFile(file).addBlob(chunk.Offset, source, witness)
+	} else {
+		e.addViolation("P2", fmt.Sprintf("no write can have stored chunk %v of file %s", chunk.Range(), file), witness)
 	}
 }

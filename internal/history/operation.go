@@ -32,6 +32,7 @@ const (
 	KindFileSize    Kind = "file_size"    // file
 	KindListChunks  Kind = "list_chunks"  // file
 	KindListFiles   Kind = "list_files"   // prefix
+	KindCat         Kind = "cat"          // prefix
 	KindPutObject   Kind = "put_object"   // object name
 	KindGetObject   Kind = "get_object"   // object name
 	KindStatObject  Kind = "stat_object"  // object name
@@ -89,7 +90,7 @@ type Operation struct {
 	Copies int    `json:"copies,omitempty"`
 	// Data holds the bytes of a read.
 	Data []Span `json:"data,omitempty"`
-	// Entries holds a complete listing.
+	// Entries holds a complete listing, or the blobs of Cat.
 	Entries []Extent `json:"entries,omitempty"`
 }
 
@@ -163,7 +164,7 @@ func Read(input io.Reader) ([]Operation, error) {
 
 func (o *Operation) validate() error {
 	switch o.Kind {
-	case KindAppend, KindReserve, KindWrite, KindRead, KindFileSize, KindListChunks, KindListFiles,
+	case KindAppend, KindReserve, KindWrite, KindRead, KindFileSize, KindListChunks, KindListFiles, KindCat,
 		KindPutObject, KindGetObject, KindStatObject, KindListObjects, KindEpoch, KindFault:
 	default:
 		return fmt.Errorf("kind %q is unknown", o.Kind)

@@ -166,6 +166,15 @@ func (c *Client) ListFiles(ctx context.Context, prefix string) Operation {
 	})
 }
 
+// Cat reads every blob of a prefix.
+func (c *Client) Cat(ctx context.Context, prefix string) Operation {
+	return c.record(Operation{Kind: KindCat, Name: prefix}, func(o *Operation) error {
+		return collectEntries(o, c.client.Cat(ctx, prefix), func(blob client.Blob) Extent {
+			return Extent{blob.File, uint64(blob.Offset), uint64(len(blob.Data)), checksum.Compute(blob.Data)}
+		})
+	})
+}
+
 // PutObject stores the payload of seed as an object.
 func (c *Client) PutObject(ctx context.Context, name string, seed, length uint64) Operation {
 	return c.recordWrite(Operation{Kind: KindPutObject, Name: name, Seed: seed, Length: length}, func(o *Operation, payload []byte) error {

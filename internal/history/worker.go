@@ -43,6 +43,8 @@ func (w *worker) issueOperation(ctx context.Context) Operation {
 		return w.client.StatObject(ctx, w.pickObjectName())
 	case percent < 49:
 		return w.client.ListObjects(ctx, w.formatDirectory("objects")+"/")
+	case percent < 50 && w.random.IntN(2) == 0:
+		return w.client.Cat(ctx, w.pickPrefix())
 	}
 	return w.issueFileOperation(ctx)
 }

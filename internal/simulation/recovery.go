@@ -74,7 +74,7 @@ func (s *simulation) probeChains() error {
 			return nil
 		})
 		if elapsed := s.Now() - start; errs[index] != nil || elapsed > history.RecoveryTimeout {
-			errs[index] = fmt.Errorf("P5: chain %d took no append for %v after the faults stopped: last error: %v", index, elapsed, errs[index])
+			errs[index] = errors.Join(fmt.Errorf("P5: chain %d took no append for %v after the faults stopped", index, elapsed), errs[index])
 		}
 	})
 	return errors.Join(errs...)

@@ -86,7 +86,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	s.control = s.NewProcess("control")
 	s.control.Go(func() { s.Stop(s.runPhases()) })
 	s.After(runTimeout, func() { s.failf("run did not end within %v", runTimeout) })
-	err := s.Scheduler.Run()
+	err := s.Run()
 	// A wrong answer explains more than a failure to recover, so it is reported first.
 	if historyErr := s.checkHistory(err == nil); historyErr != nil {
 		err = historyErr
