@@ -56,6 +56,13 @@ type Listener interface {
 	Close() error
 }
 
+// NonblockingWriter is a Conn that can write without waiting.
+type NonblockingWriter interface {
+	// TryWrite writes the prefix of buffers that the connection accepts at once, and
+	// returns its length. The next WriteBuffers reports any error.
+	TryWrite(buffers [][]byte) int
+}
+
 // Conn is an ordered byte stream with one reader and one writer. Close may be
 // called from any task, does not block, and interrupts both. An expired
 // deadline gives an error that wraps os.ErrDeadlineExceeded; the zero time

@@ -4,7 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // System is the Runtime of a real process.
@@ -66,7 +69,7 @@ func (TCP) Dial(address string, timeout time.Duration) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tcpConn{conn}, nil
+	return newTCPConn(conn)
 }
 
 type tcpListener struct{ net.Listener }
@@ -76,12 +79,27 @@ func (l tcpListener) Accept() (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tcpConn{conn}, nil
+	return newTCPConn(conn)
 }
 
-type tcpConn struct{ net.Conn }
+type tcpConn struct {
+	net.Conn
+	raw syscall.RawConn
+}
 
-func (c tcpConn) WriteBuffers(buffers [][]byte) error {
+func newTCPConn(conn net.Conn) (Conn, error) {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	return &tcpConn{conn, raw}, err
+}
+
+func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
 	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)
 	return err
+}
+
+func (c *tcpConn) TryWrite(buffers [][]byte) (count int) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		count, _ = unix.SendmsgBuffers(int(descriptor), buffers, nil, nil, unix.MSG_NOSIGNAL)
+	})
+	return max(count, 0)
 }

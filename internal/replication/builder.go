@@ -19,6 +19,9 @@ const (
 	pipelineDepth = 3
 	// largeWriteBytes separates the two queues, so that small writes pass queued large ones.
 	largeWriteBytes = 512 << 10
+	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
+	inlineReceiptCount = 4
+	receiptsPerTask    = 48
 	// watermarkDelay is how long the chain is idle before it logs its watermark (R15).
 	watermarkDelay = 20 * time.Millisecond
 )
@@ -164,10 +167,20 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	}
 }
 
-func completeWrites(committed []pendingBatch) {
+// completeWrites divides the writes among tasks, since each receipt costs a system call.
+func (r *Replica) completeWrites(committed []pendingBatch) {
 	for _, pending := range committed {
-		for index := range pending.writes {
-			pending.writes[index].Waiter.Complete(&pending.Entries[index], nil)
+		for start := 0; start < len(pending.writes); start += receiptsPerTask {
+			completeGroup := func() {
+				for index := start; index < min(start+receiptsPerTask, len(pending.writes)); index++ {
+					pending.writes[index].Waiter.Complete(&pending.Entries[index], nil)
+				}
+			}
+			if len(pending.writes) <= inlineReceiptCount {
+				completeGroup()
+			} else {
+				r.Runtime.Go(completeGroup)
+			}
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (r *Replica) streamDownstream(address string) error {
 		}
 		committed := r.commitThrough(watermark)
 		r.mutex.Unlock()
-		completeWrites(committed)
+		r.completeWrites(committed)
 	}
 }
 

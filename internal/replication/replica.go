@@ -184,7 +184,7 @@ func (r *Replica) acceptBatch(pending pendingBatch) {
 
 func (r *Replica) forwardBatch(pending pendingBatch) {
 	if r.downstream != nil {
-		r.downstream.Send(transport.Frame{Type: protocol.TypeBatch, Payload: pending.storage.Retain()})
+		r.downstream.Send(transport.Frame{Type: protocol.TypeBatch, Payload: pending.storage.Retain(), IsImmediate: true})
 	}
 }
 
@@ -216,7 +216,7 @@ func (r *Replica) runWriter() {
 		r.changed.Broadcast()
 		committed := r.advanceDurable()
 		r.mutex.Unlock()
-		completeWrites(committed)
+		r.completeWrites(committed)
 		for _, written := range storage {
 			written.Release()
 		}
@@ -278,7 +278,7 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 
 func sendOffset(conn *transport.Conn, frameType protocol.Type, offset uint64) {
 	var field [8]byte
-	conn.Send(transport.Frame{Type: frameType, Prefix: codec.AppendUint64(field[:0], offset)})
+	conn.Send(transport.Frame{Type: frameType, Prefix: codec.AppendUint64(field[:0], offset), IsImmediate: true})
 }
 
 func replaceConn(current **transport.Conn, next *transport.Conn) {

@@ -76,7 +76,7 @@ func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer
 	call := &Call{client: c, session: c.session, id: c.lastCallID, done: done}
 	c.session.calls[call.id] = call
 	if c.session.conn != nil {
-		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload})
+		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
 	} else {
 		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
 	}

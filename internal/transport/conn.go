@@ -34,6 +34,8 @@ const (
 	magicAndVersion = "CS\x01"
 	// readBufferBytes lets one read system call return a whole 4 KiB append.
 	readBufferBytes = 4864
+	// immediateBytes bounds the frames that Send writes itself.
+	immediateBytes = 128 << 10
 	// writeTimeout closes a connection whose peer accepts no frames.
 	writeTimeout = 20 * time.Second
 )
@@ -70,6 +72,9 @@ type Frame struct {
 	Prefix []byte
 	// Payload may be nil. Send takes over one reference to it.
 	Payload *buffer.Buffer
+	// IsImmediate means that no other frame is expected soon. Send then tries to
+	// write the frame itself, which saves waking a task.
+	IsImmediate bool
 	// Sent may be nil. It is called once the frame is written or dropped.
 	Sent func()
 }
@@ -77,6 +82,18 @@ type Frame struct {
 type queuedFrame struct {
 	prefix, payload *buffer.Buffer
 	sent            func()
+	writtenBytes    int
+}
+
+// appendUnwritten appends the parts of f that remain to be written.
+func (f queuedFrame) appendUnwritten(buffers [][]byte) [][]byte {
+	if f.writtenBytes < len(f.prefix.Bytes) {
+		buffers = append(buffers, f.prefix.Bytes[f.writtenBytes:])
+	}
+	if f.payload != nil {
+		buffers = append(buffers, f.payload.Bytes[max(f.writtenBytes-len(f.prefix.Bytes), 0):])
+	}
+	return buffers
 }
 
 func (f queuedFrame) release() {
@@ -93,13 +110,15 @@ type Conn struct {
 	runtime platform.Runtime
 	stream  platform.Conn
 	reader  *bufio.Reader
+	// nonblocking is stream, or nil if it has no such method.
+	nonblocking platform.NonblockingWriter
 
 	mutex      sync.Mutex
 	queue      []queuedFrame
 	isFlushing bool
 	isClosed   bool
 
-	// The flushing task owns these fields.
+	// The flushing task owns these fields while isFlushing is true.
 	flushQueue    []queuedFrame
 	flushBuffers  [][]byte
 	writeDeadline time.Time
@@ -107,11 +126,9 @@ type Conn struct {
 
 // NewConn returns a Conn that owns stream.
 func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
-	return &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes)}
+	nonblocking, _ := stream.(platform.NonblockingWriter)
+	return &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking}
 }
-
-// Stream returns the underlying connection.
-func (c *Conn) Stream() platform.Conn { return c.stream }
 
 // ReadHeader reads the next frame's header. The caller must consume its body next.
 func (c *Conn) ReadHeader() (Header, error) {
@@ -143,11 +160,16 @@ func (c *Conn) Send(frame Frame) {
 	if frame.Payload != nil {
 		header.BodyBytes += len(frame.Payload.Bytes)
 	}
-	queued := queuedFrame{buffer.Get(headerBytes + len(frame.Prefix)), frame.Payload, frame.Sent}
+	queued := queuedFrame{prefix: buffer.Get(headerBytes + len(frame.Prefix)), payload: frame.Payload, sent: frame.Sent}
 	queued.prefix.Bytes = append(header.append(queued.prefix.Bytes[:0]), frame.Prefix...)
 
 	c.mutex.Lock()
-	if c.isClosed {
+	if frame.IsImmediate && c.nonblocking != nil && !c.isFlushing && header.BodyBytes <= immediateBytes {
+		c.flushBuffers = queued.appendUnwritten(c.flushBuffers[:0])
+		queued.writtenBytes = c.nonblocking.TryWrite(c.flushBuffers)
+		clear(c.flushBuffers)
+	}
+	if c.isClosed || queued.writtenBytes == headerBytes+header.BodyBytes {
 		c.mutex.Unlock()
 		queued.release()
 		return
@@ -174,10 +196,7 @@ func (c *Conn) flushFrames() {
 		}
 		c.flushBuffers = c.flushBuffers[:0]
 		for _, frame := range c.flushQueue {
-			c.flushBuffers = append(c.flushBuffers, frame.prefix.Bytes)
-			if frame.payload != nil {
-				c.flushBuffers = append(c.flushBuffers, frame.payload.Bytes)
-			}
+			c.flushBuffers = frame.appendUnwritten(c.flushBuffers)
 		}
 		// Moving the deadline modifies a timer, so it moves once per half timeout.
 		if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout/2 {

@@ -89,7 +89,8 @@ func (r *Request) Fail(err error) {
 
 func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payload *buffer.Buffer) {
 	r.ReleaseBody()
-	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, Sent: r.releaseBudgets})
+	isLast := r.conn.unansweredCount.Add(-1) == 0
+	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.releaseBudgets})
 }
 
 // Detach hands the connection to the caller instead of replying. The caller must

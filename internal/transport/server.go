@@ -120,6 +120,8 @@ type serverConn struct {
 	server               *Server
 	session              Session
 	slots, responseBytes *buffer.Budget
+	// unansweredCount tells whether more responses are to come.
+	unansweredCount atomic.Int32
 }
 
 func (c *serverConn) serveRequests() {
@@ -151,6 +153,7 @@ func (c *serverConn) serveRequest() error {
 		return err
 	}
 	c.slots.Acquire(1, platform.NoTimeout)
+	c.unansweredCount.Add(1)
 	request := &Request{Header: header, conn: c}
 	isUrgent, refusal := c.session.Screen(header)
 	if refusal == nil && (!isUrgent || header.BodyBytes > readBufferBytes) {
