@@ -165,6 +165,7 @@ func (c *Conn) Send(frame Frame) {
 
 	c.mutex.Lock()
 	if frame.IsImmediate && c.nonblocking != nil && !c.isFlushing && header.BodyBytes <= immediateBytes {
+		c.extendWriteDeadline()
 		c.flushBuffers = queued.appendUnwritten(c.flushBuffers[:0])
 		queued.writtenBytes = c.nonblocking.TryWrite(c.flushBuffers)
 		clear(c.flushBuffers)
@@ -198,11 +199,7 @@ func (c *Conn) flushFrames() {
 		for _, frame := range c.flushQueue {
 			c.flushBuffers = frame.appendUnwritten(c.flushBuffers)
 		}
-		// Moving the deadline modifies a timer, so it moves once per half timeout.
-		if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout/2 {
-			c.writeDeadline = now.Add(writeTimeout)
-			_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the write does.
-		}
+		c.extendWriteDeadline()
 		if c.stream.WriteBuffers(c.flushBuffers) != nil {
 			c.Close()
 		}
@@ -211,6 +208,14 @@ func (c *Conn) flushFrames() {
 		}
 		clear(c.flushQueue)
 		clear(c.flushBuffers)
+	}
+}
+
+// extendWriteDeadline moves the deadline once per half timeout, since that modifies a timer.
+func (c *Conn) extendWriteDeadline() {
+	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout/2 {
+		c.writeDeadline = now.Add(writeTimeout)
+		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
 	}
 }
 

@@ -120,7 +120,7 @@ func TestTransportFailureIsNotRefusal(t *testing.T) {
 	for name, handle := range map[string]func(*Conn, Header, *buffer.Buffer){
 		"closed connection": func(conn *Conn, _ Header, _ *buffer.Buffer) { conn.Close() },
 		"other protocol": func(conn *Conn, _ Header, _ *buffer.Buffer) {
-			_ = conn.Stream().WriteBuffers([][]byte{[]byte("HTTP/1.1 400 Bad Request\r\n\r\n")})
+			_ = conn.stream.WriteBuffers([][]byte{[]byte("HTTP/1.1 400 Bad Request\r\n\r\n")})
 		},
 		"malformed error": func(conn *Conn, header Header, _ *buffer.Buffer) {
 			conn.Send(Frame{Type: protocol.TypeError, CallID: header.CallID, Prefix: []byte("{")})
