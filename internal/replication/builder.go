@@ -13,7 +13,7 @@ const (
 	// windowBytes bounds the uncommitted log, and with it the copy that a seal needs.
 	windowBytes = 32 << 20
 	// targetBatchBytes ends a batch. A batch that large is built at once.
-	targetBatchBytes = 1 << 20
+	targetBatchBytes = 256 << 10
 	// pipelineDepth is the number of uncommitted batches above which small writes
 	// accumulate instead of starting another batch.
 	pipelineDepth = 3
@@ -21,7 +21,7 @@ const (
 	largeWriteBytes = 512 << 10
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
-	receiptsPerTask    = 48
+	receiptsPerTask    = 24
 	// watermarkDelay is how long the chain is idle before it logs its watermark (R15).
 	watermarkDelay = 20 * time.Millisecond
 )
@@ -62,7 +62,9 @@ func (r *Replica) Submit(write Write) error {
 	queue.writes = append(queue.writes, write)
 	queue.queuedBytes += write.EstimateBytes()
 	queue.submittedCount++
-	if r.isReady(queue) {
+	r.census.addWriter(&write.Record.Request.Writer)
+	// The first write starts the builder's linger timer.
+	if r.isReady(queue, len(queue.writes) == 1) {
 		r.builderSignal.Notify()
 	}
 	return nil
@@ -82,14 +84,17 @@ func (r *Replica) WaitForSubmitted() error {
 	return nil
 }
 
-func (r *Replica) isReady(queue *writeQueue) bool {
-	return len(queue.writes) > 0 && r.received-r.progress.Watermark < windowBytes &&
-		(len(r.window) < pipelineDepth || queue.queuedBytes >= targetBatchBytes || queue == &r.largeWrites)
+// isReady reports whether queue should become a batch now.
+func (r *Replica) isReady(queue *writeQueue, hasLingered bool) bool {
+	if len(queue.writes) == 0 || r.received-r.progress.Watermark >= windowBytes {
+		return false
+	}
+	return queue.queuedBytes >= targetBatchBytes || len(r.window) < pipelineDepth && (hasLingered || len(queue.writes) >= r.census.countQuorum())
 }
 
 // takeWrites removes the writes of one batch from queue, if it is ready.
-func (r *Replica) takeWrites(queue *writeQueue) []Write {
-	if !r.isReady(queue) {
+func (r *Replica) takeWrites(queue *writeQueue, hasLingered bool) []Write {
+	if !r.isReady(queue, hasLingered) {
 		return nil
 	}
 	count := 0
@@ -117,12 +122,16 @@ type builder struct {
 
 func (r *Replica) runBuilder() {
 	b := &builder{Replica: r, files: newFileTable(r.Projection, r.FileBytes)}
-	for !r.IsSealed() {
+	for builtAt := (time.Time{}); !r.IsSealed(); {
+		now := r.Runtime.Now()
+		lingerTimeout := lingerInterval - now.Sub(builtAt).Abs()
 		r.mutex.Lock()
-		small, large := r.takeWrites(&r.smallWrites), r.takeWrites(&r.largeWrites)
-		isIdle := len(r.window) == 0
+		r.census.advance(now)
+		small, large := r.takeWrites(&r.smallWrites, lingerTimeout <= 0), r.takeWrites(&r.largeWrites, true)
+		isIdle, isLingering := len(r.window) == 0, r.isReady(&r.smallWrites, true)
 		r.mutex.Unlock()
 		if len(small) > 0 {
+			builtAt = now
 			b.buildBatch(small, &r.smallWrites)
 		}
 		if len(large) > 0 {
@@ -130,6 +139,8 @@ func (r *Replica) runBuilder() {
 		}
 		switch {
 		case len(small)+len(large) > 0:
+		case isLingering:
+			r.builderSignal.Wait(context.Background(), lingerTimeout)
 		case !isIdle || b.loggedWatermark >= b.recordsEnd:
 			r.builderSignal.Wait(context.Background(), platform.NoTimeout)
 		case !r.builderSignal.Wait(context.Background(), watermarkDelay):
