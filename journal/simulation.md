@@ -18,11 +18,14 @@ repeats them exactly.
 The model marks a promise void once every member of an epoch has lost a disk. Used as a limit, that forbids different damage
 on all three replicas. Used as an excuse, it hides bugs in exactly the interesting seeds. So the simulation reads the disks
 before each loss, and refuses one that would destroy a last copy. Then every seed must recover everything. The guard was wrong
-three times, each time too permissive:
+twice, each time too permissive:
 
 1. It counted a segment whose removal was not yet synced as a copy.
 2. It deleted the open segments of both members of an epoch. Each had a copy of the other's past, but neither of the future.
-3. It counted a second copy on the same server, left on a disk that had been missing, which the store did not know.
+
+A third suspicion was wrong. The guard counted a second file on the same server that the store did not use, and the first
+reaction was to exclude such files. But the bytes were on a disk, and one of those files was a finished restore that a crash had
+left out of the catalog. The exclusion was removed, and a restore now reads those files as a last resort.
 
 ## Checker
 
@@ -43,6 +46,7 @@ three times, each time too permissive:
 | A retiring member left the map, and a later provisional seal waited for it forever | 7 of 8,000 |
 | `verify` accepted a segment without its last padding, which recovery drops | 12 of 8,000 |
 | `verify` counted damage beyond a seal as unrepaired | up to 3 of 8,000 |
+| A restore ignored an intact local file that the catalog did not name, although it was the last copy | up to 5 of 10,000 |
 | A restore could not use a peer that lacked the first damaged batch | read in a trace |
 | **A restore after a transient read error replaced the last copy with zeros (P1)** | up to 2 of 8,000 |
 

@@ -82,31 +82,17 @@ func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
 	if chain == nil || victim.isLeaving {
 		return false
 	}
-	stored := scanBatches(victim.disks)
-	destroyed := map[batchKey]bool{}
-	for _, b := range stored {
-		destroyed[b.batchKey] = destroyed[b.batchKey] || !slices.Contains(remaining, b)
-	}
-	isReliable := func(b storedBatch) bool { return !destroyed[b.batchKey] && !slices.Contains(victim.shadowedBatches, b) }
-	var reliable, shadowed []storedBatch
-	for _, b := range remaining {
-		if isReliable(b) {
-			reliable = append(reliable, b)
-		} else {
-			shadowed = append(shadowed, b)
-		}
-	}
-	copies := map[string]map[uint64]rangeset.Set{victim.name: collectRanges(reliable)}
+	copies := map[string]map[uint64]rangeset.Set{victim.name: collectRanges(remaining)}
 	isStable := true
 	for _, server := range chain.Servers {
 		if m := s.findMachine(server.Name); m.isLeaving {
 			isStable = false
 		} else if m != victim {
-			copies[m.name] = collectRanges(m.listReliableBatches())
+			copies[m.name] = collectRanges(scanBatches(m.disks))
 		}
 	}
 	projections := s.registry.histories[chain.ID]
-	for _, b := range stored {
+	for _, b := range scanBatches(victim.disks) {
 		seal, isSealed := s.registry.findSeal(chain.ID, b.epoch)
 		isFinal := isSealed && seal.IsFinal()
 		needsMember := !isFinal && projections[b.epoch-1].FindMember(victim.name) >= 0
@@ -119,13 +105,8 @@ func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
 			return false
 		}
 	}
-	victim.shadowedBatches = shadowed
 	victim.hasLostData, s.nemesis.lossEpochs[chain.ID] = true, uint64(len(projections))
 	return true
-}
-
-func (m *machine) listReliableBatches() []storedBatch {
-	return slices.DeleteFunc(scanBatches(m.disks), func(b storedBatch) bool { return slices.Contains(m.shadowedBatches, b) })
 }
 
 // admitDamage is admitLoss for the batches of victim that isDamaged selects.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
@@ -42,13 +43,10 @@ type machine struct {
 	isDestroyed bool
 	// isLeaving machines are being replaced, so their copies cannot be relied on.
 	isLeaving bool
-	// needsFormat is true from emptying a directory until the store has opened.
+	// needsFormat is true from emptying a directory until the store has opened with all its disks.
 	needsFormat bool
 	// hasLostData is true once a fault has destroyed or hidden synced data here.
 	hasLostData bool
-	// shadowedBatches are second copies of damaged batches. A store uses one copy of
-	// a batch, so it may not know of these.
-	shadowedBatches []storedBatch
 	// backup is an earlier state of the disks, or nil.
 	backup *memory.FileSystem
 
@@ -134,7 +132,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	if err != nil {
 		return err
 	}
-	m.needsFormat = false
+	m.needsFormat = m.needsFormat && hasMissingDisk(store.Health().Disks)
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
@@ -144,6 +142,10 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 		return err
 	}
 	return m.server.Run()
+}
+
+func hasMissingDisk(disks []protocol.DiskStatus) bool {
+	return slices.ContainsFunc(disks, func(disk protocol.DiskStatus) bool { return disk.State == protocol.DiskMissing })
 }
 
 // killServer ends the process. Its connections close, and the page cache survives.

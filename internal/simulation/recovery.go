@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/placement"
-	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
@@ -95,7 +94,7 @@ func isHalted(m *machine) bool {
 // its server started, and is therefore reported missing: restart that server.
 func (s *simulation) remountDisks() {
 	for _, m := range s.machines {
-		if m.server != nil && slices.ContainsFunc(m.server.Status().Disks, func(disk protocol.DiskStatus) bool { return disk.State == protocol.DiskMissing }) {
+		if m.server != nil && hasMissingDisk(m.server.Status().Disks) {
 			s.counters["recovery: restart for a missing disk"]++
 			s.killServer(m)
 			s.startServer(m)

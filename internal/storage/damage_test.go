@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -354,5 +355,17 @@ func TestVerifyFindsTruncatedPadding(t *testing.T) {
 		if m.verifyLog(log); len(m.State(log.id).Damaged) == 0 {
 			m.t.Errorf("no damage was found after %s lost its last byte", path)
 		}
+	})
+}
+
+func TestRestoreUsesALocalFileThatTheCatalogDoesNotName(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		path := m.findFiles(`\.log$`)[0]
+		m.disks.Restore(filepath.Join(filepath.Dir(path), "0000000000000000-0000000000000001.log"), m.disks.Snapshot(path))
+		m.disks.FlipBit(path, 0)
+		m.verifyLog(log)
+		m.check(m.Restore(log.id, log.batches[0].Range(), newFetch()))
+		m.checkComplete(expected)
 	})
 }

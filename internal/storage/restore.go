@@ -46,7 +46,7 @@ func (s *Store) Restore(log cluster.EpochID, damaged rangeset.Range, fetch Fetch
 	if s.withMutex(func() { damage = e.listDamage() }); len(damage) == 0 {
 		return nil
 	}
-	r := &restorer{store: s, view: view, fetch: fetch, scanner: s.newScanner(view)}
+	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetch, view.segment), scanner: s.newScanner(view)}
 	defer r.scanner.close()
 	remaining := damage
 	if r.canRepairAny(damage) {

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// addUnusedSegments extends fetch with a last resort: the other local files that overlap
+// a damaged segment. A crash during a restore, or a disk that returns after its content
+// was copied again, leaves such files, and the catalog names only one copy of a range.
+func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
+	return func(r rangeset.Range) iter.Seq[[]byte] {
+		return func(yield func([]byte) bool) {
+			for data := range fetch(r) {
+				if !yield(data) {
+					return
+				}
+			}
+			for _, g := range s.listNearbySegments(damaged, r) {
+				if data := s.readSegmentCopy(g, r); data != nil && !yield(data) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listNearbySegments returns the files of damaged's log, apart from itself, that may hold a part of r.
+func (s *Store) listNearbySegments(damaged segment, r rangeset.Range) (segments []segment) {
+	for _, d := range s.listUsableDisks() {
+		g := segment{disk: d, log: damaged.log}
+		names, _ := s.fileSystem.List(g.directory()) // Most disks have no such directory.
+		for _, name := range names {
+			_, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id)
+			isNearby := g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes
+			if err == nil && name == fmt.Sprintf(segmentNameFormat, g.start, g.id) && g != damaged && isNearby {
+				segments = append(segments, g)
+			}
+		}
+	}
+	return segments
+}
+
+// readSegmentCopy returns the unverified bytes of r in g, with zeros for the rest, or nil if it has none.
+func (s *Store) readSegmentCopy(g segment, r rangeset.Range) []byte {
+	scanner := s.newScanner(extentView{Range: r, segment: g, isReadable: true})
+	defer scanner.close()
+	data, start := buffer.Get(int(r.Length())), max(g.start, r.Start)
+	clear(data.Bytes[:start-r.Start])
+	scanner.read(data.Bytes[start-r.Start:], start)
+	if !slices.ContainsFunc(data.Bytes, func(value byte) bool { return value != 0 }) {
+		data.Release()
+		return nil
+	}
+	return data.Bytes
+}
