@@ -91,9 +91,12 @@ func (c *Chain) FindServer(name string) *Server {
 	return nil
 }
 
-// HasDeparted reports whether the server called name will never report again: it was
-// declared lost, or it left the map because the other servers held all that it did (R14).
-func (c *Chain) HasDeparted(name string) bool { return c.FindServer(name) == nil || c.IsLost(name) }
+// HasDeparted reports whether the seal of epoch needs no report from its member called
+// name: it was declared lost, or it left the map because two other members held all that
+// it did (R14). A 2-member epoch that raced with that removal still needs the report.
+func (c *Chain) HasDeparted(name string, epoch *Projection) bool {
+	return c.IsLost(name) || c.FindServer(name) == nil && len(epoch.Members) > 2
+}
 
 // IsLost reports whether the server called name was declared lost.
 func (c *Chain) IsLost(name string) bool {

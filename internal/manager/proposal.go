@@ -27,17 +27,16 @@ var errSuperseded = errors.New("another proposal was committed")
 // proposal is one attempt to follow base with a new epoch.
 type proposal struct {
 	*Manager
-	base      *epoch.View
-	chain     *cluster.Chain
-	plan      *membership.Plan
-	openSeals []cluster.Seal
+	base  *epoch.View
+	chain *cluster.Chain
+	plan  *membership.Plan
 	// reports holds the answer of every sealed server. members holds those of the
 	// servers that are still proposed.
 	reports, members []protocol.SealResponse
 }
 
 func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *membership.Plan) {
-	p := &proposal{Manager: m, base: base, chain: chain, plan: plan, openSeals: seal.ListOpenSeals(base.History)}
+	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
 	if err := p.changeEpoch(); err != nil {
 		m.node.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
 		m.keeper.RequestCatchUp()
@@ -116,7 +115,7 @@ func (p *proposal) checkOlderChains() error {
 func (p *proposal) sealServers() error {
 	n := p.node
 	request := protocol.SealRequest{ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
-	for _, open := range p.openSeals {
+	for _, open := range seal.ListOpenSeals(p.base.History) {
 		request.Logs = append(request.Logs, p.base.History.Find(open.Epoch).ID())
 	}
 	names := p.plan.Reporters
@@ -159,7 +158,7 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 		case len(p.members) == 1 && p.base.IsServing():
 			return seal.Resolution{}, errors.New("no second server could join")
 		}
-		resolution := seal.Resolve(p.openSeals, p.reports, p.chain, len(p.members))
+		resolution := seal.Resolve(p.base.History, p.reports, p.chain, len(p.members))
 		failed, err := p.copyExtensions(resolution)
 		if err != nil || len(failed) == 0 {
 			return resolution, err

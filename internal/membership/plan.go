@@ -241,7 +241,7 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	for _, provisional := range state.History.ProvisionalSeals() {
 		for _, name := range provisional.Unheard {
 			heartbeat, _ := m.FindHeartbeat(name)
-			if len(plan.Members) >= 2 && (state.Chain.HasDeparted(name) || slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks) {
+			if len(plan.Members) >= 2 && (state.Chain.HasDeparted(name, state.History.Find(provisional.Epoch)) || slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks) {
 				return fmt.Sprintf("%s is accounted for in the seal of epoch %d", name, provisional.Epoch)
 			}
 		}

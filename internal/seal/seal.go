@@ -47,13 +47,14 @@ type Resolution struct {
 	Extensions []rangeset.Range
 }
 
-// Resolve computes the seals of an epoch with memberCount members. The logs of
-// each report correspond to openSeals.
-func Resolve(openSeals []cluster.Seal, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
+// Resolve computes the seals of an epoch with memberCount members that follows
+// history. The logs of each report correspond to ListOpenSeals.
+func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
 	var resolution Resolution
-	for index, seal := range openSeals {
+	for index, seal := range ListOpenSeals(history) {
 		var held rangeset.Set
-		hasWitness, unheard := false, slices.DeleteFunc(slices.Clone(seal.Unheard), chain.HasDeparted)
+		hasWitness := false
+		unheard := slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
 		for _, report := range reports {
 			log := report.Logs[index]
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness

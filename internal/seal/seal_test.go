@@ -35,6 +35,28 @@ func newReport(name string, watermark, start, end uint64) protocol.SealResponse 
 	return protocol.SealResponse{Name: name, Incarnation: 2, HasAllDisks: true, Logs: []protocol.LogReport{{Held: held, Watermark: watermark}}}
 }
 
+// newHistory returns an epoch of members, and a lone survivor's provisional seal of it at length.
+func newHistory(t *testing.T, length uint64, members ...string) *cluster.History {
+	first := newProjection(members...)
+	second := cluster.NewProjection(cluster.Configuration{
+		Epoch: 2, Parent: first.ID(), Members: first.Members[:1], Seals: []cluster.Seal{{Epoch: 1, Length: length, Unheard: members}},
+	})
+	history, err := new(cluster.History).Extend([]*cluster.Projection{first, second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return history
+}
+
+// resolveFirstLog is Resolve for reports of only the first log of newHistory.
+func resolveFirstLog(history *cluster.History, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
+	for index := range reports {
+		reports[index].Logs = []protocol.LogReport{reports[index].Logs[0], {}}
+	}
+	resolution := Resolve(history, reports, chain, memberCount)
+	return Resolution{Seals: resolution.Seals[:1], Extensions: resolution.Extensions[:1]}
+}
+
 func TestResolve(t *testing.T) {
 	witness := newReport("a", 10, 0, 20)
 	witness.Logs[0].IsWitness = true
@@ -63,8 +85,8 @@ func TestResolve(t *testing.T) {
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			open := []cluster.Seal{{Epoch: 1, Length: testCase.previousLength, Unheard: []string{"a", "b", "c"}}}
-			actual := Resolve(open, testCase.reports, newChain(testCase.lostName), testCase.memberCount)
+			history := newHistory(t, testCase.previousLength, "a", "b", "c")
+			actual := resolveFirstLog(history, testCase.reports, newChain(testCase.lostName), testCase.memberCount)
 			expected := Resolution{
 				Seals:      []cluster.Seal{{Epoch: 1, Length: testCase.expectedExtension.End, Unheard: testCase.expectedUnheard}},
 				Extensions: []rangeset.Range{testCase.expectedExtension},
@@ -110,9 +132,11 @@ func TestOrderMembersPutsIncompleteServersLast(t *testing.T) {
 }
 
 func TestResolveDoesNotWaitForAServerThatLeftTheMap(t *testing.T) {
-	open := []cluster.Seal{{Epoch: 1, Unheard: []string{"a", "b", "retired"}}}
 	reports := []protocol.SealResponse{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8)}
-	if actual := Resolve(open, reports, newChain(""), 2).Seals[0]; !actual.IsFinal() {
-		t.Errorf("seal = %+v, expected a final one", actual)
+	if actual := resolveFirstLog(newHistory(t, 0, "a", "b", "retired"), reports, newChain(""), 2).Seals[0]; !actual.IsFinal() {
+		t.Errorf("seal of a 3-member epoch = %+v, expected a final one", actual)
+	}
+	if actual := resolveFirstLog(newHistory(t, 0, "a", "retired"), reports, newChain(""), 2).Seals[0]; actual.IsFinal() {
+		t.Errorf("seal of a 2-member epoch = %+v, expected a provisional one", actual)
 	}
 }
