@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -130,5 +131,17 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 		if _, err := Start(t.Context(), config); !errors.Is(err, client.ErrInvalidArgument) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Start error = %v, expected invalid argument with %q", err, expected)
 		}
+	}
+}
+
+// BenchmarkGenerator measures what the generator adds to the client's cost of one append.
+func BenchmarkGenerator(b *testing.B) {
+	mixed, _ := findProfile("mixed")
+	generator, m := newPayloadGenerator(), newMeter()
+	for b.Loop() {
+		start, sizeBytes := time.Now(), mixed.drawSize()
+		payload, buffers := generator.generate(rand.Uint64(), sizeBytes)
+		buffers.Put(payload)
+		m.recordAppend(0, sizeBytes, fullCopyCount, start, time.Now())
 	}
 }
