@@ -177,8 +177,8 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	for _, violation := range report.Violations {
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
-		case violation.Operations[0].Error == protocol.DataLost && s.overlapsReadError(violation.Operations[0]):
-			s.counters["history: data_lost during a read error"]++
+		case violation.Operations[0].Error == protocol.DataLost && s.mayMissLastCopy(violation.Operations[0]):
+			s.counters["history: data_lost while the last copy was out of reach"]++
 		case violation.Promise == "P4" && s.registry.mayBreakFencing:
 		case violation.Promise == "P5" && s.registry.hasStoppedChain:
 		default:
@@ -188,10 +188,11 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	return reported.Err()
 }
 
-// overlapsReadError reports whether a disk failed to read while o ran. If that hit the
-// last copy, every server reported the range damaged, and data_lost was correct (R14).
-func (s *simulation) overlapsReadError(o *history.Operation) bool {
-	return slices.ContainsFunc(s.monitor.readErrorTimes, func(errorTime int64) bool { return o.Start <= errorTime && errorTime <= o.End })
+// mayMissLastCopy reports whether a disk failed to read while o ran, or a last copy was found
+// only later. Then every server may have reported the range damaged, which is data_lost (R14).
+func (s *simulation) mayMissLastCopy(o *history.Operation) bool {
+	return o.Start <= s.monitor.unusedCopyTime ||
+		slices.ContainsFunc(s.monitor.readErrorTimes, func(errorTime int64) bool { return o.Start <= errorTime && errorTime <= o.End })
 }
 
 // failf ends the run with a violation.

@@ -23,6 +23,7 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 			}
 			for _, g := range s.listNearbySegments(damaged, r) {
 				if data := s.readSegmentCopy(g, r); data != nil && !yield(data) {
+					s.logger.Warn("an unused segment had the only valid copy", "path", g.path(), "range", r)
 					return
 				}
 			}
