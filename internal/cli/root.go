@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -92,6 +93,7 @@ func runCommand(env *environment, arguments []string) error {
 	parser, err := kong.New(&commands{},
 		kong.Name("chainstore"),
 		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.Writers(env.stdout, env.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Exit(func(int) { hasPrintedHelp = true }))
@@ -110,6 +112,21 @@ func runCommand(env *environment, arguments []string) error {
 		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
 	}
 	return selected.Run(env)
+}
+
+// decodeString keeps an argument's bytes. The parser's own decoder replaces invalid
+// UTF-8 with U+FFFD, which would turn different names, keys and paths into one.
+func decodeString(decoding *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoding.Scan.PopValue("string")
+	if err != nil {
+		return err
+	}
+	text, isString := token.Value.(string)
+	if !isString {
+		return fmt.Errorf("expected a string but got %v", token.Value)
+	}
+	target.SetString(text)
+	return nil
 }
 
 // formatError returns the message of err, starting with the words of its error

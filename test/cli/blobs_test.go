@@ -112,6 +112,7 @@ func testBadInput(s *shell) {
 		{[]string{"append", "input"}, generateContent(1, client.MaxBlobBytes+1), "too large", "chainstore put"},
 		{[]string{"append", "input", "missing"}, "", "error", "missing"},
 		{[]string{"append", "a/../b"}, "A", "invalid argument", "a/../b"},
+		{[]string{"append", "a\xffb"}, "A", "invalid argument", `a\xffb`},
 		{[]string{"append", "input", "--epoch", "1"}, "A", "invalid argument", "--server"},
 		{[]string{"read", file, "-1", "4"}, "", "invalid argument", "-1 is negative"},
 		{[]string{"read", file, "--", "0", "-4"}, "", "invalid argument", "-4"},

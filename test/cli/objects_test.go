@@ -86,6 +86,9 @@ func testOneFile(s *shell) {
 		s.run("get", name, fmt.Sprint(sizeBytes))
 		s.checkFiles(fmt.Sprint(sizeBytes), map[string]string{fmt.Sprint(sizeBytes): content})
 	}
+	s.run("get", "single/1", "latin1-\xe9")
+	_, err := os.Stat(s.resolvePath("latin1-\xe9"))
+	requireNoError(s, err)
 	s.newCommand("get", "single/missing", "target").requireFailure("not found")
 	s.newCommand("get", "single/1", "missing/").requireFailure("error", "missing")
 	s.newCommand("get", "-r", "single/missing", "target").requireFailure("not found")
