@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
@@ -41,10 +40,7 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 		n.Store.ReportDamage(location.Log, location.Batch)
 	}
 
-	topology := n.Topology()
-	peers := topology.ListAnsweringPeers()
-	isConclusive := len(peers) == len(topology.Peers) && n.Store.Health().HasAllDisks
-	for _, peer := range peers {
+	for _, peer := range n.Topology().ListAnsweringPeers() {
 		var remaining rangeset.Set
 		for _, blocks := range invalid {
 			logRange := rangeset.Range{Start: location.Position + blocks.Start, End: location.Position + blocks.End}
@@ -56,17 +52,57 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 				remaining = remaining.Add(blocks)
 			}
 			body.Release()
-			isConclusive = isConclusive && (errors.Is(err, protocol.DataLost) || err == nil && peer.LastHeartbeat().HasAllDisks)
 		}
 		if invalid = remaining; len(invalid) == 0 {
 			n.Logger.Debug("block read from a peer", "epoch", location.Log.Number, "position", location.Position, "peer", peer.Name)
 			return nil
 		}
 	}
-	if isConclusive {
-		return protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", invalid[0], entry.Offset, entry.Name)
+	for _, blocks := range invalid {
+		for start := blocks.Start; start < blocks.End; start += protocol.BlockBytes {
+			if err := f.searchCopies(entry, start, data[start-span.Start:min(start+protocol.BlockBytes, blocks.End)-span.Start]); err != nil {
+				return err
+			}
+		}
 	}
-	return protocol.Errorf(protocol.Unavailable, "bytes %v of the blob at offset %d of %q are missing or damaged on every server that answered", invalid[0], entry.Offset, entry.Name)
+	return nil
+}
+
+// searchCopies fills block, which starts at payloadOffset, from any file of any server.
+// It returns DataLost only if every server has proven that it has no valid copy (R14).
+func (f Finder) searchCopies(entry *protocol.Entry, payloadOffset uint64, block []byte) error {
+	n, position := f.Node, entry.Location.Position+payloadOffset
+	target := protocol.LogRange{Log: entry.Location.Log, Range: rangeset.Range{Start: position, End: position + uint64(len(block))}}
+	takeValidCopy := func(copies []byte) bool {
+		for candidate := range slices.Chunk(copies, len(block)) {
+			if len(findInvalidBlocks(entry, payloadOffset, candidate)) == 0 {
+				copy(block, candidate)
+				return true
+			}
+		}
+		return false
+	}
+	copies, err := n.Store.ReadCopies(target.Log, target.Range)
+	if takeValidCopy(copies) {
+		return nil
+	}
+	topology := n.Topology()
+	peers := topology.ListAnsweringPeers()
+	isProven := err == nil && len(peers) == len(topology.Peers)
+	for _, peer := range peers {
+		body, err := peer.Fetch(protocol.FetchRequest{LogRange: target, Mode: protocol.FetchCopies}, peerTimeout)
+		isFound := err == nil && takeValidCopy(body.Bytes)
+		body.Release()
+		if isFound {
+			return nil
+		}
+		isProven = isProven && err == nil
+	}
+	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
+	if isProven {
+		return protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)
+	}
+	return protocol.Errorf(protocol.Unavailable, "bytes %v of the blob at offset %d of %q are missing or damaged on every server that could read its disks", damaged, entry.Offset, entry.Name)
 }
 
 // findInvalidBlocks verifies data, which starts at a block boundary of entry's

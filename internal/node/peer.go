@@ -50,7 +50,7 @@ func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
 // Fetch returns log bytes, which the caller verifies and releases.
 func (p *Peer) Fetch(request protocol.FetchRequest, timeout time.Duration) (*buffer.Buffer, error) {
 	client := p.Bulk
-	if request.Mode == protocol.FetchBlocks {
+	if request.Mode == protocol.FetchBlocks || request.Mode == protocol.FetchCopies {
 		client = p.Reads
 	}
 	return client.Call(context.Background(), protocol.TypeFetch, transport.EncodeJSON(request), nil, timeout)

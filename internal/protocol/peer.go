@@ -123,8 +123,11 @@ const (
 	FetchBatches FetchMode = "batches"
 	// FetchRaw returns an unverified prefix of an aligned range.
 	FetchRaw FetchMode = "raw"
-	// FetchBlocks returns an unverified range within one batch, or DataLost.
+	// FetchBlocks returns an unverified range within one batch.
 	FetchBlocks FetchMode = "blocks"
+	// FetchCopies returns every unverified copy of a range of at most BlockBytes,
+	// concatenated. It fails unless the server can prove that it has no other.
+	FetchCopies FetchMode = "copies"
 )
 
 // FetchRequest asks for log bytes. It needs no membership (R14).

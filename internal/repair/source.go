@@ -26,6 +26,8 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is empty", fetch.Range)
 	case fetch.Mode == protocol.FetchBlocks:
 		data, err = r.readBlocks(fetch.LogRange)
+	case fetch.Mode == protocol.FetchCopies:
+		data, err = r.readCopies(fetch.LogRange)
 	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
 	case fetch.Mode == protocol.FetchBatches:
@@ -41,16 +43,20 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 }
 
 func (r *Repairer) readBlocks(blocks protocol.LogRange) (*buffer.Buffer, error) {
-	store, data := r.node.Store, buffer.Get(int(blocks.Range.Length()))
-	err := store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes)
-	if err == nil {
-		return data, nil
+	data := buffer.Get(int(blocks.Range.Length()))
+	if err := r.node.Store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
+		data.Release()
+		return nil, err
 	}
-	data.Release()
-	if health := store.Health(); health.HasAllDisks && health.IsCatalogReady {
-		return nil, protocol.Errorf(protocol.DataLost, "%s cannot read range %v of log %v: %v", r.node.Name, blocks.Range, blocks.Log, err)
+	return data, nil
+}
+
+func (r *Repairer) readCopies(block protocol.LogRange) (*buffer.Buffer, error) {
+	copies, err := r.node.Store.ReadCopies(block.Log, block.Range)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return buffer.Copy(copies), nil
 }
 
 // readBatches returns verified whole batches, and records damage at the first one.

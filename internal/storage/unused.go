@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
@@ -21,7 +22,8 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 					return
 				}
 			}
-			for _, g := range s.listNearbySegments(damaged, r) {
+			segments, _ := s.listNearbySegments(damaged.log, r) // A later restore lists an unreadable directory again.
+			for _, g := range slices.DeleteFunc(segments, func(g segment) bool { return g == damaged }) {
 				if data := s.readSegmentCopy(g, r); data != nil && !yield(data) {
 					s.logger.Warn("an unused segment had the only valid copy", "path", g.path(), "range", r)
 					return
@@ -31,20 +33,24 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 	}
 }
 
-// listNearbySegments returns the files of damaged's log, apart from itself, that may hold a part of r.
-func (s *Store) listNearbySegments(damaged segment, r rangeset.Range) (segments []segment) {
+// listNearbySegments returns the files of log that may hold a part of r. After an
+// error they are those of the other disks.
+func (s *Store) listNearbySegments(log cluster.EpochID, r rangeset.Range) (segments []segment, listErr error) {
 	for _, d := range s.listUsableDisks() {
-		g := segment{disk: d, log: damaged.log}
-		names, _ := s.fileSystem.List(g.directory()) // Most disks have no such directory.
+		g := segment{disk: d, log: log}
+		names, err := s.fileSystem.List(g.directory())
+		if err != nil && !isAbsent(err) {
+			listErr = err
+		}
 		for _, name := range names {
 			_, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id)
 			isNearby := g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes
-			if err == nil && name == fmt.Sprintf(segmentNameFormat, g.start, g.id) && g != damaged && isNearby {
+			if err == nil && name == fmt.Sprintf(segmentNameFormat, g.start, g.id) && isNearby {
 				segments = append(segments, g)
 			}
 		}
 	}
-	return segments
+	return segments, listErr
 }
 
 // readSegmentCopy returns the unverified bytes of r in g, with zeros for the rest, or nil if it has none.
