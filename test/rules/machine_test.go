@@ -1,0 +1,224 @@
+package rules
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
+)
+
+const (
+	dataDirectory    = "/data"
+	frameHeaderBytes = 16
+)
+
+var diskDirectories = []string{dataDirectory + "/0", dataDirectory + "/1"}
+
+// machine is a host with two disks and at most one server process.
+type machine struct {
+	script *script
+	name   string
+	host   *network.Host
+	disks  *memory.FileSystem
+	// server is nil until process has started.
+	process *scheduler.Process
+	server  *server.Server
+
+	isRegistryUnreachable bool
+	// isSyncBlocked makes every sync of a log file wait.
+	isSyncBlocked bool
+	// injectDiskError, unless nil, returns the error of a filesystem operation.
+	injectDiskError func(operation memory.Operation, path string) error
+	// filterFrame, unless nil, may modify the body of an outgoing frame, and drops the
+	// frame by returning false. address is empty on an accepted connection.
+	filterFrame func(frameType protocol.Type, address string, body []byte) bool
+}
+
+func (m *machine) String() string { return m.name }
+
+func (s *script) addMachine(name string) *machine {
+	m := &machine{script: s, name: name, host: s.network.AddHost(name + ":1"), disks: memory.New()}
+	m.disks.Hook = m.simulateDisk
+	s.machines = append(s.machines, m)
+	m.startWithFormat()
+	return m
+}
+
+func describeServers(machines ...*machine) (servers []cluster.Server) {
+	for _, m := range machines {
+		servers = append(servers, cluster.Server{Name: m.name, Address: m.host.Address})
+	}
+	return servers
+}
+
+func (m *machine) start()           { m.startProcess(false) }
+func (m *machine) startWithFormat() { m.startProcess(true) }
+
+func (m *machine) startProcess(formatEmpty bool) {
+	m.process = m.script.scheduler.NewProcess(m.name)
+	sockets := filteredNetwork{m.host.Attach(m.process), m}
+	m.process.Go(func() { m.script.scheduler.Stop(m.runServer(sockets, formatEmpty)) })
+}
+
+func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
+	s := m.script
+	useVirtualTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.DurationValue(s.scheduler.Elapsed().Round(time.Millisecond))
+		}
+		return attribute
+	}
+	logger := slog.New(slog.NewTextHandler(&s.serverLog, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: useVirtualTime})).With("machine", m.name)
+	listener, err := sockets.Listen(m.host.Address)
+	if err != nil {
+		return err
+	}
+	store, err := storage.Open(storage.Config{
+		ClusterID: clusterID, ServerName: m.name, Directories: diskDirectories, FormatEmpty: formatEmpty, ReserveBytes: 64 << 10,
+		Runtime: m.process, FileSystem: m.disks, Logger: logger, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
+	})
+	if err != nil {
+		return err
+	}
+	m.server, err = server.New(server.Config{
+		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Listener: listener,
+		Registry: registryClient{&s.registry, m}, Store: store, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	return m.server.Run()
+}
+
+// kill ends the process, closes its connections and drops its unsynced data.
+func (m *machine) kill() {
+	m.process.Kill()
+	m.server = nil
+	m.host.CloseSockets()
+	m.disks.Crash(nil)
+}
+
+func (s *script) killAll() {
+	for _, m := range s.machines {
+		m.kill()
+	}
+}
+
+// getStatus returns the zero status while the server is down.
+func (m *machine) getStatus() protocol.ServerStatus {
+	if m.server == nil {
+		return protocol.ServerStatus{}
+	}
+	return m.server.Status()
+}
+
+func isLogPath(path string) bool { return strings.Contains(path, "/logs/") }
+
+func (m *machine) simulateDisk(operation memory.Operation, path string) error {
+	m.script.sleep(10 * time.Microsecond)
+	for m.isSyncBlocked && operation == memory.OperationSync && isLogPath(path) {
+		m.script.sleep(pollInterval)
+	}
+	if m.injectDiskError != nil {
+		return m.injectDiskError(operation, path)
+	}
+	return nil
+}
+
+// findPayload returns where payload is synced in a log file, or an empty path.
+func (m *machine) findPayload(payload string) (path string, offset int64) {
+	m.disks.VisitDurable(func(candidate string, data []byte) {
+		if index := bytes.Index(data, []byte(payload)); index >= 0 && isLogPath(candidate) {
+			path, offset = candidate, int64(index)
+		}
+	})
+	return path, offset
+}
+
+func (m *machine) holdsPayload(payload string) bool {
+	path, _ := m.findPayload(payload)
+	return path != ""
+}
+
+func (m *machine) corruptPayload(payload string) { m.disks.FlipBit(m.findPayload(payload)) }
+
+// unmountDisk leaves an empty directory in place of the disk that holds payload.
+func (m *machine) unmountDisk(payload string) {
+	path, _ := m.findPayload(payload)
+	directory, _, _ := strings.Cut(path, "/logs/")
+	m.disks.Delete(directory)
+}
+
+// dropFrames loses the frames of one type that m sends to receivers, or to anyone if
+// there are none, until restore is called.
+func (m *machine) dropFrames(droppedType protocol.Type, receivers ...*machine) (restore func()) {
+	previous := m.filterFrame
+	m.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+		isReceiver := len(receivers) == 0 || slices.ContainsFunc(receivers, func(receiver *machine) bool { return receiver.host.Address == address })
+		return (frameType != droppedType || !isReceiver) && (previous == nil || previous(frameType, address, body))
+	}
+	return func() { m.filterFrame = previous }
+}
+
+// filteredNetwork applies machine.filterFrame to every connection.
+type filteredNetwork struct {
+	platform.Network
+	machine *machine
+}
+
+func (n filteredNetwork) Dial(address string, timeout time.Duration) (platform.Conn, error) {
+	conn, err := n.Network.Dial(address, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return filteredConn{conn, n.machine, address}, nil
+}
+
+func (n filteredNetwork) Listen(address string) (platform.Listener, error) {
+	listener, err := n.Network.Listen(address)
+	return filteredListener{listener, n.machine}, err
+}
+
+type filteredListener struct {
+	platform.Listener
+	machine *machine
+}
+
+func (l filteredListener) Accept() (platform.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return filteredConn{Conn: conn, machine: l.machine}, err
+}
+
+type filteredConn struct {
+	platform.Conn
+	machine *machine
+	address string
+}
+
+// WriteBuffers relies on package transport, which writes only whole frames.
+func (c filteredConn) WriteBuffers(buffers [][]byte) error {
+	var kept [][]byte
+	for data := bytes.Join(buffers, nil); len(data) > 0; {
+		frame := data[:frameHeaderBytes+binary.LittleEndian.Uint32(data[4:])]
+		if filter := c.machine.filterFrame; filter == nil || filter(protocol.Type(frame[3]), c.address, frame[frameHeaderBytes:]) {
+			kept = append(kept, frame)
+		}
+		data = data[len(frame):]
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	return c.Conn.WriteBuffers(kept)
+}

@@ -1,0 +1,70 @@
+package rules
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/registry"
+)
+
+// memoryRegistry is the state of the registry's quorum. Entry number n is at index n-1.
+type memoryRegistry struct {
+	streams map[string][]registry.Entry
+	// beforeAppend, unless nil, runs once, before a server's next compare-and-swap.
+	beforeAppend func(entry registry.Entry)
+}
+
+func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
+	if isStored = entry.Number > uint64(len(r.streams[stream])); isStored {
+		r.streams[stream] = append(r.streams[stream], entry)
+	}
+	return isStored
+}
+
+// registryClient implements registry.Registry for one machine.
+type registryClient struct {
+	*memoryRegistry
+	machine *machine
+}
+
+func (c registryClient) waitForQuorum() error {
+	c.machine.script.sleep(time.Millisecond)
+	if c.machine.isRegistryUnreachable {
+		return errors.New("the registry is unreachable")
+	}
+	return nil
+}
+
+func (c registryClient) LatestNumber(stream string, _ time.Duration) (uint64, error) {
+	if err := c.waitForQuorum(); err != nil {
+		return 0, err
+	}
+	return uint64(len(c.streams[stream])), nil
+}
+
+func (c registryClient) Read(stream string, from uint64, limit int, _ time.Duration) ([]registry.Entry, error) {
+	if err := c.waitForQuorum(); err != nil {
+		return nil, err
+	}
+	var entries []registry.Entry
+	for _, entry := range c.streams[stream] {
+		if entry.Number >= from && len(entries) < limit {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
+}
+
+func (c registryClient) Append(stream string, entry registry.Entry, _ time.Duration) (bool, error) {
+	if err := c.waitForQuorum(); err != nil {
+		return false, err
+	}
+	if hook := c.beforeAppend; hook != nil {
+		c.beforeAppend = nil
+		hook(entry)
+	}
+	return c.appendEntry(stream, entry), nil
+}
+
+func (c registryClient) ListNodes(time.Duration) []protocol.RegistryNode { return nil }

@@ -1,0 +1,229 @@
+package rules
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/registry"
+)
+
+func TestR10NobodyIsSealedWhileTheRegistryIsUnreachable(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.suspendEpochChanges()
+		reconnect := s.isolate(s.c)
+		s.sleep(observationDuration)
+		for _, m := range s.machines {
+			expectEqual(s, "is_serving of "+m.name, m.getStatus().IsServing, true)
+		}
+		reconnect()
+		s.suspendEpochChanges()
+		s.appendBlob("still epoch 1")
+	})
+}
+
+func TestR10SealHoldsForAnEpochThatIsAdoptedLater(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.suspendEpochChanges()
+		next := s.commitProjection(s.configureSuccessor())
+		s.sealServer(s.a)
+		s.sendJSON(s.a, protocol.TypeAdopt, next).expectReply()
+		expectEqual(s, "is_serving", s.a.getStatus().IsServing, false)
+		s.sendWrite(s.newAppend("sealed")).expectError(protocol.WrongEpoch)
+	})
+}
+
+func TestR10EpochIsNotReplacedUntilAMemberIsFenced(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.kill()
+		expected := s.waitForMembers(s.a, s.b).ID()
+		s.isolate(s.c)
+		s.c.isRegistryUnreachable = false
+		s.c.start()
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().ID(), expected)
+
+		s.a.kill()
+		s.b.kill()
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("a").State = cluster.ServerLost })
+		s.waitForMembers(s.c)
+	})
+}
+
+func TestR10SealedMemberProposesIfNoEpochFollows(t *testing.T) {
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.sealServer(member)
+		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b, s.c).Epoch, 2)
+	})
+}
+
+// appendToHeadOnly leaves an uncommitted record on a, and returns its range.
+func (s *script) appendToHeadOnly(previous protocol.Receipt, payload string) protocol.Receipt {
+	s.Helper()
+	defer s.a.dropFrames(protocol.TypeBatch)()
+	s.sendWrite(s.newAppend(payload)).expectPending()
+	return locateNext(previous, payload)
+}
+
+func TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted(t *testing.T) {
+	runScript(t, func(s *script) {
+		extension, isCopied := s.appendToHeadOnly(s.appendBlob("first"), "extension"), false
+		s.registry.beforeAppend = func(registry.Entry) { isCopied = s.b.holdsPayload("extension") }
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		expectEqual(s, "b held the extension at the compare-and-swap", isCopied, true)
+		s.sendRead(extension).expectData("extension")
+	})
+}
+
+func TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner(t *testing.T) {
+	runScript(t, func(s *script) {
+		var winner *cluster.Projection
+		s.registry.beforeAppend = func(entry registry.Entry) {
+			proposed, err := cluster.DecodeProjection(entry.Value)
+			s.requireNoError(err)
+			proposed.Reason = "a concurrent proposal"
+			winner = s.commitProjection(proposed.Configuration)
+		}
+		s.c.kill()
+		actual := s.waitForMembers(s.a, s.b)
+		expectEqual(s, "latest epoch", actual.ID(), winner.ID())
+	})
+}
+
+func TestR11ProjectionIsStoredBeforeItIsUsed(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.suspendEpochChanges()
+		s.a.injectDiskError = func(_ memory.Operation, path string) error {
+			if strings.Contains(path, "/projections") {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.sendJSON(s.a, protocol.TypeAdopt, s.commitProjection(s.configureSuccessor())).expectError(protocol.Unavailable)
+		expectEqual(s, "epoch of a", s.a.getStatus().Projection.Epoch, 1)
+	})
+}
+
+func TestR11ProjectionWithAnotherParentIsRefused(t *testing.T) {
+	runScript(t, func(s *script) {
+		next := s.configureSuccessor()
+		next.Parent.Checksum++
+		s.sendJSON(s.a, protocol.TypeAdopt, cluster.NewProjection(next)).expectError(protocol.Unavailable)
+		expectEqual(s, "epoch of a", s.a.getStatus().Projection.Epoch, 1)
+	})
+}
+
+func TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard(t *testing.T) {
+	runScript(t, func(s *script) {
+		known := s.appendBlob("known")
+		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
+		hidden := s.appendBlob("hidden")
+		s.killAll()
+		s.a.disks.Restore(dataDirectory, oldDisksOfA)
+		s.b.disks.Restore(dataDirectory, oldDisksOfB)
+		s.a.start()
+		s.b.start()
+		s.waitForMembers(s.a, s.b)
+		s.expectUnheard(1, "c")
+		s.sendRead(known).expectData("known")
+		s.sendRead(hidden).expectError(protocol.Unavailable)
+		s.sendListing().expectError(protocol.Unavailable)
+		s.sendRead(locateNext(s.appendBlob("later"), "absent")).expectError(protocol.Unwritten)
+
+		s.c.start()
+		s.waitForFinalSeals()
+		s.sendRead(hidden).expectData("hidden")
+		s.sendRead(locateNext(hidden, "absent")).expectError(protocol.Unwritten)
+	})
+}
+
+func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.expectUnheard(1)
+	})
+}
+
+func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testing.T) {
+	runScript(t, func(s *script) {
+		// Only c learns that the record is committed, and shows it to a reader.
+		committed := locateNext(s.appendBlob("first"), "committed")
+		s.c.dropFrames(protocol.TypeWatermark)
+		s.sendWrite(s.newAppend("committed")).expectPending()
+		s.sendRead(committed).expectData("committed")
+		s.a.corruptPayload("committed")
+		s.b.corruptPayload("committed")
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.expectUnheard(1, "c")
+		s.sendRead(committed).expectError(protocol.Unavailable)
+
+		s.c.filterFrame = nil
+		s.c.start()
+		s.waitForFinalSeals()
+		s.sendRead(committed).expectData("committed")
+	})
+}
+
+func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		s.killAll()
+		s.c.unmountDisk("first")
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.sleep(observationDuration)
+		s.expectUnheard(1, "c")
+
+		s.c.kill()
+		s.c.startWithFormat() // Declares the disk lost (R15).
+		s.waitForFinalSeals()
+	})
+}
+
+func TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.killAll()
+		s.a.start()
+		s.b.start()
+		s.sleep(observationDuration)
+		s.expectUnheard(1, "c")
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerLost })
+		s.waitForFinalSeals()
+	})
+}
+
+func TestR13LoneSurvivorExposesOnlyCommittedRecords(t *testing.T) {
+	runScript(t, func(s *script) {
+		committed := s.appendBlob("committed")
+		uncommitted := s.appendToHeadOnly(committed, "single copy")
+		s.b.kill()
+		s.c.kill()
+		s.waitForMembers(s.a)
+		s.sendRead(committed).expectData("committed")
+		s.sendRead(uncommitted).expectError(protocol.Unavailable)
+		s.expectUnheard(1, "a", "b", "c")
+	})
+}
+
+func TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("first")
+		s.b.kill()
+		s.c.kill()
+		stale := s.waitForMembers(s.a).ID()
+		s.isolate(s.a)
+		s.b.start()
+		s.c.start()
+		s.waitForMembers(s.b, s.c)
+		s.sendReadTo(s.a, stale, receipt).expectError(protocol.WrongEpoch)
+		s.sendRead(receipt).expectData("first")
+	})
+}
