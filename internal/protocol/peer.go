@@ -118,9 +118,9 @@ type FillRequest struct {
 type FetchMode string
 
 const (
-	// FetchBatches returns verified whole batches from the start of the range: at
-	// least one, and no more than fit in TargetBytes.
-	FetchBatches FetchMode = "batches"
+	// FetchCheck returns no bytes. The server verifies the batches that start in
+	// the range, and records their damage.
+	FetchCheck FetchMode = "check"
 	// FetchRaw returns an unverified prefix of an aligned range.
 	FetchRaw FetchMode = "raw"
 	// FetchBlocks returns an unverified range within one batch.
@@ -133,8 +133,7 @@ const (
 // FetchRequest asks for log bytes. It needs no membership (R14).
 type FetchRequest struct {
 	LogRange
-	Mode        FetchMode `json:"mode"`
-	TargetBytes uint64    `json:"target_bytes,omitempty"`
+	Mode FetchMode `json:"mode"`
 }
 
 // LookupRequest runs a query on a peer's index, with the records visible that

@@ -9,13 +9,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/node"
-	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
-	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const (
@@ -24,9 +21,6 @@ const (
 	// fillTimeout exceeds fetchTimeout, so that a hung source is not blamed on the target.
 	fillTimeout = 5 * time.Second
 )
-
-// errSourceFailed marks the failures after which another peer is tried.
-var errSourceFailed = errors.New("source failed")
 
 // Fill makes this server hold a range of whole batches, without pacing. It moves
 // no watermark and is allowed while sealed (R11). DataLost means that the peers
@@ -93,46 +87,6 @@ func (r *Repairer) listSources() []*node.Peer {
 	peers := r.node.Topology().ListAnsweringPeers()
 	first := r.node.Runtime.Uint64() % uint64(max(len(peers), 1))
 	return slices.Concat(peers[first:], peers[:first])
-}
-
-// copyRange fetches the next batches while it writes the previous ones.
-func (r *Repairer) copyRange(peer *node.Peer, remaining protocol.LogRange, pacer *pacer) error {
-	n := r.node
-	var fetched platform.Signal
-	startFetch := func() *transport.Call {
-		fetched = n.Runtime.NewSignal()
-		request := protocol.FetchRequest{LogRange: remaining, Mode: protocol.FetchBatches, TargetBytes: pacer.selectChunkBytes()}
-		return peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, fetched)
-	}
-	for call := startFetch(); call != nil; {
-		fetched.Wait(context.Background(), fetchTimeout)
-		body, err := call.Finish()
-		if err != nil {
-			return fmt.Errorf("%w: fetch range %v of log %v: %w", errSourceFailed, remaining.Range, remaining.Log, err)
-		}
-		start, sizeBytes := remaining.Range.Start, uint64(len(body.Bytes))
-		n.Counters.RepairedBytes.Add(sizeBytes)
-		if call, remaining.Range.Start = nil, start+sizeBytes; !remaining.Range.IsEmpty() {
-			call = startFetch()
-		}
-		if err := r.writeBatches(remaining.Log, start, body); err != nil {
-			if call != nil {
-				_, _ = call.Finish() // Abandons the call.
-			}
-			return err
-		}
-		pacer.waitAfter(sizeBytes)
-	}
-	return nil
-}
-
-func (r *Repairer) writeBatches(log cluster.EpochID, offset uint64, body *buffer.Buffer) error {
-	defer body.Release()
-	batches, err := decodeBatches(body.Bytes, log, offset)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errSourceFailed, err)
-	}
-	return r.node.Store.Write(batches)
 }
 
 // restoreRange rewrites the damaged segments in a range, and stops at the first

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/epoch"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/replication"
@@ -12,7 +13,7 @@ import (
 const (
 	// minimumRate, in bytes per second, guarantees that repair finishes under any load.
 	minimumRate = 48 << 20
-	initialRate = 128 << 20
+	initialRate = 256 << 20
 	maximumRate = 4 << 30
 	// A live write waits behind at most one chunk, which takes about chunkDuration.
 	chunkDuration     = 4 * time.Millisecond
@@ -22,8 +23,8 @@ const (
 	// The rate falls while the mean commit latency exceeds latencyFactor times its
 	// baseline plus latencyMargin, and rises otherwise.
 	adjustmentInterval = 100 * time.Millisecond
-	latencyFactor      = 1.5
-	latencyMargin      = 200 * time.Microsecond
+	latencyFactor      = 1.6
+	latencyMargin      = 300 * time.Microsecond
 	// Repair pauses for adjustmentInterval once per baselineInterval to measure the baseline.
 	baselineInterval = 3 * time.Second
 	speedInterval    = time.Second
@@ -52,7 +53,7 @@ func (p *pacer) selectChunkBytes() uint64 {
 	if p == nil {
 		return maximumChunkBytes / 2
 	}
-	return min(max(uint64(p.rate*chunkDuration.Seconds()), minimumChunkBytes), maximumChunkBytes)
+	return min(max(uint64(p.rate*chunkDuration.Seconds()), minimumChunkBytes), maximumChunkBytes) / batch.Alignment * batch.Alignment
 }
 
 // waitAfter accounts for a copied chunk and sleeps as long as the rate requires.

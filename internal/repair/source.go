@@ -30,8 +30,8 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 		data, err = r.readCopies(fetch.LogRange)
 	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
-	case fetch.Mode == protocol.FetchBatches:
-		data, err = r.readBatches(fetch)
+	case fetch.Mode == protocol.FetchCheck:
+		_, err = r.node.Store.Verify(fetch.Log, fetch.Range)
 	default:
 		data, err = r.node.Store.ReadRaw(fetch.Log, fetch.Range)
 	}
@@ -57,44 +57,4 @@ func (r *Repairer) readCopies(block protocol.LogRange) (*buffer.Buffer, error) {
 		return nil, err
 	}
 	return buffer.Copy(copies), nil
-}
-
-// readBatches returns verified whole batches, and records damage at the first one.
-func (r *Repairer) readBatches(fetch protocol.FetchRequest) (*buffer.Buffer, error) {
-	store, start := r.node.Store, fetch.Range.Start
-	readPrefix := func(length uint64) (*buffer.Buffer, error) {
-		return store.ReadRaw(fetch.Log, rangeset.Range{Start: start, End: start + min(length, fetch.Range.Length())})
-	}
-	data, err := readPrefix(batch.Alignment)
-	if err != nil {
-		return nil, err
-	}
-	firstLength, err := batch.PeekLength(data.Bytes, fetch.Log, start)
-	data.Release()
-	if err == nil {
-		if data, err = readPrefix(max(uint64(firstLength), fetch.TargetBytes/batch.Alignment*batch.Alignment)); err != nil {
-			return nil, err
-		}
-		var batches []*batch.Batch
-		if batches, err = decodeBatches(data.Bytes, fetch.Log, start); len(batches) > 0 {
-			data.Bytes = data.Bytes[:batches[len(batches)-1].Range().End-start]
-			return data, nil
-		}
-		data.Release()
-	}
-	_, _ = store.Verify(fetch.Log, rangeset.Range{Start: start, End: start + batch.Alignment}) // Its effect is the damage mark.
-	return nil, err
-}
-
-// decodeBatches returns the valid batches at the start of data, and the error of
-// the first one that is damaged or incomplete.
-func decodeBatches(data []byte, log cluster.EpochID, offset uint64) (batches []*batch.Batch, err error) {
-	for len(batches) == 0 || len(data) > 0 {
-		decoded, err := batch.Decode(data, log, offset)
-		if err != nil {
-			return batches, err
-		}
-		batches, data, offset = append(batches, decoded), data[len(decoded.Bytes):], decoded.Range().End
-	}
-	return batches, nil
 }

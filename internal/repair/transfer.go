@@ -1,0 +1,135 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/node"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/transport"
+)
+
+// fetchDepth is the number of chunks in flight, so that the source's reads, the
+// network and the local writes overlap.
+const fetchDepth = 4
+
+// errSourceFailed marks the failures after which another peer is tried.
+var errSourceFailed = errors.New("source failed")
+
+// transfer copies a range of whole batches from one peer. Chunks ignore batch
+// boundaries, so they can be requested before the previous ones have arrived.
+type transfer struct {
+	node  *node.Node
+	peer  *node.Peer
+	pacer *pacer
+	// unwritten starts at a batch boundary. unrequested is a suffix of it.
+	unwritten   protocol.LogRange
+	unrequested rangeset.Range
+	fetches     []pendingFetch
+	// partial is nil, or holds the first partialBytes of the first unwritten batch.
+	partial      *buffer.Buffer
+	partialBytes int
+}
+
+type pendingFetch struct {
+	call   *transport.Call
+	done   platform.Signal
+	length uint64
+}
+
+func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer) error {
+	t := &transfer{node: r.node, peer: peer, pacer: pacer, unwritten: target, unrequested: target.Range}
+	defer t.abandonFetches()
+	for t.startFetches(); len(t.fetches) > 0; t.startFetches() {
+		chunk, err := t.receiveChunk()
+		if err != nil {
+			return fmt.Errorf("%w: fetch range %v of log %v: %w", errSourceFailed, t.unwritten.Range, target.Log, err)
+		}
+		sizeBytes := uint64(len(chunk.Bytes))
+		t.node.Counters.RepairedBytes.Add(sizeBytes)
+		err = t.writeChunk(chunk.Bytes)
+		chunk.Release()
+		if err != nil {
+			return err
+		}
+		pacer.waitAfter(sizeBytes)
+	}
+	return nil
+}
+
+func (t *transfer) startFetches() {
+	for len(t.fetches) < fetchDepth && !t.unrequested.IsEmpty() {
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), t.unrequested.End)}
+		request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: t.unwritten.Log, Range: chunk}, Mode: protocol.FetchRaw}
+		done := t.node.Runtime.NewSignal()
+		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
+		t.unrequested.Start = chunk.End
+	}
+}
+
+func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
+	fetch := t.fetches[0]
+	t.fetches = t.fetches[1:]
+	fetch.done.Wait(context.Background(), fetchTimeout)
+	chunk, err := fetch.call.Finish()
+	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
+		defer chunk.Release()
+		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk.Bytes), fetch.length)
+	}
+	return chunk, err
+}
+
+func (t *transfer) abandonFetches() {
+	for _, fetch := range t.fetches {
+		chunk, _ := fetch.call.Finish()
+		chunk.Release()
+	}
+	t.partial.Release()
+}
+
+// writeChunk verifies and stores the batches that end in data, up to a damaged one.
+func (t *transfer) writeChunk(data []byte) error {
+	var batches []*batch.Batch
+	var corruption error
+	decodeBatch := func(encoded []byte) {
+		var decoded *batch.Batch
+		if decoded, corruption = batch.Decode(encoded, t.unwritten.Log, t.unwritten.Range.Start); corruption == nil {
+			batches, t.unwritten.Range.Start = append(batches, decoded), decoded.Range().End
+		}
+	}
+	if joined := t.partial; joined != nil {
+		count := copy(joined.Bytes[t.partialBytes:], data)
+		if data, t.partialBytes = data[count:], t.partialBytes+count; t.partialBytes == len(joined.Bytes) {
+			t.partial = nil
+			defer joined.Release()
+			decodeBatch(joined.Bytes)
+		}
+	}
+	for len(data) > 0 && corruption == nil {
+		var length int
+		switch length, corruption = batch.PeekLength(data, t.unwritten.Log, t.unwritten.Range.Start); {
+		case corruption != nil:
+		case uint64(length) > t.unwritten.Range.Length():
+			corruption = fmt.Errorf("batch of %d bytes exceeds the range %v", length, t.unwritten.Range)
+		case length > len(data):
+			t.partial = buffer.Get(length)
+			t.partialBytes, data = copy(t.partial.Bytes, data), nil
+		default:
+			decodeBatch(data[:length])
+			data = data[length:]
+		}
+	}
+	if err := t.node.Store.Write(batches); err != nil || corruption == nil {
+		return err
+	}
+	// The source stops offering the batch once it has seen the damage itself.
+	suspect := protocol.LogRange{Log: t.unwritten.Log, Range: rangeset.Range{Start: t.unwritten.Range.Start, End: t.unwritten.Range.Start + batch.Alignment}}
+	body, _ := t.peer.Fetch(protocol.FetchRequest{LogRange: suspect, Mode: protocol.FetchCheck}, fetchTimeout)
+	body.Release()
+	return fmt.Errorf("%w: %w", errSourceFailed, corruption)
+}
