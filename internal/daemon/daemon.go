@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"net"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/httpapi"
@@ -108,12 +110,16 @@ func startServices(config Config, serve func(task func() error)) error {
 		}
 		serve(func() error { return newProfileServer().Serve(listener) })
 	}
-	storageServer, err := openServer(config)
+	descriptors, err := newDescriptorPool()
+	if err != nil {
+		return err
+	}
+	storageServer, err := openServer(config, descriptors)
 	if err != nil {
 		return err
 	}
 	if config.HTTPAddress != "" {
-		serveHTTP, err := listenHTTP(config, storageServer)
+		serveHTTP, err := listenHTTP(config, storageServer, descriptors)
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
@@ -124,10 +130,10 @@ func startServices(config Config, serve func(task func() error)) error {
 	return nil
 }
 
-func openServer(config Config) (*server.Server, error) {
+func openServer(config Config, descriptors *semaphore.Weighted) (*server.Server, error) {
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
-		ConnectionLimit: computeConnectionLimit(), ScrubBytesPerSecond: config.ScrubBytesPerSecond,
+		Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	}
 	registryConfig := etcdregistry.Config{Endpoints: config.RegistryEndpoints, ClusterID: config.ClusterID, TLS: config.RegistryTLS}
 	if config.Credentials != nil {
@@ -172,7 +178,7 @@ func Format(config Config) error {
 }
 
 // listenHTTP binds the HTTP address and returns the function that serves it.
-func listenHTTP(config Config, storageServer *server.Server) (serve func() error, err error) {
+func listenHTTP(config Config, storageServer *server.Server, descriptors *semaphore.Weighted) (serve func() error, err error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
 	store, err := client.NewOnPlatform(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
 	if err != nil {
@@ -188,5 +194,6 @@ func listenHTTP(config Config, storageServer *server.Server) (serve func() error
 		listener = tls.NewListener(listener, config.Credentials.ServerTLS())
 	}
 	httpServer := httpapi.NewServer(httpConfig)
+	httpServer.ConnState = limitConnections(descriptors)
 	return func() error { return httpServer.Serve(listener) }, nil
 }

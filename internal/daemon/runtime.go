@@ -1,13 +1,19 @@
 package daemon
 
 import (
+	"fmt"
+	"math"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -35,14 +41,32 @@ func configureRuntime() {
 	}
 }
 
-// computeConnectionLimit returns the file descriptors that clients may use, or
-// zero if there is no limit.
-func computeConnectionLimit() int {
+// newDescriptorPool returns the file descriptors that accepted connections may use.
+func newDescriptorPool() (*semaphore.Weighted, error) {
 	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || limit.Cur > 1<<30 {
-		return 0
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	return max(int(limit.Cur)-reservedDescriptorCount, int(limit.Cur)/2)
+	count := int64(min(limit.Cur, math.MaxInt32))
+	return semaphore.NewWeighted(max(count-reservedDescriptorCount, count/2)), nil
+}
+
+// limitConnections returns an http.Server.ConnState that closes each connection
+// for which descriptors has no unit.
+func limitConnections(descriptors *semaphore.Weighted) func(net.Conn, http.ConnState) {
+	var admitted sync.Map
+	return func(conn net.Conn, state http.ConnState) {
+		switch {
+		case state == http.StateNew && descriptors.TryAcquire(1):
+			admitted.Store(conn, nil)
+		case state == http.StateNew:
+			_ = conn.Close()
+		case state == http.StateClosed || state == http.StateHijacked:
+			if _, wasAdmitted := admitted.LoadAndDelete(conn); wasAdmitted {
+				descriptors.Release(1)
+			}
+		}
+	}
 }
 
 func newProfileServer() *http.Server {

@@ -3,6 +3,8 @@ package server
 import (
 	"log/slog"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/registry"
@@ -31,8 +33,9 @@ type Config struct {
 	// Authenticate may be nil, which makes every caller a member.
 	Authenticate Authenticator
 
-	// ConnectionLimit keeps file descriptors free for storage. Zero means no limit.
-	ConnectionLimit int
+	// Descriptors bounds the accepted connections, so that storage can still open
+	// files. Nil means no limit.
+	Descriptors *semaphore.Weighted
 	// ScrubBytesPerSecond bounds background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
 	// FileBytes is the size at which a prefix gets a new file. Zero means 1 GiB.

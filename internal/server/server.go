@@ -70,7 +70,7 @@ func (s *Server) Run() error {
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		runtime.Go(func() { s.repairer.RunScrubber(rate) })
 	}
-	return s.transport.Serve(s.config.Listener, s.config.ConnectionLimit, func(conn platform.Conn) transport.Session {
+	return s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
 		return &session{server: s, conn: conn}
 	})
 }

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -26,6 +28,9 @@ const (
 	largeBudgetTimeout  = time.Second
 	// requestOverheadBytes is charged for the bookkeeping of each request.
 	requestOverheadBytes = 2 << 10
+
+	// peerConnectionReserve lets a chain change its epoch while clients hold every other descriptor.
+	peerConnectionReserve = 64
 
 	// One connection may have this many requests and response bytes outstanding.
 	connectionRequestLimit   = 4096
@@ -84,29 +89,39 @@ func (s *Server) ConnectionCount() int { return int(s.connectionCount.Load()) }
 // OverloadCount returns the number of requests refused for lack of memory.
 func (s *Server) OverloadCount() uint64 { return s.overloadCount.Load() }
 
-// Serve accepts connections until listener is closed. It closes those beyond
-// connectionLimit at once, unless that is zero.
-func (s *Server) Serve(listener platform.Listener, connectionLimit int, newSession func(platform.Conn) Session) error {
+// Serve accepts connections until listener is closed. Each takes one unit of
+// descriptors, unless that is nil. Without one, only another server may connect.
+func (s *Server) Serve(listener platform.Listener, descriptors *semaphore.Weighted, newSession func(platform.Conn) Session) error {
+	peerDescriptors := semaphore.NewWeighted(peerConnectionReserve)
 	for {
 		stream, err := listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		if errors.Is(err, net.ErrClosed) {
 			return fmt.Errorf("accept connection: %w", err)
-		case err != nil:
+		} else if err != nil {
 			s.logger.Warn("accept failed", "error", err)
 			platform.Sleep(s.runtime, 100*time.Millisecond)
-		case connectionLimit > 0 && s.ConnectionCount() >= connectionLimit:
-			s.overloadCount.Add(1)
-			_ = stream.Close()
-		default:
-			s.connectionCount.Add(1)
-			c := &serverConn{
-				Conn: NewConn(s.runtime, stream), server: s, session: newSession(stream),
-				slots:         buffer.NewBudget(s.runtime, connectionRequestLimit),
-				responseBytes: buffer.NewBudget(s.runtime, connectionResponseBudget),
-			}
-			s.runtime.Go(c.serveRequests)
+			continue
 		}
+		pool := descriptors
+		if pool != nil && !pool.TryAcquire(1) {
+			if pool = peerDescriptors; !pool.TryAcquire(1) {
+				s.overloadCount.Add(1)
+				_ = stream.Close()
+				continue
+			}
+		}
+		s.connectionCount.Add(1)
+		c := &serverConn{
+			Conn: NewConn(s.runtime, stream), server: s, session: newSession(stream),
+			slots:         buffer.NewBudget(s.runtime, connectionRequestLimit),
+			responseBytes: buffer.NewBudget(s.runtime, connectionResponseBudget),
+		}
+		s.runtime.Go(func() {
+			c.serveRequests(pool == peerDescriptors)
+			if s.connectionCount.Add(-1); pool != nil {
+				pool.Release(1)
+			}
+		})
 	}
 }
 
@@ -124,11 +139,25 @@ type serverConn struct {
 	unansweredCount atomic.Int32
 }
 
-func (c *serverConn) serveRequests() {
-	defer c.server.connectionCount.Add(-1)
-	c.setReadTimeout(stallTimeout)
-	_, err := c.reader.Peek(headerBytes)
-	c.setReadTimeout(platform.NoTimeout)
+// waitForFirstFrame refuses a client on a connection that is reserved for peers.
+func (c *serverConn) waitForFirstFrame(isReserved bool) error {
+	if c.setReadTimeout(stallTimeout); isReserved {
+		c.setReadTimeout(progressInterval)
+	}
+	defer c.setReadTimeout(platform.NoTimeout)
+	data, err := c.reader.Peek(headerBytes)
+	if err != nil || !isReserved {
+		return err
+	}
+	if header, err := decodeHeader(data); err != nil || header.Type >= protocol.TypeHeartbeat {
+		return err
+	}
+	c.server.overloadCount.Add(1)
+	return protocol.Errorf(protocol.Overloaded, "the server has no file descriptor for another client; raise its RLIMIT_NOFILE")
+}
+
+func (c *serverConn) serveRequests(isReserved bool) {
+	err := c.waitForFirstFrame(isReserved)
 	for err == nil {
 		err = c.serveRequest()
 	}

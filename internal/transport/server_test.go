@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+type emptyReplySession struct{}
+
+func (emptyReplySession) Screen(Header) (bool, error) { return false, nil }
+func (emptyReplySession) Handle(request *Request)     { request.Reply(nil, nil) }
+
+func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := probe.Addr().String()
+	probe.Close()
+	listener, err := platform.TCP{}.Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
+	go func() {
+		_ = server.Serve(listener, semaphore.NewWeighted(1), func(platform.Conn) Session { return emptyReplySession{} })
+	}()
+
+	for _, step := range []struct {
+		requestType protocol.Type
+		expected    error
+	}{{protocol.TypeStatus, nil}, {protocol.TypeStatus, protocol.Overloaded}, {protocol.TypeReplicate, nil}} {
+		client := NewClient(platform.System{}, platform.TCP{}, address, "")
+		defer client.Disconnect()
+		if actual := client.CallJSON(t.Context(), step.requestType, nil, nil, time.Minute); !errors.Is(actual, step.expected) {
+			t.Fatalf("request of type %d: error = %v, expected %v", step.requestType, actual, step.expected)
+		}
+	}
+}
