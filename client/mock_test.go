@@ -109,7 +109,7 @@ func (m *mockCluster) startChain() (servers []cluster.Server) {
 		sockets := s.host.Attach(s.process)
 		s.process.Go(func() {
 			listener, _ := sockets.Listen(s.server.Address)
-			_ = s.transport.Serve(listener, 0, func(platform.Conn) transport.Session { return s })
+			_ = s.transport.Serve(listener, nil, func(platform.Conn) transport.Session { return s })
 		})
 		chain.servers, servers = append(chain.servers, s), append(servers, s.server)
 	}
