@@ -118,11 +118,6 @@ func (m *Monitor) FindHeartbeat(name string) (heartbeat protocol.Heartbeat, isAn
 	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout
 }
 
-func (m *Monitor) isAnswering(name string) bool {
-	_, isAnswering := m.FindHeartbeat(name)
-	return isAnswering
-}
-
 // areLinked reports whether two servers reach each other in both directions.
 func (m *Monitor) areLinked(first, second string) bool {
 	return first == second || slices.Contains(m.findObservation(first).heartbeat.Reaches, second) &&
