@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
@@ -49,6 +50,19 @@ func TestR8IncompleteHeadNeedsAPeerToProveAbsence(t *testing.T) {
 		for _, w := range newWrites() {
 			s.sendWrite(w).expectError(protocol.Written)
 		}
+	})
+}
+
+func TestR8MissingReservationNeedsProof(t *testing.T) {
+	runScript(t, func(s *script) {
+		var file string
+		s.runWithoutC(func() { file = s.reserveRange(100).File })
+		s.reorderMembers(s.c, s.a, s.b)
+		dropRepair := s.c.filterFrame
+		s.c.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+			return dropRepair(frameType, address, body) && !bytes.Contains(body, []byte(protocol.QueryReservations))
+		}
+		s.sendWrite(s.newWrite(protocol.KindWrite, file, 0, "range")).expectError(protocol.Unavailable)
 	})
 }
 

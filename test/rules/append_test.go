@@ -171,6 +171,7 @@ func TestR5SyncErrorEndsTheEpoch(t *testing.T) {
 		member.injectDiskError = nil
 		pending.expectError(selectUncommittedError(s, member))
 		expectEqual(s, "is_serving", member.getStatus().IsServing, false)
+		expectEqual(s, "watermark", s.sealServer(member).Logs[0].Watermark, 0)
 	})
 }
 

@@ -147,6 +147,27 @@ func TestR16ServersRestoreWhatTheRegistryLost(t *testing.T) {
 	})
 }
 
+func TestR16RestartedServerStopsAStaleTailAfterARollback(t *testing.T) {
+	runScript(t, func(s *script) {
+		stale := s.readLatestProjection().ID()
+		s.suspendEpochChanges()
+		s.c.dropFrames(protocol.TypeHeartbeat)
+		s.sleep(settleDuration)
+		next := s.configureSuccessor()
+		next.Members = next.Members[:2]
+		projection := s.commitProjection(next)
+		for _, m := range []*machine{s.a, s.b} {
+			s.sendJSON(m, protocol.TypeAdopt, projection).expectReply()
+			m.kill()
+			m.start() // Only the projection store remembers that epoch 1 is over.
+		}
+		s.sleep(settleDuration)
+		s.rollBackRegistry()
+		s.c.isRegistryUnreachable = false
+		s.sendListingTo(s.c, stale, 1).expectError(protocol.WrongEpoch)
+	})
+}
+
 func TestR16EmptyRegistryIsNotUsed(t *testing.T) {
 	runScript(t, func(s *script) {
 		clear(s.registry.streams)

@@ -60,6 +60,16 @@ func TestR10SealedMemberProposesIfNoEpochFollows(t *testing.T) {
 	})
 }
 
+func TestR10ServerThatDoesNotAnswerTheSealIsOmitted(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.suspendEpochChanges()
+		s.a.isRegistryUnreachable = false
+		s.a.dropFrames(protocol.TypeSeal, s.c)
+		s.sealServer(s.a)
+		s.waitForMembers(s.a, s.b)
+	})
+}
+
 // appendToHeadOnly leaves an uncommitted record on a, and returns its range.
 func (s *script) appendToHeadOnly(previous protocol.Receipt, payload string) protocol.Receipt {
 	s.Helper()
@@ -76,6 +86,17 @@ func TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted(t *testing.T) {
 		s.waitForMembers(s.a, s.b)
 		expectEqual(s, "b held the extension at the compare-and-swap", isCopied, true)
 		s.sendRead(extension).expectData("extension")
+	})
+}
+
+func TestR11ServerThatDoesNotStoreTheExtensionIsOmitted(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendToHeadOnly(s.appendBlob("first"), "extension")
+		s.suspendEpochChanges()
+		s.a.isRegistryUnreachable = false
+		s.a.dropFrames(protocol.TypeFill, s.c)
+		s.sealServer(s.a)
+		expectEqual(s, "epoch without c", s.waitForMembers(s.a, s.b).Epoch, 2)
 	})
 }
 
