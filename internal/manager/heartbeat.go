@@ -50,7 +50,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		DiskLatency:  measureLatency(probes),
 		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.keeper.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
-		HasAllDisks:  health.HasAllDisks,
+		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
 		MissingBytes: new(m.repairer.FindDeficit(view).MissingBytes),
 	}
 	if heartbeat.IsServing {

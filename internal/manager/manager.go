@@ -37,7 +37,7 @@ type Manager struct {
 	probes     node.DiskTimer
 	spaceLevel atomic.Uint32
 	// At most one task of each kind runs.
-	isProposing, isProbing, isChangingMap atomic.Bool
+	isProposing, isProbing, isChangingMap, isRereading atomic.Bool
 
 	mutex   sync.Mutex
 	monitor *membership.Monitor

@@ -6,12 +6,16 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// writerTimeout is how long a seal waits for the write in progress.
-const writerTimeout = 1500 * time.Millisecond
+const (
+	// writerTimeout is how long a seal waits for the write in progress.
+	writerTimeout  = 1500 * time.Millisecond
+	rereadInterval = time.Second
+)
 
 // Seal seals this server and reports what it holds (R10). It blocks.
 func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, error) {
@@ -31,16 +35,21 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		m.keeper.SealThrough(request.Epoch.Number)
 	}
 
-	response := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}
+	response, hasReadAll := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}, true
 	for _, log := range request.Logs {
 		report, err := m.reportLog(log)
 		if err != nil {
 			return response, fmt.Errorf("report log %v: %w", log, err)
 		}
 		response.Logs = append(response.Logs, report)
+		// A batch that may become readable again may be the last copy, so this server is not heard yet (R12).
+		if unread := m.findUnreadRanges(log, report); len(unread) > 0 {
+			hasReadAll = false
+			m.startExclusive(&m.isRereading, func() { m.rereadRanges(log, unread) })
+		}
 	}
 	health := n.Store.Health()
-	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady
+	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
 	for _, missing := range m.repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.Find(missing.Epoch).ID()) {
 			response.MissingBytes += missing.Ranges.Length()
@@ -78,6 +87,29 @@ func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
 		report.IsWitness = report.Held.Contains(rangeset.Range{Start: progress.Watermark, End: progress.Durable})
 	}
 	return report, nil
+}
+
+// findUnreadRanges returns the indexed ranges above report's watermark that it
+// omits, although their damage is not proven.
+func (m *Manager) findUnreadRanges(log cluster.EpochID, report protocol.LogReport) rangeset.Set {
+	omitted := m.node.Store.State(log).Indexed.Subtract(report.Held.Add(rangeset.Range{End: report.Watermark}))
+	return slices.DeleteFunc(slices.Clone(omitted), func(r rangeset.Range) bool { return m.node.Store.IsDamageProven(log, r) })
+}
+
+// rereadRanges returns once each range is held or proven to be damaged, or the seal
+// of log is final. Background repair ignores these ranges while they are not visible.
+func (m *Manager) rereadRanges(log cluster.EpochID, ranges rangeset.Set) {
+	isUnread := func(r rangeset.Range) bool { return !m.node.Store.IsDamageProven(log, r) }
+	for {
+		for _, r := range ranges.Intersect(m.node.Store.State(log).Damaged) {
+			_ = m.repairer.Fill(protocol.LogRange{Log: log, Range: r}) // It logs its failures.
+		}
+		_, isFinal := m.keeper.View().History.FinalLengths()[log]
+		if isFinal || !slices.ContainsFunc(ranges.Intersect(m.node.Store.State(log).Damaged), isUnread) {
+			return
+		}
+		platform.Sleep(m.node.Runtime, rereadInterval)
+	}
 }
 
 // Freeze seals this server in every epoch that it knows, for a rebuild of the registry (R16).

@@ -34,3 +34,26 @@ func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte
 	}
 	return copies, nil
 }
+
+// IsDamageProven reads r again, and reports whether that gave no error and no intact
+// batch. A Damaged range may be intact if it was marked after a read error.
+func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
+	var views []extentView
+	s.withMutex(func() {
+		for _, e := range s.logs[log].listExtentsFrom(r.Start) {
+			if e.Start < r.End && !e.segment.disk.IsLost {
+				views = append(views, e.view())
+			}
+		}
+	})
+	return !slices.ContainsFunc(views, func(view extentView) bool {
+		scanner := s.newScanner(view)
+		defer scanner.close()
+		for found := range scanner.scanRange(view.Intersect(r)) {
+			if found.isIntact {
+				return true
+			}
+		}
+		return scanner.hasUnreadBytes
+	})
+}

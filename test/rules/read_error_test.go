@@ -1,0 +1,59 @@
+package rules
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+func failSegmentReads(operation memory.Operation, path string) error {
+	if operation == memory.OperationRead && strings.HasSuffix(path, ".log") {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
+		receipt := s.sendWrite(s.newAppend("acknowledged")).expectReceipt()
+		s.killAll() // No batch records the watermark of the receipt yet.
+		s.a.disks.Restore(dataDirectory, oldDisksOfA)
+		s.b.disks.Restore(dataDirectory, oldDisksOfB)
+		s.c.start()
+		s.sleep(settleDuration)
+		s.c.injectDiskError = failSegmentReads
+		s.a.start()
+		s.b.start()
+		epoch := s.waitForMembers(s.a, s.b, s.c).Epoch
+		s.sleep(observationDuration)
+		s.sendRead(receipt).expectError(protocol.Unavailable)
+		s.expectUnheard(1, "c")
+		if actual := s.readLatestProjection().Epoch; actual > epoch+1 {
+			s.Fatalf("epoch = %d while the read errors last, expected at most %d", actual, epoch+1)
+		}
+
+		s.c.injectDiskError = nil
+		s.waitForFinalSeals()
+		s.sendRead(receipt).expectData("acknowledged")
+	})
+}
+
+func TestR14UnreadableLastCopyIsNotLost(t *testing.T) {
+	runScriptPerMember(t, func(s *script, holder *machine) {
+		receipt := s.appendBlob("last copy")
+		for _, m := range s.machines {
+			if m != holder {
+				m.corruptPayload("last copy")
+			}
+		}
+		holder.injectDiskError = failSegmentReads
+		s.sendRead(receipt).expectError(protocol.Unavailable)
+		holder.injectDiskError = nil
+		s.sendRead(receipt).expectData("last copy")
+	})
+}
