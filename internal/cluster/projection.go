@@ -37,6 +37,9 @@ type Seal struct {
 	// Unheard lists the members of Epoch that may hold a longer log. The seal is
 	// provisional while the list is not empty.
 	Unheard []string `json:"unheard,omitempty"`
+	// BeyondGap lists those of Unheard that have reported batches beyond a gap at Length.
+	// Another member may fill the gap, so they must report again together with it (R12).
+	BeyondGap []string `json:"beyond_gap,omitempty"`
 }
 
 // IsFinal reports whether Length can no longer grow.

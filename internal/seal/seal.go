@@ -54,28 +54,51 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 	for index, seal := range ListOpenSeals(history) {
 		var held rangeset.Set
 		hasWitness := false
-		unheard := slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
+		heard := map[string]rangeset.Set{}
 		for _, report := range reports {
 			log := report.Logs[index]
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
 			seal.Length = max(seal.Length, log.Watermark)
 			if report.HasAllDisks {
-				unheard = slices.DeleteFunc(unheard, func(name string) bool { return name == report.Name })
+				heard[report.Name] = log.Held
 			}
 		}
 		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
 		// A lone survivor exposes only what was committed, and counts nobody as heard (R13).
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
-			seal.Length, seal.Unheard = extension.End, unheard
-			if hasWitness || len(unheard) == 0 {
-				seal.Unheard = nil
+			seal.Length = extension.End
+			seal.Unheard = slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
+			if seal = removeHeard(seal, heard); hasWitness {
+				seal.Unheard, seal.BeyondGap = nil, nil
 			}
 		}
 		resolution.Seals = append(resolution.Seals, seal)
 		resolution.Extensions = append(resolution.Extensions, extension)
 	}
 	return resolution
+}
+
+// removeHeard returns seal without the members in heard, which maps each to the ranges
+// that it holds. While any other member is unheard, one that holds more than the seal
+// covers stays listed: only a later report can make those batches visible.
+func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal {
+	next, isComplete := cluster.Seal{Epoch: seal.Epoch, Length: seal.Length}, true
+	for _, name := range seal.Unheard {
+		held, isHeard := heard[name]
+		isBeyondGap := len(held) > 0 && held[len(held)-1].End > seal.Length || !isHeard && slices.Contains(seal.BeyondGap, name)
+		if !isHeard || isBeyondGap {
+			next.Unheard = append(next.Unheard, name)
+		}
+		if isBeyondGap {
+			next.BeyondGap = append(next.BeyondGap, name)
+		}
+		isComplete = isComplete && isHeard
+	}
+	if isComplete {
+		next.Unheard, next.BeyondGap = nil, nil
+	}
+	return next
 }
 
 // OrderMembers returns the servers of reports, which are in the preferred order,

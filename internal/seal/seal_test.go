@@ -78,7 +78,7 @@ func TestResolve(t *testing.T) {
 		{"a member without all disks is not heard", 0, reports{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8), withoutDisk}, "", 3, rangeset.Range{End: 8}, []string{"c"}},
 		{"a lost member counts as heard", 0, reports{newReport("a", 0, 0, 8), newReport("b", 0, 0, 8)}, "c", 2, rangeset.Range{End: 8}, nil},
 		{"reports join", 0, reports{newReport("a", 0, 0, 10), newReport("b", 0, 10, 20)}, "", 2, rangeset.Range{End: 20}, []string{"c"}},
-		{"a hole ends the log", 0, reports{newReport("a", 0, 0, 10), newReport("b", 0, 11, 20)}, "", 2, rangeset.Range{End: 10}, []string{"c"}},
+		{"a hole ends the log", 0, reports{newReport("a", 0, 0, 10), newReport("b", 0, 11, 20)}, "c", 2, rangeset.Range{End: 10}, nil},
 		{"a hole below the watermark does not", 0, reports{newReport("a", 0, 0, 10), newReport("b", 15, 15, 20)}, "", 2, rangeset.Range{Start: 15, End: 20}, []string{"c"}},
 		{"the length never decreases", 40, reports{newReport("a", 0, 0, 10), newReport("b", 0, 0, 0)}, "", 2, rangeset.Range{Start: 40, End: 40}, []string{"c"}},
 		{"a lone survivor stops at its watermark", 0, reports{witness}, "", 1, rangeset.Range{Start: 10, End: 10}, []string{"a", "b", "c"}},
@@ -95,6 +95,15 @@ func TestResolve(t *testing.T) {
 				t.Errorf("Resolve (-expected +actual):\n%s", difference)
 			}
 		})
+	}
+}
+
+func TestResolveKeepsAMemberWithBatchesBeyondAGapUnheard(t *testing.T) {
+	reports := []protocol.SealResponse{newReport("a", 0, 0, 10), newReport("b", 0, 11, 20)}
+	actual := resolveFirstLog(newHistory(t, 0, "a", "b", "c"), reports, newChain(""), 2).Seals[0]
+	expected := cluster.Seal{Epoch: 1, Length: 10, Unheard: []string{"b", "c"}, BeyondGap: []string{"b"}}
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Errorf("seal (-expected +actual):\n%s", difference)
 	}
 }
 

@@ -272,7 +272,7 @@ var mutants = []mutant{
 	}},
 
 	{"R12", "Two reports make a seal final", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"seal/seal.go", "hasWitness || len(unheard) == 0", "hasWitness || len(unheard) == 0 || len(reports) >= 2"},
+		{"seal/seal.go", "; hasWitness {", "; hasWitness || len(reports) >= 2 {"},
 	}},
 	{"R12", "A restarted process is a witness", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"manager/report.go", "report := protocol.LogReport{", "report := protocol.LogReport{IsWitness: true, "},
@@ -283,8 +283,14 @@ var mutants = []mutant{
 	{"R12", "A witness does not read its log back", nameScript("TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional"), []edit{
 		{"manager/report.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
 	}},
+	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
+		{"seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},
+	}},
+	{"R12", "A member beyond a gap causes endless epoch changes", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
+		{"membership/plan.go", "!slices.Contains(provisional.BeyondGap, name)", "true"},
+	}},
 	{"R12", "A witness does not make the seal final", nameScript("TestR12SurvivingProcessMakesTheSealFinal"), []edit{
-		{"seal/seal.go", "hasWitness || len(unheard) == 0", "len(unheard) == 0"},
+		{"seal/seal.go", "; hasWitness {", "; false && hasWitness {"},
 	}},
 	{"R12", "A member with a missing disk is heard", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"seal/seal.go", "if report.HasAllDisks {", "if true {"},
@@ -307,7 +313,7 @@ var mutants = []mutant{
 		{"seal/seal.go", "if memberCount >= 2 {", "if true {"},
 	}},
 	{"R13", "A lone survivor counts itself as heard", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
-		{"seal/seal.go", "if memberCount >= 2 {", "if seal.Unheard = unheard; memberCount >= 2 {"},
+		{"seal/seal.go", "if memberCount >= 2 {", "if memberCount < 2 { seal = removeHeard(seal, heard) } else {"},
 	}},
 	{"R13", "Records beyond a seal are visible", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
 		{"lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { if log != request.Epoch { return 1 << 62 }; return request.Watermark }"},

@@ -162,6 +162,38 @@ func TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard(t *testing.T) {
 	})
 }
 
+func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		oldDisksOfB := s.b.disks.Snapshot(dataDirectory)
+		// Two batches are in flight together, so neither records a watermark that covers the other.
+		s.c.isSyncBlocked = true
+		earlier, later := s.sendWrite(s.newAppend("earlier")).expectPending(), s.sendWrite(s.newAppend("later")).expectPending()
+		s.c.isSyncBlocked = false
+		earlierReceipt, laterReceipt := earlier.expectReceipt(), later.expectReceipt()
+		s.killAll()
+		s.a.corruptPayload("earlier")
+		s.b.disks.Restore(dataDirectory, oldDisksOfB)
+		s.c.corruptPayload("later")
+
+		s.a.start()
+		s.b.start()
+		epoch := s.waitForMembers(s.a, s.b).Epoch
+		s.sleep(observationDuration)
+		expectEqual(s, "epoch while c is down", s.readLatestProjection().Epoch, epoch)
+		s.a.kill()
+		s.c.start()
+		s.waitForMembers(s.b, s.c)
+		s.sendRead(earlierReceipt).expectData("earlier")
+		s.sendRead(laterReceipt).expectError(protocol.Unavailable)
+		s.expectUnheard(1, "a")
+
+		s.a.start()
+		s.waitForFinalSeals()
+		s.sendRead(laterReceipt).expectData("later")
+	})
+}
+
 func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
