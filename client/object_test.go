@@ -166,6 +166,26 @@ func TestStatusWithSilentServers(t *testing.T) {
 	})
 }
 
+// A client needs about 2 ms of processor time for each TLS handshake.
+func TestStatusOfLargeFleet(t *testing.T) {
+	runMock(t, 333, func(m *mockCluster, c *Client) {
+		var idleTime time.Time
+		for _, chain := range m.chains {
+			chain.intercept = func(protocol.Type) error {
+				process := chain.servers[0].process
+				idleTime = laterTime(idleTime, process.Now()).Add(2 * time.Millisecond)
+				platform.Sleep(process, idleTime.Sub(process.Now()))
+				return nil
+			}
+		}
+		status, err := c.Status(t.Context())
+		m.requireSuccess(err)
+		if actual := len(status.Unreachable); actual != 0 {
+			t.Errorf("%d of 999 servers are unreachable, expected 0", actual)
+		}
+	})
+}
+
 func TestProvisionalSealNamesCommands(t *testing.T) {
 	projection := cluster.NewProjection(cluster.Configuration{
 		Epoch: 2, Members: []cluster.Member{{Name: "a"}}, Seals: []cluster.Seal{{Epoch: 1, Unheard: []string{"b", "c"}}},

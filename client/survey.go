@@ -13,6 +13,10 @@ import (
 const (
 	// surveyTimeout is how long a request to many servers waits for the silent ones.
 	surveyTimeout = 800 * time.Millisecond
+	// A survey has at most surveyConcurrency requests in flight, not counting those older
+	// than surveySlotTimeout. A thousand TLS handshakes at once would all time out.
+	surveyConcurrency = 64
+	surveySlotTimeout = 200 * time.Millisecond
 	// registryReporterCount is the number of servers that are asked about the registry.
 	registryReporterCount = 3
 	// mapSampleSize is the number of servers that ClusterMap asks.
@@ -25,19 +29,24 @@ type surveyResult[T any] struct {
 	err      error
 }
 
-// surveyServers sends one request to each address at once, and waits at most
-// surveyTimeout. onResponse may be nil. It is called for each successful response.
+// surveyServers sends one request to each address, and waits for the silent ones until
+// surveyTimeout after the last request. onResponse may be nil. It is called for each
+// successful response.
 func surveyServers[T any](o *operation, addresses []string, requestType protocol.Type, body []byte, onResponse func(index int)) []surveyResult[T] {
 	c := o.client
-	deadline := c.runtime.Now().Add(surveyTimeout)
-	results, calls := make([]surveyResult[T], len(addresses)), make([]pooledCall, len(addresses))
-	for index, address := range addresses {
-		calls[index] = c.pool.start(address, requestType, body, nil, o.signal)
-	}
-	for pendingCount := len(calls); pendingCount > 0; {
+	results, calls := make([]surveyResult[T], len(addresses)), make([]pooledCall, 0, len(addresses))
+	var deadline time.Time
+	for finishedCount := 0; finishedCount < len(addresses); {
 		now := c.runtime.Now()
-		isOver := !now.Before(deadline) || o.checkExpiry(now) != nil
-		if !isOver {
+		isExpired := o.checkExpiry(now) != nil
+		for len(calls) < len(addresses) && (isExpired || countRecentCalls(calls, now) < surveyConcurrency) {
+			calls = append(calls, c.pool.start(addresses[len(calls)], requestType, body, nil, o.signal))
+			deadline = now.Add(surveyTimeout)
+		}
+		isOver := isExpired || len(calls) == len(addresses) && !now.Before(deadline)
+		if len(calls) < len(addresses) {
+			o.wait(now.Add(surveySlotTimeout))
+		} else if !isOver {
 			o.wait(deadline)
 		}
 		for index, call := range calls {
@@ -49,13 +58,28 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 				err = decodeJSON(response, &results[index].response)
 			}
 			calls[index], results[index].err = pooledCall{}, err
-			pendingCount--
+			finishedCount++
 			if err == nil && onResponse != nil {
 				onResponse(index)
 			}
 		}
 	}
 	return results
+}
+
+// countRecentCalls counts the calls in flight that are younger than surveySlotTimeout.
+// calls are ordered by their send time.
+func countRecentCalls(calls []pooledCall, now time.Time) (count int) {
+	for _, call := range slices.Backward(calls) {
+		if call.Call == nil {
+			continue
+		}
+		if now.Sub(call.sendTime) >= surveySlotTimeout {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // findSurveyFailure returns nil if any server responded, or else the most informative failure.
@@ -73,7 +97,7 @@ func findSurveyFailure[T any](results []surveyResult[T]) error {
 }
 
 // Status reports on every chain, server and registry node. Once the client has a
-// cluster map it returns within about a second, however many of them are down.
+// cluster map it waits for silent servers for about a second, plus 0.2 s per 64 of them.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	o := c.startOperation(ctx)
 	m, err := o.waitForMap(0)
