@@ -201,8 +201,9 @@ func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.
 	return warnings
 }
 
-// maxEndpointCount bounds CHAINSTORE_ENDPOINTS. One live server is enough to find the rest.
-const maxEndpointCount = 9
+// maxEndpointCount bounds CHAINSTORE_ENDPOINTS. One live server is enough to find the rest,
+// but every new client downloads the cluster map from one of them.
+const maxEndpointCount = 100
 
 func (d Directory) writeEnvironment(inventory *Inventory) error {
 	absolutePath, err := filepath.Abs(string(d))
