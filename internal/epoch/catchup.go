@@ -18,16 +18,27 @@ const (
 	waitingPollInterval = time.Second
 	// minimumPollInterval bounds the registry load that mistaken clients can cause.
 	minimumPollInterval = 50 * time.Millisecond
-	peerTimeout         = 2 * time.Second
+	// A poll is followed by a delay of up to backoffFactor times its duration, so a
+	// fleet that overloads the registry, as when it starts at once, sends less.
+	backoffFactor  = 6
+	maximumBackoff = 5 * time.Second
+	peerTimeout    = 2 * time.Second
 )
 
 // RequestCatchUp makes RunRegistryPolling look for newer epochs now.
 func (k *Keeper) RequestCatchUp() { k.catchUpSignal.Notify() }
 
+// DrawBackoff returns a random delay to follow registry calls that began at start.
+func DrawBackoff(runtime platform.Runtime, start time.Time) time.Duration {
+	limit := min(backoffFactor*max(runtime.Now().Sub(start), 0), maximumBackoff)
+	return limit/4 + time.Duration(runtime.Uint64()%uint64(limit*3/4+1))
+}
+
 // RunRegistryPolling keeps the cluster map and the history equal to the registry's. It never returns.
 func (k *Keeper) RunRegistryPolling() {
-	for hasFailed := false; ; {
-		hadChain := k.node.Topology().Chain != nil
+	runtime := k.node.Runtime
+	for hasFailed, firstStart := false, runtime.Now(); ; {
+		hadChain, start := k.node.Topology().Chain != nil, runtime.Now()
 		err := k.SynchronizeWithRegistry()
 		if err != nil && !hasFailed {
 			k.node.Logger.Warn("registry synchronization failed", "error", err)
@@ -39,11 +50,11 @@ func (k *Keeper) RunRegistryPolling() {
 		if k.View().IsServing() {
 			interval = servingPollInterval
 		} else if k.node.Topology().Map == nil {
-			interval /= 4
+			interval = min(max(start.Sub(firstStart)/4, waitingPollInterval/4), 2*waitingPollInterval)
 		}
-		platform.Sleep(k.node.Runtime, minimumPollInterval)
+		platform.Sleep(runtime, max(minimumPollInterval, DrawBackoff(runtime, start)))
 		// The jitter spreads the polls of servers that started together.
-		k.catchUpSignal.Wait(context.Background(), interval/2+time.Duration(k.node.Runtime.Uint64()%uint64(interval/2)))
+		k.catchUpSignal.Wait(context.Background(), interval/2+time.Duration(runtime.Uint64()%uint64(interval/2)))
 	}
 }
 

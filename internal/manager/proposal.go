@@ -47,7 +47,9 @@ func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *memb
 func (p *proposal) changeEpoch() error {
 	n := p.node
 	// Sealing without a reachable registry would stop a chain that could go on (R10).
+	start := n.Runtime.Now()
 	if err := p.keeper.SynchronizeWithRegistry(); err != nil {
+		platform.Sleep(n.Runtime, epoch.DrawBackoff(n.Runtime, start)/2)
 		return err
 	}
 	// With an older map, a server that joined since would be taken for one that left.

@@ -13,6 +13,8 @@ type memoryRegistry struct {
 	streams map[string][]registry.Entry
 	// beforeAppend, unless nil, runs once, before a server's next compare-and-swap.
 	beforeAppend func(entry registry.Entry)
+	// latency is added to each call. busyDuration is the sum of all calls' durations.
+	latency, busyDuration time.Duration
 }
 
 func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
@@ -29,7 +31,8 @@ type registryClient struct {
 }
 
 func (c registryClient) waitForQuorum() error {
-	c.machine.script.sleep(time.Millisecond)
+	c.busyDuration += time.Millisecond + c.latency
+	c.machine.script.sleep(time.Millisecond + c.latency)
 	if c.machine.isRegistryUnreachable {
 		return errors.New("the registry is unreachable")
 	}

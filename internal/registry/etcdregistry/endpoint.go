@@ -56,10 +56,14 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient(targetScheme+hostPort,
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithNoProxy(),
+		// Only the TCP connection has a short timeout. A node that a whole fleet dials at
+		// once needs seconds for the TLS handshakes, and would never finish repeated ones.
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 800 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
+			MinConnectTimeout: 10 * time.Second,
 		}),
 		// Timeout also becomes TCP_USER_TIMEOUT, so a connection is replaced after
 		// a partition instead of waiting for TCP's retransmission backoff.

@@ -1,0 +1,30 @@
+package rules
+
+import (
+	"testing"
+	"time"
+)
+
+// A fleet that starts at once overloads the registry, which recovers only if servers
+// that cannot form an epoch pause between their calls.
+func TestServersBackOffFromOverloadedRegistry(t *testing.T) {
+	runScript(t, func(s *script) {
+		const overloadDuration = 2 * time.Minute
+		s.suspendEpochChanges()
+		s.registry.latency = 1500 * time.Millisecond
+		for _, m := range s.machines {
+			m.kill()
+			m.start()
+		}
+		s.registry.busyDuration = 0
+		s.sleep(overloadDuration)
+		if actual := s.registry.busyDuration.Seconds() / overloadDuration.Seconds() / float64(len(s.machines)); actual > 0.9 {
+			s.Fatalf("mean calls in flight per server = %.2f, expected at most 0.9", actual)
+		}
+		s.registry.latency = 0
+		for _, m := range s.machines {
+			m.isRegistryUnreachable = false
+		}
+		s.waitForMembers(s.a, s.b, s.c)
+	})
+}
