@@ -312,7 +312,7 @@ var mutants = []mutant{
 	{"R13", "A lone survivor seals its whole log", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
 		{"seal/seal.go", "if memberCount >= 2 {", "if true {"},
 	}},
-	{"R13", "A lone survivor counts itself as heard", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
+	{"R13", "A lone survivor counts itself as heard", nameScript("TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt"), []edit{
 		{"seal/seal.go", "if memberCount >= 2 {", "if memberCount < 2 { seal = removeHeard(seal, heard) } else {"},
 	}},
 	{"R13", "Records beyond a seal are visible", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{

@@ -60,13 +60,14 @@ func (c *call) expectReply() []byte {
 	return body
 }
 
-func (c *call) expectError(expected error) *protocol.Error {
+// expectError returns the error by value, so that it is not itself an error to check.
+func (c *call) expectError(expected error) protocol.Error {
 	c.script.Helper()
 	body, err := c.waitForResponse()
 	if !errors.Is(err, expected) {
 		c.script.Fatalf("response = %q, %v; expected the error %q", body, err, expected)
 	}
-	return protocol.AsError(err)
+	return *protocol.AsError(err)
 }
 
 func (c *call) expectReceipt() (receipt protocol.Receipt) {

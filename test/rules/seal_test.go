@@ -200,6 +200,11 @@ func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
 		s.expectUnheard(1)
+
+		s.b.kill()
+		s.b.start()
+		s.waitForMembers(s.a, s.b)
+		s.expectUnheard(2)
 	})
 }
 
@@ -262,7 +267,6 @@ func TestR13LoneSurvivorExposesOnlyCommittedRecords(t *testing.T) {
 		s.waitForMembers(s.a)
 		s.sendRead(committed).expectData("committed")
 		s.sendRead(uncommitted).expectError(protocol.Unavailable)
-		s.expectUnheard(1, "a", "b", "c")
 	})
 }
 
@@ -272,6 +276,7 @@ func TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt(t *testing.T) {
 		s.b.kill()
 		s.c.kill()
 		stale := s.waitForMembers(s.a).ID()
+		s.expectUnheard(1, "a", "b", "c")
 		s.isolate(s.a)
 		s.b.start()
 		s.c.start()
