@@ -36,8 +36,11 @@ Only this design was built. docs/capacity.md has its figures. These alternatives
 - A hung disk was detected with the clock, so a paused process could fail a healthy disk and rebuild its catalog. It now counts monitor ticks.
 - A sync during recovery does not make the bytes of an earlier failed sync durable, although buffered reads return them. The scan uses direct reads.
 
-## Misses
+## Later measurements
 
-- A cold read was meant to cost at most 3 disk reads. It takes 4.4 read calls for the first 100 blobs after a restart, 3.1 for the next 1,000 and
-  2.3 later. A catalog that is far larger than its cache will need one read per level. Bloom filters on the file name were not tried.
-- A restore reads, verifies and writes in turn. On one shared disk it ran at 300–360 MB/s, a third of the speed of verification.
+- A cold read first took 4.4 read calls after a restart, because each catalog table had to be opened and had a two-level index. Single-level
+  indexes, loaded in the background, give 3.0 on a real server. A trace that overlaps a compaction shows up to 17. A catalog that is far larger
+  than its cache will need one read per level. Bloom filters on the file name were not tried.
+- A restore first read, verified and wrote in turn. It now writes one part while it obtains the next. In two alternating runs on a loaded disk,
+  a restore from a copy in RAM went from 304 and 456 to 577 and 663 MB/s. A rewrite from the same disk did not improve: 509 and 422 before,
+  488 and 285 after. Fetching does not overlap verification, because the next range starts where the last whole batch ends.

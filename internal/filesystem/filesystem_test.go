@@ -53,6 +53,13 @@ func TestImplementationsConform(t *testing.T) {
 				expected = []byte("replacement")
 				check(t, filesystem.WriteFileAtomically(fileSystem, path, expected), nil)
 			}
+			// A direct read of a torn file continues at an unaligned offset, which must not give EINVAL.
+			file, err = fileSystem.Open(path, filesystem.Direct)
+			check(t, err, nil)
+			if count, err := file.ReadAt(buffer.Get(buffer.Alignment).Bytes, 0); count != len(expected) || !errors.Is(err, io.EOF) {
+				t.Errorf("direct ReadAt = %d, %v; expected %d and EOF", count, err, len(expected))
+			}
+			check(t, file.Close(), nil)
 			if actual, err := fileSystem.List(directory); err != nil || !slices.Equal(actual, []string{"file"}) {
 				t.Errorf("List = %q, %v; expected one file", actual, err)
 			}

@@ -10,8 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxWriteBuffers is IOV_MAX.
-const maxWriteBuffers = 1024
+const (
+	// maxWriteBuffers is IOV_MAX.
+	maxWriteBuffers = 1024
+	// With fewer free inodes than reservedInodeCount, a disk has no available space.
+	reservedInodeCount = 256
+)
 
 // OS is the FileSystem of a Linux process.
 type OS struct{}
@@ -91,6 +95,10 @@ func (OS) Lock(directory string) (io.Closer, error) {
 func (OS) MeasureSpace(directory string) (Space, error) {
 	var status unix.Statfs_t
 	err := callSystem("statfs", directory, func() error { return unix.Statfs(directory, &status) })
+	// A filesystem that allocates inodes on demand reports no total.
+	if status.Files > 0 && status.Ffree < reservedInodeCount {
+		status.Bavail = 0
+	}
 	return Space{TotalBytes: status.Blocks * uint64(status.Bsize), AvailableBytes: status.Bavail * uint64(status.Bsize)}, err
 }
 

@@ -1,8 +1,11 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
@@ -66,7 +69,9 @@ func BenchmarkLookupAndRead(b *testing.B) {
 }
 
 func BenchmarkMaintenance(b *testing.B) {
-	store, w := openBenchmarkStore(b), newWorkload(1, 450, 13<<10)
+	directory := b.TempDir()
+	store, w := openStore(b, newRealConfig(directory)), newWorkload(1, 450, 13<<10)
+	defer store.Close()
 	w.write(b, store, 19_000, 100)
 	whole := rangeset.Range{End: w.length}
 	b.Run("verify", func(b *testing.B) {
@@ -82,6 +87,20 @@ func BenchmarkMaintenance(b *testing.B) {
 		for b.Loop() {
 			store.ReportDamage(w.log, whole)
 			if err := store.Restore(w.log, whole, newFetch()); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+	b.Run("restore_from_peer", func(b *testing.B) {
+		findSegment := func() string {
+			paths, _ := filepath.Glob(filepath.Join(directory, "logs/*/*.log"))
+			return paths[0]
+		}
+		replica, err := os.ReadFile(findSegment())
+		b.SetBytes(int64(w.length))
+		for b.Loop() {
+			store.ReportDamage(w.log, whole)
+			if err := errors.Join(err, os.Remove(findSegment()), store.Restore(w.log, whole, newFetch(replica))); err != nil {
 				b.Fatal(err)
 			}
 		}

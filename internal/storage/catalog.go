@@ -42,6 +42,8 @@ type catalogHandle struct {
 	// isComplete is true once it has every extent that is not indexed in RAM.
 	isComplete bool
 	isFailed   bool
+	// isLoaded is true if an earlier process filled it.
+	isLoaded bool
 }
 
 func (h *catalogHandle) isUsable() bool { return h != nil && h.isComplete && !h.isFailed }
@@ -64,13 +66,15 @@ func (s *Store) releaseCatalog(handle *catalogHandle) {
 	}
 }
 
-// checkCatalogError returns err. Any error but a full disk fails the catalog.
+// checkCatalogError returns err, which fails the catalog unless its disk is full. It
+// then gets the ballast's space, and after that moves to another disk if one has space.
 func (s *Store) checkCatalogError(handle *catalogHandle, err error) error {
 	if err == nil {
 		return nil
 	}
 	s.withMutex(func() {
-		if filesystem.IsNoSpace(err) {
+		canMove := slices.ContainsFunc(s.disks, func(d *disk) bool { return d != handle.disk && d.isUsable() && !s.isFull(d) })
+		if filesystem.IsNoSpace(err) && (handle.disk.hasBallast || !canMove) {
 			s.startTask(func() { s.releaseBallast(handle.disk) })
 		} else {
 			s.failCatalog(handle, err)
@@ -97,7 +101,14 @@ func (s *Store) insertExtentRows(handle *catalogHandle, e *extent, summary *inde
 	if summary != nil {
 		watermark = summary.Watermark
 	}
-	s.withMutex(func() { key, value = encodeExtentRow(e, max(watermark, s.logs[e.segment.log].RecordedWatermark)) })
+	var isFailed bool
+	s.withMutex(func() {
+		isFailed = handle.isFailed
+		key, value = encodeExtentRow(e, max(watermark, s.logs[e.segment.log].RecordedWatermark))
+	})
+	if isFailed {
+		return errCatalogNotReady
+	}
 	err := handle.Insert(func(yield func(key, value []byte) bool) {
 		if yield(key, value) && summary != nil {
 			summary.Rows()(yield)
@@ -117,6 +128,9 @@ func (s *Store) syncCatalog(handle *catalogHandle) error {
 func (s *Store) openCatalog(d *disk, name string) (handle *catalogHandle, err error) {
 	handle = &catalogHandle{disk: d, directory: filepath.Join(d.Path, name)}
 	handle.Catalog, err = s.config.OpenCatalog(handle.directory, func(err error) { _ = s.checkCatalogError(handle, err) })
+	if filesystem.IsNoSpace(err) {
+		s.releaseBallast(d)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open catalog %s: %w", handle.directory, err)
 	}

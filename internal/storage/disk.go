@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	ballastName = "ballast"
-	probeName   = "probe"
+	probeName = "probe"
 	// A disk is measured every activeInterval while it is written, full or failing.
 	activeInterval = 250 * time.Millisecond
 	idleInterval   = 5 * time.Second
@@ -29,7 +28,7 @@ const (
 // disk is one data directory. With a reserve of R bytes, it is full below 2R of
 // available space, which leaves room for the batches in flight and for manifests. It
 // takes no batch below R/2, which leaves room for indexes and projections. The ballast
-// file frees another R if something else fills the disk.
+// file frees another R if something else fills the disk, and the reserve files R/4.
 type disk struct {
 	knownDisk
 	// lock is nil if the disk is missing.
@@ -165,19 +164,7 @@ func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error 
 
 // writeFile replaces a small file on d.
 func (s *Store) writeFile(d *disk, path string, data []byte) error {
-	return s.writeWithReserve(d, func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) })
-}
-
-// writeWithReserve repeats write without the ballast if d is full.
-func (s *Store) writeWithReserve(d *disk, write func() error) error {
-	return s.trackWrite(d, 0, func() error {
-		err := write()
-		if filesystem.IsNoSpace(err) {
-			s.releaseBallast(d)
-			err = write()
-		}
-		return err
-	})
+	return s.writeWithBallast(d, func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) })
 }
 
 // failDisk stops writing to d unless it is the last usable disk. It needs the mutex.
@@ -246,44 +233,19 @@ func (s *Store) refreshSpace(d *disk) {
 	}
 }
 
-func (s *Store) createBallast(d *disk) {
-	d.ballastLock.Acquire(s.runtime)
-	defer d.ballastLock.Release()
-	path := filepath.Join(d.Path, ballastName)
-	if s.fileSystem.Remove(path) != nil {
-		return
-	}
-	file, err := s.fileSystem.Open(path, filesystem.Create)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	if file.Allocate(int64(s.config.ReserveBytes)) == nil && s.fileSystem.SyncDirectory(d.Path) == nil {
-		s.withMutex(func() { d.hasBallast = true })
-	}
-}
-
-func (s *Store) releaseBallast(d *disk) {
-	d.ballastLock.Acquire(s.runtime)
-	defer d.ballastLock.Release()
-	err := s.fileSystem.Remove(filepath.Join(d.Path, ballastName))
-	s.withMutex(func() {
-		if d.hasBallast && err == nil {
-			s.logger.Warn("released the ballast of a full disk", "disk", d.ID, "path", d.Path)
-			d.hasBallast = false
-		}
-	})
-}
-
 // Probe writes and syncs a small file on a disk that new segments would use. It
-// succeeds on a full disk.
+// succeeds on a full disk, as long as that can store a projection.
 func (s *Store) Probe() error {
 	var selected *disk
 	s.withMutex(func() { selected = s.selectDisk(func(*disk) bool { return true }) })
 	if selected == nil {
 		return errNoDisk
 	}
-	return s.probeDisk(selected)
+	err := s.probeDisk(selected)
+	if filesystem.IsNoSpace(err) && len(s.listReserveFiles(selected)) > 0 {
+		return s.fileSystem.SyncDirectory(selected.Path)
+	}
+	return err
 }
 
 var errNoDisk = errors.New("every disk is missing, failed or lost")

@@ -190,6 +190,8 @@ func TestFullDiskServesReadsAndEpochChangesAcrossRestarts(t *testing.T) {
 			m.checkDiskStates(true, protocol.DiskFull)
 			m.check(errors.Join(m.Probe(), m.PutProjection(number+1, []byte("projection")), expected.compare(m.Store)))
 			waitForBackgroundTasks()
+			// It also takes the space of the ballast.
+			m.disks.SetCapacity(directory, m.disks.UsedBytes(directory))
 		}
 		m.disks.SetCapacity(directory, 0)
 		waitForBackgroundTasks()
@@ -212,6 +214,32 @@ func TestSegmentsMoveOffAFullDisk(t *testing.T) {
 		if m.Health().IsFull {
 			m.t.Errorf("health = %+v, expected space on one disk", m.Health())
 		}
+		m.checkComplete(expected)
+	})
+}
+
+func TestUnreadableIdentityCostsOnlyItsDisk(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		m.setFault(failMatching("/data/disk1/identity", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.restart()
+		m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
+	})
+}
+
+func TestStartWithoutSpaceForACatalog(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, _ := m.startWithLog()
+		m.kill()
+		m.disks.FlipBit(m.findFiles("catalog-")[0], 0)
+		m.setFault(failMatching("", syscall.ENOSPC, math.MaxInt, memory.OperationWrite))
+		m.start()
+		if err := m.Write(expected.addLog(1, 0).batches); !errors.Is(err, storage.ErrNoSpace) || m.Health().IsCatalogReady {
+			m.t.Errorf("Write = %v with %+v, expected ErrNoSpace and no catalog", err, m.Health())
+		}
+		m.clearFault()
+		waitForBackgroundTasks()
+		m.writeLog(expected.logs[1])
 		m.checkComplete(expected)
 	})
 }

@@ -40,6 +40,21 @@ func formatLogName(log cluster.EpochID) string {
 	return fmt.Sprintf(logNameFormat, log.Number, log.Checksum)
 }
 
+func parseLogName(name string) (log cluster.EpochID, isValid bool) {
+	_, err := fmt.Sscanf(name, "%d-%x", &log.Number, &log.Checksum)
+	return log, err == nil && name == formatLogName(log)
+}
+
+// parseFileName decodes the name of a segment, or of an index, whose range is not empty.
+func parseFileName(d *disk, log cluster.EpochID, name string) (g segment, indexed rangeset.Range, isValid bool) {
+	g = segment{disk: d, log: log}
+	if _, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id); err == nil {
+		return g, indexed, name == filepath.Base(g.path())
+	}
+	_, err := fmt.Sscanf(name, indexNameFormat, &g.start, &g.id, &indexed.Start, &indexed.End)
+	return g, indexed, err == nil && !indexed.IsEmpty() && name == filepath.Base(g.indexPath(indexed))
+}
+
 func (g segment) directory() string {
 	return filepath.Join(g.disk.Path, logsDirectory, formatLogName(g.log))
 }

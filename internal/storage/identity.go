@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 )
@@ -98,6 +99,10 @@ func (s *Store) openDisk(d *disk) (*identity, error) {
 		d.ID, d.isNew = fmt.Sprintf("%016x", s.runtime.Uint64()), true
 		s.logger.Info("formatting empty data directory", "disk", d.ID, "path", d.Path)
 		return nil, nil
+	case errors.Is(err, syscall.EIO):
+		s.logger.Warn("data directory is unreadable", "path", d.Path, "error", err)
+		err, d.lock = d.lock.Close(), nil
+		return nil, err
 	case err != nil:
 		return nil, fmt.Errorf("it contains %q but no valid identity file: %w", names[:min(len(names), 3)], err)
 	case found.ClusterID != s.config.ClusterID || found.ServerName != s.config.ServerName:

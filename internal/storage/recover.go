@@ -27,13 +27,16 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
 		// An empty catalog covers nothing, so every log is examined.
 		s.withMutex(func() { clear(s.logs) })
 		if handle, err = retryTransient(s.createCatalog); err != nil {
-			return err
+			// Writes and raw reads need no catalog. The rebuild below is repeated until it succeeds.
+			s.logger.Error("starting without a catalog", "error", err)
+			handle = &catalogHandle{isFailed: true}
 		}
 	}
 	s.finalLengths = maps.Clone(finalLengths)
 	s.recoverDisks(handle, s.listUsableDisks())
 	s.withMutex(func() {
 		s.isRecovered = true
+		s.startTask(s.runReclamation)
 		for _, d := range s.disks {
 			if d.readErrorCount > 0 {
 				s.startRereading(d)
@@ -59,16 +62,11 @@ func (s *Store) loadCatalog() (*catalogHandle, error) {
 	if !slices.Contains(s.listUsableDisks(), d) {
 		return nil, fmt.Errorf("disk %q of the catalog is not usable", s.catalogLocation.DiskID)
 	}
-	handle, err := retryTransient(func() (*catalogHandle, error) {
-		handle, err := s.openCatalog(d, s.catalogLocation.Name)
-		if filesystem.IsNoSpace(err) {
-			s.releaseBallast(d)
-		}
-		return handle, err
-	})
+	handle, err := retryTransient(func() (*catalogHandle, error) { return s.openCatalog(d, s.catalogLocation.Name) })
 	if err != nil {
 		return nil, err
 	}
+	handle.isLoaded = true
 	rows, err := handle.NewIterator()
 	if err != nil {
 		return nil, err
@@ -96,8 +94,7 @@ func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk) {
 		names, err := s.listDurably(filepath.Join(d.Path, logsDirectory))
 		s.checkRecoveryError(d, err)
 		for _, name := range names {
-			var log cluster.EpochID
-			if _, err := fmt.Sscanf(name, "%d-%x", &log.Number, &log.Checksum); err == nil && name == formatLogName(log) {
+			if log, isValid := parseLogName(name); isValid {
 				directories[log] = append(directories[log], d)
 			}
 		}
@@ -164,7 +161,6 @@ func (s *Store) listSegments(log cluster.EpochID, disks []*disk) (segments []*se
 		names, err := s.listDurably(directory)
 		s.checkRecoveryError(d, err)
 		for _, name := range names {
-			g, r := segment{disk: d, log: log}, rangeset.Range{}
 			if strings.HasSuffix(name, filesystem.TemporarySuffix) {
 				// After recovery, a temporary file may be in use.
 				if !s.isRecovered {
@@ -172,10 +168,9 @@ func (s *Store) listSegments(log cluster.EpochID, disks []*disk) (segments []*se
 				}
 				continue
 			}
-			if _, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id); err != nil {
-				if _, err := fmt.Sscanf(name, indexNameFormat, &g.start, &g.id, &r.Start, &r.End); err != nil {
-					continue
-				}
+			g, r, isValid := parseFileName(d, log, name)
+			if !isValid {
+				continue
 			}
 			if len(segments) == 0 || segments[len(segments)-1].segment != g {
 				segments = append(segments, &segmentFiles{segment: g})
@@ -270,6 +265,10 @@ func (s *Store) adoptIndex(handle *catalogHandle, e *extent, storedEnd uint64) {
 		return
 	}
 	err = s.insertExtentRows(handle, e, summary)
+	if filesystem.IsNoSpace(err) && handle.isLoaded {
+		// A full disk has no space for another catalog. The scan that follows indexes e in RAM.
+		return
+	}
 	var isAdopted bool
 	s.withMutex(func() {
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
@@ -98,6 +99,10 @@ type restorer struct {
 	scanner *scanner
 	// fetched holds the latest batches from peers, so that canRepairAny costs no transfer.
 	fetched []span
+	// builder indexes the new file. It is nil if the metadata of some batch is unavailable.
+	builder *index.Builder
+	// remaining holds the ranges that are damaged in the new file.
+	remaining rangeset.Set
 }
 
 // obtainSpans returns consecutive spans that start at offset: intact ones, or one
@@ -175,9 +180,10 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 		return nil, ErrNoSpace
 	}
 	replacement := s.newSegment(selected, old.log, e.Start, old.id>>generationShift+1)
-	builder, remaining, err := r.writeSegment(replacement)
+	err = r.writeSegment(replacement)
+	remaining = r.remaining
 	var encodedIndex []byte
-	if builder = cmp.Or(builder, e.builder); builder != nil {
+	if builder := cmp.Or(r.builder, e.builder); builder != nil {
 		encodedIndex = builder.Encode()
 	} else {
 		encodedIndex, _, _ = s.readIndex(r.view) // Lookups fail until a later call completes the index.
@@ -210,53 +216,26 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	return remaining, nil
 }
 
-// writeSegment copies the extent to target. It returns the index, or nil if the
-// metadata of some batch is unavailable.
-func (r *restorer) writeSegment(target segment) (builder *index.Builder, remaining rangeset.Set, err error) {
+// writeSegment durably copies the extent to target.
+func (r *restorer) writeSegment(target segment) error {
 	s := r.store
 	var file filesystem.File
 	if err := s.trackWrite(target.disk, 0, func() (err error) {
 		file, err = s.createSegmentFile(target, filesystem.TemporarySuffix)
 		return err
 	}); err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer file.Close()
-	storage := buffer.Get(int(min(r.view.Length(), readAheadBytes+transferBytes)))
-	defer storage.Release()
-	pending := storage.Bytes[:0]
-	builder = index.NewBuilder(target.log, r.view.Start)
-	for offset := r.view.Start; offset < r.view.End; {
-		for _, found := range r.obtainSpans(offset) {
-			if !found.isIntact {
-				// The damaged bytes are kept: with a peer's they may still form a valid batch.
-				remaining, pending = remaining.Add(found.Range), append(pending, r.scanner.peek(offset, int(found.Length()))...)
-			} else {
-				pending = append(pending, found.batch.Bytes...)
-			}
-			if found.batch == nil {
-				builder = nil
-			} else if builder != nil {
-				builder.Add(found.batch)
-			}
-			offset = found.End
-		}
-		if len(pending) >= readAheadBytes || offset == r.view.End {
-			write := func() error {
-				return file.WriteBuffers([][]byte{pending}, int64(offset-target.start)-int64(len(pending)))
-			}
-			if err := s.trackWrite(target.disk, uint64(len(pending)), write); err != nil {
-				return nil, nil, err
-			}
-			pending = pending[:0]
-		}
+	if err := r.copyBatches(file, target.disk); err != nil {
+		return err
 	}
 	// What could not be read this time may be the last copy, so it is not replaced with zeros.
 	var isLost bool
-	if s.withMutex(func() { isLost = r.view.segment.disk.IsLost }); len(remaining) > 0 && r.scanner.hasUnreadBytes && !isLost {
-		return nil, nil, fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", remaining, r.view.segment.path(), r.scanner.err)
+	if s.withMutex(func() { isLost = r.view.segment.disk.IsLost }); len(r.remaining) > 0 && r.scanner.hasUnreadBytes && !isLost {
+		return fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", r.remaining, r.view.segment.path(), r.scanner.err)
 	}
-	return builder, remaining, s.trackWrite(target.disk, 0, func() error {
+	return s.trackWrite(target.disk, 0, func() error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
@@ -265,4 +244,47 @@ func (r *restorer) writeSegment(target segment) (builder *index.Builder, remaini
 		}
 		return s.fileSystem.SyncDirectory(target.directory())
 	})
+}
+
+// copyBatches obtains and verifies each part of the extent while it writes the previous one.
+func (r *restorer) copyBatches(file filesystem.File, target *disk) (err error) {
+	sizeBytes := int(min(r.view.Length(), readAheadBytes+transferBytes))
+	first, second := buffer.Get(sizeBytes), buffer.Get(sizeBytes)
+	defer first.Release()
+	defer second.Release()
+	r.builder = index.NewBuilder(r.view.segment.log, r.view.Start)
+	current, next := r.appendPart(first.Bytes[:0], r.view.Start), second.Bytes
+	for offset := r.view.Start; len(current) > 0 && err == nil; current, next = next, current {
+		end := offset + uint64(len(current))
+		steps := [...]func(){
+			func() { next = r.appendPart(next[:0], end) },
+			func() {
+				err = r.store.trackWrite(target, end-offset, func() error { return file.WriteBuffers([][]byte{current}, int64(offset-r.view.Start)) })
+			},
+		}
+		platform.RunParallel(r.store.runtime, len(steps), len(steps), func(position int) { steps[position]() })
+		offset = end
+	}
+	return err
+}
+
+// appendPart appends and indexes readAheadBytes or more at offset, or the rest of the extent.
+func (r *restorer) appendPart(part []byte, offset uint64) []byte {
+	for len(part) < readAheadBytes && offset < r.view.End {
+		for _, found := range r.obtainSpans(offset) {
+			if found.isIntact {
+				part = append(part, found.batch.Bytes...)
+			} else {
+				// The damaged bytes are kept: with a peer's they may still form a valid batch.
+				r.remaining, part = r.remaining.Add(found.Range), append(part, r.scanner.peek(offset, int(found.Length()))...)
+			}
+			if found.batch == nil {
+				r.builder = nil
+			} else if r.builder != nil {
+				r.builder.Add(found.batch)
+			}
+			offset = found.End
+		}
+	}
+	return part
 }

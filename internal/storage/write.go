@@ -39,6 +39,10 @@ func (s *Store) Write(batches []*batch.Batch) error {
 	if err == nil {
 		err = s.restoreFromBatches(batches, written)
 	}
+	if filesystem.IsNoSpace(err) {
+		// A quota or fragmented free space can refuse a write that the measured space allows.
+		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
 	if err != nil {
 		return fmt.Errorf("write range %v of log %v: %w", written, log, err)
 	}

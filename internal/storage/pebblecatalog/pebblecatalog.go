@@ -1,16 +1,23 @@
 // Package pebblecatalog implements storage.Catalog with Pebble. It has no write-ahead
 // log: what a crash loses is inserted again from the index files.
+//
+// No disk error ends the process or blocks a call. On a full disk the catalog stays
+// readable, also after a restart, and takes insertions again when space returns.
 package pebblecatalog
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
@@ -18,53 +25,158 @@ import (
 const (
 	cacheBytes    = 64 << 20
 	memTableBytes = 8 << 20
-	maxOpenFiles  = 512
-	// retryDelay slows Pebble, which repeats a failed flush or compaction at once.
-	retryDelay = 100 * time.Millisecond
+	// maxUnflushedBytes replaces Pebble's write stall, which no error ends.
+	maxUnflushedBytes = 2 * memTableBytes
+	// maxOpenFiles and the store's file cache fit in the descriptors that a server reserves.
+	maxOpenFiles = 320
+	// indexBlockBytes gives most tables a single index block, which one seek loads.
+	indexBlockBytes = 256 << 10
+	// retryDelay slows Pebble, which repeats a compaction at once after a read error.
+	retryDelay   = 100 * time.Millisecond
+	warmingDelay = 100 * time.Millisecond
 )
 
 type catalog struct {
-	db *pebble.DB
-	// failures passes a background error to Sync, whose flush would wait forever.
+	fileSystem vfs.FS
+	directory  string
+	onFailure  func(error)
+	// failures passes a background error to a flush, which would wait forever.
 	failures chan error
-	isDirty  atomic.Bool
-	// syncMutex makes a Sync wait for the flush that an earlier one started.
-	syncMutex sync.Mutex
+
+	// writeMutex serializes Insert, Sync and Close, and guards the fields below.
+	writeMutex     sync.Mutex
+	unflushedBytes int
+	// flushed is closed by the flush in progress, which covers flushingBytes. It may be nil.
+	flushed       <-chan struct{}
+	flushingBytes int
+
+	// instanceMutex is shared by open iterators. Both mutexes are held to change the fields below.
+	instanceMutex sync.RWMutex
+	// db is nil if it could not be opened again. guard is nil unless db is writable.
+	db    *pebble.DB
+	guard *guard
 }
 
 // Open opens or creates the catalog in directory.
-func Open(directory string, onFailure func(error)) (_ storage.Catalog, err error) {
-	c := &catalog{failures: make(chan error, 1)}
+func Open(directory string, onFailure func(error)) (storage.Catalog, error) {
+	return openOn(vfs.Default, directory, onFailure)
+}
+
+func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (storage.Catalog, error) {
+	c := &catalog{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
+	if err := c.ensureWritable(); c.db == nil {
+		return nil, err
+	}
+	go c.warmCache(listTables(c.db))
+	return c, nil
+}
+
+// ensureWritable opens db for writing. That needs space for a new manifest, so on a
+// full disk it fails and leaves db read-only.
+func (c *catalog) ensureWritable() error {
+	if c.guard != nil {
+		return c.guard.checkStopped()
+	}
+	c.instanceMutex.Lock()
+	defer c.instanceMutex.Unlock()
+	if err := c.closeInstance(); err != nil {
+		return err
+	}
+	g := &guard{FS: c.fileSystem, onFailure: c.reportFailure}
+	err := c.openInstance(g, false)
+	g.isOpen.Store(true)
+	if err = errors.Join(g.checkStopped(), err); err == nil {
+		c.guard = g
+		return nil
+	}
+	_ = c.closeInstance() // err has the cause.
+	if filesystem.IsNoSpace(err) {
+		err = errors.Join(err, c.openInstance(c.fileSystem, true))
+	}
+	return err
+}
+
+func (c *catalog) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quietLogger{}, DisableTableStats: true,
-		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, MaxOpenFiles: maxOpenFiles,
-		// Reads seek once in each level-0 sublevel. The high stop threshold keeps insertions from blocking.
-		L0CompactionThreshold: 2, L0StopWritesThreshold: 1000, LBaseMaxBytes: 256 << 20,
+		FS: fileSystem, ReadOnly: isReadOnly, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quietLogger{}, DisableTableStats: true,
+		CacheSize: cacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
+		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt32,
+		// Reads seek once in each level-0 sublevel.
+		L0CompactionThreshold: 2, LBaseMaxBytes: 256 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(information pebble.DataCorruptionInfo) { onFailure(information.Details) },
+			DataCorruption: func(information pebble.DataCorruptionInfo) { c.onFailure(information.Details) },
+			CompactionEnd: func(information pebble.CompactionInfo) {
+				// Iterators see the new tables only after this callback has returned.
+				time.AfterFunc(warmingDelay, func() { c.warmCache(information.Output.Tables) })
+			},
 			BackgroundError: func(err error) {
-				onFailure(err)
-				select {
-				case c.failures <- err:
-				default:
+				// The guard reports and delays the writes to a full disk.
+				if !filesystem.IsNoSpace(err) {
+					c.reportFailure(err)
+					time.Sleep(retryDelay)
 				}
-				time.Sleep(retryDelay)
 			},
 		},
 	}
+	options.Levels[0].IndexBlockSize = indexBlockBytes // The other levels inherit it.
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			err = fmt.Errorf("pebble panicked: %v", recovered)
 		}
 	}()
-	if c.db, err = pebble.Open(directory, options); err != nil {
-		return nil, err
+	c.db, err = pebble.Open(c.directory, options)
+	return err
+}
+
+func (c *catalog) closeInstance() (err error) {
+	if c.db != nil {
+		err = c.db.Close()
 	}
-	return c, nil
+	c.db = nil
+	return err
+}
+
+func (c *catalog) reportFailure(err error) {
+	c.onFailure(err)
+	select {
+	case c.failures <- err:
+	default:
+	}
+}
+
+// listTables returns the tables of db, upper levels first.
+func listTables(db *pebble.DB) (tables []pebble.TableInfo) {
+	levels, _ := db.SSTables() // It does no I/O without options.
+	for _, table := range slices.Concat(levels...) {
+		tables = append(tables, table.TableInfo)
+	}
+	return tables
+}
+
+// warmCache opens tables and loads their index blocks, so that a lookup reads only a data block.
+func (c *catalog) warmCache(tables []pebble.TableInfo) {
+	for _, table := range tables[:min(len(tables), maxOpenFiles/2)] {
+		rows, err := c.NewIterator()
+		if err != nil {
+			return
+		}
+		if rows.SeekGE(table.Smallest.UserKey); rows.Close() != nil {
+			return // The lookup that needs this table reports the error.
+		}
+	}
 }
 
 func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.ensureWritable()
+	if err == nil && c.unflushedBytes > maxUnflushedBytes {
+		err = c.flush()
+	}
+	if err != nil {
+		return err
+	}
 	insertion := c.db.NewBatch()
 	defer insertion.Close()
 	for key, value := range rows {
@@ -72,31 +184,77 @@ func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
 			return err
 		}
 	}
-	defer c.isDirty.Store(true)
+	c.unflushedBytes += insertion.Len()
 	return insertion.Commit(pebble.NoSync)
 }
 
-func (c *catalog) NewIterator() (index.Iterator, error) { return c.db.NewIter(nil) }
-
-func (c *catalog) Sync() error {
-	c.syncMutex.Lock()
-	defer c.syncMutex.Unlock()
-	if !c.isDirty.Swap(false) {
-		return nil
-	}
-	flushed, err := c.db.AsyncFlush()
-	if err == nil {
-		select {
-		case <-flushed:
-			return nil
-		case err = <-c.failures:
-		}
-	}
-	c.isDirty.Store(true)
-	return err
+// iterator keeps its instance open.
+type iterator struct {
+	*pebble.Iterator
+	instanceMutex *sync.RWMutex
 }
 
-func (c *catalog) Close() error { return c.db.Close() }
+func (i iterator) Close() error {
+	defer i.instanceMutex.RUnlock()
+	return i.Iterator.Close()
+}
+
+func (c *catalog) NewIterator() (index.Iterator, error) {
+	c.instanceMutex.RLock()
+	err := errClosed
+	if c.db != nil {
+		var rows *pebble.Iterator
+		if rows, err = c.db.NewIter(nil); err == nil {
+			return iterator{rows, &c.instanceMutex}, nil
+		}
+	}
+	c.instanceMutex.RUnlock()
+	return nil, err
+}
+
+func (c *catalog) Sync() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.flush()
+}
+
+// flush makes every insertion durable. After a failure it waits for the same flush
+// again, because each new one allocates a memtable.
+func (c *catalog) flush() (err error) {
+	select {
+	case <-c.failures: //nolint:errcheck // It precedes this call, and onFailure has received it.
+	default:
+	}
+	for c.unflushedBytes > 0 {
+		if c.flushed == nil {
+			if c.flushed, err = c.db.AsyncFlush(); err != nil {
+				return err
+			}
+			c.flushingBytes = c.unflushedBytes
+		}
+		select {
+		case <-c.flushed:
+		case err := <-c.failures:
+			return err
+		}
+		if err := c.guard.checkStopped(); err != nil {
+			return err
+		}
+		c.flushed, c.unflushedBytes = nil, c.unflushedBytes-c.flushingBytes
+	}
+	return nil
+}
+
+func (c *catalog) Close() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.instanceMutex.Lock()
+	defer c.instanceMutex.Unlock()
+	if c.guard != nil {
+		c.guard.stop(errClosed) // Pebble waits for its flush, which may be waiting for space.
+	}
+	return c.closeInstance()
+}
 
 // quietLogger drops Pebble's messages. Its errors arrive through the event listener.
 type quietLogger struct{}
@@ -104,7 +262,7 @@ type quietLogger struct{}
 func (quietLogger) Infof(string, ...any)  {}
 func (quietLogger) Errorf(string, ...any) {}
 
-// Fatalf must not return. Pebble calls it when it cannot write its manifest.
+// Fatalf must not return. Behind the guard, Pebble calls it only for a violated invariant.
 func (quietLogger) Fatalf(format string, arguments ...any) {
 	panic("catalog: " + fmt.Sprintf(format, arguments...))
 }

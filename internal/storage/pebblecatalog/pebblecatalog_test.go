@@ -1,0 +1,134 @@
+package pebblecatalog
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+// faultyDisk fails every write after the first remainingWrites, and loses unsynced data in a crash.
+type faultyDisk struct {
+	memory          *vfs.MemFS
+	fault           error
+	remainingWrites atomic.Int64
+}
+
+const unlimitedWrites = 1 << 40
+
+func newFaultyDisk(fault error) *faultyDisk {
+	d := &faultyDisk{memory: vfs.NewCrashableMem(), fault: fault}
+	d.remainingWrites.Store(unlimitedWrites)
+	return d
+}
+
+func (d *faultyDisk) injectError(operation errorfs.Op) error {
+	needsSpace := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite
+	isAffected := needsSpace || d.fault != syscall.ENOSPC && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite //nolint:errorlint // fault is not wrapped.
+	if isAffected && d.remainingWrites.Add(-1) < 0 {
+		return d.fault
+	}
+	return nil
+}
+
+func (d *faultyDisk) open() (storage.Catalog, error) {
+	return openOn(errorfs.Wrap(d.memory, errorfs.InjectorFunc(d.injectError)), "/catalog", func(error) {})
+}
+
+func insertAndSync(c storage.Catalog, key string) error {
+	if err := c.Insert(func(yield func(key, value []byte) bool) { yield([]byte(key), nil) }); err != nil {
+		return err
+	}
+	return c.Sync()
+}
+
+func checkKeys(t *testing.T, c storage.Catalog, expectedPrefix string) {
+	t.Helper()
+	rows, err := c.NewIterator()
+	requireNoError(t, err)
+	var actual string
+	for isValid := rows.SeekGE(nil); isValid; isValid = rows.Next() {
+		actual += string(rows.Key())
+	}
+	if err := rows.Close(); err != nil || !strings.HasPrefix(actual, expectedPrefix) {
+		t.Errorf("keys = %q, %v; expected the prefix %q", actual, err, expectedPrefix)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSyncedRowsSurviveAFaultAtEachWriteAndAPowerLoss(t *testing.T) {
+	for _, fault := range []error{syscall.EIO, syscall.ENOSPC} {
+		for writeCount := range int64(70) {
+			t.Run(fmt.Sprintf("%v/%d", fault, writeCount), func(t *testing.T) {
+				t.Parallel()
+				d := newFaultyDisk(fault)
+				d.remainingWrites.Store(writeCount)
+				var synced string
+				for _, keys := range []string{"abc", "def"} {
+					c, err := d.open()
+					if err != nil {
+						break
+					}
+					for _, key := range strings.Split(keys, "") {
+						if err == nil {
+							if err = insertAndSync(c, key); err == nil {
+								synced += key
+							}
+						}
+					}
+					_ = c.Close() // It may report the fault.
+					if err != nil {
+						break
+					}
+				}
+				d.memory = d.memory.CrashClone(vfs.CrashCloneCfg{})
+				d.remainingWrites.Store(unlimitedWrites)
+				c, err := d.open()
+				requireNoError(t, err)
+				checkKeys(t, c, synced)
+				requireNoError(t, c.Close())
+			})
+		}
+	}
+}
+
+func TestFullDiskIsReadableAndResumes(t *testing.T) {
+	// The disk becomes full before a table, before the manifest's record, or before a restart.
+	for writeCount := range int64(4) {
+		d := newFaultyDisk(syscall.ENOSPC)
+		c, err := d.open()
+		requireNoError(t, err)
+		requireNoError(t, insertAndSync(c, "a"))
+		if d.remainingWrites.Store(writeCount % 3); writeCount == 3 {
+			requireNoError(t, c.Close())
+			c, err = d.open()
+			requireNoError(t, err)
+		}
+		if err := insertAndSync(c, "b"); err == nil {
+			t.Errorf("write_count=%d: insertion succeeded on a full disk", writeCount)
+		}
+		checkKeys(t, c, "a")
+		d.remainingWrites.Store(unlimitedWrites)
+		for deadline := time.Now().Add(time.Minute); insertAndSync(c, "b") != nil && time.Now().Before(deadline); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		requireNoError(t, c.Close())
+		c, err = d.open()
+		requireNoError(t, err)
+		checkKeys(t, c, "ab")
+		requireNoError(t, c.Close())
+	}
+}

@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// A pass lists every log directory, so it follows start-up and is then rare.
+const (
+	firstReclamationDelay = 10 * time.Second
+	reclamationInterval   = 6 * time.Hour
+)
+
+// runReclamation deletes the segments that no extent uses: those of an interrupted
+// restore, and those that were replaced while their disk was missing or had failed.
+func (s *Store) runReclamation() {
+	for delay := firstReclamationDelay; !s.waitUntil(delay, func() bool { return s.isClosed }); delay = reclamationInterval {
+		for _, d := range s.listUsableDisks() {
+			names, _ := s.fileSystem.List(filepath.Join(d.Path, logsDirectory)) // The next pass tries again.
+			for _, name := range names {
+				if log, isValid := parseLogName(name); isValid {
+					s.reclaimLog(d, log)
+				}
+			}
+		}
+	}
+}
+
+// unusedSegment is a segment and its indexes, complete or not, that no extent uses.
+type unusedSegment struct {
+	segment
+	paths []string
+	// end is the highest log offset that one of the files covers.
+	end uint64
+}
+
+func (s *Store) reclaimLog(d *disk, log cluster.EpochID) {
+	for _, unused := range s.listUnusedSegments(d, log) {
+		if s.waitUntil(0, func() bool { return s.isClosed || !d.isUsable() }) {
+			return
+		}
+		s.reclaimSegment(unused)
+	}
+}
+
+func (s *Store) listUnusedSegments(d *disk, log cluster.EpochID) (segments []*unusedSegment) {
+	directory, isUsed := segment{disk: d, log: log}.directory(), map[segment]bool{}
+	names, _ := s.fileSystem.List(directory) // The next pass tries again.
+	s.withMutex(func() {
+		for _, e := range s.logs[log].listExtentsFrom(0) {
+			if e.segment.disk == d {
+				isUsed[e.segment] = true
+			}
+		}
+	})
+	for _, name := range names {
+		g, indexed, isValid := parseFileName(d, log, strings.TrimSuffix(name, filesystem.TemporarySuffix))
+		if !isValid || isUsed[g] {
+			continue
+		}
+		if len(segments) == 0 || segments[len(segments)-1].segment != g {
+			// Even an empty file covers one byte: it may be a new segment's first write.
+			segments = append(segments, &unusedSegment{segment: g, end: g.start + 1})
+		}
+		unused := segments[len(segments)-1]
+		unused.paths, unused.end = append(unused.paths, filepath.Join(directory, name)), max(unused.end, indexed.End)
+		if indexed.IsEmpty() {
+			size, err := s.measureFile(filepath.Join(directory, name))
+			if err != nil {
+				return nil
+			}
+			unused.end = max(unused.end, g.start+uint64(size))
+		}
+	}
+	return segments
+}
+
+func (s *Store) measureFile(path string) (sizeBytes int64, err error) {
+	file, err := s.fileSystem.Open(path, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Size()
+}
+
+// reclaimSegment deletes unused if other segments have an intact copy of its whole
+// range. Their locks exclude a restore or a recovery that writes or adopts unused.
+func (s *Store) reclaimSegment(unused *unusedSegment) {
+	r := rangeset.Range{Start: unused.start, End: unused.end}
+	var extents []*extent
+	s.withMutex(func() {
+		table := s.logs[unused.log]
+		if table == nil || !table.Indexed.Contains(r) {
+			return
+		}
+		for _, e := range table.listExtentsFrom(r.Start) {
+			if e.Start >= r.End {
+				break
+			}
+			extents = append(extents, e)
+		}
+		if slices.ContainsFunc(extents, func(e *extent) bool { return e.isOpen || e.isLocked }) {
+			extents = nil
+		}
+		for _, e := range extents {
+			e.isLocked = true
+		}
+	})
+	for _, e := range extents {
+		defer s.unlockExtent(e)
+	}
+	if len(extents) == 0 || slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == unused.segment || !s.isDurableCopy(e) }) {
+		return
+	}
+	for _, path := range unused.paths {
+		if s.fileSystem.Remove(path) != nil {
+			return
+		}
+	}
+	s.logger.Info("reclaimed an unused segment", "path", unused.path(), "range", r)
+}
+
+// isDurableCopy reports whether the batches and the index of e, which is locked, are
+// intact now, and the catalog on disk names them.
+func (s *Store) isDurableCopy(e *extent) bool {
+	var view extentView
+	isCataloged := func() bool {
+		view = e.view()
+		return len(e.listDamage()) == 0 && e.builder == nil && s.catalog.isUsable()
+	}
+	if !s.waitUntil(0, isCataloged) {
+		return false
+	}
+	scanner := s.newScanner(view)
+	defer scanner.close()
+	for found := range scanner.scanRange(view.Range) {
+		if !found.isIntact {
+			s.markDamaged(view, found.Range)
+		}
+	}
+	_, _, err := s.readIndex(view)
+	return err == nil && s.publishExtent(e, nil) == nil && s.waitUntil(0, isCataloged)
+}

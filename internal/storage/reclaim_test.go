@@ -1,0 +1,97 @@
+package storage_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+)
+
+// waitForReclamation advances virtual time beyond the first pass after a start.
+func waitForReclamation() {
+	time.Sleep(10 * time.Second)
+	waitForBackgroundTasks()
+}
+
+func (m *machine) measureSegments() (sizeBytes uint64) {
+	for _, path := range m.findFiles(`\.log(\.tmp)?$`) {
+		sizeBytes += m.disks.UsedBytes(path)
+	}
+	return sizeBytes
+}
+
+func (m *machine) checkNoUnusedFiles(log *modelLog) {
+	m.t.Helper()
+	if actual := m.measureSegments(); actual != log.length() || len(m.findFiles(`/logs/`)) != 2*len(m.findFiles(`\.log$`)) {
+		m.t.Errorf("segments have %d bytes in %q, expected %d bytes and one index each", actual, m.findFiles(`/logs/`), log.length())
+	}
+}
+
+func TestInterruptedRestoreIsReclaimed(t *testing.T) {
+	for operationCount, isFinished := int64(0), false; !isFinished; operationCount++ {
+		runMachine(t, 2, func(m *machine) {
+			expected, log := m.startWithLog()
+			m.ReportDamage(log.id, log.batches[0].Range())
+			m.operationsUntilKill.Store(operationCount)
+			_ = m.Restore(log.id, log.batches[0].Range(), newFetch(log.data))
+			isFinished = m.operationsUntilKill.Load() > 0
+			m.kill()
+			// Recovery does not examine a log that is complete.
+			m.check(m.tryStart(map[cluster.EpochID]uint64{log.id: log.length()}))
+			m.repairLog(log)
+			waitForReclamation()
+			m.checkNoUnusedFiles(log)
+			m.restart()
+			m.checkComplete(expected)
+		})
+	}
+}
+
+func TestSegmentsReplacedWhileTheirDiskWasMissingAreReclaimed(t *testing.T) {
+	for _, path := range []string{"/data/disk0", "/data/disk1"} {
+		runMachine(t, 2, func(m *machine) {
+			expected, log := m.startWithLog()
+			m.kill()
+			snapshot := m.disks.Snapshot(path)
+			m.disks.Delete(path)
+			m.start()
+			m.repairLog(log)
+			m.CloseSegments(log.id)
+			waitForBackgroundTasks()
+			m.kill()
+			m.disks.Restore(path, snapshot)
+			m.start()
+			waitForReclamation()
+			m.checkNoUnusedFiles(log)
+			m.restart()
+			m.checkComplete(expected)
+		})
+	}
+}
+
+func TestReclamationKeepsAPossibleLastCopy(t *testing.T) {
+	for name, change := range map[string]func(m *machine, used, unused string){
+		"undetected damage": func(m *machine, used, _ string) { m.disks.FlipBit(used, 0) },
+		"deleted segment":   func(m *machine, used, _ string) { m.disks.Delete(used) },
+		"longer copy": func(m *machine, _, unused string) {
+			m.disks.Delete(unused)
+			m.check(filesystem.WriteFileAtomically(m.disks, unused, make([]byte, 4*segmentBytes)))
+		},
+	} {
+		runMachine(t, 1, func(m *machine) {
+			m.startWithLog()
+			paths := m.findFiles(`\.log$`)
+			used := paths[len(paths)-1]
+			unused := filepath.Join(filepath.Dir(used), filepath.Base(used)[:17]+"0000000000000001.log")
+			m.disks.Restore(unused, m.disks.Snapshot(used))
+			change(m, used, unused)
+			waitForReclamation()
+			if !slices.Contains(m.findFiles(`\.log$`), unused) {
+				m.t.Errorf("%s: %s was deleted", name, unused)
+			}
+		})
+	}
+}

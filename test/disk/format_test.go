@@ -1,0 +1,211 @@
+//go:build linux
+
+package disk
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-2.zip")
+
+// content is everything that a client can read from a cluster.
+type content struct {
+	Files      []client.File
+	Chunks     map[string][]client.Chunk
+	Blobs      []client.Blob
+	Objects    []client.Object
+	ObjectData map[string][]byte
+}
+
+// archiveDescription is expected.json in an archive.
+type archiveDescription struct {
+	ClusterID string
+	Content   content
+	// Receipts holds the receipt of each idempotency key, whose blob is the key itself.
+	Receipts map[string]client.Receipt
+	// Reservation has only its first byte written.
+	Reservation client.Receipt
+}
+
+const archivePrefix = "archive"
+
+func readContent(t *testing.T, store *client.Client) content {
+	found := content{Chunks: map[string][]client.Chunk{}, ObjectData: map[string][]byte{}}
+	for file, err := range store.ListFiles(t.Context(), archivePrefix) {
+		requireNoError(t, err)
+		found.Files = append(found.Files, file)
+		for chunk, err := range store.ListChunks(t.Context(), file.Name) {
+			requireNoError(t, err)
+			data, err := store.Read(t.Context(), file.Name, chunk.Offset, chunk.Length)
+			requireNoError(t, err)
+			found.Chunks[file.Name] = append(found.Chunks[file.Name], chunk)
+			found.Blobs = append(found.Blobs, client.Blob{File: file.Name, Offset: chunk.Offset, Data: data})
+		}
+	}
+	for object, err := range store.ListObjects(t.Context(), "") {
+		requireNoError(t, err)
+		reader, err := store.OpenObject(t.Context(), object.Name)
+		requireNoError(t, err)
+		var data bytes.Buffer
+		requireNoError(t, reader.WriteRange(t.Context(), &data, 0, object.Size))
+		found.Objects, found.ObjectData[object.Name] = append(found.Objects, object), data.Bytes()
+	}
+	return found
+}
+
+func appendKeyed(t *testing.T, store *client.Client, key string) client.Receipt {
+	receipt, err := store.Append(t.Context(), archivePrefix, []byte(key), client.WithIdempotencyKey(key))
+	requireNoError(t, err)
+	return receipt
+}
+
+// TestEarlierFormatsAreReadable starts servers on each archive in testdata. An archive
+// is never changed or removed: a release that changes the format adds another.
+func TestEarlierFormatsAreReadable(t *testing.T) {
+	t.Parallel()
+	paths := listFiles(t, "testdata/*.zip")
+	if len(paths) == 0 {
+		t.Fatal("testdata has no archive")
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			directory, expected := extractArchive(t, path)
+			processes := clustertest.Start(t, localcluster.Config{Directory: directory})
+			store := newClient(t, processes)
+			if difference := cmp.Diff(expected.Content, readContent(t, store)); difference != "" {
+				t.Errorf("content differs (-expected +actual):\n%s", difference)
+			}
+			for key, receipt := range expected.Receipts {
+				actual := appendKeyed(t, store, key)
+				if actual.Copies = receipt.Copies; actual != receipt {
+					t.Errorf("receipt of key %q = %+v, expected %+v", key, actual, receipt)
+				}
+			}
+			_, err := store.Write(t.Context(), expected.Reservation.File, expected.Reservation.Offset+1, []byte{1})
+			requireNoError(t, err)
+			results, err := store.Verify(t.Context(), func(client.VerifyResult) {})
+			requireNoError(t, err)
+			for _, result := range results {
+				if !result.Done || result.DamagedBytes > 0 {
+					t.Errorf("verification = %+v, expected no damage", result)
+				}
+			}
+			// A rebuild or a repair would hide that a file is no longer understood.
+			status, err := store.Status(t.Context())
+			requireNoError(t, err)
+			for _, server := range status.Servers {
+				output, err := os.ReadFile(processes.LogPath(server.Name))
+				if err != nil || bytes.Contains(output, []byte("rebuilding")) || server.Counters.RepairedBytes > 0 {
+					t.Errorf("%s rebuilt a file or repaired %d bytes: %v", server.Name, server.Counters.RepairedBytes, err)
+				}
+			}
+		})
+	}
+}
+
+// extractArchive returns a cluster directory without a registry, which the servers fill again.
+func extractArchive(t *testing.T, path string) (directory string, description archiveDescription) {
+	directory = t.TempDir()
+	archive, err := zip.OpenReader(path)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
+	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &description)))
+	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": 2, "disks": 1, "registry_nodes": 1}`, description.ClusterID)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
+
+	// A stored map has the ports of the original cluster, so it is only decoded.
+	for _, disk := range listFiles(t, directory, "server-*/disk-0") {
+		store, err := storage.Open(storage.Config{
+			ClusterID: description.ClusterID, ServerName: filepath.Base(filepath.Dir(disk)), Directories: []string{disk},
+			Runtime: platform.System{}, FileSystem: filesystem.OS{}, ReserveBytes: 1 << 20,
+		})
+		requireNoError(t, err)
+		_, err = cluster.DecodeMap(store.LoadClusterMap())
+		requireNoError(t, errors.Join(err, store.Close(), os.Remove(filepath.Join(disk, "cluster-map"))))
+	}
+	return directory, description
+}
+
+// TestWriteArchive stores every record kind in several epochs, and kills the servers
+// while the last segments are open.
+func TestWriteArchive(t *testing.T) {
+	if *archivePath == "" {
+		t.Skip("set -write-archive to add an archive")
+	}
+	processes := clustertest.Start(t, localcluster.Config{Chains: 2, RegistryNodes: 1})
+	store, ctx := newClient(t, processes), t.Context()
+	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
+	// In the second round chain 0 is full, so it stores redirects for its keys.
+	for round, arguments := range [][]string{nil, {"--reserve", "1PB"}, nil} {
+		requireNoError(t, errors.Join(processes.Restart("server-0", arguments...), processes.Restart("server-3")))
+		requireNoError(t, processes.WaitUntilHealthy(ctx))
+		var redirectCount int
+		for number := range 5 {
+			key := fmt.Sprintf("key-%d-%d", round, number)
+			description.Receipts[key] = appendKeyed(t, store, key)
+			digest := protocol.ComputeKey(archivePrefix, key)
+			name, _ := protocol.ParseFileName(description.Receipts[key].File)
+			if clusterMap, err := store.ClusterMap(ctx); err == nil && clusterMap.SlotOwner(cluster.ComputeSlot(digest[:])) != name.Chain {
+				redirectCount++
+			}
+		}
+		if arguments != nil {
+			if redirectCount == 0 {
+				t.Fatal("no key was redirected")
+			}
+			continue
+		}
+		_, err := store.PutObject(ctx, fmt.Sprintf("runs/%d/résumé.txt", round), bytes.NewReader([]byte("a small object")))
+		requireNoError(t, err)
+		_, err = store.Append(ctx, archivePrefix+"/plain", []byte("a blob without a key"))
+		requireNoError(t, err)
+		description.Reservation, err = store.Reserve(ctx, archivePrefix, 100)
+		requireNoError(t, err)
+		_, err = store.Write(ctx, description.Reservation.File, description.Reservation.Offset, []byte{7})
+		requireNoError(t, err)
+		if round == 0 {
+			// Both are larger than one checksum block.
+			_, err = store.Append(ctx, archivePrefix, generateBlob(1)[:66_000])
+			requireNoError(t, err)
+			_, err = store.PutObject(ctx, "large", bytes.NewReader(generateBlob(2)[:66_000]))
+			requireNoError(t, err)
+		}
+	}
+	description.Content = readContent(t, store)
+	processes.Stop()
+	writeArchive(t, processes.Directory(), description)
+}
+
+func writeArchive(t *testing.T, directory string, description archiveDescription) {
+	for _, pattern := range []string{"logs", "registry-*", "*.json", "*lock*", "server-*/disk-0/ballast"} {
+		for _, path := range listFiles(t, directory, pattern) {
+			requireNoError(t, os.RemoveAll(path))
+		}
+	}
+	encoded, err := json.Marshal(description)
+	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "expected.json"), encoded, 0o600)))
+	var data bytes.Buffer
+	archive := zip.NewWriter(&data)
+	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close()))
+	requireNoError(t, os.WriteFile(*archivePath, data.Bytes(), 0o600))
+}

@@ -1,0 +1,210 @@
+//go:build linux
+
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// fixture is a cluster in which the first servers have small filesystems.
+type fixture struct {
+	*localcluster.Cluster
+	t      *testing.T
+	store  *client.Client
+	mounts []string
+	// Appends with prefix go to chain 0, and receipts holds the successful ones.
+	prefix   string
+	receipts []client.Receipt
+}
+
+func startFixture(t *testing.T, kind string, smallServerCount int, config localcluster.Config) *fixture {
+	f := &fixture{t: t}
+	config.Directory, config.RegistryNodes, config.ServerArguments = t.TempDir(), 1, []string{"--segment-size", "2MiB"}
+	for number := range smallServerCount * config.Disks {
+		f.mounts = append(f.mounts, filepath.Join(config.Directory, fmt.Sprintf("server-%d/disk-%d", number/config.Disks, number%config.Disks)))
+		mountFileSystem(t, kind, f.mounts[number])
+	}
+	f.Cluster = clustertest.Start(t, config)
+	f.store = newClient(t, f.Cluster)
+	for number := 0; f.prefix == ""; number++ {
+		prefix := fmt.Sprint("prefix-", number)
+		receipt, err := f.store.Append(t.Context(), prefix, []byte(prefix), client.Pinned())
+		requireNoError(t, err)
+		if name, _ := protocol.ParseFileName(receipt.File); name.Chain == 0 {
+			f.prefix = prefix
+		}
+	}
+	return f
+}
+
+func generateBlob(number int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%08d", number), 32<<10) }
+
+func (f *fixture) appendBlob() error {
+	receipt, err := f.store.Append(f.t.Context(), f.prefix, generateBlob(len(f.receipts)), client.Pinned())
+	if err == nil {
+		f.receipts = append(f.receipts, receipt)
+	}
+	return err
+}
+
+func (f *fixture) appendBlobs(blobCount int) {
+	f.t.Helper()
+	for range blobCount {
+		requireNoError(f.t, f.appendBlob())
+	}
+}
+
+func (f *fixture) checkBlobs() {
+	f.t.Helper()
+	for number, receipt := range f.receipts {
+		if actual, err := f.store.ReadReceipt(f.t.Context(), receipt); err != nil || !bytes.Equal(actual, generateBlob(number)) {
+			f.t.Fatalf("ReadReceipt(%+v) = %d bytes, %v; expected blob %d", receipt, len(actual), err, number)
+		}
+	}
+}
+
+// checkHealthy also fails if a server has exited.
+func (f *fixture) checkHealthy() {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	defer cancel()
+	requireNoError(f.t, f.WaitUntilHealthy(ctx))
+	f.checkBlobs()
+}
+
+// fillDisk takes the last byte of a mount, and then the space of its ballast.
+func (f *fixture) fillDisk(mount string) (release func()) {
+	releaseFirst := consumeSpace(f.t, mount, 0)
+	waitUntil(f.t, "the ballast is deleted", func() error {
+		if _, err := os.Stat(filepath.Join(mount, "ballast")); err == nil {
+			return errors.New("ballast exists")
+		}
+		return nil
+	})
+	releaseSecond := consumeSpace(f.t, mount, 0)
+	return func() { releaseFirst(); releaseSecond() }
+}
+
+func (f *fixture) restartChain() {
+	for _, server := range f.Nodes()[:cluster.ReplicaCount] {
+		requireNoError(f.t, f.Restart(server.Name))
+	}
+}
+
+func (f *fixture) checkAppendsMoveOrAreRefused() {
+	f.t.Helper()
+	err := f.appendBlob()
+	for err == nil {
+		err = f.appendBlob()
+	}
+	if !errors.Is(err, client.ErrNoSpace) {
+		f.t.Fatalf("pinned append %d: error = %v, expected no_space", len(f.receipts), err)
+	}
+	receipt, err := f.store.Append(f.t.Context(), f.prefix, generateBlob(0))
+	if name, _ := protocol.ParseFileName(receipt.File); err != nil || name.Chain != 1 {
+		f.t.Fatalf("Append = %+v, %v; expected a receipt of chain 1", receipt, err)
+	}
+}
+
+func runOnFileSystems(t *testing.T, kinds []string, test func(t *testing.T, kind string)) {
+	t.Parallel()
+	for _, kind := range kinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			test(t, kind)
+		})
+	}
+}
+
+func TestChainOnFullDisks(t *testing.T) {
+	runOnFileSystems(t, []string{"tmpfs", "ext4", "xfs"}, func(t *testing.T, kind string) {
+		f := startFixture(t, kind, cluster.ReplicaCount, localcluster.Config{Chains: 2, Disks: 1})
+		var releases []func()
+		for _, mount := range f.mounts {
+			releases = append(releases, consumeSpace(t, mount, 32<<20))
+		}
+		f.checkAppendsMoveOrAreRefused()
+		f.checkBlobs()
+		requireNoError(t, f.Restart("server-0"))
+		f.checkHealthy()
+
+		t.Log("Another program takes the last byte, and again whenever a server frees some.")
+		for _, mount := range f.mounts {
+			releases = append(releases, f.fillDisk(mount))
+		}
+		f.checkAppendsMoveOrAreRefused()
+		f.checkBlobs()
+		requireNoError(t, f.Kill("server-2"))
+		f.checkBlobs()
+		for number, mount := range f.mounts {
+			requireNoError(t, f.Kill(f.Nodes()[number].Name))
+			releases = append(releases, consumeSpace(t, mount, 0))
+		}
+		f.restartChain()
+		f.checkHealthy()
+		f.checkAppendsMoveOrAreRefused()
+
+		t.Log("Space returns.")
+		for _, release := range releases {
+			release()
+		}
+		f.checkHealthy()
+		waitUntil(t, "the chain takes appends", f.appendBlob)
+		f.appendBlobs(20)
+		for _, mount := range f.mounts {
+			waitUntil(t, "the ballast is recreated", func() error {
+				_, err := os.Stat(filepath.Join(mount, "ballast"))
+				return err
+			})
+		}
+		f.restartChain()
+		f.checkHealthy()
+	})
+}
+
+func TestServerOutlivesTheDiskOfItsCatalog(t *testing.T) {
+	faults := map[string]func(f *fixture, mount string){
+		"full":   func(f *fixture, mount string) { f.fillDisk(mount) },
+		"failed": func(f *fixture, mount string) { failFileSystem(f.t, mount) },
+	}
+	t.Parallel()
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runOnFileSystems(t, []string{"ext4", "xfs"}, func(t *testing.T, kind string) {
+				f := startFixture(t, kind, 1, localcluster.Config{Chains: 1, Disks: 2})
+				f.appendBlobs(30)
+				catalogDisk := slices.IndexFunc(f.mounts, func(mount string) bool { return len(listFiles(t, mount, "catalog-*")) > 0 })
+				injectFault(f, f.mounts[catalogDisk])
+				f.appendBlobs(30)
+				waitForLogMessage(t, f.Cluster, "server-0", "rebuilding the catalog")
+				f.checkHealthy()
+				history, err := f.store.Epochs(t.Context(), 0)
+				requireNoError(t, err)
+				for _, projection := range history[1:] {
+					t.Logf("epoch %d: %s", projection.Epoch, projection.Reason)
+				}
+
+				// The restarted server becomes the tail, so it serves the reads.
+				requireNoError(t, f.Restart("server-0"))
+				f.appendBlobs(10)
+				f.checkHealthy()
+				if catalogs := listFiles(t, f.mounts[1-catalogDisk], "catalog-*"); len(catalogs) != 1 {
+					t.Errorf("catalogs on the healthy disk = %q, expected one", catalogs)
+				}
+			})
+		})
+	}
+}
