@@ -61,7 +61,7 @@ type Config struct {
 	Timeout time.Duration
 	// TLS enables encryption. It is nil for a cluster without credentials.
 	TLS *tls.Config
-	// Token authenticates the client, unless TLS has a server's certificate.
+	// Token authenticates the client, unless TLS has a server's certificate. It requires TLS.
 	Token string
 }
 
@@ -90,6 +90,8 @@ func New(config Config) (*Client, error) {
 	var network platform.Network = platform.TCP{}
 	if config.TLS != nil {
 		network = platform.TLS{Client: func() *tls.Config { return config.TLS }}
+	} else if config.Token != "" {
+		return nil, protocol.Errorf(ErrUnauthenticated, "a token is sent only over TLS, which needs the cluster's CA certificate (Config.TLS or --ca-file)")
 	}
 	return NewOnPlatform(config, platform.System{}, network)
 }
