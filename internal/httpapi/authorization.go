@@ -51,16 +51,15 @@ func readToken(request *http.Request) string {
 	return strings.TrimSpace(token)
 }
 
-// checkRebinding refuses a browser's write to a loopback listener under a DNS
-// name. A site that points its own name at 127.0.0.1 passes every same-origin check.
+// checkRebinding refuses a request to a loopback address under a public DNS name. A
+// site that points its own name at 127.0.0.1 passes every same-origin check, and its
+// GET requests have no header that identifies a browser.
 func checkRebinding(request *http.Request) error {
-	if request.Header.Get("Origin") == "" {
-		return nil
-	}
 	local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	host := (&url.URL{Host: request.Host}).Hostname()
-	if local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
-		return protocol.Errorf(protocol.PermissionDenied, "a browser must address a cluster without credentials as localhost or by IP address, not as %.300q", host)
+	host := strings.ToLower((&url.URL{Host: request.Host}).Hostname())
+	isPrivateName := !strings.Contains(host, ".") || strings.HasSuffix(host, ".localhost") || strings.HasSuffix(host, ".internal")
+	if local != nil && local.IP.IsLoopback() && !isPrivateName && net.ParseIP(host) == nil {
+		return protocol.Errorf(protocol.PermissionDenied, "Host is %.300q: on loopback, address a cluster without credentials as localhost or by IP address", host)
 	}
 	return nil
 }

@@ -111,7 +111,6 @@ func TestOtherOriginsCannotWriteToOpenCluster(t *testing.T) {
 		expected int
 	}{
 		{nil, http.StatusOK},
-		{[]string{"Host", "store.example"}, http.StatusOK},
 		{[]string{"Origin", server.URL, "Sec-Fetch-Site", "same-origin"}, http.StatusOK},
 		{[]string{"Origin", "http://localhost:1", "Host", "localhost:1"}, http.StatusOK},
 		{[]string{"Origin", "https://other.example", "Sec-Fetch-Site", "cross-site"}, http.StatusForbidden},
@@ -120,6 +119,16 @@ func TestOtherOriginsCannotWriteToOpenCluster(t *testing.T) {
 		{[]string{"Origin", "http://rebound.example", "Host", "rebound.example"}, http.StatusForbidden},
 	} {
 		expectStatus(t, fmt.Sprint(testCase.headers), sendRequest(t, server, "POST", "/v1/append/a", nil, testCase.headers...), testCase.expected)
+	}
+}
+
+func TestOpenClusterRefusesPublicHostNamesOnLoopback(t *testing.T) {
+	server := startServer(t, newAdmissionHandler())
+	for host, expected := range map[string]int{
+		"localhost:1": http.StatusOK, "[::1]:1": http.StatusOK, "10.0.0.1": http.StatusOK, "store1": http.StatusOK, "Store.Localhost": http.StatusOK,
+		"host.docker.internal": http.StatusOK, "rebound.example:1": http.StatusForbidden, "localhost.example": http.StatusForbidden,
+	} {
+		expectStatus(t, host, sendRequest(t, server, "GET", objectsPath+"a", nil, "Host", host), expected)
 	}
 }
 

@@ -82,21 +82,38 @@ func (h *handler) readFile(x *exchange) error {
 		return err
 	}
 
+	// A file has no validators, so only "*" matches. Unwritten takes precedence (RFC 9110, 13.2.1).
+	isNotModified, preconditionError := checkPreconditions(x.request, &validators{})
+	hasBody := x.request.Method == http.MethodGet && !isNotModified && preconditionError == nil
 	// ReadTo checks its own range, which covers the common case of one range.
-	if len(parts) > 1 {
-		for _, part := range parts {
-			if err := h.Client.CheckRange(x.ctx, x.name, part.offset, part.length); err != nil {
-				return err
-			}
-		}
-	} else if x.request.Method == http.MethodHead {
-		if err := h.Client.CheckRange(x.ctx, x.name, 0, size); err != nil {
+	if len(parts) > 1 || !hasBody {
+		if err := h.checkFileRanges(x, size, parts); err != nil {
 			return err
 		}
+	}
+	if preconditionError != nil {
+		return preconditionError
+	}
+	if isNotModified {
+		x.status = http.StatusNotModified
+		return nil
 	}
 	return x.sendContent(size, parts, func(destination io.Writer, part byteRange, windowBytes int) error {
 		return h.Client.ReadTo(x.ctx, destination, x.name, part.offset, part.length, client.BufferBytes(windowBytes))
 	})
+}
+
+// checkFileRanges checks that parts are written, or all size bytes if there are none.
+func (h *handler) checkFileRanges(x *exchange, size int64, parts []byteRange) error {
+	if len(parts) == 0 {
+		parts = []byteRange{{0, size}}
+	}
+	for _, part := range parts {
+		if err := h.Client.CheckRange(x.ctx, x.name, part.offset, part.length); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // resolveFileRanges looks up the file's size only if the answer depends on it.
@@ -114,7 +131,8 @@ func (h *handler) resolveFileRanges(x *exchange, specs []rangeSpec) (size int64,
 		part := spec.clamp(size)
 		if spec.isClosed() {
 			if err := protocol.ValidateRange(uint64(spec.first), uint64(spec.last-spec.first)+1); err != nil {
-				return 0, nil, err
+				// No file can extend that far, which proves that the range is unwritten.
+				return 0, nil, protocol.Errorf(protocol.Unwritten, "%s", protocol.AsError(err).Message)
 			}
 			part = byteRange{spec.first, spec.last - spec.first + 1}
 		}

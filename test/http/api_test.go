@@ -60,10 +60,10 @@ func testAppendAndRead(t *testing.T, c caller) {
 		c.expectContent(expected[size-1:], path, "bytes=-1")
 
 		end := receipt.Offset + receipt.Length
-		for _, header := range []string{formatRange(receipt.Offset, receipt.Length+1), formatRange(end, 1), fmt.Sprintf("bytes=%d-", end), formatRange(0, 1<<50), "bytes=-0"} {
+		for _, header := range []string{formatRange(receipt.Offset, receipt.Length+1), formatRange(end, 1), fmt.Sprintf("bytes=%d-", end), formatRange(0, 1<<50), "bytes=0-99999999999999999999", "bytes=-0"} {
 			c.expectError(409, "unwritten", "GET", path, nil, "Range", header)
 		}
-		for _, header := range []string{"bytes=5-4", "bytes=-1-4", "bytes=0-99999999999999999999"} {
+		for _, header := range []string{"bytes=5-4", "bytes=-1-4"} {
 			c.expectError(400, "invalid_argument", "GET", path, nil, "Range", header)
 		}
 		for _, unknown := range []string{path[:len(path)-4] + "ffff", "/v1/files/no-such-file"} {
@@ -102,6 +102,9 @@ func testReserveAndWrite(_ *testing.T, c caller) {
 		c.expectError(409, "unwritten", "GET", path, nil, "Range", header)
 	}
 	c.expectStatus(409, "HEAD", path, nil)
+	c.expectError(409, "unwritten", "GET", path, nil, "If-None-Match", "*")
+	c.expectError(412, "precondition_failed", "GET", path, nil, "Range", "bytes=0-2", "If-Match", `"a"`)
+	c.expectStatus(304, "GET", path, nil, "Range", "bytes=0-2", "If-None-Match", "*")
 	c.expectError(409, "written", "PUT", path+"?offset=2", []byte("CD"))
 	c.expectError(400, "invalid_argument", "PUT", path, []byte("def"))
 	c.expectError(400, "checksum_mismatch", "PUT", path+"?offset=3", []byte("DEF"), "X-Checksum", client.ComputeChecksum([]byte("def")).String())
