@@ -192,7 +192,7 @@ func TestProvisionalSealNamesCommands(t *testing.T) {
 	})
 	disks := []protocol.DiskStatus{{ID: "disk-1", State: protocol.DiskHealthy}, {ID: "disk-2", State: protocol.DiskMissing}}
 	actual := summarizeChain(&cluster.Chain{}, projection, map[string]*ServerStatus{"c": {Disks: disks}}).ProvisionalSeals[0].Commands
-	expected := []string{"chainstore admin declare-lost server b", "chainstore admin declare-lost disk c disk-2"}
+	expected := []string{"chainstore admin declare-lost server b --accept-data-loss", "chainstore admin declare-lost disk c disk-2 --accept-data-loss"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("commands = %q, expected %q", actual, expected)
 	}

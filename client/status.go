@@ -129,12 +129,12 @@ func listLossCommands(unheard []string, reports map[string]*ServerStatus) []stri
 	for _, name := range unheard {
 		report := reports[name]
 		if report == nil {
-			commands = append(commands, "chainstore admin declare-lost server "+name)
+			commands = append(commands, fmt.Sprintf("chainstore admin declare-lost server %s --accept-data-loss", name))
 			continue
 		}
 		for _, disk := range report.Disks {
 			if disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed {
-				commands = append(commands, fmt.Sprintf("chainstore admin declare-lost disk %s %s", name, disk.ID))
+				commands = append(commands, fmt.Sprintf("chainstore admin declare-lost disk %s %s --accept-data-loss", name, disk.ID))
 			}
 		}
 	}

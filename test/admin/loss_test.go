@@ -57,7 +57,7 @@ func TestDeclaringServerLostMakesSealFinal(t *testing.T) {
 	if err := statAbsentObject(t, c, "absent"); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("error under a provisional seal = %v, expected %v", err, client.ErrUnavailable)
 	}
-	expectText(t, c.Run("status"), "declare-lost server "+lost)
+	expectText(t, c.Run("status"), "declare-lost server "+lost+" --accept-data-loss")
 	c.ExpectFailure("may hold the last copy", "admin", "declare-lost", "server", lost)
 	c.Run("admin", "declare-lost", "server", lost, "--accept-data-loss")
 	waitForProofOfAbsence(t, c, "absent")
