@@ -21,10 +21,6 @@ import (
 type monitor struct {
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest
-	// readErrorTimes are the Unix times, in nanoseconds, at which a disk failed to read.
-	readErrorTimes []int64
-	// unusedCopyTime is when a store last found a last copy in a file that it was not using.
-	unusedCopyTime int64
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }

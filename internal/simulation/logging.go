@@ -8,12 +8,8 @@ import (
 	"strings"
 )
 
-const (
-	// unprovenMissMessage is what a head logs before it stores a record that may be a duplicate (R8).
-	unprovenMissMessage = "deduplication miss is unproven"
-	// unusedCopyMessage is what a store logs when it finds a copy that it had reported as damaged.
-	unusedCopyMessage = "an unused segment had the only valid copy"
-)
+// unprovenMissMessage is what a head logs before it stores a record that may be a duplicate (R8).
+const unprovenMissMessage = "deduplication miss is unproven"
 
 // logHandler counts a server's log messages and copies them to the trace.
 type logHandler struct {
@@ -27,11 +23,8 @@ func (h logHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	s := h.simulation
 	s.counters["log: "+record.Message]++
-	switch record.Message {
-	case unprovenMissMessage:
+	if record.Message == unprovenMissMessage {
 		s.recordUnprovenMiss()
-	case unusedCopyMessage:
-		s.monitor.unusedCopyTime = s.control.Now().UnixNano()
 	}
 	if s.trace != nil {
 		var text strings.Builder

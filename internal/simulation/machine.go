@@ -193,9 +193,6 @@ func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path s
 		return nil
 	}
 	s.counters["disk error: "+string(operation)]++
-	if operation == memory.OperationRead || operation == memory.OperationOpen {
-		s.monitor.readErrorTimes = append(s.monitor.readErrorTimes, s.control.Now().UnixNano())
-	}
 	s.tracef("%s disk fails to %s %s", m.name, operation, path)
 	if operation == memory.OperationWrite && s.DrawBool(0.5) {
 		return errors.Join(syscall.EIO, io.ErrShortWrite)

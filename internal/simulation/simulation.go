@@ -12,14 +12,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 )
@@ -177,8 +175,6 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	for _, violation := range report.Violations {
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
-		case violation.Operations[0].Error == protocol.DataLost && s.mayMissLastCopy(violation.Operations[0]):
-			s.counters["history: data_lost while the last copy was out of reach"]++
 		case violation.Promise == "P4" && s.registry.mayBreakFencing:
 		case violation.Promise == "P5" && s.registry.hasStoppedChain:
 		default:
@@ -186,13 +182,6 @@ func (s *simulation) checkHistory(isComplete bool) error {
 		}
 	}
 	return reported.Err()
-}
-
-// mayMissLastCopy reports whether a disk failed to read while o ran, or a last copy was found
-// only later. Then every server may have reported the range damaged, which is data_lost (R14).
-func (s *simulation) mayMissLastCopy(o *history.Operation) bool {
-	return o.Start <= s.monitor.unusedCopyTime ||
-		slices.ContainsFunc(s.monitor.readErrorTimes, func(errorTime int64) bool { return o.Start <= errorTime && errorTime <= o.End })
 }
 
 // failf ends the run with a violation.
