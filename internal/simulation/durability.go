@@ -97,6 +97,11 @@ func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
 		isFinal := isSealed && seal.IsFinal()
 		needsMember := !isFinal && projections[b.epoch-1].FindMember(victim.name) >= 0
 		hasCopy := slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
+			// A member that was heard without the batch had lost its disk (P1). An abandoned
+			// proposal may have copied it there since, but that member is not asked again.
+			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.Unheard, server.Name) && slices.Contains(seal.Unheard, victim.name) {
+				return false
+			}
 			return copies[server.Name][b.epoch].Contains(b.logRange) && (!needsMember || projections[b.epoch-1].FindMember(server.Name) >= 0)
 		})
 		isDispensable := b.logRange.Start >= seal.Length && (isFinal || isStable && b.epoch > s.nemesis.lossEpochs[chain.ID])
