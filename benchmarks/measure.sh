@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
 # Runs `chainstore bench` on a fresh local cluster, and prints its figures with the servers'
-# CPU time per operation, their highest peak memory, and the bytes that they wrote per
+# CPU time per operation, their highest peak memory, and the device bytes that they wrote per
 # payload byte and replica. Needs jq.
 # Usage: measure.sh BINARY PARENT_DIRECTORY CHAIN_COUNT SECONDS [BENCH_FLAGS...]
-# BASE_PORT (7100) and SETUP_SECONDS (2; time to connect and to write a data set) may be set.
+# Environment: BASE_PORT (7100); DEV_FLAGS for `chainstore dev`; PROCESS_COUNT (1), the number
+# of bench processes, whose rates are added and whose highest latencies are printed.
 set -euo pipefail
-binary=$1 chain_count=$3 seconds=$4 base_port=${BASE_PORT:-7100}
+binary=$1 chain_count=$3 seconds=$4 base_port=${BASE_PORT:-7100} process_count=${PROCESS_COUNT:-1}
+read -ra dev_flags <<<"${DEV_FLAGS:-}"
 directory=$(mktemp -d -p "$2")
 shift 4
 
-"$binary" dev --dir "$directory" --chains "$chain_count" --base-port "$base_port" >"$directory/dev.log" 2>&1 &
-cluster_pid=$!
-trap 'kill "$cluster_pid"; wait; rm -rf "$directory"' EXIT
+"$binary" dev --dir "$directory" --chains "$chain_count" --base-port "$base_port" "${dev_flags[@]}" >"$directory/dev.log" 2>&1 &
+cluster_pid=$! bench_pids=()
+trap 'kill "$cluster_pid" "${bench_pids[@]}" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 until [[ -f $directory/cluster.json ]]; do
   kill -0 "$cluster_pid"
   sleep 0.1
@@ -24,21 +26,35 @@ print_counters() {
     "${server_directories[@]/%//stat}" "${server_directories[@]/%//io}"
 }
 
-start_time=$(($(date +%s) + ${SETUP_SECONDS:-2}))
-"$binary" bench --endpoints "127.0.0.1:$base_port" --json --start-at "$start_time" --duration "${seconds}s" "$@" >"$directory/result.json" &
-bench_pid=$!
-sleep "$(awk -v start="$start_time" -v now="$(date +%s.%N)" 'BEGIN { print start - now }')"
+# Each process connects, writes its data set, and then waits until the file `start` exists.
+for ((index = 0; index < process_count; index++)); do
+  "$binary" bench --endpoints "127.0.0.1:$base_port" --json --duration "${seconds}s" "$@" >"$directory/result$index.json" \
+    --before-command "cd '$directory' && touch ready$index && while [ -e ready$index ] && [ ! -e start ]; do sleep 0.01; done" &
+  bench_pids+=($!)
+done
+for index in "${!bench_pids[@]}"; do
+  until [[ -f $directory/ready$index ]]; do
+    kill -0 "${bench_pids[index]}"
+    sleep 0.1
+  done
+done
 read -r start_ticks start_bytes < <(print_counters)
+touch "$directory/start"
 sleep "$seconds"
 read -r end_ticks end_bytes < <(print_counters)
-wait "$bench_pid"
+exit_code=0
+for pid in "${bench_pids[@]}"; do wait "$pid" || exit_code=$?; done
+bench_pids=()
 
 peak_kib=$(awk '$1 == "VmHWM:" && $2 > peak { peak = $2 } END { print peak }' "${server_directories[@]/%//status}")
-jq -r --argjson cpu_us $(((end_ticks - start_ticks) * 1000000 / $(getconf CLK_TCK))) --argjson bytes $((end_bytes - start_bytes)) \
+jq -rs --argjson cpu_us $(((end_ticks - start_ticks) * 1000000 / $(getconf CLK_TCK))) --argjson bytes $((end_bytes - start_bytes)) \
   --argjson seconds "$seconds" --argjson peak_kib "$peak_kib" '
-  .cpu_us = $cpu_us / ($seconds * (.appends_per_s + .reads_per_s)) | .peak_mib = $peak_kib / 1024
+  map(to_entries[]) | group_by(.key)
+  | map(.[0].key as $key | {($key): (map(.value) | if $key | endswith("_ms") then max else add end)}) | add
+  | .cpu_us = $cpu_us / ($seconds * (.appends_per_s + .reads_per_s)) | .peak_mib = $peak_kib / 1024
   | .amplification = if .mb_per_s > 0 then $bytes / (3e6 * $seconds * .mb_per_s) else 0 end
-  | [("appends_per_s", "mb_per_s", "p50_ms", "p99_ms", "small_p99_ms", "small_p999_ms", "reads_per_s", "read_p99_ms",
-      "cpu_us", "peak_mib", "amplification", "errors", "mismatches") as $key
+  | [("appends_per_s", "mb_per_s", "p50_ms", "p99_ms", "small_p99_ms", "small_p999_ms", "reads_per_s", "read_mb_per_s",
+      "read_p50_ms", "read_p99_ms", "cpu_us", "peak_mib", "amplification", "errors", "mismatches") as $key
      | select(.[$key] > 0) | "\($key)=\(.[$key] | if . < 100 then . * 100 | round / 100 else round end)"]
-  | join(" ")' "$directory/result.json"
+  | join(" ")' "$directory"/result*.json
+exit "$exit_code"
