@@ -38,7 +38,11 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		// A filesystem without direct I/O returns EINVAL, and the file stays buffered.
 		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 	}
-	return osFile{os.NewFile(uintptr(descriptor), path)}, nil
+	file := osFile{os.NewFile(uintptr(descriptor), path)}
+	if flags == 0 {
+		return bufferedFile{file}, nil
+	}
+	return file, nil
 }
 
 // MakeDirectory implements FileSystem.
