@@ -49,6 +49,7 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 		t.keeper.StartConfirmation(view, func(err error) {
 			t.node.Runtime.Go(func() {
 				if err == nil {
+					platform.GrowStack()
 					err = serve(view)
 				}
 				if err != nil {

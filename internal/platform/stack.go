@@ -1,0 +1,16 @@
+package platform
+
+// deepStackBytes makes the runtime choose a stack of 16 KiB, the largest size that
+// it caches per processor.
+const deepStackBytes = 12 << 10
+
+// GrowStack enlarges the stack of a new task that will make deep calls. That takes
+// one copy of a few frames, instead of several copies of many.
+func GrowStack() { useStack(0) }
+
+//go:noinline
+func useStack(index int) byte {
+	var frame [deepStackBytes]byte
+	frame[index] = 1
+	return frame[len(frame)-1-index]
+}
