@@ -79,6 +79,7 @@ last, unrecorded window, and they never report together, the final seal can omit
 | Simulation: a second copy on one server did not count | No; it hid a loss | Its author had already fixed the product and reverted it |
 | Simulation: no damage beyond the synced end of two members' open segments | Slightly narrower, since it cannot tell where a third copy will be | Accepted |
 | Simulation: after a fork, convergence follows the registry | Yes. A halt alarm still skips the read-back of all chains | Accepted (R16) |
+| Simulation: a copy that an abandoned proposal put on a member that was already heard does not count | Yes for P1: that member had lost its disk, so the refused loss is the last member's. Checked by reading only | Accepted |
 | Simulation: endpoints include replacement machines | Yes | None |
 | Certificate renewal waits for 3 voters first | Yes | None |
 | `TestOldDiskInRestartOfAllNodes` | **No**; it tests another fault | Test added, below |
