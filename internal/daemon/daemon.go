@@ -126,6 +126,7 @@ func startServices(config Config, serve func(task func() error)) error {
 		serve(serveHTTP)
 	}
 	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "tls", config.Credentials != nil)
+	go adjustMemoryLimit(storageServer.ConnectionCount)
 	serve(storageServer.Run)
 	return nil
 }

@@ -20,7 +20,11 @@ const (
 	// maxProcessorCount keeps the scheduler and the collector of each server small
 	// on a host that runs many.
 	maxProcessorCount = 8
-	memoryLimitBytes  = 400 << 20
+	// The soft memory limit grows with the connections. Otherwise their stacks and buffers
+	// alone exceed it, and the collector runs continuously. See journal/many-connections.md.
+	memoryLimitBytes      = 400 << 20
+	connectionMemoryBytes = 22 << 10
+	memoryLimitInterval   = 250 * time.Millisecond
 	// garbagePercent lets a small heap grow fivefold between collections. Near
 	// memoryLimitBytes the limit triggers them instead.
 	garbagePercent = 400
@@ -65,6 +69,21 @@ func limitConnections(descriptors *semaphore.Weighted) func(net.Conn, http.ConnS
 			if _, wasAdmitted := admitted.LoadAndDelete(conn); wasAdmitted {
 				descriptors.Release(1)
 			}
+		}
+	}
+}
+
+// adjustMemoryLimit never returns, unless the environment sets the limit.
+func adjustMemoryLimit(countConnections func() int) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	limitBytes := int64(memoryLimitBytes)
+	for range time.Tick(memoryLimitInterval) {
+		// Setting the limit stops the world, so it moves in steps of 1,024 connections.
+		if next := memoryLimitBytes + int64(countConnections()/1024*1024)*connectionMemoryBytes; next != limitBytes {
+			limitBytes = next
+			debug.SetMemoryLimit(limitBytes)
 		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 // maxReportedLogs bounds ServerStatus.Missing.
 const maxReportedLogs = 16
 
+// ConnectionCount returns the number of open connections of the wire protocol.
+func (s *Server) ConnectionCount() int { return s.transport.ConnectionCount() }
+
 // Status returns this server's view of itself. It does not block.
 func (s *Server) Status() protocol.ServerStatus {
 	n, view := s.node, s.keeper.View()
