@@ -72,12 +72,15 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 		return err
 	})
 	summary, err := c.runTasks(ctx, func(yield func(task, error) bool) {
-		for object, err := range c.Client.ListObjects(ctx, namePrefix) {
+		for object, err := range markDirectoryConflicts(c.Client.ListObjects(ctx, namePrefix)) {
 			if err == nil {
 				err = openRoot()
 			}
 			if !yield(task{object.Size, func(ctx context.Context) (Result, error) {
-				return c.getObject(ctx, object, root, strings.TrimPrefix(object.Name, namePrefix))
+				if object.isAlsoDirectory {
+					return Result{}, protocol.Errorf(protocol.Written, "object %q is not copied, because other objects need its path as a directory; get it without -r", object.Name)
+				}
+				return c.getObject(ctx, object.Object, root, strings.TrimPrefix(object.Name, namePrefix))
 			}}, err) {
 				return
 			}
@@ -92,8 +95,7 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 	return summary, err
 }
 
-// getObject copies object to target in root. The names "a" and "a/b" can both be
-// objects but not both be files: whichever comes second fails.
+// getObject copies object to target in root.
 func (c *Copier) getObject(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
 	result, err := c.compareOrDownload(ctx, object, root, target)
 	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrExist) {
