@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // loadCommands generate load and check the results.
@@ -108,11 +109,7 @@ func (c *benchCommand) prepareTiming(ctx context.Context, stderr io.Writer) erro
 	if delay < 0 {
 		return protocol.Errorf(protocol.InvalidArgument, "--start-at %d passed %v before the clients were ready", c.StartAt, -delay)
 	}
-	select {
-	case <-time.After(delay):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return wait.Sleep(ctx, delay)
 }
 
 func (c *benchCommand) runLoad(env *environment, config bench.Config) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (d *demonstration) printStep(format string, arguments ...any) {
 }
 
 func (d *demonstration) killAndRestartHead(ctx context.Context) error {
-	if err := sleepFor(ctx, phaseDuration); err != nil {
+	if err := wait.Sleep(ctx, phaseDuration); err != nil {
 		return err
 	}
 	before, err := d.findLatestEpoch(ctx)
@@ -107,11 +108,11 @@ func (d *demonstration) killAndRestartHead(ctx context.Context) error {
 		}
 		if latest.Epoch > before.Epoch {
 			d.printStep("Chain 0 continues in epoch %d with head %s: %s", latest.Epoch, latest.Head().Name, latest.Reason)
-		} else if err := sleepFor(ctx, 20*time.Millisecond); err != nil {
+		} else if err := wait.Sleep(ctx, 20*time.Millisecond); err != nil {
 			return fmt.Errorf("wait for chain 0 to leave epoch %d: %w", before.Epoch, err)
 		}
 	}
-	if err := sleepFor(ctx, phaseDuration); err != nil {
+	if err := wait.Sleep(ctx, phaseDuration); err != nil {
 		return err
 	}
 	d.printStep("Restarting %s", d.report.KilledServer)
@@ -122,7 +123,7 @@ func (d *demonstration) killAndRestartHead(ctx context.Context) error {
 		return err
 	}
 	d.printStep("%s has copied what it missed and is a full member again", d.report.KilledServer)
-	return sleepFor(ctx, phaseDuration)
+	return wait.Sleep(ctx, phaseDuration)
 }
 
 func (d *demonstration) findLatestEpoch(ctx context.Context) (*client.Projection, error) {
@@ -134,13 +135,4 @@ func (d *demonstration) findLatestEpoch(ctx context.Context) (*client.Projection
 		return nil, errors.New("no server of chain 0 reports an epoch")
 	}
 	return projections[len(projections)-1], nil
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

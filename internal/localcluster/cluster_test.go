@@ -13,20 +13,14 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestReservedPortsAreDisjoint(t *testing.T) {
 	owners := map[int]int{}
 	for index := range 40 {
 		ports, err := localcluster.ReservePorts(50)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer ports.Release()
 		for port := ports.Base; port < ports.Base+50; port++ {
 			if owner, isReserved := owners[port]; isReserved {
@@ -41,27 +35,27 @@ func TestReopenFollowsChangedMap(t *testing.T) {
 	t.Parallel()
 	local := clustertest.Start(t, localcluster.Config{Chains: 1, Spares: 1, RegistryNodes: 1})
 	store, err := client.New(local.ClientConfig())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	receipt, err := store.Append(t.Context(), "prefix", []byte("data"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	// The spare replaces a lost server, and a chain is added whose servers never run.
-	requireNoError(t, local.Kill("server-1"))
+	testutil.RequireNoError(t, local.Kill("server-1"))
 	current, err := store.ClusterMap(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	next := current.Next()
 	next.Chains[0].FindServer("server-1").State = cluster.ServerLost
-	requireNoError(t, next.ReplaceServer("server-1", next.Spares[0]))
+	testutil.RequireNoError(t, next.ReplaceServer("server-1", next.Spares[0]))
 	ports, err := localcluster.ReservePorts(3)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer ports.Release()
 	var added []cluster.Server
 	for index := range 3 {
 		added = append(added, cluster.Server{Name: fmt.Sprint("added-", index), Address: fmt.Sprint("127.0.0.1:", ports.Base+index)})
 	}
 	next.AddChain(added)
-	requireNoError(t, store.ChangeClusterMap(t.Context(), next))
+	testutil.RequireNoError(t, store.ChangeClusterMap(t.Context(), next))
 	local.Stop()
 
 	reopened := clustertest.Start(t, localcluster.Config{Directory: local.Directory()})
@@ -85,7 +79,7 @@ func TestReopenDoesNotInitializeEmptiedRegistry(t *testing.T) {
 	t.Parallel()
 	local := clustertest.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1})
 	local.Stop()
-	requireNoError(t, os.RemoveAll(local.Nodes()[3].DataDirectories[0]))
+	testutil.RequireNoError(t, os.RemoveAll(local.Nodes()[3].DataDirectories[0]))
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const maxFaultsPerEpisode = 4
@@ -107,7 +108,7 @@ func (e *episode) run(ctx context.Context) error {
 	var group errgroup.Group
 	for _, fault := range e.faults {
 		group.Go(func() error {
-			if err := Sleep(ctx, fault.delay); err != nil {
+			if err := wait.Sleep(ctx, fault.delay); err != nil {
 				return err
 			}
 			return holdFault(ctx, fault.duration, fault.inject)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // A fault is injected by a method of Testbed that returns the function that
@@ -150,7 +151,7 @@ func holdFault(ctx context.Context, duration time.Duration, inject injectFunc) e
 	if err != nil {
 		return err
 	}
-	return errors.Join(Sleep(ctx, duration), undo())
+	return errors.Join(wait.Sleep(ctx, duration), undo())
 }
 
 // EmptyDisks deletes everything in the data directories of a node that is down.

@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // healthTimeout covers the longest probation and the repair after it.
@@ -85,7 +86,7 @@ func (t *Testbed) FetchChains(ctx context.Context) ([]client.ChainStatus, error)
 // WaitForChain waits until the status of chain satisfies condition, and returns it.
 func (t *Testbed) WaitForChain(ctx context.Context, chain int, description string, condition func(client.ChainStatus) bool) (client.ChainStatus, error) {
 	var latest client.ChainStatus
-	err := WaitUntil(ctx, healthTimeout, func() error {
+	err := wait.Until(ctx, healthTimeout, func() error {
 		chains, err := t.FetchChains(ctx)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // outage is a case with one lasting fault, which the chain must work around
@@ -95,7 +96,7 @@ func (o outage) run(ctx context.Context, options Options, report *Report) error 
 			if _, err := t.WaitForAppends(ctx); err != nil {
 				return errors.Join(fmt.Errorf("while the fault lasted: %w", err), undo())
 			}
-			return errors.Join(Sleep(ctx, time.Until(end)), undo())
+			return errors.Join(wait.Sleep(ctx, time.Until(end)), undo())
 		})
 		if err != nil {
 			return err

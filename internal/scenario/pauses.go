@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(victim) }); err != nil {
 						return err
 					}
-					if err := Sleep(ctx, min(period-flappingPause, time.Until(end))); err != nil {
+					if err := wait.Sleep(ctx, min(period-flappingPause, time.Until(end))); err != nil {
 						return err
 					}
 				}
@@ -72,7 +73,7 @@ func runPausesNearTimeout(ctx context.Context, options Options, report *Report) 
 				if _, err := t.WaitForAppends(ctx); err != nil {
 					return err
 				}
-				if err := Sleep(ctx, gap); err != nil {
+				if err := wait.Sleep(ctx, gap); err != nil {
 					return err
 				}
 			}

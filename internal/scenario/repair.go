@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -90,7 +91,7 @@ func (c repairCase) run(ctx context.Context, options Options, report *Report) er
 }
 
 func (r *repairRun) measureBaseline(ctx context.Context, load *bench.Load) (err error) {
-	if err := Sleep(ctx, cmp.Or(r.options.Duration, 8*time.Second)); err != nil {
+	if err := wait.Sleep(ctx, cmp.Or(r.options.Duration, 8*time.Second)); err != nil {
 		return err
 	}
 	r.baseline = load.Sample()
@@ -153,7 +154,7 @@ func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 
 // waitForProgress returns the victim's status once it has copied more than copiedBytes or is complete.
 func (r *repairRun) waitForProgress(ctx context.Context, load *bench.Load, copiedBytes uint64) (status protocol.ServerStatus, err error) {
-	err = cmp.Or(Sleep(ctx, 20*time.Millisecond), WaitUntil(ctx, repairStallTimeout, func() (err error) {
+	err = cmp.Or(wait.Sleep(ctx, 20*time.Millisecond), wait.Until(ctx, repairStallTimeout, func() (err error) {
 		if status, err = r.FetchServerStatus(ctx, r.victim); err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -179,29 +178,3 @@ func (f Figure) markSpeed() Figure {
 }
 
 func (r *Report) add(figures ...Figure) { r.Figures = append(r.Figures, figures...) }
-
-// Sleep waits for duration, or returns the error of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// WaitUntil polls check until it returns nil. After timeout it returns the last error.
-func WaitUntil(ctx context.Context, timeout time.Duration, check func() error) error {
-	const pollInterval = 25 * time.Millisecond
-	for deadline := time.Now().Add(timeout); ; {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("after %v: %w", timeout, err)
-		}
-		if stopped := Sleep(ctx, pollInterval); stopped != nil {
-			return cmp.Or(context.Cause(ctx), stopped)
-		}
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/history"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -122,7 +123,7 @@ func (s *soakCluster) runEpisode(ctx context.Context) error {
 	recoveryTime, err := s.WaitForAppends(ctx)
 	s.longestRecovery = max(s.longestRecovery, recoveryTime)
 	s.counts["episodes"]++
-	return cmp.Or(err, Sleep(ctx, drawDuration(s.random, 0, 2*time.Second)))
+	return cmp.Or(err, wait.Sleep(ctx, drawDuration(s.random, 0, 2*time.Second)))
 }
 
 // addRisk is called before a disk of chain loses data.

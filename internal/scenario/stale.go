@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -75,14 +76,14 @@ func (s *staleMember) replace(ctx context.Context, inject func(t *Testbed, name 
 		return err
 	}
 	defer stop()
-	if err := Sleep(ctx, 10*staleRequestInterval); err != nil {
+	if err := wait.Sleep(ctx, 10*staleRequestInterval); err != nil {
 		return err
 	}
 	undo, err := inject(s.Testbed, s.name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.writeInNextEpoch(ctx, reserved.Result), Sleep(ctx, stalePeriod), undo(), Sleep(ctx, stalePeriod))
+	return errors.Join(s.writeInNextEpoch(ctx, reserved.Result), wait.Sleep(ctx, stalePeriod), undo(), wait.Sleep(ctx, stalePeriod))
 }
 
 // writeInNextEpoch makes the stale member's state wrong: the prefix gets a new
@@ -126,7 +127,7 @@ func (s *staleMember) startRequests(ctx context.Context, saved, reserved history
 	sending, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		for Sleep(sending, staleRequestInterval) == nil {
+		for wait.Sleep(sending, staleRequestInterval) == nil {
 			for _, send := range senders {
 				tasks.Go(func() {
 					outcome := send()

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -122,7 +123,7 @@ func hasProvisionalSeal(projection *client.Projection) bool {
 }
 
 func (t *Testbed) injectAndRecover(ctx context.Context, injectFaults func() error) (recoveryTime time.Duration, err error) {
-	if err := cmp.Or(Sleep(ctx, time.Second), injectFaults()); err != nil {
+	if err := cmp.Or(wait.Sleep(ctx, time.Second), injectFaults()); err != nil {
 		return 0, err
 	}
 	if recoveryTime, err = t.WaitForAppends(ctx); err != nil {

@@ -17,35 +17,29 @@ import (
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func createTestAuthority(t testing.TB) *Authority {
 	t.Helper()
 	authority, err := CreateAuthority(filepath.Join(t.TempDir(), "authority"), "test")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return authority
 }
 
 func issueTestNode(t testing.TB, authority *Authority, kind NodeKind) *Credentials {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "node")
-	requireNoError(t, authority.IssueNode(directory, "node", []string{"127.0.0.1"}, kind))
+	testutil.RequireNoError(t, authority.IssueNode(directory, "node", []string{"127.0.0.1"}, kind))
 	credentials, err := LoadCredentials(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return credentials
 }
 
 func readTestFile(t *testing.T, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return content
 }
 
@@ -62,7 +56,7 @@ func TestCreateAuthorityNeverOverwrites(t *testing.T) {
 
 func TestLoadCredentialsRefusesPublicKeyFile(t *testing.T) {
 	credentials := issueTestNode(t, createTestAuthority(t), KindServer)
-	requireNoError(t, os.Chmod(credentials.KeyFile(), 0o644))
+	testutil.RequireNoError(t, os.Chmod(credentials.KeyFile(), 0o644))
 	if _, err := LoadCredentials(credentials.directory); err == nil || !strings.Contains(err.Error(), "mode 0644") {
 		t.Errorf("error = %v, expected one that names the mode", err)
 	}
@@ -73,7 +67,7 @@ func TestVerifyToken(t *testing.T) {
 		authority := createTestAuthority(t)
 		credentials := issueTestNode(t, authority, KindServer)
 		token, id, err := authority.IssueToken(access.RoleAppend, "lab 1/é", time.Hour)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		actual, err := credentials.VerifyToken(token)
 		if err != nil || actual.Role != access.RoleAppend || actual.Scope != "lab 1/é" || actual.TokenID != id || !IsTokenID(id) {
 			t.Errorf("principal = %+v, %v; expected role append, the scope and ID %s", actual, err, id)
@@ -131,7 +125,7 @@ func TestIssueTokenValidatesArguments(t *testing.T) {
 func TestReadTokenFileAcceptsEditedFiles(t *testing.T) {
 	expected, _, _ := createTestAuthority(t).IssueToken(access.RoleRead, "", 0)
 	path := filepath.Join(t.TempDir(), "token")
-	requireNoError(t, WriteSecretFile(path, []byte("\ufeff\r\n "+expected+"\r\n\r\n")))
+	testutil.RequireNoError(t, WriteSecretFile(path, []byte("\ufeff\r\n "+expected+"\r\n\r\n")))
 	if actual, err := ReadTokenFile(path); err != nil || actual != expected {
 		t.Errorf("token = %q, %v; expected %q", actual, err, expected)
 	}
@@ -155,7 +149,7 @@ func FuzzVerifyToken(f *testing.F) {
 func authenticateCaller(t *testing.T, server *Credentials, clientConfig *tls.Config, token string) (access.Principal, error) {
 	t.Helper()
 	listener, err := server.Network().Listen("127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	address := listener.(interface{ Addr() net.Addr }).Addr().String()
 	go func() {
@@ -166,7 +160,7 @@ func authenticateCaller(t *testing.T, server *Credentials, clientConfig *tls.Con
 		}
 	}()
 	conn, err := listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer conn.Close()
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
 		return access.Principal{}, err
@@ -178,7 +172,7 @@ func TestOnlyServerCertificateIsMember(t *testing.T) {
 	authority := createTestAuthority(t)
 	server := issueTestNode(t, authority, KindServer)
 	anonymous, err := LoadClientTLS(authority.CAFile())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	foreign := issueTestNode(t, createTestAuthority(t), KindServer).ClientTLS()
 	foreign.RootCAs = anonymous.RootCAs
 	readToken, _, _ := authority.IssueToken(access.RoleRead, "", 0)
@@ -211,7 +205,7 @@ func TestRenewalIgnoresUnusableKeyPairs(t *testing.T) {
 		path, expected := credentials.KeyFile(), credentials.Expiry()
 		renew := func(expiry time.Time) []byte {
 			staged := issueTestNode(t, authority, KindServer)
-			requireNoError(t, authority.RenewNode(staged.directory, expiry))
+			testutil.RequireNoError(t, authority.RenewNode(staged.directory, expiry))
 			return readTestFile(t, staged.KeyFile())
 		}
 		renewedExpiry := expected.Add(time.Hour)
@@ -226,13 +220,13 @@ func TestRenewalIgnoresUnusableKeyPairs(t *testing.T) {
 			"other cluster":               readTestFile(t, issueTestNode(t, createTestAuthority(t), KindServer).KeyFile()),
 		} {
 			previous := credentials.refreshKeyPair()
-			requireNoError(t, WriteSecretFile(path, content))
+			testutil.RequireNoError(t, WriteSecretFile(path, content))
 			time.Sleep(reloadInterval)
 			if credentials.refreshKeyPair() != previous {
 				t.Errorf("%s: the key pair was replaced", name)
 			}
 		}
-		requireNoError(t, WriteSecretFile(path, renewed))
+		testutil.RequireNoError(t, WriteSecretFile(path, renewed))
 		time.Sleep(reloadInterval)
 		if actual := credentials.Expiry(); !actual.Equal(renewedExpiry) || !bytes.Equal(credentials.loadedBytes, renewed) {
 			t.Errorf("expiry = %v, expected %v", actual, renewedExpiry)

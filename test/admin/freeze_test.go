@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func TestRebuildSealsEveryServerBeforeItStoresAnEpoch(t *testing.T) {
@@ -19,12 +20,12 @@ func TestRebuildSealsEveryServerBeforeItStoresAnEpoch(t *testing.T) {
 
 	// A foreign entry stops the rebuild at its first projection.
 	config, err := c.Directory.LoadRegistryConfig()
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	store, err := etcdregistry.New(config)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	_, err = store.Append(registry.ChainStream(0), registry.Entry{Number: 1, Value: []byte("foreign")}, time.Minute)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 
 	c.ExpectFailure("frozen servers refuse requests", "admin", "rebuild-registry")
 	for _, name := range firstServers {

@@ -14,12 +14,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func findReceiptChain(t *testing.T, file string) uint32 {
 	t.Helper()
 	name, err := protocol.ParseFileName(file)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return name.Chain
 }
 
@@ -30,7 +31,7 @@ func TestAddedChainTakesLoadAndNamesKeepOneWinner(t *testing.T) {
 	// This client keeps the first cluster map for as long as the servers let it.
 	staleClient := c.NewClient(c.Directory.AdminTokenFile())
 	_, err := staleClient.Append(t.Context(), "before", []byte("data"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 
 	c.Config.HostCount = 6
 	c.Init()
@@ -47,14 +48,14 @@ func TestAddedChainTakesLoadAndNamesKeepOneWinner(t *testing.T) {
 	var fileOnNewChain string
 	for index := 0; fileOnNewChain == ""; index++ {
 		receipt, err := freshClient.Append(t.Context(), fmt.Sprint("after/", index), []byte("data"), client.Pinned())
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		if findReceiptChain(t, receipt.File) == 1 {
 			fileOnNewChain = receipt.File
 		}
 	}
 	var listed []string
 	for file, err := range staleClient.ListFiles(t.Context(), "after") {
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		listed = append(listed, file.Name)
 	}
 	if !slices.Contains(listed, fileOnNewChain) {
@@ -85,7 +86,7 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 		store := c.NewClient(c.Directory.AdminTokenFile())
 		defer store.Close()
 		receipt, err := store.Append(t.Context(), "keyed", fmt.Append(nil, "blob ", index), client.WithIdempotencyKey(fmt.Sprint(index)))
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		return receipt
 	}
 	const keyCount = 16
@@ -107,7 +108,7 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 
 	for index := range keyCount {
 		receipt, err := c.Client.Append(t.Context(), fmt.Sprint("plain/", index), []byte("data"))
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		keyed := appendKeyed(keyCount + index)
 		if findReceiptChain(t, receipt.File) != 1 || findReceiptChain(t, keyed.File) != 1 {
 			t.Errorf("receipts = %+v and %+v, expected both from chain 1", receipt, keyed)
@@ -116,11 +117,11 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 
 		name, expected := fmt.Sprint("objects/", index), strings.Repeat("ACGT", 1<<index)
 		_, err = c.Client.PutObject(t.Context(), name, strings.NewReader(expected))
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		object, err := c.Client.OpenObject(t.Context(), name)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		var actual strings.Builder
-		if check(t, object.WriteRange(t.Context(), &actual, 0, object.Size)); actual.String() != expected {
+		if testutil.RequireNoError(t, object.WriteRange(t.Context(), &actual, 0, object.Size)); actual.String() != expected {
 			t.Errorf("object %s has %d bytes that differ from the %d stored", name, actual.Len(), len(expected))
 		}
 	}
@@ -129,7 +130,7 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 			t.Errorf("key %d: receipt = %+v, expected %+v", index, actual, expected)
 		}
 		_, err := c.Client.ReadReceipt(t.Context(), expected)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	// A pinned append may not move, so it alone is refused. The code is "unavailable"
 	// if an attempt before the last one crossed an epoch change.

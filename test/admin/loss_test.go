@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var firstServers = []string{"h0-s0", "h1-s0", "h2-s0"}
@@ -77,7 +78,7 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	_, err := c.Client.PutObject(t.Context(), "destroyed", strings.NewReader("first content"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	var destroyedFiles []string
 	for _, server := range c.Inventory.Servers {
 		destroyedFiles = append(destroyedFiles, listSegments(t, server.ListDataDirectories()[0])...)
@@ -85,18 +86,18 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 	c.Run("admin", "drain", "h0")
 	c.Run("admin", "undrain", "h0")
 	survivor, err := c.Client.Append(t.Context(), "survivor", []byte("data"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	c.ExpectFailure("no range", "admin", "declare-lost", "range", "0")
 
 	// Every copy of the first log and everything derived from it disappears.
 	c.Kill(firstServers...)
 	for _, path := range destroyedFiles {
-		check(t, os.RemoveAll(filepath.Dir(path)))
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(path)))
 	}
 	catalogs, err := filepath.Glob(c.JoinPath("disk1", "*", "catalog*"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for _, path := range catalogs {
-		check(t, os.RemoveAll(path))
+		testutil.RequireNoError(t, os.RemoveAll(path))
 	}
 	for _, name := range firstServers {
 		c.Restart(name)
@@ -113,9 +114,9 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as never written")
 	waitForProofOfAbsence(t, c, "destroyed")
 	_, err = c.Client.PutObject(t.Context(), "destroyed", strings.NewReader("second content"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = c.Client.ReadReceipt(t.Context(), survivor)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	c.StartLoad().Finish()
 }
 
@@ -123,7 +124,7 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 func replaceRegistry(t *testing.T, c *deploymenttest.Cluster) {
 	for _, node := range c.Inventory.Registry.Nodes {
 		c.Kill(node.Name)
-		check(t, os.RemoveAll(node.ListDataDirectories()[0]))
+		testutil.RequireNoError(t, os.RemoveAll(node.ListDataDirectories()[0]))
 	}
 	for _, node := range c.Inventory.Registry.Nodes {
 		c.Restart(node.Name)
@@ -140,7 +141,7 @@ func TestRegistryIsRebuilt(t *testing.T) {
 	c.Run("admin", "undrain", servers[0].Name)
 	expectedMap := c.FetchClusterMap()
 	expectedHistory, err := c.Client.Epochs(t.Context(), 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 
 	endFault := load.Recorder.StartFault("the registry is lost", false)
 	replaceRegistry(t, c)
@@ -154,12 +155,12 @@ func TestRegistryIsRebuilt(t *testing.T) {
 
 	// An interrupted rebuild has stored the first projection.
 	config, err := c.Directory.LoadRegistryConfig()
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	store, err := etcdregistry.New(config)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	_, err = store.Append(registry.ChainStream(0), registry.Entry{Number: 1, Value: expectedHistory[0].Encoded()}, time.Minute)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 
 	c.Run("admin", "rebuild-registry")
 	endFault()
@@ -168,7 +169,7 @@ func TestRegistryIsRebuilt(t *testing.T) {
 		t.Errorf("map = %+v, %v; expected %+v", actual, err, expectedMap)
 	}
 	entries, err := store.Read(registry.ChainStream(0), 1, len(expectedHistory), time.Minute)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for index, expected := range expectedHistory {
 		if index >= len(entries) || string(entries[index].Value) != string(expected.Encoded()) {
 			t.Fatalf("the registry lacks epoch %s", expected.ID())

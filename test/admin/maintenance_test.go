@@ -16,9 +16,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
-
-var check = deploymenttest.Check
 
 func expectText(t *testing.T, actual, expected string) {
 	t.Helper()
@@ -31,7 +30,7 @@ func expectText(t *testing.T, actual, expected string) {
 func expectIntactReplicas(t *testing.T, c *deploymenttest.Cluster) {
 	t.Helper()
 	results, err := c.Client.Verify(t.Context(), nil)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for _, result := range results {
 		if result.CheckedBytes == 0 || result.DamagedBytes > 0 {
 			t.Errorf("verification = %+v, expected data without damage", result)
@@ -42,7 +41,7 @@ func expectIntactReplicas(t *testing.T, c *deploymenttest.Cluster) {
 func listSegments(t *testing.T, directory string) (paths []string) {
 	t.Helper()
 	// The server may remove a temporary file during the walk.
-	check(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		if strings.HasSuffix(path, ".log") {
 			paths = append(paths, path)
 		}
@@ -93,13 +92,13 @@ func TestRestartScriptDrainsEachHost(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	script, err := filepath.Abs("../../deploy/restart-hosts.sh")
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	output, err := c.TryProgram(script, `chainstore status --json >"$1.json"`, "h1")
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	status, err := os.ReadFile(c.JoinPath("h1.json"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	expectText(t, string(status), `"absent":["h1-s0"]`)
 }
 
@@ -122,8 +121,8 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 
 	// The disk disappears under the running server.
 	before := c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
-	check(t, os.Rename(newDirectory, newDirectory+".unmounted"))
-	check(t, os.WriteFile(newDirectory, nil, 0o600))
+	testutil.RequireNoError(t, os.Rename(newDirectory, newDirectory+".unmounted"))
+	testutil.RequireNoError(t, os.WriteFile(newDirectory, nil, 0o600))
 	c.WaitForStatus(name, "a failed disk", func(s protocol.ServerStatus) bool { return s.Disks[1].State == protocol.DiskFailed })
 	expectText(t, c.Run("admin", "declare-lost", "disk", name, filepath.Dir(newDirectory), "--wait", "1m"), "2 complete copies (h0-s0, h2-s0)")
 	load.WaitForProgress()
@@ -133,7 +132,7 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 	}
 
 	// A new disk takes its place.
-	check(t, os.Remove(newDirectory))
+	testutil.RequireNoError(t, os.Remove(newDirectory))
 	c.Run("admin", "drain", name)
 	c.FormatAndRestart(name)
 	c.Run("admin", "undrain", name)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // divergenceDuration covers an election and one registry poll of every server.
@@ -32,18 +33,18 @@ func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 		}
 	}
 	restartMajority(func(directory string) {
-		check(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
+		testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
 	})
 	for _, name := range firstServers {
 		c.Restart(name)
 		c.WaitUntilHealthy()
 	}
 	expectedHistory, err := c.Client.Epochs(t.Context(), 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 
 	restartMajority(func(directory string) {
-		check(t, os.RemoveAll(directory))
-		check(t, os.Rename(directory+".old", directory))
+		testutil.RequireNoError(t, os.RemoveAll(directory))
+		testutil.RequireNoError(t, os.Rename(directory+".old", directory))
 	})
 	time.Sleep(divergenceDuration)
 	load.WaitForProgress()
@@ -54,7 +55,7 @@ func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 	c.WaitUntilHealthy()
 	endFault()
 	actualHistory, err := c.Client.Epochs(t.Context(), 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	if last := len(expectedHistory) - 1; len(actualHistory) <= len(expectedHistory) || actualHistory[last].ID() != expectedHistory[last].ID() {
 		t.Errorf("history of %d epochs does not continue epoch %v", len(actualHistory), expectedHistory[last].ID())
 	}

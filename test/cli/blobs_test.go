@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func TestBlobCommands(t *testing.T) {
@@ -84,12 +85,12 @@ func testCat(s *shell) {
 	follower := s.newCommand("cat", "stream", "--follow", "--timeout", "5s")
 	follower.Stdout = nil
 	output, err := follower.StdoutPipe()
-	requireNoError(s, err)
-	requireNoError(s, follower.Start())
+	testutil.RequireNoError(s, err)
+	testutil.RequireNoError(s, follower.Start())
 	checkNext := func(expected string) {
 		actual := make([]byte, len(expected))
 		_, err := io.ReadFull(output, actual)
-		requireNoError(s, err)
+		testutil.RequireNoError(s, err)
 		checkEqual(s, "followed output", string(actual), expected)
 	}
 	checkNext("first ")
@@ -137,7 +138,7 @@ func TestCredentialFlags(t *testing.T) {
 	s.newCommand("append", "secure", authority).withInput("ACGT").requireFailure("unauthenticated")
 
 	token, err := os.ReadFile(s.cluster.TokenFile())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	s.writeFiles(map[string]string{"token": "\ufeff" + strings.TrimSpace(string(token)) + "\r\n\r\n"})
 	s.appendBlob("ACGT", "secure", authority, "--token-file=token")
 	cat := s.newCommand("cat", "secure")

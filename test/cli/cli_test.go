@@ -15,6 +15,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 const commandTimeout = 2 * time.Minute
@@ -74,7 +75,7 @@ func (c *command) withInput(input string) *command {
 func (c *command) waitForExit() int {
 	c.t.Helper()
 	if c.Process == nil {
-		requireNoError(c.t, c.Start())
+		testutil.RequireNoError(c.t, c.Start())
 	}
 	_ = c.Wait() // The exit code describes the failure.
 	return c.ProcessState.ExitCode()
@@ -117,13 +118,6 @@ func generateContent(seed byte, sizeBytes int) string {
 	return string(data)
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func checkEqual[Value comparable](t testing.TB, description string, actual, expected Value) {
 	t.Helper()
 	if actual != expected {
@@ -140,16 +134,7 @@ func checkContains(t testing.TB, actual string, fragments ...string) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(commandTimeout); !isTrue(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", commandTimeout, description)
-		}
-	}
-}
-
 func (c *command) interrupt() *command {
-	requireNoError(c.t, c.Process.Signal(os.Interrupt))
+	testutil.RequireNoError(c.t, c.Process.Signal(os.Interrupt))
 	return c
 }

@@ -7,11 +7,12 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/demo"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func (s *shell) checkDirectoryIsEmpty() {
 	entries, err := os.ReadDir(s.directory)
-	requireNoError(s, err)
+	testutil.RequireNoError(s, err)
 	checkEqual(s, "number of temporary directories", len(entries), 0)
 }
 
@@ -34,8 +35,8 @@ func TestDemoCleansUpWhenInterrupted(t *testing.T) {
 		run := s.newCommand("demo")
 		run.Stdout = nil
 		output, err := run.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, run.Start())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, run.Start())
 		for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), step); {
 		}
 		run.interrupt().requireFailure("interrupted")

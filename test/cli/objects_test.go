@@ -7,13 +7,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 	"github.com/rivenmoor/chainstore/internal/transfer"
 )
 
@@ -37,15 +37,15 @@ func (s *shell) resolvePath(path string) string { return filepath.Join(s.directo
 // writeFiles creates files from a map of relative paths to contents.
 func (s *shell) writeFiles(files map[string]string) {
 	for path, content := range files {
-		requireNoError(s, os.MkdirAll(filepath.Dir(s.resolvePath(path)), 0o777))
-		requireNoError(s, os.WriteFile(s.resolvePath(path), []byte(content), 0o666))
+		testutil.RequireNoError(s, os.MkdirAll(filepath.Dir(s.resolvePath(path)), 0o777))
+		testutil.RequireNoError(s, os.WriteFile(s.resolvePath(path), []byte(content), 0o666))
 	}
 }
 
 // readFiles is the inverse of writeFiles for the regular files below directory.
 func (s *shell) readFiles(directory string) map[string]string {
 	files, tree := map[string]string{}, os.DirFS(s.resolvePath(directory))
-	requireNoError(s, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(s, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
@@ -82,13 +82,13 @@ func testOneFile(s *shell) {
 		s.newCommand("put", "other", name).requireFailure("written", name)
 		checkEqual(s, "stdout", s.run("get", name, "-"), content)
 		s.run("get", name, os.DevNull)
-		requireNoError(s, os.Mkdir(s.resolvePath(fmt.Sprint(sizeBytes)), 0o777))
+		testutil.RequireNoError(s, os.Mkdir(s.resolvePath(fmt.Sprint(sizeBytes)), 0o777))
 		s.run("get", name, fmt.Sprint(sizeBytes))
 		s.checkFiles(fmt.Sprint(sizeBytes), map[string]string{fmt.Sprint(sizeBytes): content})
 	}
 	s.run("get", "single/1", "latin1-\xe9")
 	_, err := os.Stat(s.resolvePath("latin1-\xe9"))
-	requireNoError(s, err)
+	testutil.RequireNoError(s, err)
 	s.newCommand("get", "single/missing", "target").requireFailure("not found")
 	s.newCommand("get", "single/1", "missing/").requireFailure("error", "missing")
 	s.newCommand("get", "-r", "single/missing", "target").requireFailure("not found")
@@ -123,15 +123,15 @@ func testTree(s *shell) {
 
 	checkEqual(s, "summary", decodeJSON[transfer.Summary](s, s.run("get", "-r", "tree", "new/copy", "--json")), expected)
 	s.checkFiles("new/copy", files)
-	requireNoError(s, os.Remove(s.resolvePath("new/copy/empty")))
+	testutil.RequireNoError(s, os.Remove(s.resolvePath("new/copy/empty")))
 	checkContains(s, s.run("get", "-r", "tree", "new/copy"), "1 files copied", "3 already there")
 	s.checkFiles("new/copy", files)
 }
 
 func testUnsupportedFiles(s *shell) {
 	s.writeFiles(map[string]string{"a": "1", "line\nbreak": "2", "z": "3"})
-	requireNoError(s, os.Symlink("a", s.resolvePath("link")))
-	requireNoError(s, syscall.Mkfifo(s.resolvePath("pipe"), 0o666))
+	testutil.RequireNoError(s, os.Symlink("a", s.resolvePath("link")))
+	testutil.RequireNoError(s, syscall.Mkfifo(s.resolvePath("pipe"), 0o666))
 	put := s.newCommand("put", "-r", ".", "unsupported")
 	put.requireFailure("invalid argument", `"link": a symbolic link`, `"pipe": a pipe`, `"line\nbreak"`, "3 of 5 files failed")
 	checkEqual(s, "names", s.listNames("unsupported/"), "unsupported/a|unsupported/z")
@@ -145,16 +145,16 @@ func testResume(s *shell) {
 	}
 	s.writeFiles(files)
 	store, err := client.New(s.cluster.ClientConfig())
-	requireNoError(s, err)
+	testutil.RequireNoError(s, err)
 	defer store.Close()
 
 	killed := s.newCommand("put", "-r", ".", "resume")
-	requireNoError(s, killed.Start())
-	waitUntil(s, "the first object exists", func() bool {
+	testutil.RequireNoError(s, killed.Start())
+	testutil.WaitUntilTrue(s, "the first object exists", func() bool {
 		_, err := store.StatObject(s.Context(), "resume/0/0")
 		return err == nil
 	})
-	requireNoError(s, killed.Process.Kill())
+	testutil.RequireNoError(s, killed.Process.Kill())
 	killed.waitForExit()
 	summary := decodeJSON[transfer.Summary](s, s.run("put", "-r", ".", "resume", "--json"))
 	if summary.SkippedCount == 0 || summary.SkippedCount+summary.CopiedCount != fileCount {
@@ -167,7 +167,7 @@ func testResume(s *shell) {
 func testChangingSource(s *shell) {
 	s.writeFiles(map[string]string{"source": generateContent(1, 2*client.MaxBlobBytes)})
 	store, err := client.New(s.cluster.ClientConfig())
-	requireNoError(s, err)
+	testutil.RequireNoError(s, err)
 	defer store.Close()
 	// The progress callback modifies the file at a known point: after the first read.
 	copier := transfer.Copier{Client: store, Progress: progressFunc(func() {
@@ -186,9 +186,9 @@ func (f progressFunc) Advance(int64) { f() }
 func testConfinement(s *shell) {
 	s.writeFiles(map[string]string{"source/directory/a": "1", "source/file": "2", "source/z": "3", "outside/file": "original"})
 	s.run("put", "-r", "source", "confined")
-	requireNoError(s, os.Mkdir(s.resolvePath("target"), 0o777))
-	requireNoError(s, os.Symlink("../outside", s.resolvePath("target/directory")))
-	requireNoError(s, os.Symlink("../outside/file", s.resolvePath("target/file")))
+	testutil.RequireNoError(s, os.Mkdir(s.resolvePath("target"), 0o777))
+	testutil.RequireNoError(s, os.Symlink("../outside", s.resolvePath("target/directory")))
+	testutil.RequireNoError(s, os.Symlink("../outside/file", s.resolvePath("target/file")))
 	get := s.newCommand("get", "-r", "confined", "target", "--overwrite")
 	if get.waitForExit() == 0 {
 		s.Error("exit code = 0, expected a failure")
@@ -203,19 +203,18 @@ func testNameClash(s *shell) {
 		s.newCommand("put", "-", name).withInput(name).requireSuccess()
 	}
 	s.newCommand("get", "-r", "clash", ".").requireFailure("written", "1 of 3 files failed")
-	if actual := strings.Join(slices.Sorted(maps.Keys(s.readFiles("."))), " "); actual != "a z" && actual != "a/b z" {
-		s.Errorf("files = %q, expected z and either a or a/b", actual)
-	}
+	s.checkFiles(".", map[string]string{"a/b": "clash/a/b", "z": "clash/z"})
+	checkContains(s, s.run("ls", "/"), "clash/")
 }
 
 // startStream starts a put from stdin, and returns once the command has read from it.
 func (s *shell) startStream(arguments ...string) (*command, io.WriteCloser) {
 	put := s.newCommand(append([]string{"put", "-"}, arguments...)...)
 	input, err := put.StdinPipe()
-	requireNoError(s, err)
-	requireNoError(s, put.Start())
+	testutil.RequireNoError(s, err)
+	testutil.RequireNoError(s, put.Start())
 	_, err = input.Write(make([]byte, client.MaxBlobBytes+1))
-	requireNoError(s, err)
+	testutil.RequireNoError(s, err)
 	return put, input
 }
 
@@ -223,7 +222,7 @@ func testSlowStream(s *shell) {
 	const timeout = 4 * time.Second
 	put, input := s.startStream("slow", "--timeout", timeout.String())
 	time.Sleep(timeout + time.Second)
-	requireNoError(s, input.Close())
+	testutil.RequireNoError(s, input.Close())
 	checkContains(s, put.requireSuccess(), "8.4 MB")
 }
 
@@ -240,12 +239,12 @@ func TestLargeGetIsCompleteOrLeavesNoFile(t *testing.T) {
 	s.newCommand("put", "-", "large").withInput(content).requireSuccess()
 	s.run("get", "large", "target")
 	s.checkFiles(".", map[string]string{"target": content})
-	requireNoError(t, os.Remove(s.resolvePath("target")))
+	testutil.RequireNoError(t, os.Remove(s.resolvePath("target")))
 
 	config := s.cluster.ClientConfig()
 	config.Timeout = 3 * time.Second
 	store, err := client.New(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	copier := transfer.Copier{Client: store, Progress: progressFunc(func() {
 		if _, err := os.Lstat(s.resolvePath("target")); err == nil {

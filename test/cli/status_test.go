@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func (s *shell) getStatus() client.Status {
@@ -21,9 +22,9 @@ func TestStatusAndEpochsFollowFailures(t *testing.T) {
 	checkEqual(t, "intact replicas", strings.Count(s.run("verify"), "intact"), 3)
 
 	waitForState := func(state string) {
-		waitUntil(t, "the chain is "+state, func() bool { return strings.Contains(s.run("status"), "1 "+state) })
+		testutil.WaitUntilTrue(t, "the chain is "+state, func() bool { return strings.Contains(s.run("status"), "1 "+state) })
 	}
-	requireNoError(t, s.cluster.Kill(head))
+	testutil.RequireNoError(t, s.cluster.Kill(head))
 	waitForState("degraded")
 	chain = s.getStatus().Chains[0]
 	checkContains(t, s.run("status"), "not in the current epoch: "+head, "no response from "+head, chain.Reason)
@@ -32,7 +33,7 @@ func TestStatusAndEpochsFollowFailures(t *testing.T) {
 	checkEqual(t, "reason of the latest epoch", epochs[chain.Epoch-1].Reason, chain.Reason)
 	s.newCommand("verify", "--timeout", "2s").requireFailure("unavailable", head)
 
-	requireNoError(t, s.cluster.Kill(middle))
+	testutil.RequireNoError(t, s.cluster.Kill(middle))
 	waitForState("read-only")
 	checkContains(t, s.run("status"), tail+":only", "provisional", "chainstore admin")
 	checkEqual(t, "content", s.run("read", receipt.File, "0", "4"), "ACGT")

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/scenario"
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 var roles = []string{"head", "middle", "tail"}
@@ -77,7 +78,7 @@ func TestTwoMembersRestartWithEmptyDisks(t *testing.T) {
 func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 	runUnderWorkload(t, scenario.Layout{Chains: 2}, func(f *fixture) {
 		result, err := f.RunLoad(f.ctx, bench.Config{Profile: "mixed", Connections: 32, Rate: 500}, func(*bench.Load) error {
-			f.check(scenario.Sleep(f.ctx, 500*time.Millisecond))
+			f.check(wait.Sleep(f.ctx, 500*time.Millisecond))
 			f.kill(f.ListAllNodes()...)()
 			f.waitForAppends()
 			return nil
@@ -168,7 +169,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 			f.check(f.EmptyDisks(name))
 		}
 		restartEmptied()
-		f.check(scenario.WaitUntil(f.ctx, time.Minute, func() error { return f.checkRepairStarted(emptied[0]) }))
+		f.check(wait.Until(f.ctx, time.Minute, func() error { return f.checkRepairStarted(emptied[0]) }))
 		restartComplete := f.kill(complete)
 		f.check(restoreLink())
 

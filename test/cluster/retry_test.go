@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/scenario"
 	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {
@@ -38,7 +39,7 @@ func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {
 					done <- err
 				}()
 				expected := client.Receipt{File: first.File, Offset: first.Length, Length: int64(len(data)), Checksum: client.ComputeChecksum(data)}
-				f.check(scenario.WaitUntil(f.ctx, time.Minute, func() error {
+				f.check(wait.Until(f.ctx, time.Minute, func() error {
 					if read := f.Client.Read(f.ctx, expected.File, uint64(expected.Offset), uint64(expected.Length)); read.Error != "" {
 						return errors.New(read.Message)
 					}

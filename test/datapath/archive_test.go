@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var archiveBytes = flag.Int64("archive-bytes", 50_000_000, "size of the archive that TestArchiveRoundTrip stores")
@@ -32,7 +33,7 @@ func writeArchives(output io.Writer, directory fs.FS) (err error) {
 // blobs of random sizes.
 func TestArchiveRoundTrip(t *testing.T) {
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	archives, output := io.Pipe()
 	defer archives.Close()
 	go func() {
@@ -47,15 +48,15 @@ func TestArchiveRoundTrip(t *testing.T) {
 	for remainingBytes := *archiveBytes; remainingBytes > 0; {
 		blob := storage[:min(remainingBytes, 1+random.Int64N(client.MaxBlobBytes>>random.IntN(8)))]
 		_, err := io.ReadFull(io.TeeReader(archives, expected), blob)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		receipt, err := writer.Append(t.Context(), "archives/go", blob)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		receipts, remainingBytes = append(receipts, receipt), remainingBytes-int64(len(blob))
 	}
 
 	reader, actual := newClient(t, cluster), sha256.New()
 	for _, receipt := range receipts {
-		requireNoError(t, reader.ReadTo(t.Context(), actual, receipt.File, receipt.Offset, receipt.Length))
+		testutil.RequireNoError(t, reader.ReadTo(t.Context(), actual, receipt.File, receipt.Offset, receipt.Length))
 	}
 	if string(actual.Sum(nil)) != string(expected.Sum(nil)) {
 		t.Fatalf("SHA-256 = %x, expected %x", actual.Sum(nil), expected.Sum(nil))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func TestBlobs(t *testing.T) {
@@ -79,10 +80,10 @@ func testRangesAcrossBlobs(t *testing.T, writer, reader *client.Client) {
 func writeAroundHole(t *testing.T, writer *client.Client, prefix string) (reservation client.Receipt, content []byte) {
 	content = generateData(1, 300)
 	reservation, err := writer.Reserve(t.Context(), prefix, int64(len(content)))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, start := range []int64{200, 0} {
 		_, err := writer.Write(t.Context(), reservation.File, reservation.Offset+start, content[start:start+100])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return reservation, content
 }
@@ -94,7 +95,7 @@ func testUnwritten(t *testing.T, writer, reader *client.Client) {
 		checkError(t, fmt.Sprint("read ", bounds), err, client.ErrUnwritten)
 	}
 	_, err := writer.Write(t.Context(), reservation.File, reservation.Offset+100, content[100:200])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	checkRead(t, reader, reservation.File, reservation.Offset, content)
 }
 
@@ -118,7 +119,7 @@ func testOverlappingWrites(t *testing.T, writer, reader *client.Client) {
 func testRacingWrites(t *testing.T, first, second *client.Client) {
 	const raceCount, sizeBytes = 100, 1000
 	reservation, err := first.Reserve(t.Context(), "races", raceCount*2*sizeBytes)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for race := range int64(raceCount) {
 		// The overlap shrinks from the whole range to one byte.
 		start := reservation.Offset + race*2*sizeBytes

@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // damagedIndex is the byte of the blob that the tests damage on disk.
@@ -52,7 +53,7 @@ type storedByte struct {
 func (f *damageFixture) findCopies(t *testing.T, server string) (copies []storedByte) {
 	nodes, pattern := f.cluster.Nodes(), f.blob[damagedIndex-32:damagedIndex]
 	directory := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == server })].DataDirectories[0]
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // Directories and files that were just deleted have no content.
 		if index := bytes.Index(content, pattern); index >= 0 && index+len(pattern) < len(content) {
 			copies = append(copies, storedByte{path, int64(index + len(pattern)), content[index+len(pattern)]})
@@ -78,9 +79,9 @@ func (f *damageFixture) damageMembers(t *testing.T, names ...string) {
 	}
 	for _, stored := range copies {
 		file, err := os.OpenFile(stored.path, os.O_WRONLY, 0)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = file.WriteAt([]byte{^f.blob[damagedIndex]}, stored.position)
-		requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+		testutil.RequireNoError(t, errors.Join(err, file.Sync(), file.Close()))
 	}
 }
 
@@ -96,16 +97,16 @@ func (f *damageFixture) runCommand(t *testing.T, arguments ...string) ([]byte, e
 
 func (f *damageFixture) readOverHTTP(t *testing.T, offset, length int64) ([]byte, error) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+f.cluster.Nodes()[0].HTTPAddress+"/v1/files/"+f.receipt.File, nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusPartialContent {
 		return io.ReadAll(response.Body)
 	}
 	refusal := &client.Error{}
-	requireNoError(t, json.NewDecoder(response.Body).Decode(refusal))
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(refusal))
 	return nil, refusal
 }
 
@@ -136,8 +137,8 @@ func TestDamageOnTailIsMaskedAndRepaired(t *testing.T) {
 		if actual, err := read(); err != nil || !bytes.Equal(actual, expected) {
 			t.Errorf("read = %d bytes with %v, %v; expected %v", len(actual), client.ComputeChecksum(actual), err, client.ComputeChecksum(expected))
 		}
-		waitUntil(t, "the tail has repaired its copy", func() bool { return f.isIntact(t, tail) })
-		requireNoError(t, f.cluster.WaitUntilHealthy(t.Context()))
+		testutil.WaitUntilTrue(t, "the tail has repaired its copy", func() bool { return f.isIntact(t, tail) })
+		testutil.RequireNoError(t, f.cluster.WaitUntilHealthy(t.Context()))
 	})
 }
 
@@ -161,7 +162,7 @@ func TestVerifyRepairsReplicasThatNoReadTouches(t *testing.T) {
 	for _, damagedServers := range [][]string{{f.projection.Members[0].Name, f.projection.Members[1].Name}, nil} {
 		f.damageMembers(t, damagedServers...)
 		output, err := f.runCommand(t, "verify", "--json")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var results []client.VerifyResult
 		if err := json.Unmarshal(output, &results); err != nil || len(results) != len(f.projection.Members) {
 			t.Fatalf("output = %s, %v; expected one result per member", output, err)

@@ -7,15 +7,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/codec"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
-
-const waitTimeout = time.Minute
 
 func startCluster(t *testing.T, chainCount int) *localcluster.Cluster {
 	t.Helper()
@@ -25,7 +23,7 @@ func startCluster(t *testing.T, chainCount int) *localcluster.Cluster {
 func newClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
 	t.Helper()
 	store, err := client.New(cluster.ClientConfig())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -34,13 +32,6 @@ func generateData(seed uint64, sizeBytes int) []byte {
 	data := make([]byte, sizeBytes)
 	_, _ = rand.NewChaCha8([32]byte(codec.AppendUint64(make([]byte, 24), seed))).Read(data)
 	return data
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func checkError(t *testing.T, operation string, actual, expected error) {
@@ -53,7 +44,7 @@ func checkError(t *testing.T, operation string, actual, expected error) {
 func appendBlob(t *testing.T, store *client.Client, prefix string, data []byte) client.Receipt {
 	t.Helper()
 	receipt, err := store.Append(t.Context(), prefix, data, client.Pinned())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return receipt
 }
 
@@ -66,19 +57,10 @@ func checkRead(t *testing.T, store *client.Client, file string, offset int64, ex
 	}
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", waitTimeout, description)
-		}
-	}
-}
-
 // getProjection returns the latest epoch of chain 0.
 func getProjection(t *testing.T, store *client.Client) *client.Projection {
 	t.Helper()
 	projections, err := store.Epochs(t.Context(), 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return projections[len(projections)-1]
 }

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func countWedges(t *testing.T, store *client.Client) map[string]uint64 {
 	t.Helper()
 	status, err := store.Status(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	counts := map[string]uint64{}
 	for _, server := range status.Servers {
 		counts[server.Name] = server.Counters.Wedges
@@ -25,12 +26,12 @@ func TestFencing(t *testing.T) {
 
 	// A restart forces a new epoch, so that the older one below is real.
 	older := getProjection(t, store)
-	requireNoError(t, cluster.Restart(older.Members[1].Name))
-	waitUntil(t, "the epoch changes", func() bool { return getProjection(t, store).Epoch > older.Epoch })
-	requireNoError(t, cluster.WaitUntilHealthy(t.Context()))
+	testutil.RequireNoError(t, cluster.Restart(older.Members[1].Name))
+	testutil.WaitUntilTrue(t, "the epoch changes", func() bool { return getProjection(t, store).Epoch > older.Epoch })
+	testutil.RequireNoError(t, cluster.WaitUntilHealthy(t.Context()))
 	receipt := appendBlob(t, store, "fencing", expected)
 	reservation, err := store.Reserve(t.Context(), "fencing", 1)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	current := getProjection(t, store)
 
 	checkRefused := func(t *testing.T, epoch uint64) {

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func TestKillingEveryProcessLosesNoAcknowledgedAppend(t *testing.T) {
@@ -43,15 +44,15 @@ func TestKillingEveryProcessLosesNoAcknowledgedAppend(t *testing.T) {
 	}
 	waitForAppends := func() {
 		expected := appendCount.Load() + appendsPerPhase
-		waitUntil(t, "appends succeed", func() bool { return appendCount.Load() >= expected })
+		testutil.WaitUntilTrue(t, "appends succeed", func() bool { return appendCount.Load() >= expected })
 	}
 	for range killCount {
 		waitForAppends()
 		for _, node := range cluster.Nodes() {
-			requireNoError(t, cluster.Signal(node.Name, syscall.SIGKILL))
+			testutil.RequireNoError(t, cluster.Signal(node.Name, syscall.SIGKILL))
 		}
 		for _, node := range cluster.Nodes() {
-			requireNoError(t, cluster.Restart(node.Name))
+			testutil.RequireNoError(t, cluster.Restart(node.Name))
 		}
 	}
 	waitForAppends()

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/codec"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
@@ -29,11 +30,11 @@ func encodeFrame(frameType protocol.Type, body []byte) []byte {
 // sendBytes writes data to a new connection, which stays open until the test ends.
 func sendBytes(t *testing.T, address string, data []byte) platform.Conn {
 	t.Helper()
-	stream, err := platform.TCP{}.Dial(address, waitTimeout)
-	requireNoError(t, err)
+	stream, err := platform.TCP{}.Dial(address, testutil.WaitTimeout)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { stream.Close() })
-	requireNoError(t, stream.SetReadDeadline(time.Now().Add(waitTimeout)))
-	requireNoError(t, stream.WriteBuffers(net.Buffers{data}))
+	testutil.RequireNoError(t, stream.SetReadDeadline(time.Now().Add(testutil.WaitTimeout)))
+	testutil.RequireNoError(t, stream.WriteBuffers(net.Buffers{data}))
 	return stream
 }
 
@@ -41,7 +42,7 @@ func sendBytes(t *testing.T, address string, data []byte) platform.Conn {
 func callServer(t *testing.T, address string, frame []byte) error {
 	t.Helper()
 	header, body, err := transport.NewConn(platform.System{}, sendBytes(t, address, frame)).ReadFrame()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return transport.DecodeResponse(header, body)
 }
 
@@ -131,7 +132,7 @@ func TestBadInputOnSockets(t *testing.T) {
 		checkUndisturbed(t, store, client.MaxBlobBytes)
 		for index, stream := range stalled {
 			if _, err := io.Copy(io.Discard, stream); errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Fatalf("stalled connection %d is open after %v, expected the server to close it", index, waitTimeout)
+				t.Fatalf("stalled connection %d is open after %v, expected the server to close it", index, testutil.WaitTimeout)
 			}
 		}
 	})

@@ -34,6 +34,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var (
@@ -72,7 +73,7 @@ func writeArchiveLog(t *testing.T, store *storage.Store, log cluster.EpochID) (l
 		}})
 		if len(items) == blobsPerBatch || number == blobCount-1 {
 			built, data := batch.Build(batch.Header{Log: log, Offset: length, Watermark: length}, items)
-			requireNoError(t, store.Write([]*batch.Batch{built}))
+			testutil.RequireNoError(t, store.Write([]*batch.Batch{built}))
 			length, items = built.Range().End, items[:0]
 			data.Release()
 		}
@@ -88,29 +89,29 @@ func generateArchive(t *testing.T, clusterID string, server localcluster.Node) {
 		ClusterID: clusterID, ServerName: server.Name, Directories: server.DataDirectories,
 		Runtime: platform.System{}, FileSystem: filesystem.OS{}, OpenCatalog: pebblecatalog.Open,
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stored := store.LoadProjections()
 	latest, err := cluster.DecodeProjection(stored[len(stored)-1])
-	requireNoError(t, errors.Join(err, store.Recover(nil)))
+	testutil.RequireNoError(t, errors.Join(err, store.Recover(nil)))
 	var length uint64
 	for number := range archiveEpochs + 1 {
 		next := latest.Configuration
 		next.Epoch, next.Parent, next.Seals, next.Reason = latest.Epoch+1, latest.ID(), []cluster.Seal{{Epoch: latest.Epoch, Length: length}}, "generated"
 		latest = cluster.NewProjection(next)
-		requireNoError(t, store.PutProjection(latest.Epoch, latest.Encoded()))
+		testutil.RequireNoError(t, store.PutProjection(latest.Epoch, latest.Encoded()))
 		if number < archiveEpochs {
 			length = writeArchiveLog(t, store, latest.ID())
 		}
 	}
 	time.Sleep(3 * time.Second) // Indexing and compaction finish.
-	requireNoError(t, store.Close())
+	testutil.RequireNoError(t, store.Close())
 }
 
 // cloneServer replaces the directory of target. Segments and indexes become hard links.
 func cloneServer(t *testing.T, source, target localcluster.Node) {
 	from, to := source.DataDirectories[0], target.DataDirectories[0]
-	requireNoError(t, os.RemoveAll(to))
-	requireNoError(t, filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, os.RemoveAll(to))
+	testutil.RequireNoError(t, filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		targetPath := to + strings.TrimPrefix(path, from)
 		switch {
 		case err != nil || entry.Name() == "ballast":
@@ -131,7 +132,7 @@ func cloneServer(t *testing.T, source, target localcluster.Node) {
 
 // evictFiles drops the files below directory from the page cache.
 func evictFiles(t *testing.T, directory string) {
-	requireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if file, err := os.Open(path); err == nil {
 			return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 		}
@@ -153,14 +154,14 @@ func countFileReads(t *testing.T, pid int, action func()) int {
 	path := filepath.Join(t.TempDir(), "trace")
 	tracer := exec.Command("strace", "-f", "-e", "trace=pread64", "-o", path, "-p", fmt.Sprint(pid))
 	diagnostics, err := tracer.StderrPipe()
-	requireNoError(t, errors.Join(err, tracer.Start()))
+	testutil.RequireNoError(t, errors.Join(err, tracer.Start()))
 	_, err = diagnostics.Read(make([]byte, 1)) // strace reports that it has attached.
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	action()
-	requireNoError(t, tracer.Process.Signal(os.Interrupt))
+	testutil.RequireNoError(t, tracer.Process.Signal(os.Interrupt))
 	_ = tracer.Wait() // It ends with the signal.
 	trace, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return bytes.Count(trace, []byte("pread64("))
 }
 
@@ -175,10 +176,10 @@ func waitForCompaction(t *testing.T, directory string) {
 
 func readPeakMemoryMiB(t *testing.T, pid int) (sizeKiB int) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, rest, _ := strings.Cut(string(status), "VmHWM:")
 	_, err = fmt.Sscan(rest, &sizeKiB)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return sizeKiB >> 10
 }
 
@@ -187,7 +188,7 @@ func TestCapacity(t *testing.T) {
 	if *capacityBlobs == 0 {
 		t.Skip("set -capacity-blobs to run this measurement")
 	}
-	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4096, Max: 4096}))
+	testutil.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4096, Max: 4096}))
 	config := localcluster.Config{
 		Executable: clustertest.BuildExecutable(t), Directory: cmp.Or(*capacityDirectory, t.TempDir()), Chains: 1, RegistryNodes: 1,
 		ServerArguments: []string{"--scrub-rate", "0"},
@@ -213,7 +214,7 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 	store := newClient(t, processes)
 	defer store.Close()
 	history, err := store.Epochs(t.Context(), 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var logs []cluster.EpochID
 	for _, projection := range history {
 		if projection.Reason == "generated" && len(logs) < archiveEpochs {
@@ -222,15 +223,15 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 	}
 	server := processes.Nodes()[tailIndex]
 	appendTinyBlobs(t, store, openBlobs)
-	requireNoError(t, processes.Kill(server.Name))
+	testutil.RequireNoError(t, processes.Kill(server.Name))
 	appendTinyBlobs(t, store, missedBlobs)
 	evictFiles(t, server.DataDirectories[0])
 
 	start := time.Now()
-	requireNoError(t, processes.Restart(server.Name))
-	waitUntil(t, "the server answers", func() error {
+	testutil.RequireNoError(t, processes.Restart(server.Name))
+	testutil.WaitUntil(t, "the server answers", func() error {
 		prober, err := client.New(processes.ClientConfig())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		defer prober.Close()
 		if _, err = prober.Direct(server.Address, 1).FileSize(t.Context(), formatArchiveFile(logs[0], 0)); !errors.Is(err, client.ErrWrongEpoch) {
 			return fmt.Errorf("error = %w, expected wrong_epoch", err)
@@ -238,13 +239,13 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 		return nil
 	})
 	answerTime := time.Since(start)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testutil.WaitTimeout)
 	defer cancel()
-	requireNoError(t, processes.WaitUntilHealthy(ctx))
+	testutil.RequireNoError(t, processes.WaitUntilHealthy(ctx))
 	report := fmt.Sprintf("answer=%v rejoin=%v", answerTime.Round(time.Millisecond), time.Since(start).Round(10*time.Millisecond))
 
 	history, err = store.Epochs(t.Context(), 0)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	latest, pid := history[len(history)-1], processes.Nodes()[tailIndex].PID
 	if latest.Tail().Name != server.Name {
 		t.Fatalf("tail = %s, expected %s", latest.Tail().Name, server.Name)
@@ -267,7 +268,7 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 	for range pageCount {
 		fileCount := 0
 		for _, err := range store.ListFiles(t.Context(), fmt.Sprintf("instrument-%04d", rand.IntN(filesPerEpoch))) {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			fileCount++
 		}
 		if fileCount != archiveEpochs {

@@ -23,6 +23,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-2.zip")
@@ -51,22 +52,22 @@ const archivePrefix = "archive"
 func readContent(t *testing.T, store *client.Client) content {
 	found := content{Chunks: map[string][]client.Chunk{}, ObjectData: map[string][]byte{}}
 	for file, err := range store.ListFiles(t.Context(), archivePrefix) {
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		found.Files = append(found.Files, file)
 		for chunk, err := range store.ListChunks(t.Context(), file.Name) {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			data, err := store.Read(t.Context(), file.Name, chunk.Offset, chunk.Length)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			found.Chunks[file.Name] = append(found.Chunks[file.Name], chunk)
 			found.Blobs = append(found.Blobs, client.Blob{File: file.Name, Offset: chunk.Offset, Data: data})
 		}
 	}
 	for object, err := range store.ListObjects(t.Context(), "") {
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		reader, err := store.OpenObject(t.Context(), object.Name)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		var data bytes.Buffer
-		requireNoError(t, reader.WriteRange(t.Context(), &data, 0, object.Size))
+		testutil.RequireNoError(t, reader.WriteRange(t.Context(), &data, 0, object.Size))
 		found.Objects, found.ObjectData[object.Name] = append(found.Objects, object), data.Bytes()
 	}
 	return found
@@ -74,7 +75,7 @@ func readContent(t *testing.T, store *client.Client) content {
 
 func appendKeyed(t *testing.T, store *client.Client, key string) client.Receipt {
 	receipt, err := store.Append(t.Context(), archivePrefix, []byte(key), client.WithIdempotencyKey(key))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return receipt
 }
 
@@ -101,9 +102,9 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 				}
 			}
 			_, err := store.Write(t.Context(), expected.Reservation.File, expected.Reservation.Offset+1, []byte{1})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			results, err := store.Verify(t.Context(), func(client.VerifyResult) {})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			for _, result := range results {
 				if !result.Done || result.DamagedBytes > 0 {
 					t.Errorf("verification = %+v, expected no damage", result)
@@ -111,7 +112,7 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 			}
 			// A rebuild or a repair would hide that a file is no longer understood.
 			status, err := store.Status(t.Context())
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			for _, server := range status.Servers {
 				output, err := os.ReadFile(processes.LogPath(server.Name))
 				if err != nil || bytes.Contains(output, []byte("rebuilding")) || server.Counters.RepairedBytes > 0 {
@@ -126,12 +127,12 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 func extractArchive(t *testing.T, path string) (directory string, description archiveDescription) {
 	directory = t.TempDir()
 	archive, err := zip.OpenReader(path)
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
-	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &description)))
+	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(encoded, &description)))
 	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": 2, "disks": 1, "registry_nodes": 1}`, description.ClusterID)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
 
 	// A stored map has the ports of the original cluster, so it is only decoded.
 	for _, disk := range listFiles(t, directory, "server-*/disk-0") {
@@ -139,9 +140,9 @@ func extractArchive(t *testing.T, path string) (directory string, description ar
 			ClusterID: description.ClusterID, ServerName: filepath.Base(filepath.Dir(disk)), Directories: []string{disk},
 			Runtime: platform.System{}, FileSystem: filesystem.OS{}, ReserveBytes: 1 << 20,
 		})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = cluster.DecodeMap(store.LoadClusterMap())
-		requireNoError(t, errors.Join(err, store.Close(), os.Remove(filepath.Join(disk, "cluster-map"))))
+		testutil.RequireNoError(t, errors.Join(err, store.Close(), os.Remove(filepath.Join(disk, "cluster-map"))))
 	}
 	return directory, description
 }
@@ -157,8 +158,8 @@ func TestWriteArchive(t *testing.T) {
 	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
 	// In the second round chain 0 is full, so it stores redirects for its keys.
 	for round, arguments := range [][]string{nil, {"--reserve", "1PB"}, nil} {
-		requireNoError(t, errors.Join(processes.Restart("server-0", arguments...), processes.Restart("server-3")))
-		requireNoError(t, processes.WaitUntilHealthy(ctx))
+		testutil.RequireNoError(t, errors.Join(processes.Restart("server-0", arguments...), processes.Restart("server-3")))
+		testutil.RequireNoError(t, processes.WaitUntilHealthy(ctx))
 		var redirectCount int
 		for number := range 5 {
 			key := fmt.Sprintf("key-%d-%d", round, number)
@@ -176,19 +177,19 @@ func TestWriteArchive(t *testing.T) {
 			continue
 		}
 		_, err := store.PutObject(ctx, fmt.Sprintf("runs/%d/résumé.txt", round), bytes.NewReader([]byte("a small object")))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = store.Append(ctx, archivePrefix+"/plain", []byte("a blob without a key"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		description.Reservation, err = store.Reserve(ctx, archivePrefix, 100)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = store.Write(ctx, description.Reservation.File, description.Reservation.Offset, []byte{7})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if round == 0 {
 			// Both are larger than one checksum block.
 			_, err = store.Append(ctx, archivePrefix, generateBlob(1)[:66_000])
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			_, err = store.PutObject(ctx, "large", bytes.NewReader(generateBlob(2)[:66_000]))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	}
 	description.Content = readContent(t, store)
@@ -199,13 +200,13 @@ func TestWriteArchive(t *testing.T) {
 func writeArchive(t *testing.T, directory string, description archiveDescription) {
 	for _, pattern := range []string{"logs", "registry-*", "*.json", "*lock*", "server-*/disk-0/ballast"} {
 		for _, path := range listFiles(t, directory, pattern) {
-			requireNoError(t, os.RemoveAll(path))
+			testutil.RequireNoError(t, os.RemoveAll(path))
 		}
 	}
 	encoded, err := json.Marshal(description)
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "expected.json"), encoded, 0o600)))
+	testutil.RequireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(directory, "expected.json"), encoded, 0o600)))
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
-	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close()))
-	requireNoError(t, os.WriteFile(*archivePath, data.Bytes(), 0o600))
+	testutil.RequireNoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close()))
+	testutil.RequireNoError(t, os.WriteFile(*archivePath, data.Bytes(), 0o600))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // fixture is a cluster in which the first servers have small filesystems.
@@ -42,7 +43,7 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 	for number := 0; f.prefix == ""; number++ {
 		prefix := fmt.Sprint("prefix-", number)
 		receipt, err := f.store.Append(t.Context(), prefix, []byte(prefix), client.Pinned())
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if name, _ := protocol.ParseFileName(receipt.File); name.Chain == 0 {
 			f.prefix = prefix
 		}
@@ -63,7 +64,7 @@ func (f *fixture) appendBlob() error {
 func (f *fixture) appendBlobs(blobCount int) {
 	f.t.Helper()
 	for range blobCount {
-		requireNoError(f.t, f.appendBlob())
+		testutil.RequireNoError(f.t, f.appendBlob())
 	}
 }
 
@@ -79,16 +80,16 @@ func (f *fixture) checkBlobs() {
 // checkHealthy also fails if a server has exited.
 func (f *fixture) checkHealthy() {
 	f.t.Helper()
-	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(f.t.Context(), testutil.WaitTimeout)
 	defer cancel()
-	requireNoError(f.t, f.WaitUntilHealthy(ctx))
+	testutil.RequireNoError(f.t, f.WaitUntilHealthy(ctx))
 	f.checkBlobs()
 }
 
 // fillDisk takes the last byte of a mount, and then the space of its ballast.
 func (f *fixture) fillDisk(mount string) (release func()) {
 	releaseFirst := consumeSpace(f.t, mount, 0)
-	waitUntil(f.t, "the ballast is deleted", func() error {
+	testutil.WaitUntil(f.t, "the ballast is deleted", func() error {
 		if _, err := os.Stat(filepath.Join(mount, "ballast")); err == nil {
 			return errors.New("ballast exists")
 		}
@@ -100,7 +101,7 @@ func (f *fixture) fillDisk(mount string) (release func()) {
 
 func (f *fixture) restartChain() {
 	for _, server := range f.Nodes()[:cluster.ReplicaCount] {
-		requireNoError(f.t, f.Restart(server.Name))
+		testutil.RequireNoError(f.t, f.Restart(server.Name))
 	}
 }
 
@@ -138,7 +139,7 @@ func TestChainOnFullDisks(t *testing.T) {
 		}
 		f.checkAppendsMoveOrAreRefused()
 		f.checkBlobs()
-		requireNoError(t, f.Restart("server-0"))
+		testutil.RequireNoError(t, f.Restart("server-0"))
 		f.checkHealthy()
 
 		t.Log("Another program takes the last byte, and again whenever a server frees some.")
@@ -147,10 +148,10 @@ func TestChainOnFullDisks(t *testing.T) {
 		}
 		f.checkAppendsMoveOrAreRefused()
 		f.checkBlobs()
-		requireNoError(t, f.Kill("server-2"))
+		testutil.RequireNoError(t, f.Kill("server-2"))
 		f.checkBlobs()
 		for number, mount := range f.mounts {
-			requireNoError(t, f.Kill(f.Nodes()[number].Name))
+			testutil.RequireNoError(t, f.Kill(f.Nodes()[number].Name))
 			releases = append(releases, consumeSpace(t, mount, 0))
 		}
 		f.restartChain()
@@ -162,10 +163,10 @@ func TestChainOnFullDisks(t *testing.T) {
 			release()
 		}
 		f.checkHealthy()
-		waitUntil(t, "the chain takes appends", f.appendBlob)
+		testutil.WaitUntil(t, "the chain takes appends", f.appendBlob)
 		f.appendBlobs(20)
 		for _, mount := range f.mounts {
-			waitUntil(t, "the ballast is recreated", func() error {
+			testutil.WaitUntil(t, "the ballast is recreated", func() error {
 				_, err := os.Stat(filepath.Join(mount, "ballast"))
 				return err
 			})
@@ -192,13 +193,13 @@ func TestServerOutlivesTheDiskOfItsCatalog(t *testing.T) {
 				waitForLogMessage(t, f.Cluster, "server-0", "rebuilding the catalog")
 				f.checkHealthy()
 				history, err := f.store.Epochs(t.Context(), 0)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				for _, projection := range history[1:] {
 					t.Logf("epoch %d: %s", projection.Epoch, projection.Reason)
 				}
 
 				// The restarted server becomes the tail, so it serves the reads.
-				requireNoError(t, f.Restart("server-0"))
+				testutil.RequireNoError(t, f.Restart("server-0"))
 				f.appendBlobs(10)
 				f.checkHealthy()
 				if catalogs := listFiles(t, f.mounts[1-catalogDisk], "catalog-*"); len(catalogs) != 1 {

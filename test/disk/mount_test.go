@@ -10,13 +10,15 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // mountFileSystem mounts a new filesystem of less than 300 MB at directory.
 // It skips the test without the privilege or the tools.
 func mountFileSystem(t *testing.T, kind, directory string) {
 	t.Helper()
-	requireNoError(t, os.MkdirAll(directory, 0o700))
+	testutil.RequireNoError(t, os.MkdirAll(directory, 0o700))
 	image := filepath.Join(t.TempDir(), "image")
 	commands := map[string][][]string{
 		"tmpfs": {{"mount", "-t", "tmpfs", "-o", "size=96m", "tmpfs", directory}},
@@ -28,7 +30,7 @@ func mountFileSystem(t *testing.T, kind, directory string) {
 			t.Skipf("cannot mount %s: %q: %v: %s", kind, command, err, output)
 		}
 	}
-	t.Cleanup(func() { requireNoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 }
 
 // consumeSpace takes all but remainingBytes of the filesystem at directory, until release is called.
@@ -38,21 +40,21 @@ func consumeSpace(t *testing.T, directory string, remainingBytes int64) (release
 	if errors.Is(err, unix.ENOSPC) && remainingBytes == 0 {
 		return func() {} // XFS needs free space even for an empty file.
 	}
-	requireNoError(t, err)
-	release = func() { requireNoError(t, file.Truncate(0)) }
+	testutil.RequireNoError(t, err)
+	release = func() { testutil.RequireNoError(t, file.Truncate(0)) }
 	t.Cleanup(func() { file.Close() })
-	requireNoError(t, os.Remove(file.Name()))
+	testutil.RequireNoError(t, os.Remove(file.Name()))
 	var status unix.Statfs_t
-	requireNoError(t, unix.Statfs(directory, &status))
+	testutil.RequireNoError(t, unix.Statfs(directory, &status))
 	if remainingBytes > 0 {
-		requireNoError(t, unix.Fallocate(int(file.Fd()), 0, 0, int64(status.Bavail)*status.Bsize-remainingBytes))
+		testutil.RequireNoError(t, unix.Fallocate(int(file.Fd()), 0, 0, int64(status.Bavail)*status.Bsize-remainingBytes))
 		return release
 	}
 	for sizeBytes := 1 << 20; sizeBytes > 0; {
 		if _, err := file.Write(make([]byte, sizeBytes)); errors.Is(err, unix.ENOSPC) {
 			sizeBytes /= 16
 		} else {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	}
 	return release
@@ -63,12 +65,12 @@ func failFileSystem(t *testing.T, directory string) {
 	t.Helper()
 	const shutdownRequest, withoutLogFlush = 0x8004587d, 2
 	var mount, parent unix.Stat_t
-	requireNoError(t, errors.Join(unix.Stat(directory, &mount), unix.Stat(filepath.Dir(directory), &parent)))
+	testutil.RequireNoError(t, errors.Join(unix.Stat(directory, &mount), unix.Stat(filepath.Dir(directory), &parent)))
 	if mount.Dev == parent.Dev {
 		t.Fatalf("%s is not a mount point", directory)
 	}
 	file, err := os.Open(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer file.Close()
-	requireNoError(t, unix.IoctlSetPointerInt(int(file.Fd()), shutdownRequest, withoutLogFlush))
+	testutil.RequireNoError(t, unix.IoctlSetPointerInt(int(file.Fd()), shutdownRequest, withoutLogFlush))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var registryNames = []string{"registry-0", "registry-1", "registry-2"}
@@ -21,7 +22,7 @@ var registryNames = []string{"registry-0", "registry-1", "registry-2"}
 func openClient(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
 	store, err := client.New(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -32,7 +33,7 @@ func checkAppendAndRead(t *testing.T, store *client.Client) client.Receipt {
 	ctx, cancel := context.WithTimeout(t.Context(), history.RecoveryTimeout)
 	defer cancel()
 	receipt, err := store.Append(ctx, "probe", []byte("probe"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	checkRead(t, store, receipt)
 	return receipt
 }
@@ -86,30 +87,30 @@ func runUnderLoad(t *testing.T, config localcluster.Config, injectFaults func(*l
 
 	stopLoad()
 	group.Wait()
-	requireNoError(t, workload.ReadBack(t.Context(), c.recorder.Wrap("reader", c.store)))
+	testutil.RequireNoError(t, workload.ReadBack(t.Context(), c.recorder.Wrap("reader", c.store)))
 	report := history.Check(operations, 0)
-	requireNoError(t, report.Err())
+	testutil.RequireNoError(t, report.Err())
 	t.Logf("outcomes: %v", report.Outcomes)
 }
 
 func (c *loadedCluster) waitUntilHealthy() {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testutil.WaitTimeout)
 	defer cancel()
-	requireNoError(c.t, c.WaitUntilHealthy(ctx))
+	testutil.RequireNoError(c.t, c.WaitUntilHealthy(ctx))
 }
 
 func (c *loadedCluster) killNodes(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		requireNoError(c.t, c.Kill(name))
+		testutil.RequireNoError(c.t, c.Kill(name))
 	}
 }
 
 func (c *loadedCluster) restartNodes(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		requireNoError(c.t, c.Restart(name))
+		testutil.RequireNoError(c.t, c.Restart(name))
 	}
 }
 
@@ -126,7 +127,7 @@ func (c *loadedCluster) findDirectory(name string) string {
 func (c *loadedCluster) fetchEpoch() uint64 {
 	c.t.Helper()
 	status, err := c.store.Status(c.t.Context())
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.recorder.RecordEpoch(0, status.Chains[0].Epoch)
 	return status.Chains[0].Epoch
 }
@@ -140,9 +141,9 @@ func (c *loadedCluster) changeEpoch(serverName string) {
 	checkAppendAndRead(c.t, c.store)
 	c.waitUntilHealthy()
 	projections, err := c.store.Epochs(c.t.Context(), 0)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	entries, err := c.registry.Read(registry.ChainStream(0), 0, len(projections), callTimeout)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	if len(entries) != len(projections) || c.fetchEpoch() <= previous {
 		c.t.Fatalf("registry has %d epochs and servers %d, expected the same number above %d", len(entries), len(projections), previous)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // clusterFile spells out the fields of cluster.json that users rely on.
@@ -39,8 +40,8 @@ func startDev(t *testing.T, directory string, arguments ...string) (dev *exec.Cm
 	dev = startCommand(t, append([]string{clustertest.BuildExecutable(t), "dev", "--dir", directory}, arguments...), logPath)
 	waitForLog(t, logPath, "is ready")
 	content, err := os.ReadFile(filepath.Join(directory, "cluster.json"))
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(content, &file))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, json.Unmarshal(content, &file))
 	return dev, file
 }
 
@@ -64,10 +65,10 @@ func checkExited(pid int) error {
 
 func stopDev(t *testing.T, dev *exec.Cmd, file clusterFile, signal syscall.Signal) {
 	t.Helper()
-	requireNoError(t, dev.Process.Signal(signal))
-	requireNoError(t, dev.Wait())
+	testutil.RequireNoError(t, dev.Process.Signal(signal))
+	testutil.RequireNoError(t, dev.Wait())
 	for _, node := range file.Nodes {
-		requireNoError(t, checkExited(node.PID))
+		testutil.RequireNoError(t, checkExited(node.PID))
 	}
 }
 
@@ -105,12 +106,12 @@ func TestDevNodesRestartByCommand(t *testing.T) {
 	restartedPIDs := map[int]int{}
 	for _, index := range []int{0, 3} {
 		node := file.Nodes[index]
-		requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
-		waitUntil(t, func() error { return checkExited(node.PID) })
+		testutil.RequireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		testutil.WaitUntil(t, "the node has exited", func() error { return checkExited(node.PID) })
 		emptyDirectory(t, node.DataDirectories[0])
 		restartedPIDs[index] = startCommand(t, node.Command, filepath.Join(directory, "logs", node.Name+".log")).Process.Pid
 	}
-	waitUntil(t, func() error {
+	testutil.WaitUntil(t, "both nodes have rejoined", func() error {
 		status, err := store.Status(t.Context())
 		if err == nil && (!status.Chains[0].Writable || len(status.Chains[0].Members) != 3 || len(status.Registry) != 3 || status.Registry[0].Role != "voter") {
 			return fmt.Errorf("status = %+v, %+v", status.Chains, status.Registry)
@@ -133,9 +134,9 @@ func TestDevNodesRestartByCommand(t *testing.T) {
 func TestKilledDevLeavesNoProcess(t *testing.T) {
 	t.Parallel()
 	dev, file := startDev(t, newLoggedDirectory(t), "--base-port", strconv.Itoa(reservePorts(t, 14)), "--chains", "1", "--spares", "1", "--secure")
-	requireNoError(t, syscall.Kill(file.Nodes[0].PID, syscall.SIGSTOP))
+	testutil.RequireNoError(t, syscall.Kill(file.Nodes[0].PID, syscall.SIGSTOP))
 	killCommand(dev)
-	waitUntil(t, func() (err error) {
+	testutil.WaitUntil(t, "every node has exited", func() (err error) {
 		for _, node := range file.Nodes {
 			err = errors.Join(err, checkExited(node.PID))
 		}
@@ -147,7 +148,7 @@ func TestDevRefusesInvalidStart(t *testing.T) {
 	t.Parallel()
 	directory, basePort := t.TempDir(), reservePorts(t, 18)
 	listener, err := net.Listen("tcp", formatAddress(basePort+3))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	arguments := []string{"--dir", directory, "--base-port", strconv.Itoa(basePort)}
 	checkDevFails(t, formatAddress(basePort+3)+": bind: address already in use", arguments...)

@@ -22,15 +22,16 @@ import (
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func issueCredentials(t *testing.T, directory, clusterID string) *security.Credentials {
 	t.Helper()
 	authority, err := security.CreateAuthority(t.TempDir(), clusterID)
-	requireNoError(t, err)
-	requireNoError(t, authority.IssueNode(directory, "node", []string{"127.0.0.1"}, security.KindRegistry))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, authority.IssueNode(directory, "node", []string{"127.0.0.1"}, security.KindRegistry))
 	credentials, err := security.LoadCredentials(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return credentials
 }
 
@@ -47,7 +48,7 @@ func startStockEtcd(t *testing.T, basePort int, credentials *security.Credential
 		CertFile: credentials.CertificateFile(), KeyFile: credentials.KeyFile(), TrustedCAFile: credentials.CAFile(), ClientCertAuth: true,
 	}
 	etcd, err := embed.StartEtcd(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(etcd.Close)
 	<-etcd.Server.ReadyNotify()
 	return v3client.New(etcd.Server)
@@ -59,11 +60,11 @@ func TestServersUseExistingEtcd(t *testing.T) {
 	credentials := issueCredentials(t, filepath.Join(directory, "etcd"), "etcd")
 	etcd := startStockEtcd(t, basePort, credentials)
 	_, err := etcd.Put(t.Context(), "/other/key", "other value")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	// The file has a byte order mark, CRLF line ends and relative paths.
 	configPath := filepath.Join(directory, "server.toml")
-	requireNoError(t, os.WriteFile(configPath, []byte("\ufeff"+strings.ReplaceAll(fmt.Sprintf(`
+	testutil.RequireNoError(t, os.WriteFile(configPath, []byte("\ufeff"+strings.ReplaceAll(fmt.Sprintf(`
 cluster-id = "external"
 name = "overridden"
 registry = ["https://%s"]
@@ -87,10 +88,10 @@ reserve = "8MiB"
 	}
 	registry := openRegistry(t, etcdregistry.Config{ClusterID: "external", Endpoints: []string{formatAddress(basePort)}, TLS: credentials.ClientTLS()})
 	_, err = registry.Initialize(cluster.NewMap("external", [][]cluster.Server{servers}), callTimeout)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	store := openClient(t, client.Config{Endpoints: []string{servers[2].Address}})
-	waitUntil(t, func() error {
+	testutil.WaitUntil(t, "an append has 3 copies", func() error {
 		receipt, err := store.Append(context.Background(), "probe", []byte("probe"))
 		if err == nil && receipt.Copies != 3 {
 			return fmt.Errorf("receipt has %d copies", receipt.Copies)
@@ -103,7 +104,7 @@ reserve = "8MiB"
 	checkRead(t, store, receipt)
 
 	response, err := etcd.Get(t.Context(), "/", clientv3.WithPrefix())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, pair := range response.Kvs {
 		if key := string(pair.Key); !strings.HasPrefix(key, "/chainstore/v1/external/") && (key != "/other/key" || pair.Version != 1) {
 			t.Errorf("key %q was written outside the cluster's prefix", key)

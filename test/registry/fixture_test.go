@@ -16,36 +16,18 @@ import (
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 const (
-	waitTimeout = 45 * time.Second
 	callTimeout = 15 * time.Second
 	testStream  = "test"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, check func() error) {
-	t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
-
 func reservePorts(t *testing.T, count int) (basePort int) {
 	t.Helper()
 	ports, err := localcluster.ReservePorts(count)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	return ports.Base
 }
@@ -55,13 +37,13 @@ func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 // startCommand starts a process that appends to logPath and ends with the test.
 func startCommand(t *testing.T, arguments []string, logPath string) *exec.Cmd {
 	t.Helper()
-	requireNoError(t, os.MkdirAll(filepath.Dir(logPath), 0o700))
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(logPath), 0o700))
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	requireNoError(t, command.Start())
+	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { killCommand(command) })
 	return command
 }
@@ -85,7 +67,7 @@ func newLoggedDirectory(t *testing.T) string {
 
 func waitForLog(t *testing.T, path, expected string) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testutil.WaitUntil(t, "the message is logged", func() error {
 		if content, _ := os.ReadFile(path); !strings.Contains(string(content), expected) {
 			return fmt.Errorf("%s does not contain %q", path, expected)
 		}
@@ -95,8 +77,8 @@ func waitForLog(t *testing.T, path, expected string) {
 
 func emptyDirectory(t *testing.T, directory string) {
 	t.Helper()
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.Mkdir(directory, 0o700))
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 }
 
 // saveDirectory copies the directory of a stopped node, and returns the function that restores the copy.
@@ -104,25 +86,25 @@ func saveDirectory(t *testing.T, directory string) (restore func()) {
 	t.Helper()
 	saved := filepath.Join(t.TempDir(), "saved")
 	// cp keeps etcd's preallocated log files sparse.
-	requireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, saved).Run())
+	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, saved).Run())
 	return func() {
 		t.Helper()
-		requireNoError(t, os.RemoveAll(directory))
-		requireNoError(t, os.Rename(saved, directory))
+		testutil.RequireNoError(t, os.RemoveAll(directory))
+		testutil.RequireNoError(t, os.Rename(saved, directory))
 	}
 }
 
 func openRegistry(t *testing.T, config etcdregistry.Config) *etcdregistry.Client {
 	t.Helper()
 	client, err := etcdregistry.New(config)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
 }
 
 func waitForVoters(t *testing.T, client *etcdregistry.Client) {
 	t.Helper()
-	waitUntil(t, func() error {
+	testutil.WaitUntil(t, "every node is a voter", func() error {
 		for _, node := range client.ListNodes(time.Second) {
 			if node.Role != "voter" {
 				return fmt.Errorf("%s is %s", node.Name, node.Role)
@@ -212,7 +194,7 @@ func (g *nodeGroup) kill(indexes ...int) {
 
 func (g *nodeGroup) signal(index int, signal syscall.Signal) {
 	g.t.Helper()
-	requireNoError(g.t, g.processes[index].Process.Signal(signal))
+	testutil.RequireNoError(g.t, g.processes[index].Process.Signal(signal))
 }
 
 func formatEntry(number uint64) registry.Entry {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 var startModePattern = regexp.MustCompile(`msg="etcd started" .*mode=(\w+)`)
@@ -19,7 +21,7 @@ var startModePattern = regexp.MustCompile(`msg="etcd started" .*mode=(\w+)`)
 func (g *nodeGroup) checkLastStartMode(index int, expected string) {
 	g.t.Helper()
 	content, err := os.ReadFile(g.formatLogPath(index))
-	requireNoError(g.t, err)
+	testutil.RequireNoError(g.t, err)
 	matches := startModePattern.FindAllStringSubmatch(string(content), -1)
 	if actual := matches[len(matches)-1][1]; actual != expected {
 		g.t.Fatalf("node %d started in mode %s, expected %s", index, actual, expected)
@@ -178,7 +180,7 @@ func TestOverlappingRestartsLoseNoEntry(t *testing.T) {
 				time.Sleep(time.Duration(random.IntN(1+random.IntN(1200))) * time.Millisecond)
 			}
 			close(stop)
-			requireNoError(t, <-result)
+			testutil.RequireNoError(t, <-result)
 			g.checkEntries()
 		})
 	}
@@ -193,7 +195,7 @@ func (g *nodeGroup) appendUntil(stop <-chan struct{}) error {
 		case <-time.After(5 * time.Millisecond):
 		}
 		g.entryCount++
-		if _, err := g.client.Append(testStream, formatEntry(g.entryCount), waitTimeout); err != nil {
+		if _, err := g.client.Append(testStream, formatEntry(g.entryCount), testutil.WaitTimeout); err != nil {
 			return err
 		}
 	}
@@ -204,7 +206,7 @@ func TestTerminatedNodeExitsCleanly(t *testing.T) {
 	g := startNodeGroup(t, 3)
 	for index := range 3 {
 		g.signal(index, syscall.SIGTERM)
-		requireNoError(t, g.processes[index].Wait())
+		testutil.RequireNoError(t, g.processes[index].Wait())
 	}
 	g.start(0, 1, 2)
 	g.checkEntries()

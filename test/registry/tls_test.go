@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 func requestVersion(address string, tlsConfig *tls.Config) (statusCode int, err error) {
@@ -27,7 +28,7 @@ func TestEveryRegistryListenerRequiresMemberCertificate(t *testing.T) {
 	foreign.RootCAs = local.ClientConfig().TLS.RootCAs
 	checkListener := func(address string, expectedStatus int) {
 		t.Helper()
-		waitUntil(t, func() error {
+		testutil.WaitUntil(t, "the listener answers a member", func() error {
 			if actual, err := requestVersion(address, local.RegistryConfig().TLS); actual != expectedStatus {
 				return fmt.Errorf("%s answered a member with status %d, error %w; expected %d", address, actual, err, expectedStatus)
 			}
@@ -45,8 +46,8 @@ func TestEveryRegistryListenerRequiresMemberCertificate(t *testing.T) {
 
 	// Without the others, the node answers probes and does not start etcd.
 	for _, name := range registryNames {
-		requireNoError(t, local.Kill(name))
+		testutil.RequireNoError(t, local.Kill(name))
 	}
-	requireNoError(t, local.Restart(node.Name))
+	testutil.RequireNoError(t, local.Restart(node.Name))
 	checkListener(node.PeerAddress, http.StatusServiceUnavailable)
 }

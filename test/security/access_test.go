@@ -29,12 +29,11 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 const requestTimeout = 30 * time.Second
-
-var check = deploymenttest.Check
 
 // class is a group of requests with the same callers. The tests state it
 // independently of package access.
@@ -84,28 +83,28 @@ func createToken(t *testing.T, c *deploymenttest.Cluster, fileName string, argum
 	t.Helper()
 	c.Run(append([]string{"admin", "token", "create", fileName}, arguments...)...)
 	token, err := security.ReadTokenFile(c.JoinPath(fileName))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return token
 }
 
 func loadNodeTLS(t *testing.T, directory string) *tls.Config {
 	t.Helper()
 	credentials, err := security.LoadCredentials(directory)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	return credentials.ClientTLS()
 }
 
 func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 	anonymous, err := security.LoadClientTLS(c.CAFile())
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	// The other cluster even has the same ID and node names.
 	other, err := security.CreateAuthority(c.JoinPath("other"), c.Inventory.ClusterID)
-	check(t, err)
-	check(t, other.IssueNode(c.JoinPath("other-node"), "h0-s0", []string{"127.0.0.1"}, security.KindServer))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, other.IssueNode(c.JoinPath("other-node"), "h0-s0", []string{"127.0.0.1"}, security.KindServer))
 	otherTLS := loadNodeTLS(t, c.JoinPath("other-node"))
 	otherTLS.RootCAs = anonymous.RootCAs
 	otherToken, _, err := other.IssueToken("admin", "", 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	adminToken, revokedToken := createToken(t, c, "admin", "--role=admin"), createToken(t, c, "revoked", "--role=admin")
 	c.Run("admin", "token", "revoke", "revoked")
 
@@ -202,11 +201,11 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 // listFrameTypes reads the declarations, so that a new type cannot go untested.
 func listFrameTypes(t *testing.T) (frameTypes []protocol.Type) {
 	file, err := parser.ParseFile(token.NewFileSet(), "../../internal/protocol/types.go", nil, 0)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for node := range ast.Preorder(file) {
 		if literal, isLiteral := node.(*ast.BasicLit); isLiteral {
 			number, err := strconv.ParseUint(literal.Value, 0, 8)
-			check(t, err)
+			testutil.RequireNoError(t, err)
 			frameTypes = append(frameTypes, protocol.Type(number))
 		}
 	}
@@ -305,7 +304,7 @@ func (c caller) sendHTTP(t *testing.T, client *http.Client, method, address, pat
 		body = strings.NewReader("x")
 	}
 	request, err := http.NewRequestWithContext(t.Context(), method, scheme+address+path, body)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -353,7 +352,7 @@ func checkRegistryListeners(t *testing.T, c caller, clusterID string, clientPort
 		}
 	}
 	store, err := etcdregistry.New(etcdregistry.Config{Endpoints: []string{fmt.Sprint("127.0.0.1:", clientPort)}, ClusterID: clusterID, TLS: c.tls})
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	// A refused call retries until its timeout.
 	timeout := 200 * time.Millisecond
@@ -373,11 +372,11 @@ func TestEveryListenerRefusesEveryUnauthorizedRequest(t *testing.T) {
 	files := map[string]string{}
 	for _, prefix := range []string{"lab1", "lab10", "lab", "lab2/lab1"} {
 		receipt, err := c.Client.Append(t.Context(), prefix, []byte("data"))
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		files[prefix] = receipt.File
 	}
 	file, err := protocol.ParseFileName(files["lab1"])
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	for _, caller := range buildCallers(t, c) {
 		t.Run(caller.name, func(t *testing.T) {
 			for _, server := range c.Inventory.Servers {

@@ -21,13 +21,14 @@ import (
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // findSecrets returns a distinctive part of each token and private key, by path.
 func findSecrets(t *testing.T, c *deploymenttest.Cluster) map[string]string {
 	t.Helper()
 	secrets := map[string]string{}
-	check(t, filepath.WalkDir(c.JoinPath(), func(path string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, filepath.WalkDir(c.JoinPath(), func(path string, entry fs.DirEntry, err error) error {
 		if name := filepath.Base(path); entry.IsDir() && slices.Contains([]string{"disk1", "registry", "logs"}, name) {
 			return filepath.SkipDir
 		}
@@ -48,11 +49,11 @@ func findSecrets(t *testing.T, c *deploymenttest.Cluster) map[string]string {
 func expectNoSecretInLogs(t *testing.T, c *deploymenttest.Cluster) {
 	t.Helper()
 	logs, err := filepath.Glob(c.JoinPath("logs", "*.log"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	secrets := findSecrets(t, c)
 	for _, path := range logs {
 		content, err := os.ReadFile(path)
-		check(t, err)
+		testutil.RequireNoError(t, err)
 		for secretPath, secret := range secrets {
 			if strings.Contains(string(content), secret) {
 				t.Errorf("%s contains the secret of %s", path, secretPath)
@@ -73,16 +74,16 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 	// Both tokens end while their connections are open.
 	revoked := c.NewClient(c.JoinPath("revoked"))
 	_, err := revoked.Append(t.Context(), "lab1/run", []byte("data"))
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	var expiring *client.Client
 	for lifetime := time.Second; expiring == nil || errors.Is(err, client.ErrUnauthenticated); lifetime *= 2 {
 		// A slow machine may need a longer lifetime for the first append.
-		check(t, os.RemoveAll(c.JoinPath("expiring")))
+		testutil.RequireNoError(t, os.RemoveAll(c.JoinPath("expiring")))
 		createToken(t, c, "expiring", "--role=append", "--lifetime", lifetime.String())
 		expiring = c.NewClient(c.JoinPath("expiring"))
 		_, err = expiring.Append(t.Context(), "lab1/run", []byte("data"))
 	}
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	tokens := strings.Split(c.Run("admin", "token", "list"), "\n")
 	c.ExpectFailure("permission denied", "admin", "token", "revoke", strings.Fields(tokens[0])[0], "--token-file", "revoked")
 	c.Run("admin", "token", "revoke", strings.Fields(tokens[1])[0])
@@ -108,7 +109,7 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 		}
 		for path, expected := range expectedModes {
 			info, err := os.Stat(path)
-			if check(t, err); info.Mode().Perm() != expected {
+			if testutil.RequireNoError(t, err); info.Mode().Perm() != expected {
 				t.Errorf("mode of %s = %04o, expected %04o", path, info.Mode().Perm(), expected)
 			}
 		}
@@ -120,7 +121,7 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 func fetchExpiry(t *testing.T, config *tls.Config, port int) time.Time {
 	t.Helper()
 	conn, err := tls.Dial("tcp", fmt.Sprint("127.0.0.1:", port), config)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer conn.Close()
 	return conn.ConnectionState().PeerCertificates[0].NotAfter
 }
@@ -141,7 +142,7 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	server := c.FindNode("h0-s0")
 	path := filepath.Join(c.Directory.NodeDirectory(server), security.NodeFileName)
 	oldPair, err := os.ReadFile(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	renewAndWait := func(lifetime time.Duration) {
 		start := time.Now()
 		c.Run("admin", "renew-certificates", "--lifetime", lifetime.String())
@@ -161,10 +162,10 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	// A server keeps its key pair while the file has a certificate without its key.
 	expected := fetchExpiry(t, config, server.Port)
 	newPair, err := os.ReadFile(path)
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	oldCertificate, _ := pem.Decode(oldPair)
 	_, newKey := pem.Decode(newPair)
-	check(t, os.WriteFile(path, append(pem.EncodeToMemory(oldCertificate), newKey...), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, append(pem.EncodeToMemory(oldCertificate), newKey...), 0o600))
 	c.WaitUntil(func() error {
 		if actual := fetchExpiry(t, config, server.Port); !actual.Equal(expected) {
 			t.Fatalf("expiry = %s, expected %s", actual, expected)
@@ -192,7 +193,7 @@ func TestNothingListensBeyondLoopbackWithoutCredentials(t *testing.T) {
 	// This test holds the port, so a process that tried to bind it would report
 	// that instead, and none can ever listen on the wildcard address.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	loopback := listener.Addr().String()
 	_, port, _ := net.SplitHostPort(loopback)

@@ -25,13 +25,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
-	// waitTimeout bounds every wait. It is not an assertion about speed.
-	waitTimeout  = 90 * time.Second
-	pollInterval = 50 * time.Millisecond
-	portCount    = 32
+	portCount = 32
 	// firstServerOffset leaves the first ports to the registry.
 	firstServerOffset = 6
 )
@@ -61,14 +60,14 @@ type Cluster struct {
 func Start(t *testing.T, config Config) *Cluster {
 	t.Helper()
 	ports, err := localcluster.ReservePorts(portCount)
-	Check(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	config.HostCount, config.DiskCount, config.RegistryCount = cmp.Or(config.HostCount, 3), cmp.Or(config.DiskCount, 1), cmp.Or(config.RegistryCount, 1)
 	c := &Cluster{Config: config, t: t, root: t.TempDir(), basePort: ports.Base, processes: map[string]*exec.Cmd{}}
 	c.Directory = deployment.Directory(filepath.Join(c.root, "lab's deployment"))
 	// The commands find the binary on the path, as the scripts in deploy/ do.
-	Check(t, os.Symlink(clustertest.BuildExecutable(t), c.JoinPath("chainstore")))
-	Check(t, os.Mkdir(c.JoinPath("logs"), 0o700))
+	testutil.RequireNoError(t, os.Symlink(clustertest.BuildExecutable(t), c.JoinPath("chainstore")))
+	testutil.RequireNoError(t, os.Mkdir(c.JoinPath("logs"), 0o700))
 	t.Cleanup(func() {
 		for name := range c.processes {
 			c.Kill(name)
@@ -90,14 +89,6 @@ func Start(t *testing.T, config Config) *Cluster {
 	return c
 }
 
-// Check fails the test if err is not nil.
-func Check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // JoinPath returns a path in the test's temporary directory, where commands run.
 func (c *Cluster) JoinPath(elements ...string) string {
 	return filepath.Join(append([]string{c.root}, elements...)...)
@@ -113,21 +104,21 @@ func (c *Cluster) Init() {
 		fmt.Fprintf(&file, "[[host]]\nname = 'h%d'\naddress = '127.0.0.1'\nport = %d\ndisks = [%q]\n",
 			host, c.basePort+firstServerOffset+2*host, c.JoinPath(fmt.Sprintf("disk{1..%d}", c.Config.DiskCount)))
 	}
-	Check(c.t, os.WriteFile(c.JoinPath("cluster.toml"), []byte(file.String()), 0o600))
+	testutil.RequireNoError(c.t, os.WriteFile(c.JoinPath("cluster.toml"), []byte(file.String()), 0o600))
 	output, err := exec.Command(c.JoinPath("chainstore"), "init", c.JoinPath("cluster.toml"), "--deployment", string(c.Directory)).CombinedOutput()
 	if err != nil {
 		c.t.Fatalf("init: %v\n%s", err, output)
 	}
 	c.appendLog("commands", output)
 	c.Inventory, err = c.Directory.ReadInventory()
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 }
 
 // FindNode returns the server or registry node called name.
 func (c *Cluster) FindNode(name string) deployment.Node {
 	c.t.Helper()
 	nodes, err := deployment.SelectNodes(slices.Concat(c.Inventory.Servers, c.Inventory.Registry.Nodes), []string{name})
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return nodes[0]
 }
 
@@ -141,7 +132,7 @@ func (c *Cluster) BuildNodeArguments(name string) []string {
 
 func (c *Cluster) openLog(name string) *os.File {
 	file, err := os.OpenFile(c.JoinPath("logs", name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return file
 }
 
@@ -149,7 +140,7 @@ func (c *Cluster) appendLog(name string, output []byte) {
 	file := c.openLog(name)
 	defer file.Close()
 	_, err := file.Write(output)
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 }
 
 // Restart kills a node if it is running, and starts it.
@@ -160,7 +151,7 @@ func (c *Cluster) Restart(name string, extraArguments ...string) {
 	defer logFile.Close()
 	command := exec.Command(c.JoinPath("chainstore"), append(c.BuildNodeArguments(name), extraArguments...)...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	Check(c.t, command.Start())
+	testutil.RequireNoError(c.t, command.Start())
 	c.processes[name] = command
 }
 
@@ -190,7 +181,7 @@ func (c *Cluster) Kill(names ...string) {
 // TryProgram runs a program with the deployment's environment file, and returns
 // its combined output, which it also adds to logs/commands.log.
 func (c *Cluster) TryProgram(program string, arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	ctx, cancel := context.WithTimeout(c.t.Context(), testutil.WaitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-c", `. "$0" && exec "$@"`, c.Directory.EnvironmentFile(), program}, arguments)...)
 	command.Dir, command.Env, command.WaitDelay = c.root, append(os.Environ(), "PATH="+c.root+":"+os.Getenv("PATH")), time.Second
@@ -231,11 +222,11 @@ func (c *Cluster) NewClient(tokenFile string) *client.Client {
 		config.Endpoints = append(config.Endpoints, node.FormatAddress())
 	}
 	config.TLS, err = security.LoadClientTLS(c.CAFile())
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	config.Token, err = security.ReadTokenFile(tokenFile)
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	store, err := client.New(config)
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	c.t.Cleanup(func() { store.Close() })
 	return store
 }
@@ -243,13 +234,7 @@ func (c *Cluster) NewClient(tokenFile string) *client.Client {
 // WaitUntil polls until check returns nil.
 func (c *Cluster) WaitUntil(check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(waitTimeout)
-	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("after %s: %v", waitTimeout, err)
-		}
-		time.Sleep(pollInterval)
-	}
+	testutil.RequireNoError(c.t, wait.Until(context.Background(), testutil.WaitTimeout, check))
 }
 
 // WaitForStatus polls until the server called name answers and check accepts its
@@ -274,7 +259,7 @@ func (c *Cluster) WaitForStatus(name, expectation string, check func(protocol.Se
 func (c *Cluster) FetchClusterMap() *cluster.Map {
 	c.t.Helper()
 	clusterMap, err := c.Client.ClusterMap(c.t.Context())
-	Check(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return clusterMap
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 const (
@@ -94,10 +95,10 @@ func (l *Load) Finish() []history.Operation {
 	t.Helper()
 	l.WaitForProgress()
 	l.stop()
-	Check(t, l.workload.ReadBack(t.Context(), l.NewClient("read-back")))
+	testutil.RequireNoError(t, l.workload.ReadBack(t.Context(), l.NewClient("read-back")))
 	report := history.Check(l.operations, 0)
 	t.Logf("outcomes: %v", report.Outcomes)
-	Check(t, report.Err())
+	testutil.RequireNoError(t, report.Err())
 	return l.operations
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // replaceMember replaces the node's member with a new learner, through a node of
@@ -76,7 +77,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 
 // promoteMember returns once the member has caught up and is a voter, or ctx ends.
 func (n *node) promoteMember(ctx context.Context, server *etcdserver.EtcdServer) {
-	for ; ctx.Err() == nil; sleep(ctx, pollInterval) {
+	for stopped := ctx.Err(); stopped == nil; stopped = wait.Sleep(ctx, pollInterval) {
 		err := attemptPromotion(ctx, server)
 		if err == nil {
 			n.Logger.Info("registry node is a voter", "member_id", server.MemberID().String())
@@ -106,8 +107,7 @@ func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error 
 // quorum that does not know this member. Its disk is then from an earlier registry.
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
-	for ctx.Err() == nil {
-		sleep(ctx, time.Second)
+	for wait.Sleep(ctx, time.Second) == nil {
 		if etcd.Server.Leader() != 0 {
 			continue
 		}

@@ -21,6 +21,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (
@@ -68,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		n.Logger.Warn("etcd stopped", "error", err)
-		sleep(ctx, electionTimeout)
+		_ = wait.Sleep(ctx, electionTimeout)
 	}
 }
 
@@ -135,17 +137,10 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			lastLogTime = time.Now().Add(time.Minute)
 		}
 		if time.Since(startTime) < electionWait {
-			sleep(ctx, pollInterval)
+			_ = wait.Sleep(ctx, pollInterval)
 		} else {
-			sleep(ctx, idlePollInterval)
+			_ = wait.Sleep(ctx, idlePollInterval)
 		}
 	}
 	return startPlan{}, ctx.Err()
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
