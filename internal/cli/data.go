@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -139,7 +140,7 @@ type filesCommand struct {
 
 func (c *filesCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
-		return printListing(env, c.JSON, store.ListFiles(env.ctx, c.Prefix), func(file client.File) string {
+		return printListing(env, c.JSON, store.ListFiles(env.ctx, strings.TrimSuffix(c.Prefix, "/")), func(file client.File) string {
 			return fmt.Sprintf("%13d  %s", file.Size, file.Name)
 		})
 	})
@@ -170,7 +171,9 @@ func (c *catCommand) Run(env *environment) error {
 		options = append(options, client.Follow())
 	}
 	err := c.withClient(func(store *client.Client) error {
+		isEmpty := true
 		for blob, err := range store.Cat(env.ctx, c.Prefix, options...) {
+			isEmpty = false
 			if err == nil && c.JSON {
 				err = env.printJSON(map[string]any{"file": blob.File, "offset": blob.Offset, "data": blob.Data})
 			} else if err == nil {
@@ -179,6 +182,9 @@ func (c *catCommand) Run(env *environment) error {
 			if err != nil {
 				return err
 			}
+		}
+		if isEmpty && isTerminal(env.stderr) {
+			fmt.Fprintf(env.stderr, "prefix %q has no blobs; 'chainstore files' lists the prefixes below it, and 'chainstore ls' the objects\n", c.Prefix)
 		}
 		return nil
 	})

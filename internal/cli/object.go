@@ -139,6 +139,9 @@ type listCommand struct {
 }
 
 func (c *listCommand) Run(env *environment) error {
+	if c.NamePrefix == "/" {
+		c.NamePrefix = ""
+	}
 	return c.withClient(func(store *client.Client) error {
 		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix), func(object client.Object) string {
 			if object.IsDirectory() {

@@ -62,7 +62,8 @@ func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
 	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))
 	if local.ClientConfig().TLS != nil {
 		fmt.Fprintf(output, "  export CHAINSTORE_CA_FILE=%s CHAINSTORE_TOKEN_FILE=%s\n", quoteShellWord(local.CAFile()), quoteShellWord(local.TokenFile()))
-		curl = `curl --cacert "$CHAINSTORE_CA_FILE" --oauth2-bearer "$(cat "$CHAINSTORE_TOKEN_FILE")"`
+		// Other users of the machine could read a token among curl's arguments.
+		curl = `sed 's/^/Authorization: Bearer /' "$CHAINSTORE_TOKEN_FILE" | curl -H @- --cacert "$CHAINSTORE_CA_FILE"`
 		origin = "https://" + nodes[0].HTTPAddress
 	}
 	fmt.Fprintf(output, `  echo hello | %[1]s append greetings

@@ -10,6 +10,7 @@ import (
 	"io"
 	"reflect"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -20,6 +21,8 @@ import (
 
 // commands is the root of the command tree.
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	demoCommands
 	objectCommands
 	dataCommands
@@ -86,22 +89,26 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 var negativeNumberPattern = regexp.MustCompile(`^-[0-9]`)
 
 func runCommand(env *environment, arguments []string) error {
-	if len(arguments) == 0 {
-		arguments = []string{"--help"}
+	switch {
+	case len(arguments) > 0 && arguments[0] == "help":
+		arguments = slices.Concat(arguments[1:], []string{"--help"})
+	case len(arguments) == 0, slices.Equal(arguments, []string{"admin"}):
+		arguments = slices.Concat(arguments, []string{"--help"})
 	}
-	hasPrintedHelp := false
+	hasExited := false
 	parser, err := kong.New(&commands{},
 		kong.Name("chainstore"),
 		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
+		kong.Vars{"version": formatVersion()},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.Writers(env.stdout, env.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Exit(func(int) { hasPrintedHelp = true }))
+		kong.Exit(func(int) { hasExited = true }))
 	if err != nil {
 		return err
 	}
 	selected, err := parser.Parse(arguments)
-	if hasPrintedHelp {
+	if hasExited {
 		return nil
 	}
 	if err != nil {
@@ -112,6 +119,15 @@ func runCommand(env *environment, arguments []string) error {
 		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
 	}
 	return selected.Run(env)
+}
+
+// formatVersion describes the build. Go derives the module's version from the Git commit.
+func formatVersion() string {
+	info, hasInfo := debug.ReadBuildInfo()
+	if !hasInfo {
+		return "chainstore (unknown version)"
+	}
+	return fmt.Sprintf("chainstore %s, built with %s", info.Main.Version, info.GoVersion)
 }
 
 // decodeString keeps an argument's bytes. The parser's own decoder replaces invalid

@@ -45,3 +45,15 @@ func TestEveryCommandPrintsHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestHelpAndVersionNeedNoCommand(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"": "Usage: chainstore <command>", "help": "Usage: chainstore <command>", "help put": "Usage: chainstore put",
+		"admin": "Usage: chainstore admin", "--version": "chainstore ",
+	} {
+		var stdout strings.Builder
+		if exitCode := Run(t.Context(), strings.Fields(arguments), nil, &stdout, io.Discard); exitCode != 0 || !strings.HasPrefix(stdout.String(), expected) {
+			t.Errorf("%q: exit code = %d, stdout = %q; expected %q", arguments, exitCode, &stdout, expected)
+		}
+	}
+}

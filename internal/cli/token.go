@@ -52,6 +52,9 @@ type listTokensCommand struct {
 
 func (c *listTokensCommand) Run(env *environment) error {
 	tokens, err := c.directory().ListTokens()
+	if err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "--deployment: %v", err)
+	}
 	for index := 0; err == nil && index < len(tokens); index++ {
 		err = printClaims(env, c.JSON, tokens[index])
 	}
