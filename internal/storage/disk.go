@@ -31,6 +31,7 @@ const (
 // file frees another R if something else fills the disk, and the reserve files R/4.
 type disk struct {
 	knownDisk
+	formatPath string
 	// lock is nil if the disk is missing.
 	lock   io.Closer
 	wakeup platform.Signal

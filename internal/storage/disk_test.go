@@ -243,3 +243,17 @@ func TestStartWithoutSpaceForACatalog(t *testing.T) {
 		m.checkComplete(expected)
 	})
 }
+
+func TestFormatReplacesADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		m.kill()
+		m.disks.Delete("/data/disk1")
+		m.config.FormatEmpty = true
+		m.setFault(failMatching("/data/disk0/identity", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.start()
+		m.clearFault()
+		m.restart()
+		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+	})
+}

@@ -17,11 +17,17 @@ var identityNames = [...]string{"identity", "identity.copy"}
 
 // identity is the content of a disk's identity file. Every disk repeats Disks and Catalog.
 type identity struct {
-	ClusterID  string          `json:"cluster_id"`
-	ServerName string          `json:"server"`
-	DiskID     string          `json:"disk_id"`
+	ClusterID  string `json:"cluster_id"`
+	ServerName string `json:"server"`
+	DiskID     string `json:"disk_id"`
+	// FormatPath is where the disk was formatted.
+	FormatPath string          `json:"format_path,omitempty"`
 	Disks      []knownDisk     `json:"disks"`
 	Catalog    catalogLocation `json:"catalog"`
+}
+
+func (i *identity) listsDisk(id diskID) bool {
+	return slices.ContainsFunc(i.Disks, func(known knownDisk) bool { return known.ID == id })
 }
 
 type knownDisk struct {
@@ -96,7 +102,7 @@ func (s *Store) openDisk(d *disk) (*identity, error) {
 	found, err := s.readIdentity(d)
 	switch {
 	case len(names) == 0 && isAbsent(err):
-		d.ID, d.isNew = fmt.Sprintf("%016x", s.runtime.Uint64()), true
+		d.ID, d.formatPath, d.isNew = fmt.Sprintf("%016x", s.runtime.Uint64()), d.Path, true
 		s.logger.Info("formatting empty data directory", "disk", d.ID, "path", d.Path)
 		return nil, nil
 	case errors.Is(err, syscall.EIO):
@@ -111,7 +117,7 @@ func (s *Store) openDisk(d *disk) (*identity, error) {
 	case s.findDisk(found.DiskID) != nil:
 		return nil, fmt.Errorf("it is a copy of %q: both have disk ID %s", s.findDisk(found.DiskID).Path, found.DiskID)
 	}
-	d.ID = found.DiskID
+	d.ID, d.formatPath = found.DiskID, found.FormatPath
 	return found, nil
 }
 
@@ -161,6 +167,10 @@ func (s *Store) mergeIdentities(identities []*identity) {
 				continue
 			}
 			known.IsLost = known.IsLost || slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isNew && d.Path == known.Path })
+			// A format also replaces a disk that it did not know of, because found was unreadable then.
+			known.IsLost = known.IsLost || slices.ContainsFunc(identities, func(later *identity) bool {
+				return later.FormatPath == known.Path && !later.listsDisk(known.ID) && !found.listsDisk(later.DiskID)
+			})
 			s.disks = slices.DeleteFunc(s.disks, func(d *disk) bool { return d.ID == "" && d.Path == known.Path })
 			s.disks = append(s.disks, &disk{knownDisk: known, wakeup: s.runtime.NewSignal()})
 		}
@@ -184,7 +194,7 @@ func (s *Store) saveIdentities() error {
 	disks := s.listUsableDisks()
 	var failures []error
 	for _, d := range disks {
-		current.DiskID = d.ID
+		current.DiskID, current.FormatPath = d.ID, d.formatPath
 		encoded, err := json.Marshal(current)
 		for _, name := range identityNames {
 			if err == nil && !bytes.Equal(encoded, d.savedIdentity) {
