@@ -5,6 +5,7 @@ package lookup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,7 +40,24 @@ func HasEntry(entries []protocol.Entry) bool { return len(entries) > 0 }
 // Find returns entries that are sufficient or proven to be complete, as of a
 // time during the call. Otherwise it returns Unavailable or DataLost. view must
 // have a replica.
-func (f Finder) Find(view *epoch.View, search Search) ([]protocol.Entry, error) {
+func (f Finder) Find(view *epoch.View, search Search) (entries []protocol.Entry, err error) {
+	err = repeatAfterLoss(func() (err error) {
+		entries, err = f.findOnce(view, search)
+		return err
+	})
+	return entries, err
+}
+
+// repeatAfterLoss returns DataLost only if two successive searches do. The servers answer
+// at different times, so repair can move the last copy to one that has already answered.
+func repeatAfterLoss(search func() error) error {
+	if err := search(); !errors.Is(err, protocol.DataLost) {
+		return err
+	}
+	return search()
+}
+
+func (f Finder) findOnce(view *epoch.View, search Search) ([]protocol.Entry, error) {
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
 	isSufficient := func(entries []protocol.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {

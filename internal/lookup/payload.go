@@ -60,7 +60,8 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 	}
 	for _, blocks := range invalid {
 		for start := blocks.Start; start < blocks.End; start += protocol.BlockBytes {
-			if err := f.searchCopies(entry, start, data[start-span.Start:min(start+protocol.BlockBytes, blocks.End)-span.Start]); err != nil {
+			block := data[start-span.Start : min(start+protocol.BlockBytes, blocks.End)-span.Start]
+			if err := repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) }); err != nil {
 				return err
 			}
 		}

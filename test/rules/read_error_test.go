@@ -57,3 +57,23 @@ func TestR14UnreadableLastCopyIsNotLost(t *testing.T) {
 		s.sendRead(receipt).expectData("last copy")
 	})
 }
+
+func TestR14CopyThatMovesDuringTheSearchIsNotLost(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("last copy")
+		path, offset := s.c.findPayload("last copy")
+		s.c.corruptPayload("last copy")
+		s.b.corruptPayload("last copy")
+		s.a.injectDiskError = failSegmentReads
+		// The tail has searched its own files when it asks its peers for theirs.
+		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+			if frameType == protocol.TypeFetch && strings.Contains(string(body), string(protocol.FetchCopies)) && s.a.injectDiskError != nil {
+				s.c.disks.FlipBit(path, offset)
+				s.a.corruptPayload("last copy")
+				s.a.injectDiskError = nil
+			}
+			return true
+		}
+		s.sendRead(receipt).expectData("last copy")
+	})
+}
