@@ -17,6 +17,7 @@ type Budget struct {
 	mutex          sync.Mutex
 	availableBytes int
 	waiters        []*budgetWaiter
+	lastGrant      time.Time
 }
 
 type budgetWaiter struct {
@@ -70,10 +71,17 @@ func (b *Budget) IsContended() bool {
 	return len(b.waiters) > 0
 }
 
+// HasGrantedWithin reports whether a waiter got its bytes in the last duration.
+func (b *Budget) HasGrantedWithin(duration time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.lastGrant.IsZero() && b.runtime.Now().Sub(b.lastGrant) < duration
+}
+
 func (b *Budget) grantWaiters() {
 	for len(b.waiters) > 0 && b.waiters[0].sizeBytes <= b.availableBytes {
 		b.availableBytes -= b.waiters[0].sizeBytes
 		b.waiters[0].granted.Notify()
-		b.waiters = b.waiters[1:]
+		b.waiters, b.lastGrant = b.waiters[1:], b.runtime.Now()
 	}
 }

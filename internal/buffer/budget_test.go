@@ -50,3 +50,19 @@ func TestBudgetTimeoutUnblocksLaterWaiters(t *testing.T) {
 		}
 	})
 }
+
+func TestBudgetReportsOnlyGrantsToWaiters(t *testing.T) {
+	budget := NewBudget(platform.System{}, 1)
+	if !budget.Acquire(1, 0) || budget.Acquire(1, time.Millisecond) || budget.HasGrantedWithin(time.Hour) {
+		t.Fatal("expected one immediate success, one timeout, and no grant to a waiter")
+	}
+	go func() {
+		for !budget.IsContended() {
+			time.Sleep(time.Millisecond)
+		}
+		budget.Release(1)
+	}()
+	if !budget.Acquire(1, platform.NoTimeout) || !budget.HasGrantedWithin(time.Hour) || budget.HasGrantedWithin(0) {
+		t.Error("expected a grant within the last hour, and none within a duration of 0")
+	}
+}

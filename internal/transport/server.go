@@ -67,10 +67,15 @@ type Server struct {
 type budgetPair struct{ small, large *buffer.Budget }
 
 func (p budgetPair) selectBudget(sizeBytes int) (*buffer.Budget, time.Duration) {
-	if sizeBytes <= smallBodyBytes {
-		return p.small, smallBudgetTimeout
+	switch {
+	case sizeBytes > smallBodyBytes:
+		return p.large, largeBudgetTimeout
+	case p.small.HasGrantedWithin(smallBudgetTimeout):
+		// Waiting in a queue that advances costs far less than a refusal and its
+		// retry. See journal/many-connections.md.
+		return p.small, largeBudgetTimeout
 	}
-	return p.large, largeBudgetTimeout
+	return p.small, smallBudgetTimeout
 }
 
 // NewServer returns a server with empty budgets.
