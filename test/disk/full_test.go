@@ -111,6 +111,10 @@ func (f *fixture) checkAppendsMoveOrAreRefused() {
 	for err == nil {
 		err = f.appendBlob()
 	}
+	// The outcome of an append that was in flight when the disk filled is unknown.
+	if errors.Is(err, client.ErrUnavailable) {
+		err = f.appendBlob()
+	}
 	if !errors.Is(err, client.ErrNoSpace) {
 		f.t.Fatalf("pinned append %d: error = %v, expected no_space", len(f.receipts), err)
 	}
