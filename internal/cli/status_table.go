@@ -98,6 +98,9 @@ func describeProblems(chain client.ChainStatus) (problems []string) {
 	if len(chain.Absent) > 0 {
 		problems = append(problems, "not in the current epoch: "+strings.Join(chain.Absent, ", "))
 	}
+	if serverCount := len(chain.Members) + len(chain.Absent); chain.Epoch > 0 && serverCount < cluster.ReplicaCount {
+		problems = append(problems, fmt.Sprintf("%d of %d servers remain; replace each lost one with 'chainstore admin replace'", serverCount, cluster.ReplicaCount))
+	}
 	if chain.Full {
 		problems = append(problems, "no space for blobs")
 	}
@@ -107,7 +110,7 @@ func describeProblems(chain client.ChainStatus) (problems []string) {
 		}
 	}
 	for _, seal := range chain.ProvisionalSeals {
-		problems = append(problems, fmt.Sprintf("the seal of epoch %d is provisional until %s reports. If that data is gone for good, run:\n      %s",
+		problems = append(problems, fmt.Sprintf("the seal of epoch %d is provisional until %s reports. If that data is permanently lost, run:\n      %s",
 			seal.Epoch, strings.Join(seal.Unheard, " and "), strings.Join(seal.Commands, "\n      ")))
 	}
 	return append(problems, chain.Alarms...)

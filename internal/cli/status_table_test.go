@@ -36,7 +36,8 @@ Problems:
   no response from e
   chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 1m30s left
   chain 1: not in the current epoch: e
-  chain 1: the seal of epoch 11 is provisional until e reports. If that data is gone for good, run:
+  chain 1: 2 of 3 servers remain; replace each lost one with 'chainstore admin replace'
+  chain 1: the seal of epoch 11 is provisional until e reports. If that data is permanently lost, run:
       COMMAND
   chain 1: d: histories conflict
 
