@@ -1,6 +1,6 @@
 # The independent check
 
-Done by a helper that wrote none of the code under test.
+The review and the checker share no author with the code under test.
 
 ## Method
 
@@ -76,7 +76,7 @@ last, unrecorded window, and they never report together, the final seal can omit
 | --- | --- | --- |
 | Simulation: `data_lost` accepted during a read error or before an unused copy is found | No; it hid bug 2 | Product fixed, exemptions removed; 7,500 seeds pass without them. The old code also passed 2,500, so a script in `test/rules` is the regression test |
 | Simulation: a surviving copy must be synced and present | Yes; the old guard destroyed last copies, which voids P1 | None |
-| Simulation: a second copy on one server did not count | No; it hid a loss | Its author had already fixed the product and reverted it |
+| Simulation: a second copy on one server did not count | No; it hid a loss | The product was fixed and the change reverted |
 | Simulation: no damage beyond the synced end of two members' open segments | Slightly narrower, since it cannot tell where a third copy will be | Accepted |
 | Simulation: after a fork, convergence follows the registry | Yes. A halt alarm still skips the read-back of all chains | Accepted (R16) |
 | Simulation: a copy that an abandoned proposal put on a member that was already heard does not count | Yes for P1: that member had lost its disk, so the refused loss is the last member's. Checked by reading only | Accepted |
