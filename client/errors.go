@@ -20,7 +20,7 @@ type Code = protocol.Code
 
 // The error codes, for errors.Is.
 const (
-	// ErrInvalidArgument reports a bad name, range or size.
+	// ErrInvalidArgument reports an invalid name, range or size.
 	ErrInvalidArgument = protocol.InvalidArgument
 	// ErrChecksumMismatch reports data that does not have the expected checksum.
 	ErrChecksumMismatch = protocol.ChecksumMismatch

@@ -35,7 +35,7 @@ const (
 )
 
 // poller asks a group of servers for their topology, on one task that exists only
-// while somebody needs an answer. It is safe for concurrent use.
+// while a caller needs an answer. It is safe for concurrent use.
 type poller struct {
 	topology *topology
 	// listAddresses returns the servers in random order.

@@ -70,7 +70,7 @@ type ProvisionalSeal struct {
 	Length uint64 `json:"length"`
 	// Unheard names the servers that must report before the seal is final.
 	Unheard []string `json:"unheard"`
-	// Commands make the seal final without them, if their data is gone for good.
+	// Commands make the seal final without them, if their data is permanently lost.
 	Commands []string `json:"commands"`
 }
 

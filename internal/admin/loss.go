@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// checkLastCopy refuses to give up subject, which is the server called name or
+// checkLastCopy refuses to abandon subject, which is the server called name or
 // one of its disks, if it may hold the only copy of an acknowledged append.
 // remaining lists the complete copies without it.
 func (s Snapshot) checkLastCopy(plan *Plan, chain *cluster.Chain, name, subject string, remaining []string, acceptsDataLoss bool) error {
@@ -40,7 +40,7 @@ func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {
 	return nil
 }
 
-// PlanDeclareServersLost gives up servers that are powered off for good. They
+// PlanDeclareServersLost abandons servers that are permanently powered off. They
 // then count as fenced and heard (R10, R12). A spare just leaves the map.
 func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*Plan, error) {
 	plan := &Plan{Next: s.Map.Next()}
@@ -77,7 +77,7 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 	return plan.finish(s.Map)
 }
 
-// PlanDeclareDiskLost gives up a failed or missing disk of the server called
+// PlanDeclareDiskLost abandons a failed or missing disk of the server called
 // name. diskName is the disk's ID, its data directory, or the parent of that.
 func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool) (*Plan, error) {
 	chain, server, err := findServer(s.Map, name)
@@ -106,7 +106,7 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	nextServer.LostDisks = append(nextServer.LostDisks, disk.ID)
 	// A server may still count the bytes of a failed disk as held.
 	remaining := slices.DeleteFunc(s.listCompleteCopies(chain), func(other string) bool { return other == name && disk.State == protocol.DiskFailed })
-	plan.addEffect("%s gives up disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
+	plan.addEffect("%s abandons disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
 	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStat
 	return matches[0], nil
 }
 
-// PlanDeclareRangesLost gives up the log ranges that every server of a chain
+// PlanDeclareRangesLost abandons the log ranges that every server of a chain
 // reports missing or damaged, so that repair finishes. With waivesProof, servers
 // may also prove absence without any lost range of that chain (R14).
 func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan, error) {

@@ -20,7 +20,7 @@ const restoreConcurrency = 32
 type Rebuild struct {
 	// Registry must be the one that the servers use. The previous one must be destroyed.
 	Registry registry.Registry
-	// LostServers are powered off for good. They become lost in the restored map.
+	// LostServers are permanently powered off. They become lost in the restored map.
 	LostServers     []string
 	AcceptsDataLoss bool
 	// IsDryRun checks and describes the rebuild, but freezes and stores nothing.

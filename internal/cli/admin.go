@@ -21,7 +21,7 @@ type adminCommands struct {
 		Replace         replaceCommand         `cmd:"" help:"Replace a server with a spare."`
 		Drain           drainCommand           `cmd:"" help:"Take servers out of their chains for maintenance."`
 		Undrain         undrainCommand         `cmd:"" help:"Let drained servers rejoin their chains."`
-		DeclareLost     declareLostCommands    `cmd:"" help:"Give up a server, a disk or log ranges for good."`
+		DeclareLost     declareLostCommands    `cmd:"" help:"Declare a server, a disk or log ranges permanently lost."`
 		SetSpareDelay   setSpareDelayCommand   `cmd:"" help:"Set how long a server is away before a spare replaces it."`
 		Map             mapCommand             `cmd:"" help:"Print the cluster map as JSON."`
 		Token           tokenCommands          `cmd:"" help:"Create, list and revoke access tokens."`
@@ -223,9 +223,9 @@ func (c *undrainCommand) Run(env *environment) error {
 }
 
 type declareLostCommands struct {
-	Server lostServerCommand `cmd:"" help:"Give up servers that are powered off for good."`
-	Disk   lostDiskCommand   `cmd:"" help:"Give up a failed or missing disk."`
-	Range  lostRangeCommand  `cmd:"" help:"Give up the log ranges that every server of a chain lacks."`
+	Server lostServerCommand `cmd:"" help:"Declare servers lost that are permanently powered off."`
+	Disk   lostDiskCommand   `cmd:"" help:"Declare a failed or missing disk lost."`
+	Range  lostRangeCommand  `cmd:"" help:"Declare the log ranges lost that every server of a chain lacks."`
 }
 
 type dataLossFlag struct {

@@ -51,7 +51,7 @@ func (c *initRegistryCommand) Run(env *environment) error {
 }
 
 type rebuildRegistryCommand struct {
-	Lost        []string `placeholder:"SERVER" help:"Servers that are powered off for good. They become lost."`
+	Lost        []string `placeholder:"SERVER" help:"Servers that are permanently powered off. They become lost."`
 	Registry    []string `placeholder:"HOST:PORT" help:"Client addresses of the empty registry (default: those of --deployment)."`
 	Credentials string   `placeholder:"DIRECTORY" help:"Credentials of any node, for TLS to --registry."`
 	dataLossFlag

@@ -139,7 +139,7 @@ func decodeString(decoding *kong.DecodeContext, target reflect.Value) error {
 	}
 	text, isString := token.Value.(string)
 	if !isString {
-		return fmt.Errorf("expected a string but got %v", token.Value)
+		return fmt.Errorf("value is %v, expected a string", token.Value)
 	}
 	target.SetString(text)
 	return nil

@@ -27,7 +27,7 @@ type scenarioCommand struct {
 	Rate         uint32        `placeholder:"APPENDS_PER_S" help:"Rate of the measured load."`
 	Connections  uint16        `placeholder:"N" help:"Number of clients of the measured load."`
 	Deficit      byteCount     `default:"10GB" placeholder:"SIZE" help:"What the server misses in 'repair'."`
-	MaxDiskBytes byteCount     `placeholder:"SIZE" help:"Disk usage at which 'random-faults' moves to a new cluster (default: 6GB) and 'repair' gives up (default: 80% of the free space)."`
+	MaxDiskBytes byteCount     `placeholder:"SIZE" help:"Disk usage at which 'random-faults' moves to a new cluster (default: 6GB) and 'repair' aborts (default: 80% of the free space)."`
 	JSON         bool          `name:"json" help:"Print one JSON report per case."`
 	Quiet        bool          `help:"Do not log the faults to stderr."`
 }

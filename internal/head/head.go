@@ -60,7 +60,7 @@ type Write struct {
 	claim   *claim
 }
 
-// Handle verifies an authorized write and eventually replies to it. It does not block.
+// Handle verifies an authorized write and replies to it asynchronously. It does not block.
 func (h *Head) Handle(w *Write) {
 	w.head, w.arrival, w.item = h, h.Node.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
 	if w.Kind.HasPayload() {

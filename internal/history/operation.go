@@ -73,7 +73,7 @@ type Operation struct {
 	Checksum checksum.Sum `json:"checksum,omitempty"`
 	IsPinned bool         `json:"is_pinned,omitempty"`
 	Key      string       `json:"key,omitempty"`
-	// Server is the address that got the only attempt, which named Epoch of Chain.
+	// Server is the address that received the only attempt, which named Epoch of Chain.
 	// It is empty if the client routed and retried the request.
 	Server string `json:"server,omitempty"`
 	Chain  uint32 `json:"chain,omitempty"`

@@ -56,6 +56,6 @@ func (x *exchange) sendError(err error) {
 	}
 	x.header.Set("Cache-Control", "no-store")
 	x.reauthorize = nil
-	// A write error means that the caller has gone, so nobody is left to tell.
+	// A write error means that the caller has disconnected, so it cannot be reported.
 	_ = x.sendJSON(status, protocol.Error{Code: failure.Code, Message: failure.Message})
 }

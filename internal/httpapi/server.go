@@ -62,7 +62,7 @@ func NewServer(config Config) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		// net/http logs each failed TLS handshake, which any stranger can cause.
+		// net/http logs each failed TLS handshake, which any unauthenticated client can cause.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 }

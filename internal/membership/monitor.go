@@ -106,7 +106,7 @@ func (m *Monitor) RecordReply(heartbeat protocol.Heartbeat) {
 	o.heartbeat, o.lastReply, o.hasFailure, o.isRefused = heartbeat, m.now, false, false
 }
 
-// RecordFailure records a heartbeat that got no answer.
+// RecordFailure records a heartbeat without a response.
 func (m *Monitor) RecordFailure(name string, isRefused bool) {
 	o := m.findObservation(name)
 	o.hasFailure, o.isRefused = true, isRefused

@@ -44,7 +44,7 @@ func (p *Peer) LastHeartbeat() *protocol.Heartbeat {
 	return &emptyHeartbeat
 }
 
-// IsSilent reports whether the last heartbeat got no answer.
+// IsSilent reports whether the last heartbeat had no response.
 func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
 
 // Fetch returns log bytes, which the caller verifies and releases.

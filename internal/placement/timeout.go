@@ -53,7 +53,7 @@ const (
 	tokensPerSecond  = 0.5
 )
 
-// RetryBudget limits how often a client gives up on a slow or overloaded chain, so
+// RetryBudget limits how often a client leaves a slow or overloaded chain, so
 // that overload cannot amplify itself. The zero value is a full budget. It is not
 // safe for concurrent use.
 type RetryBudget struct {

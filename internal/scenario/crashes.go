@@ -86,7 +86,7 @@ func runProposerCrash(ctx context.Context, options Options, report *Report) erro
 }
 
 // crashProposer kills the member at victimIndex, and the proposer at delay after
-// it has sealed itself. Only the first victim returns until the chain takes
+// it has sealed itself. Only the first target returns until the chain takes
 // appends, so the proposer's change is finished by others.
 func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time.Duration) (isInterrupted bool, err error) {
 	members, epoch, err := t.ListMembers(ctx, 0)

@@ -35,8 +35,8 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 			load := bench.Config{Profile: "4k", Connections: 30 * chainCount, Rate: 100 * float64(chainCount)}
 			measured, err := t.measureFaults(ctx, report, load, func() error {
 				for end := time.Now().Add(duration); time.Now().Before(end); pauseCount++ {
-					victim := servers[random.IntN(len(servers))]
-					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(victim) }); err != nil {
+					target := servers[random.IntN(len(servers))]
+					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
 						return err
 					}
 					if err := wait.Sleep(ctx, min(period-flappingPause, time.Until(end))); err != nil {
@@ -66,8 +66,8 @@ func runPausesNearTimeout(ctx context.Context, options Options, report *Report) 
 		pauseCount := 0
 		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
 			for end := time.Now().Add(cmp.Or(options.Duration, time.Minute)); time.Now().Before(end); pauseCount++ {
-				victim, pause := servers[pauseCount%len(servers)], drawDuration(random, shortestPause, longestPause)
-				if err := holdFault(ctx, pause, func() (undoFunc, error) { return t.Pause(victim) }); err != nil {
+				target, pause := servers[pauseCount%len(servers)], drawDuration(random, shortestPause, longestPause)
+				if err := holdFault(ctx, pause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
 					return err
 				}
 				if _, err := t.WaitForAppends(ctx); err != nil {

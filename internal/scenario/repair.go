@@ -50,7 +50,7 @@ type repairCase struct {
 type repairRun struct {
 	repairCase
 	*Testbed
-	victim       string
+	target       string
 	deficitBytes uint64
 
 	copiedBytes, peakMemoryBytes uint64
@@ -75,7 +75,7 @@ func (c repairCase) run(ctx context.Context, options Options, report *Report) er
 		if err != nil {
 			return err
 		}
-		r := &repairRun{repairCase: c, Testbed: t, victim: members[len(members)-1], deficitBytes: deficitBytes}
+		r := &repairRun{repairCase: c, Testbed: t, target: members[len(members)-1], deficitBytes: deficitBytes}
 		if c.comparesLoad {
 			baseline, err := t.RunLoad(ctx, c.load, func(load *bench.Load) error { return r.measureBaseline(ctx, load) })
 			if err != nil {
@@ -100,11 +100,11 @@ func (r *repairRun) measureBaseline(ctx context.Context, load *bench.Load) (err 
 }
 
 func (r *repairRun) measureRepair(ctx context.Context, report *Report) error {
-	restart, err := r.Kill(r.victim)
+	restart, err := r.Kill(r.target)
 	if err != nil {
 		return err
 	}
-	if _, err := r.WaitForRemoval(ctx, 0, r.victim); err != nil {
+	if _, err := r.WaitForRemoval(ctx, 0, r.target); err != nil {
 		return err
 	}
 	deficitLoad := bench.Config{NewClient: r.NewClient, Profile: "mixed", Connections: 512, Pin: true, MaxBytes: r.deficitBytes}
@@ -127,7 +127,7 @@ func (r *repairRun) measureRepair(ctx context.Context, report *Report) error {
 	return errors.Join(err, written.Err())
 }
 
-// followRepair polls the victim until it lacks nothing, and interrupts it at equal shares of the deficit.
+// followRepair polls the target until it lacks nothing, and interrupts it at equal shares of the deficit.
 func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 	status, err := r.waitForProgress(ctx, load, 0)
 	if err != nil {
@@ -138,7 +138,7 @@ func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 		isDue := r.copiedBytes+status.Counters.RepairedBytes >= r.deficitBytes*uint64(interruption)/uint64(r.interruptionCount+1)
 		if isDue && interruption <= r.interruptionCount {
 			interruption++
-			if err := holdFault(ctx, 0, func() (undoFunc, error) { return r.Kill(r.victim) }); err != nil {
+			if err := holdFault(ctx, 0, func() (undoFunc, error) { return r.Kill(r.target) }); err != nil {
 				return err
 			}
 			r.copiedBytes, status.Counters.RepairedBytes = r.copiedBytes+status.Counters.RepairedBytes, 0
@@ -148,14 +148,14 @@ func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 		}
 	}
 	r.during, r.copiedBytes = load.Sample(), r.copiedBytes+status.Counters.RepairedBytes
-	r.peakMemoryBytes, err = r.MeasurePeakMemory(r.victim)
+	r.peakMemoryBytes, err = r.MeasurePeakMemory(r.target)
 	return err
 }
 
-// waitForProgress returns the victim's status once it has copied more than copiedBytes or is complete.
+// waitForProgress returns the target's status once it has copied more than copiedBytes or is complete.
 func (r *repairRun) waitForProgress(ctx context.Context, load *bench.Load, copiedBytes uint64) (status protocol.ServerStatus, err error) {
 	err = cmp.Or(wait.Sleep(ctx, 20*time.Millisecond), wait.Until(ctx, repairStallTimeout, func() (err error) {
-		if status, err = r.FetchServerStatus(ctx, r.victim); err != nil {
+		if status, err = r.FetchServerStatus(ctx, r.target); err != nil {
 			return err
 		}
 		if status.Counters.RepairedBytes > copiedBytes || status.IsServing && status.MissingBytes != nil && *status.MissingBytes == 0 {
@@ -171,7 +171,7 @@ func (r *repairRun) waitForProgress(ctx context.Context, load *bench.Load, copie
 	}
 }
 
-// measureMissedBytes returns the total length of the logs of the epochs without the victim.
+// measureMissedBytes returns the total length of the logs of the epochs without the target.
 func (r *repairRun) measureMissedBytes(ctx context.Context) (missedBytes uint64, err error) {
 	projections, err := r.admin.Epochs(ctx, 0)
 	lengths := map[uint64]uint64{}
@@ -181,7 +181,7 @@ func (r *repairRun) measureMissedBytes(ctx context.Context) (missedBytes uint64,
 		}
 	}
 	for _, projection := range projections {
-		if projection.FindMember(r.victim) < 0 {
+		if projection.FindMember(r.target) < 0 {
 			missedBytes += lengths[projection.Epoch]
 		}
 	}

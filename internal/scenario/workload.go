@@ -132,7 +132,7 @@ func (t *Testbed) injectAndRecover(ctx context.Context, injectFaults func() erro
 	return recoveryTime, t.WaitUntilHealthy(ctx)
 }
 
-// startWorkers runs workload through new clients. Half of them give up early,
+// startWorkers runs workload through new clients. Half of them time out early,
 // which leaves writes without an answer, and with proxies a quarter are in the
 // isolated group. stop waits for the operations in flight, unless it aborts them.
 func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) (stop func(abort bool), err error) {

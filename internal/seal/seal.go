@@ -64,7 +64,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			}
 		}
 		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
-		// A lone survivor exposes only what was committed, and counts nobody as heard (R13).
+		// A lone survivor exposes only what was committed, and counts no server as heard (R13).
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
 			seal.Length = extension.End

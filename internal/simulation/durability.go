@@ -70,73 +70,73 @@ func collectRanges(batches []storedBatch) map[uint64]rangeset.Set {
 	return ranges
 }
 
-// admitLoss reports whether the promises would still hold if victim had only the
+// admitLoss reports whether the promises would still hold if target had only the
 // remaining batches, and if so records the loss. Every other batch of it must have
 // a copy on a server that stays. While a seal is not final that must be a member of
 // the batch's epoch, since only they are asked (P1, R12).
 //
 // The first loss in an epoch may also destroy a last copy above the seal: a batch
 // with one copy was neither committed (R1) nor made visible by an epoch change (R11).
-func (s *simulation) admitLoss(victim *machine, remaining []storedBatch) bool {
-	chain := s.findChain(victim)
-	if chain == nil || victim.isLeaving {
+func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
+	chain := s.findChain(target)
+	if chain == nil || target.isLeaving {
 		return false
 	}
-	copies := map[string]map[uint64]rangeset.Set{victim.name: collectRanges(remaining)}
+	copies := map[string]map[uint64]rangeset.Set{target.name: collectRanges(remaining)}
 	isStable := true
 	for _, server := range chain.Servers {
 		if m := s.findMachine(server.Name); m.isLeaving {
 			isStable = false
-		} else if m != victim {
+		} else if m != target {
 			copies[m.name] = collectRanges(scanBatches(m.disks))
 		}
 	}
 	projections := s.registry.histories[chain.ID]
-	for _, b := range scanBatches(victim.disks) {
+	for _, b := range scanBatches(target.disks) {
 		seal, isSealed := s.registry.findSeal(chain.ID, b.epoch)
 		isFinal := isSealed && seal.IsFinal()
-		needsMember := !isFinal && projections[b.epoch-1].FindMember(victim.name) >= 0
+		needsMember := !isFinal && projections[b.epoch-1].FindMember(target.name) >= 0
 		hasCopy := slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
 			// A member that was heard without the batch had lost its disk (P1). An abandoned
 			// proposal may have copied it there since, but that member is not asked again.
-			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.Unheard, server.Name) && slices.Contains(seal.Unheard, victim.name) {
+			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.Unheard, server.Name) && slices.Contains(seal.Unheard, target.name) {
 				return false
 			}
 			return copies[server.Name][b.epoch].Contains(b.logRange) && (!needsMember || projections[b.epoch-1].FindMember(server.Name) >= 0)
 		})
-		isDispensable := b.logRange.Start >= seal.Length && (isFinal || isStable && b.epoch > s.nemesis.lossEpochs[chain.ID])
+		isDispensable := b.logRange.Start >= seal.Length && (isFinal || isStable && b.epoch > s.injection.lossEpochs[chain.ID])
 		if !hasCopy && !isDispensable {
 			s.counters["loss: refused, it would void P1"]++
 			return false
 		}
 	}
-	victim.hasLostData, s.nemesis.lossEpochs[chain.ID] = true, uint64(len(projections))
+	target.hasLostData, s.injection.lossEpochs[chain.ID] = true, uint64(len(projections))
 	return true
 }
 
-// admitDamage is admitLoss for the batches of victim that isDamaged selects.
-func (s *simulation) admitDamage(victim *machine, isDamaged func(storedBatch) bool) bool {
-	return s.admitLoss(victim, slices.DeleteFunc(scanBatches(victim.disks), isDamaged))
+// admitDamage is admitLoss for the batches of target that isDamaged selects.
+func (s *simulation) admitDamage(target *machine, isDamaged func(storedBatch) bool) bool {
+	return s.admitLoss(target, slices.DeleteFunc(scanBatches(target.disks), isDamaged))
 }
 
 // admitSegmentDamage is admitLoss for a range of one segment. Damage beyond the synced
 // end of an open segment destroys batches that have yet to be committed, and nothing
 // shows where their other copies will be, so it must be the first loss in its epoch.
-func (s *simulation) admitSegmentDamage(victim *machine, path string, damaged rangeset.Range) bool {
-	chain, syncedBytes := s.findChain(victim), uint64(0)
+func (s *simulation) admitSegmentDamage(target *machine, path string, damaged rangeset.Range) bool {
+	chain, syncedBytes := s.findChain(target), uint64(0)
 	if chain == nil {
 		return false
 	}
-	victim.disks.VisitDurable(func(durablePath string, data []byte) {
+	target.disks.VisitDurable(func(durablePath string, data []byte) {
 		if durablePath == path {
 			syncedBytes = uint64(len(data))
 		}
 	})
 	log, _ := parseSegmentPath(path)
 	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
-	mayBeOpen := victim.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())
-	if mayBeOpen && damaged.End > syncedBytes && log.Number <= s.nemesis.lossEpochs[chain.ID] {
+	mayBeOpen := target.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())
+	if mayBeOpen && damaged.End > syncedBytes && log.Number <= s.injection.lossEpochs[chain.ID] {
 		return false
 	}
-	return s.admitDamage(victim, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) })
+	return s.admitDamage(target, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) })
 }

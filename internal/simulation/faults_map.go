@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 )
 
-// maxMachineCount keeps a run cheap.
+// maxMachineCount bounds the CPU time of a run.
 const maxMachineCount = 7
 
 func allowsReplacement(p *profile) bool { return !p.hasRollback && !p.hasSpare }
@@ -44,10 +44,10 @@ func (s *simulation) addChain(*machine) {
 
 // claimMapEntry runs change unless target is not an active server, or another change concerns it.
 func (s *simulation) claimMapEntry(target *machine, change func()) {
-	if s.findState(s.registry.clusterMap, target) == cluster.ServerActive && !slices.Contains(s.nemesis.changingServers, target) {
-		s.nemesis.changingServers = append(s.nemesis.changingServers, target)
+	if s.findState(s.registry.clusterMap, target) == cluster.ServerActive && !slices.Contains(s.injection.changingServers, target) {
+		s.injection.changingServers = append(s.injection.changingServers, target)
 		change()
-		s.nemesis.changingServers = slices.DeleteFunc(s.nemesis.changingServers, func(m *machine) bool { return m == target })
+		s.injection.changingServers = slices.DeleteFunc(s.injection.changingServers, func(m *machine) bool { return m == target })
 	}
 }
 

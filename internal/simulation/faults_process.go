@@ -138,7 +138,7 @@ func (s *simulation) failProposer(target *machine) {
 	})
 }
 
-// jumpClock sets a clock ahead for good, or behind for a while.
+// jumpClock sets a clock ahead permanently, or behind temporarily.
 func (s *simulation) jumpClock(target *machine) {
 	process, jump := target.process, s.DrawDuration(0, pick(s.Scheduler, 10*time.Second, time.Hour))
 	if process == nil {

@@ -197,8 +197,8 @@ func (s *simulation) checkEpochCounts(faultPhaseCount int) error {
 		return fmt.Errorf("short pauses caused %d epoch changes", count-s.monitor.initialEpochCount)
 	case count-faultPhaseCount > recoveryLimit:
 		return fmt.Errorf("recovery took %d epochs, the limit is %d", count-faultPhaseCount, recoveryLimit)
-	case faultPhaseCount > recoveryLimit+maxEpochsPerFault*s.nemesis.faultCount:
-		return fmt.Errorf("%d faults caused %d epochs", s.nemesis.faultCount, faultPhaseCount)
+	case faultPhaseCount > recoveryLimit+maxEpochsPerFault*s.injection.faultCount:
+		return fmt.Errorf("%d faults caused %d epochs", s.injection.faultCount, faultPhaseCount)
 	}
 	return nil
 }

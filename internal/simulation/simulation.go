@@ -64,8 +64,8 @@ type simulation struct {
 	// recordUnprovenMiss excuses a second receipt for the keys used so far.
 	recordUnprovenMiss func()
 
-	nemesis nemesis
-	monitor monitor
+	injection injectionState
+	monitor   monitor
 }
 
 // clientHost is one client instance on its own host.

@@ -14,15 +14,15 @@ import (
 func TestTokensLimitCallers(t *testing.T) {
 	t.Parallel()
 	admin := newCaller(t, gateway.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
-	stranger, instrument, analyst := admin, admin, admin
+	anonymous, instrument, analyst := admin, admin, admin
 	var analystTokenID string
-	stranger.token = ""
+	anonymous.token = ""
 	instrument.token, _ = admin.IssueToken(t, access.RoleAppend, "lab1")
 	analyst.token, analystTokenID = admin.IssueToken(t, access.RoleRead, "lab1")
 	content := []byte("abc")
 
-	stranger.expectStatus(200, "GET", "/healthz", nil)
-	stranger.expectError(401, "unauthenticated", "GET", "/metrics", nil)
+	anonymous.expectStatus(200, "GET", "/healthz", nil)
+	anonymous.expectError(401, "unauthenticated", "GET", "/metrics", nil)
 
 	file := formatPath("/v1/files/", instrument.expectReceipt("POST", "/v1/append/lab1", content).File)
 	instrument.expectStatus(201, "PUT", "/v1/objects/lab1/run/a", content)

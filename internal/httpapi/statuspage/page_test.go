@@ -112,7 +112,7 @@ func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 		}}))
 		expectInOrder(t, actual,
 			"Chain 332", "Epoch 4 waits for s", "chainstore admin x", "No quorum",
-			"Chain 100", "2 of 3 copies", "and 96 more", "server-23 lacks 5.0 GB, about 10 min to go",
+			"Chain 100", "2 of 3 copies", "and 96 more", "server-23 lacks 5.0 GB, about 10 min left",
 			"231<small> of 333", "<table>", "?chain=332", "?chain=100", "?chain=199", `?chain=7"`, `?chain=0"`)
 	})
 }

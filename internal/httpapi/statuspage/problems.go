@@ -27,7 +27,7 @@ const (
 // String returns the CSS class.
 func (s severity) String() string { return [...]string{"healthy", "notice", "warning", "critical"}[s] }
 
-// Symbol tells the severities apart without colour.
+// Symbol tells the severities apart without color.
 func (s severity) Symbol() string { return [...]string{"✓", "↻", "!", "✕"}[s] }
 
 type state struct {
@@ -142,7 +142,7 @@ func describeSeals(chain *chainView) (texts []string) {
 	for _, seal := range chain.ProvisionalSeals {
 		text := fmt.Sprintf("Epoch %d waits for %s; listings and new objects may fail.", seal.Epoch, joinNames(seal.Unheard))
 		if len(seal.Commands) > 0 {
-			text += " Only if that data is gone for good: " + strings.Join(seal.Commands, "; ")
+			text += " Only if that data is permanently lost: " + strings.Join(seal.Commands, "; ")
 		}
 		texts = append(texts, text)
 	}
@@ -184,7 +184,7 @@ func describeRepair(chain *chainView) (texts []string) {
 		case server.MissingBytes != nil && *server.MissingBytes > 0:
 			text := fmt.Sprintf("%s lacks %s", server.Name, formatBytes(*server.MissingBytes))
 			if chain.RepairSeconds != nil {
-				text += ", about " + formatSeconds(*chain.RepairSeconds) + " to go"
+				text += ", about " + formatSeconds(*chain.RepairSeconds) + " left"
 			}
 			texts = append(texts, text+".")
 		case server.Role == roleRepairing:

@@ -98,7 +98,7 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 // LogNodeOutput logs the end of each node's log in a cluster's directory.
 func LogNodeOutput(t testing.TB, directory string) {
 	t.Helper()
-	paths, _ := filepath.Glob(filepath.Join(directory, "logs", "*.log")) // A bad pattern only omits the logs.
+	paths, _ := filepath.Glob(filepath.Join(directory, "logs", "*.log")) // A malformed pattern only omits the logs.
 	for _, path := range paths[:min(len(paths), logNodeCount)] {
 		t.Logf("end of %s:\n%s", filepath.Base(path), localcluster.ReadLogTail(path, logLineCount))
 	}

@@ -57,8 +57,8 @@ var (
 	changeEvents = []event{eventSeal, eventSeal, eventFill, eventFetch, eventProposal, eventCommit}
 )
 
-// nemesis is the state of the fault phase.
-type nemesis struct {
+// injectionState is the state of the fault phase.
+type injectionState struct {
 	end        time.Duration
 	faultCount int
 	waiters    []*eventWaiter
@@ -82,9 +82,9 @@ func (s *simulation) injectFaults() {
 		}
 		s.monitor.initialEpochCount = s.countEpochs()
 	}
-	s.nemesis.lossEpochs = map[uint32]uint64{}
+	s.injection.lossEpochs = map[uint32]uint64{}
 	endFaults := s.recorder.StartFault("fault phase", false)
-	s.nemesis.end = s.Now() + s.profile.faultDuration
+	s.injection.end = s.Now() + s.profile.faultDuration
 	s.runConcurrently(s.profile.injectorCount, func(int) {
 		for s.holdFor(s.DrawDuration(0, 2*s.profile.meanFaultGap)) {
 			s.injectRandomFault()
@@ -112,7 +112,7 @@ func (s *simulation) injectRandomFault() {
 }
 
 func (s *simulation) runFault(f *fault, target *machine) {
-	s.nemesis.faultCount++
+	s.injection.faultCount++
 	s.counters["fault: "+f.name]++
 	s.tracef("FAULT %s at %s", f.name, target.name)
 	f.inject(s, target)
@@ -130,8 +130,8 @@ func (s *simulation) startBurst(operationCount int) {
 
 // holdFor sleeps for duration or until the fault phase ends, and reports whether the phase goes on.
 func (s *simulation) holdFor(duration time.Duration) bool {
-	s.Sleep(min(duration, s.nemesis.end-s.Now()))
-	return s.Now() < s.nemesis.end
+	s.Sleep(min(duration, s.injection.end-s.Now()))
+	return s.Now() < s.injection.end
 }
 
 // hold waits for the duration of one fault: often brief, and often around the
@@ -146,17 +146,17 @@ func (s *simulation) hold() {
 // virtual time passes between the event and the return, unless tasks are delayed.
 func (s *simulation) waitForEvent(e event, timeout time.Duration) *machine {
 	waiter := &eventWaiter{event: e, occurred: s.NewSignal()}
-	s.nemesis.waiters = append(s.nemesis.waiters, waiter)
-	if waiter.occurred.WaitFor(min(timeout, s.nemesis.end-s.Now())) {
+	s.injection.waiters = append(s.injection.waiters, waiter)
+	if waiter.occurred.WaitFor(min(timeout, s.injection.end-s.Now())) {
 		s.counters["trigger: "+string(e)]++
 		s.tracef("trigger: %s on %s", e, waiter.source.name)
 	}
-	s.nemesis.waiters = slices.DeleteFunc(s.nemesis.waiters, func(other *eventWaiter) bool { return other == waiter })
+	s.injection.waiters = slices.DeleteFunc(s.injection.waiters, func(other *eventWaiter) bool { return other == waiter })
 	return waiter.source
 }
 
 func (s *simulation) notifyEvent(e event, source *machine) {
-	for _, waiter := range s.nemesis.waiters {
+	for _, waiter := range s.injection.waiters {
 		if waiter.event == e && waiter.source == nil {
 			waiter.source = source
 			waiter.occurred.Notify()
