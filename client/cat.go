@@ -47,7 +47,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // receipt before the call, and never a blob without those that its writer had stored
 // before sending it. It fails if any chain is unreadable.
 //
-// Cat sorts the blobs that are already stored in memory, at about 100 bytes each.
+// Cat sorts the blobs that are already stored in memory, at a few hundred bytes each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
 	var settings catOptions
 	for _, option := range options {

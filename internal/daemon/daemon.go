@@ -165,19 +165,6 @@ func openStore(config Config) (*storage.Store, error) {
 	})
 }
 
-// Format formats the data directories that are empty or absent, without serving.
-func Format(config Config) error {
-	if err := config.validate(); err != nil {
-		return err
-	}
-	config.FormatEmpty = true
-	store, err := openStore(config)
-	if err != nil {
-		return err
-	}
-	return store.Close()
-}
-
 // listenHTTP binds the HTTP address and returns the function that serves it.
 func listenHTTP(config Config, storageServer *server.Server, descriptors *semaphore.Weighted) (serve func() error, err error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
