@@ -132,7 +132,7 @@ var mutants = []mutant{
 	}},
 
 	{"R7", "A read is not confirmed", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
-		{"tail/tail.go", "if err == nil {\n\t\t\t\t\terr = serve(view)", "if true {\n\t\t\t\t\terr = serve(view)"},
+		{"tail/tail.go", "t.keeper.StartConfirmation(view, ", "func(done func(error)) { done(nil) }("},
 	}},
 	{"R7", "A majority confirms", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
 		{"epoch/confirmation.go", "== len(projection.Members)-1", ">= len(projection.Members)/2"},
@@ -298,6 +298,9 @@ var mutants = []mutant{
 	{"R12", "A member does not report its missing disk", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"manager/report.go", "health.HasAllDisks && health.IsCatalogReady", "health.IsCatalogReady"},
 	}},
+	{"R12", "A member that cannot read a batch is heard", nameScript("TestR12MemberThatCannotReadItsLastBatchIsNotHeard"), []edit{
+		{"manager/report.go", "hasReadAll = false", ""},
+	}},
 	{"R12", "A provisional seal is never extended", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "if seal.Epoch == history.Length() { extension.End = held.ContiguousEnd(seal.Length) }"},
 		{"seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", "if seal.Epoch == history.Length() { seal.Length = max(seal.Length, log.Watermark) }"},
@@ -336,6 +339,12 @@ var mutants = []mutant{
 	}},
 	{"R14", "A block is `data_lost` although a disk is missing", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"lookup/payload.go", "isProven = isProven && err == nil", ""},
+	}},
+	{"R14", "A block is `data_lost` after a local read error", nameScript("TestR14UnreadableLastCopyIsNotLost"), []edit{
+		{"lookup/payload.go", "isProven := err == nil && ", "isProven := (true || err == nil) && "},
+	}},
+	{"R14", "A block is `data_lost` after one search", nameScript("TestR14CopyThatMovesDuringTheSearchIsNotLost"), []edit{
+		{"lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) })", "f.searchCopies(entry, start, block)"},
 	}},
 	{"R14", "A log range is `data_lost` without all answers", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"lookup/finder.go", " && len(responses) == len(f.Node.Topology().Peers)+1", ""},
