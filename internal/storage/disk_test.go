@@ -257,3 +257,26 @@ func TestFormatReplacesADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 	})
 }
+
+func TestDiskThatFailsBeforeRecoveryIsReadOnceItWorks(t *testing.T) {
+	for _, path := range []string{"/data/disk0", "/data/disk1"} {
+		runMachine(t, 2, func(m *machine) {
+			expected, _ := m.startWithLog()
+			m.writeLog(expected.addLog(40, 0))
+			m.kill()
+			m.operationsUntilKill.Store(math.MaxInt64)
+			var err error
+			m.Store, err = storage.Open(m.config)
+			m.check(err)
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationWrite))
+			for number := range uint64(3) {
+				m.check(m.PutProjection(number+1, []byte("projection")))
+			}
+			m.check(m.Recover(nil))
+			m.clearFault()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+			m.checkComplete(expected)
+		})
+	}
+}

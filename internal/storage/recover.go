@@ -33,11 +33,16 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
 		}
 	}
 	s.finalLengths = maps.Clone(finalLengths)
-	s.recoverDisks(handle, s.listUsableDisks())
+	examined := s.listUsableDisks()
+	s.recoverDisks(handle, examined)
 	s.withMutex(func() {
 		s.isRecovered = true
 		s.startTask(s.runReclamation)
 		for _, d := range s.disks {
+			// A disk that failed before recovery counts only once it works and has been read (R12).
+			if d.isPresent() && !d.IsLost && !slices.Contains(examined, d) {
+				d.readErrorCount++
+			}
 			if d.readErrorCount > 0 {
 				s.startRereading(d)
 			}
