@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/node"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -89,8 +88,7 @@ func (r *Repairer) listSources() []*node.Peer {
 	return slices.Concat(peers[first:], peers[:first])
 }
 
-// restoreRange rewrites the damaged segments in a range, and stops at the first
-// one that stays damaged.
+// restoreRange tries once to rewrite each damaged segment in a range.
 func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pacer *pacer) {
 	n := r.node
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
@@ -115,9 +113,9 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pa
 		}
 		if err := n.Store.Restore(target.Log, damaged[0], fetchCopies); err != nil {
 			n.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)
-			return
+		} else {
+			n.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])
 		}
-		n.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])
-		target.Range.Start = damaged[0].Start + batch.Alignment
+		target.Range.Start = n.Store.FindExtentEnd(target.Log, damaged[0].Start)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// verifyDuration bounds the work of one VerifyRequest.
 	verifyDuration  = time.Second
 	verifyStepBytes = 16 << 20
+	// reconnectionDelay lets a link that has just healed be noticed before damage is reported as unrepaired.
+	reconnectionDelay = 1500 * time.Millisecond
 )
 
 // checkStep verifies about stepBytes of the visible logs from cursor on. It
@@ -106,7 +108,11 @@ func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyRespon
 			return response, err
 		}
 		damaged := r.Held(checked.Log).Gaps(checked.Range)
-		if err := r.fillRanges(checked.Log, damaged, nil); err != nil {
+		if err = r.fillRanges(checked.Log, damaged, nil); err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
+			platform.Sleep(n.Runtime, reconnectionDelay)
+			err = r.fillRanges(checked.Log, damaged, nil)
+		}
+		if err != nil {
 			return response, err
 		}
 		response.CheckedBytes += checked.Range.Length()

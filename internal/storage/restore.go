@@ -61,6 +61,12 @@ func (s *Store) Restore(log cluster.EpochID, damaged rangeset.Range, fetch Fetch
 	return nil
 }
 
+// FindExtentEnd returns the end of what one Restore at offset covers, which is above offset.
+func (s *Store) FindExtentEnd(log cluster.EpochID, offset uint64) uint64 {
+	view, _ := s.viewExtent(log, offset) // Without an extent the view is empty.
+	return max(view.End, offset+batch.Alignment)
+}
+
 // restoreFromBatches repairs the Damaged part of written, which batches cover.
 func (s *Store) restoreFromBatches(batches []*batch.Batch, written rangeset.Range) error {
 	log := batches[0].Log
