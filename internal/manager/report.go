@@ -35,7 +35,9 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		m.keeper.SealThrough(request.Epoch.Number)
 	}
 
-	response, hasReadAll := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}, true
+	// A disk that is read completely only during the report may hold batches that the report omits.
+	initialHealth := n.Store.Health()
+	response, hasReadAll := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}, initialHealth.HasAllDisks && initialHealth.IsCatalogReady
 	for _, log := range request.Logs {
 		report, err := m.reportLog(log)
 		if err != nil {

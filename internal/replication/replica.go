@@ -133,7 +133,7 @@ func (r *Replica) Progress() Progress {
 	return r.progress
 }
 
-// Seal ends the replica's part in the epoch for good (R10) and fails the pending
+// Seal ends the replica's part in the epoch permanently (R10) and fails the pending
 // writes. It does not block.
 func (r *Replica) Seal() {
 	r.mutex.Lock()

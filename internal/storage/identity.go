@@ -216,7 +216,7 @@ func (s *Store) saveIdentities() error {
 	return errors.Join(failures...)
 }
 
-// DeclareDisksLost stops using the disks with these IDs for good. Their extents are
+// DeclareDisksLost stops using the disks with these IDs permanently. Their extents are
 // Damaged until they are restored. Unknown IDs are ignored.
 func (s *Store) DeclareDisksLost(ids []string) error {
 	s.withMutex(func() {
