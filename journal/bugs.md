@@ -1,0 +1,56 @@
+# Every bug found, and what found it
+
+The simulation's frequencies are in [simulation.md](simulation.md). Each bug has a regression test unless marked.
+
+## Lost data or wrong answers
+
+| Bug | Fix | Found by |
+| --- | --- | --- |
+| Listings gave a file's smallest size over several indexes (P3) | Merge order | Recorded workloads on real processes; the simulation |
+| After a transient read error, a restore replaced the last copy with zeros (P1) | It is abandoned if any local byte was unreadable | Simulation |
+| A restore ignored an intact file that the catalog did not name (P1) | Such files are a last source | Simulation |
+| A member with batches beyond a gap counted as heard, so a final seal could cut them (P1). A flaw in R12 as first stated | It stays unheard until it reports with the last member | Listing R12's clauses for mutants |
+| A member that could not read its last batch during a seal counted as heard (P1) | Not heard until the batch is read or proven damaged | Independent check, by review; later 2 of 35,000 seeds |
+| A disk that failed during start-up was skipped by recovery, then counted as present (P1) | It is read first | Simulation, 1 of 50,000 seeds |
+| The same kind: a disk whose reread ended in mid-report made that report count. No test: the window is one disk read | Disks must be accounted for before and after | Looking for the kind |
+| `data_lost` during a read error, or for a copy outside the catalog. The simulation had been relaxed to accept both | Every file is searched; an error gives `unavailable` | Independent check |
+| `data_lost` while repair moved the last copy to a server that had already answered | Two searches must agree | Simulation, 1 of 25,000 |
+| Recovery adopted a torn copy of a batch before its valid one | Intact batches first | Storage fault matrix |
+| Recovery accepted a batch without its last padding, and `verify` did too | Sizes round down | Storage model test; the simulation's disk comparison |
+| The CLI replaced invalid UTF-8, so different names and keys became equal | Refused | Independent check |
+| A cluster map could give one slot to two chains | Validation | Unit tests |
+| `--format-only` declared an unmounted disk lost | Refused | Review of defaults |
+| A client without TLS sent its token; DNS rebinding could read a loopback cluster | Refused | Review of defaults |
+| rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
+
+Five of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
+The first 16,000 clean seeds were followed by three more data-loss bugs, of which seeds found one.
+
+## Availability
+
+| Bug | Fix | Found by |
+| --- | --- | --- |
+| Healthy heads were evicted for a hung disk: a write that began after the clock was read was measured as the uptime | A start in the future counts as zero | The status page under load; a soak |
+| 9,000 clients collapsed to 2,000 appends/s | [client-overload.md](client-overload.md) | `bench` |
+| Clients never left a chain that answered, but seconds late | [scale.md](scale.md) | 20 chains on separate machines |
+| 1,000 servers starting at once kept the registry from forming; `status` called them unreachable | Backoff; paced requests | 111 machines |
+| A rejoining registry node took 6 s to vote; hedged requests overloaded a starved registry | Local read; adaptive delay | Timing restarts |
+| Seals stayed provisional: after one read error in recovery; for a retired member; after a format while the other disks were unreadable | Reread; [membership.md](membership.md); the identity records the format's path | Simulation |
+| One unrecoverable batch blocked the repair of later segments | Repair goes on | Simulation, 1 of 50,000 |
+| A restore could not use a peer with a gap, and went on with an inverted range | Zero-filled reads | Simulation traces |
+| `verify` left damage over a link that had just healed, or (no test) a dead idle connection, and (no test) counted damage beyond a seal | Retry; reconnect; clamp | Simulation |
+| Another program took the freed ballast, so no epoch could be stored | 16 reserve files | Real full ext4 and XFS |
+| Pebble write errors ended the process; two start-up crash loops | The catalog moves to another disk | Reading Pebble's source |
+| Clients at the descriptor limit could keep peers from linking, and HTTP was not counted | A shared limit and a reserve | Review |
+
+## Tests that were wrong
+
+Each replacement was checked by someone who did not write it.
+
+| Test | Change |
+| --- | --- |
+| The simulation's loss guard | It three times allowed a loss outside P1. It now refuses those |
+| The simulation's `data_lost` exemptions | They hid a bug and were removed |
+| A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |
+| Certificate renewal | It dialed a registry node that had not started; it now waits for 3 voters |
+| Filling a disk | The append in flight when the disk fills has an unknown outcome; the next must get `no_space` |
