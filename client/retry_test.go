@@ -342,3 +342,23 @@ func TestAcknowledgedStaysBelowOutstandingWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendsLeaveCongestedChains(t *testing.T) {
+	for _, test := range []struct{ congestedCount, expectedRank int }{{0, 0}, {1, 1}, {2, 2}} {
+		runMock(t, 3, func(m *mockCluster, c *Client) {
+			ranking := m.rankChains()
+			// The latency rises gradually, as a queue does, so no append stalls.
+			for step := range 60 {
+				for _, id := range ranking[:test.congestedCount] {
+					m.chains[id].intercept = func(protocol.Type) error {
+						platform.Sleep(m.chains[id].servers[0].process, time.Duration(step)*4*time.Millisecond)
+						return nil
+					}
+				}
+				if actual, _ := m.appendText(c, "camera", "frame"); step >= 50 && actual != ranking[test.expectedRank] {
+					t.Errorf("%+v: append %d went to chain %d of ranking %v", test, step, actual, ranking)
+				}
+			}
+		})
+	}
+}

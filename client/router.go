@@ -12,6 +12,9 @@ import (
 // prefer has regained its members.
 const recoveryPollInterval = 2 * time.Second
 
+// congestionDuration is how long appends avoid a congested chain.
+const congestionDuration = 10 * time.Second
+
 // avoidanceCause is the reason why an append leaves a chain.
 type avoidanceCause int
 
@@ -39,6 +42,8 @@ type router struct {
 	mutex  sync.Mutex
 	timer  placement.StallTimer
 	budget placement.RetryBudget
+	// congestion decides when to leave a chain that answers, but late.
+	congestion placement.CongestionDetector
 	// ranking caches the result for rankedPrefix and rankedMap, since most clients
 	// use one prefix.
 	ranking      []uint32
@@ -55,6 +60,8 @@ type chainLoad struct {
 	avoidanceEnd     time.Time
 	avoidedEpoch     uint64
 	nextRecoveryPoll time.Time
+	// congestionEnd is like avoidanceEnd, but no receipt or epoch change resets it.
+	congestionEnd time.Time
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -90,7 +97,7 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 // client that sends it nothing about its recovery.
 func (r *router) describeChain(chain *chainView, now time.Time) placement.Condition {
 	projection := chain.projection.Load()
-	condition := placement.Condition{IsImpaired: isAvoided(chain, now), InFlightBytes: chain.load.inFlightBytes}
+	condition := placement.Condition{IsImpaired: isAvoided(chain, now) || now.Before(chain.load.congestionEnd), InFlightBytes: chain.load.inFlightBytes}
 	if projection == nil || len(projection.Members) >= cluster.ReplicaCount {
 		return condition
 	}
@@ -121,6 +128,9 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now ti
 	r.budget.Deposit()
 	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
 	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
+	if !now.Before(chain.load.congestionEnd) && r.congestion.Observe(sizeBytes, now.Sub(sendTime), now) {
+		chain.load.congestionEnd = now.Add(addJitter(r.topology.runtime, congestionDuration))
+	}
 }
 
 // recordDiscovery takes the duration of the first discovery as the first latency
