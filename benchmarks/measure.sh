@@ -20,11 +20,16 @@ until [[ -f $directory/cluster.json ]]; do
 done
 mapfile -t server_directories < <(jq -r '.nodes[] | select(.kind == "server") | "/proc/\(.pid)"' "$directory/cluster.json")
 
-# Prints the servers' CPU ticks and the bytes that they sent to block devices.
+# Prints the servers' CPU ticks and the bytes that they wrote to and read from block devices.
 print_counters() {
-  awk 'FILENAME ~ /stat$/ { ticks += $14 + $15 } $1 == "write_bytes:" { bytes += $2 } END { printf "%.0f %.0f\n", ticks, bytes }' \
+  awk 'FILENAME ~ /stat$/ { ticks += $14 + $15 } { sum[$1] += $2 }
+    END { printf "%.0f %.0f %.0f\n", ticks, sum["write_bytes:"], sum["read_bytes:"] }' \
     "${server_directories[@]/%//stat}" "${server_directories[@]/%//io}"
 }
+
+if [[ -f $directory/admin.token ]]; then
+  export CHAINSTORE_CA_FILE=$directory/authority/ca.crt CHAINSTORE_TOKEN_FILE=$directory/admin.token
+fi
 
 # Each process connects, writes its data set, and then waits until the file `start` exists.
 for ((index = 0; index < process_count; index++)); do
@@ -38,23 +43,24 @@ for index in "${!bench_pids[@]}"; do
     sleep 0.1
   done
 done
-read -r start_ticks start_bytes < <(print_counters)
+read -r start_ticks start_bytes start_read_bytes < <(print_counters)
 touch "$directory/start"
 sleep "$seconds"
-read -r end_ticks end_bytes < <(print_counters)
+read -r end_ticks end_bytes end_read_bytes < <(print_counters)
 exit_code=0
 for pid in "${bench_pids[@]}"; do wait "$pid" || exit_code=$?; done
 bench_pids=()
 
 peak_kib=$(awk '$1 == "VmHWM:" && $2 > peak { peak = $2 } END { print peak }' "${server_directories[@]/%//status}")
 jq -rs --argjson cpu_us $(((end_ticks - start_ticks) * 1000000 / $(getconf CLK_TCK))) --argjson bytes $((end_bytes - start_bytes)) \
-  --argjson seconds "$seconds" --argjson peak_kib "$peak_kib" '
+  --argjson seconds "$seconds" --argjson peak_kib "$peak_kib" --argjson read_bytes $((end_read_bytes - start_read_bytes)) '
   map(to_entries[]) | group_by(.key)
   | map(.[0].key as $key | {($key): (map(.value) | if $key | endswith("_ms") then max else add end)}) | add
   | .cpu_us = $cpu_us / ($seconds * (.appends_per_s + .reads_per_s)) | .peak_mib = $peak_kib / 1024
   | .amplification = if .mb_per_s > 0 then $bytes / (3e6 * $seconds * .mb_per_s) else 0 end
+  | .device_read_mb_per_s = if .reads_per_s > 0 then $read_bytes / (1e6 * $seconds) else 0 end
   | [("appends_per_s", "mb_per_s", "p50_ms", "p99_ms", "small_p99_ms", "small_p999_ms", "reads_per_s", "read_mb_per_s",
-      "read_p50_ms", "read_p99_ms", "cpu_us", "peak_mib", "amplification", "errors", "mismatches") as $key
+      "device_read_mb_per_s", "read_p50_ms", "read_p99_ms", "cpu_us", "peak_mib", "amplification", "errors", "mismatches") as $key
      | select(.[$key] > 0) | "\($key)=\(.[$key] | if . < 100 then . * 100 | round / 100 else round end)"]
   | join(" ")' "$directory"/result*.json
 exit "$exit_code"
