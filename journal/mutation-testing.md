@@ -31,7 +31,7 @@ All of them also passed once with 300 interleavings instead of 10.
 
 ## Limits
 
-The mutants are written by hand, so they show that each listed clause is tested, not that the list is complete. The two
+The mutants are model-written, one per clause, so they show that each listed clause is tested, not that the list is complete. The two
 mutants of a registry node's start are killed by a unit test of that decision, not by running etcd.
 
 ## The protocol model's mutants

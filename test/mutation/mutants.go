@@ -296,7 +296,8 @@ var mutants = []mutant{
 		{"seal/seal.go", "if report.HasAllDisks {", "if true {"},
 	}},
 	{"R12", "A member does not report its missing disk", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"manager/report.go", "health.HasAllDisks && health.IsCatalogReady", "health.IsCatalogReady"},
+		{"manager/report.go", "= health.HasAllDisks && health.IsCatalogReady", "= health.IsCatalogReady"},
+		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
 	{"R12", "A member that cannot read a batch is heard", nameScript("TestR12MemberThatCannotReadItsLastBatchIsNotHeard"), []edit{
 		{"manager/report.go", "hasReadAll = false", ""},
