@@ -369,3 +369,25 @@ func TestRestoreUsesALocalFileThatTheCatalogDoesNotName(t *testing.T) {
 		m.checkComplete(expected)
 	})
 }
+
+func TestRestoreKeepsAFileWithBytesOutsideTheExtent(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newModel(1).addLog(2, 0)
+		m.start()
+		m.check(m.Write(log.batches[:2]))
+		m.kill()
+		path, second := m.findFiles(`\.log$`)[0], log.batches[1].Range()
+		for _, indexPath := range m.findFiles(`\.idx$|catalog-`) {
+			m.disks.Delete(indexPath)
+		}
+		// The first batch is unreadable only during recovery, so no extent covers it.
+		m.disks.FlipBit(path, 0)
+		m.start()
+		m.disks.FlipBit(path, 0)
+		m.ReportDamage(log.id, second)
+		m.check(m.Restore(log.id, second, newFetch(log.data)))
+		if actual := m.findFiles(`\.log$`); !slices.Contains(actual, path) {
+			m.t.Errorf("segments = %q, expected %s, which has the only copy of the first batch", actual, path)
+		}
+	})
+}

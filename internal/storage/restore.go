@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/buffer"
@@ -204,7 +203,8 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	s.withMutex(func() {
 		table := s.logs[old.log]
 		e.segment, e.damaged, e.needsRestoredIndex, table.isDamageStale = replacement, remaining, encodedIndex == nil, true
-		isShared = !e.isWholeFile && slices.ContainsFunc(table.extents, func(other *extent) bool { return other.segment == old })
+		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.
+		isShared = !e.isWholeFile
 		e.isWholeFile, isReadable = true, old.disk.isReadable()
 	})
 	s.logger.Info("restored a segment", "log", old.log, "range", e.Range, "path", replacement.path(), "damaged_bytes", remaining.Length())
