@@ -8,10 +8,13 @@ import (
 )
 
 // PlanMapChange returns the next cluster map if a retiring server of this chain
-// can leave it (R14) or a spare is due to replace an absent one, and nil
+// can leave it (R14) or must return to it, or a spare is due to replace an absent one, and nil
 // otherwise. It follows Decide on a serving member.
 func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) *cluster.Map {
 	chain := &current.Chains[m.projection.Chain]
+	if next := planRecall(current, chain, history); next != nil {
+		return next
+	}
 	spareDelay := time.Duration(current.SpareDelaySeconds) * time.Second
 	for index, server := range chain.Servers {
 		if server.State == cluster.ServerRetiring && m.isReplaced(server.Name, chain, history) {
@@ -63,4 +66,23 @@ func (m *Monitor) isReplaced(name string, chain *cluster.Chain, history *cluster
 		completeCount++
 	}
 	return completeCount >= 2
+}
+
+// planRecall puts a server back into the map, as retiring, if its removal raced with an
+// epoch whose seal now waits for it. It can then report, or be declared lost.
+func planRecall(current *cluster.Map, chain *cluster.Chain, history *cluster.History) *cluster.Map {
+	for _, seal := range history.ProvisionalSeals() {
+		sealed := history.Find(seal.Epoch)
+		for _, member := range sealed.Members {
+			if chain.FindServer(member.Name) != nil || chain.HasDeparted(member.Name, sealed) || !slices.Contains(seal.Unheard, member.Name) {
+				continue
+			}
+			next := current.Next()
+			next.Chains[chain.ID].Servers = append(next.Chains[chain.ID].Servers, cluster.Server{Name: member.Name, Address: member.Address, State: cluster.ServerRetiring})
+			if next.Validate() == nil {
+				return next
+			}
+		}
+	}
+	return nil
 }
