@@ -84,11 +84,11 @@ func (p *pacer) waitAfter(sizeBytes uint64) {
 		}
 		p.rate = min(max(p.rate, minimumRate), maximumRate)
 	}
-	if now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
+	if now = p.runtime.Now(); now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
 		p.nextChunkAt = now
 	}
 	p.nextChunkAt = p.nextChunkAt.Add(time.Duration(float64(sizeBytes) / p.rate * float64(time.Second)))
-	if delay := p.nextChunkAt.Sub(p.runtime.Now()); delay > 0 {
+	if delay := p.nextChunkAt.Sub(now); delay > 0 {
 		platform.Sleep(p.runtime, delay)
 	}
 }
