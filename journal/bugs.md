@@ -13,6 +13,7 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A member that could not read its last batch during a seal counted as heard (P1) | Not heard until the batch is read or proven damaged | Independent check, by review; later 2 of 35,000 seeds |
 | A disk that failed during start-up was skipped by recovery, then counted as present (P1) | It is read first | Simulation, 1 of 50,000 seeds |
 | The same kind: a disk whose reread ended in mid-report made that report count. No test: the window is one disk read | Disks must be accounted for before and after | Looking for the kind |
+| A restore deleted an old segment file whose other bytes were a last copy (P1) | Such a file is left to reclamation | Simulation, 1 of 100,000 |
 | `data_lost` during a read error, or for a copy outside the catalog. The simulation had been relaxed to accept both | Every file is searched; an error gives `unavailable` | Independent check |
 | `data_lost` while repair moved the last copy to a server that had already answered | Two searches must agree | Simulation, 1 of 25,000 |
 | Recovery adopted a torn copy of a batch before its valid one | Intact batches first | Storage fault matrix |
@@ -23,8 +24,8 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A client without TLS sent its token; DNS rebinding could read a loopback cluster | Refused | Review of defaults |
 | rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
 
-Five of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
-The first 16,000 clean seeds were followed by three more data-loss bugs, of which seeds found one.
+Four of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
+The first 16,000 clean seeds were followed by five more data-loss bugs, of which seeds found three.
 
 ## Availability
 
@@ -36,6 +37,8 @@ The first 16,000 clean seeds were followed by three more data-loss bugs, of whic
 | 1,000 servers starting at once kept the registry from forming; `status` called them unreachable | Backoff; paced requests | 111 machines |
 | A rejoining registry node took 6 s to vote; hedged requests overloaded a starved registry | Local read; adaptive delay | Timing restarts |
 | Seals stayed provisional: after one read error in recovery; for a retired member; after a format while the other disks were unreadable | Reread; [membership.md](membership.md); the identity records the format's path | Simulation |
+| A retired server's removal raced with a 2-member epoch, whose seal then waited for it | It is put back into the map | Simulation, 1 of 100,000 |
+| Repair slept for the length of a backward clock jump, which Go's monotonic clock cannot make (no test) | One clock reading | Simulation, 1 of 100,000 |
 | One unrecoverable batch blocked the repair of later segments | Repair goes on | Simulation, 1 of 50,000 |
 | A restore could not use a peer with a gap, and went on with an inverted range | Zero-filled reads | Simulation traces |
 | `verify` left damage over a link that had just healed, or (no test) a dead idle connection, and (no test) counted damage beyond a seal | Retry; reconnect; clamp | Simulation |

@@ -26,4 +26,5 @@ make servers evict each other forever.
 - Ticking every 100 ms, with 4 heartbeats a second, cost an idle server 12 to 18 ms of CPU per second. A settled chain now ticks every 500 ms.
 - A replaced server was dropped from the map while still a member. If the others then restarted, the seal waited for it forever (7 of 8,000
   simulation seeds). The first fix counted every departed server as heard. That is unsound if a 2-member epoch with it races with the map
-  change, so it now counts only in epochs of 3 or more members.
+  change, so it now counts only in epochs of 3 or more members. That race then occurred once in 100,000 seeds, and left a seal that no
+  command could end. The head now puts such a server back into the map, where it can report or be declared lost.

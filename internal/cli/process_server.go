@@ -20,7 +20,7 @@ type serverCommand struct {
 	FormatOnly  bool      `help:"Format empty data directories and exit. Replacing a disk that is not declared lost also needs --format-empty."`
 	Reserve     byteCount `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
 	SegmentSize byteCount `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
-	ScrubRate   byteCount `default:"20MB" help:"Bytes verified per second in the background; 0 disables it."`
+	ScrubRate   byteCount `default:"20MB" help:"Bytes verified per second in the background, raised as needed for a pass every 90 days; 0 disables it."`
 	Pprof       string    `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
 	RegistryCAFile   string `name:"registry-ca-file" type:"path" placeholder:"PATH" help:"CA certificate of an existing etcd."`

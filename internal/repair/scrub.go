@@ -14,6 +14,8 @@ const (
 	scrubStepBytes = 1 << 20
 	// scrubPassDelay separates passes, so that a small archive is not read constantly.
 	scrubPassDelay = 30 * time.Second
+	// maximumPassDuration raises the scrub rate of a server that stores more than the rate covers.
+	maximumPassDuration = 90 * 24 * time.Hour
 	// verifyDuration bounds the work of one VerifyRequest.
 	verifyDuration  = time.Second
 	verifyStepBytes = 16 << 20
@@ -67,7 +69,8 @@ func (r *Repairer) RunScrubber(bytesPerSecond uint64) {
 		default:
 			sizeBytes := rangeset.Set{checked.Range}.Intersect(n.Store.State(checked.Log).Indexed).Length()
 			n.Counters.ScrubbedBytes.Add(sizeBytes)
-			platform.Sleep(n.Runtime, time.Duration(float64(sizeBytes)/float64(bytesPerSecond)*float64(time.Second)))
+			rate := max(float64(bytesPerSecond), float64(r.FindDeficit(r.keeper.View()).VisibleBytes)/maximumPassDuration.Seconds())
+			platform.Sleep(n.Runtime, time.Duration(float64(sizeBytes)/rate*float64(time.Second)))
 		}
 	}
 }

@@ -36,7 +36,7 @@ type Config struct {
 	// Descriptors bounds the accepted connections, so that storage can still open
 	// files. Nil means no limit.
 	Descriptors *semaphore.Weighted
-	// ScrubBytesPerSecond bounds background verification. Zero disables it.
+	// ScrubBytesPerSecond paces background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
 	// FileBytes is the size at which a prefix gets a new file. Zero means 1 GiB.
 	FileBytes uint64
