@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
@@ -40,6 +41,7 @@ type exchange struct {
 	operation *operation
 	chain     *chainView
 	request   request
+	breaker   *circuitBreaker
 	// idleTimeout is how long the connection stays open afterwards.
 	idleTimeout time.Duration
 	// pollDelay is how long an attempt is in flight before the chain is polled.
@@ -47,7 +49,7 @@ type exchange struct {
 
 	// call is an attempt, or while epoch is zero a request for the first projection.
 	call pooledCall
-	// callCount counts both kinds of calls.
+	// callCount counts both kinds of calls, including those that breaker refused.
 	callCount int
 	// epoch belongs to the last attempt.
 	epoch      uint64
@@ -66,9 +68,13 @@ type exchange struct {
 }
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
-	_, _, sizeBytes := r.describe()
+	requestType, _, sizeBytes := r.describe()
+	breaker := &chain.tailBreaker
+	if requestType == protocol.TypeWrite {
+		breaker = &chain.headBreaker
+	}
 	pollDelay := max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))
-	return exchange{operation: o, chain: chain, request: r, idleTimeout: regularIdleTimeout, pollDelay: pollDelay}
+	return exchange{operation: o, chain: chain, request: r, breaker: breaker, idleTimeout: regularIdleTimeout, pollDelay: pollDelay}
 }
 
 func (e *exchange) isInFlight() bool { return e.call.Call != nil }
@@ -132,6 +138,7 @@ func (e *exchange) finishCall(now time.Time) {
 	if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite {
 		c.router.recordReceipt(e.chain, sizeBytes, call.sendTime, now)
 	}
+	e.breaker.recordOutcome(e.epoch, nil, now)
 	e.isDone, e.err = true, nil
 }
 
@@ -142,10 +149,20 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 	// A listing that names an old cluster map must start again with the new one.
 	listing, isListing := e.request.(*listRequest)
 	e.isDone = !isRetryable(e.err.Code) || isListing && e.err.MapVersion > listing.MapVersion
+	// Any other refusal may be specific to this request.
+	if _, hasCode := errors.AsType[*Error](err); !e.isDone && !e.isLocalError && (!hasCode || e.err.Code == ErrWrongEpoch) {
+		e.breaker.recordOutcome(e.epoch, e.err, now)
+	} else {
+		e.breaker.recordOutcome(e.epoch, nil, now)
+	}
+	e.scheduleRetry(now)
+}
+
+func (e *exchange) scheduleRetry(now time.Time) {
 	if e.backoff = min(max(2*e.backoff, minBackoff), maxBackoff); e.isLocalError {
 		e.backoff = maxBackoff
 	}
-	e.retryTime = now.Add(addJitter(c.runtime, e.backoff))
+	e.retryTime = now.Add(addJitter(e.operation.client.runtime, e.backoff))
 }
 
 // suspectsNewerEpoch reports whether an epoch that the client does not know yet could
@@ -181,7 +198,13 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	case projection == nil && e.isWatching:
 		return now.Add(recheckInterval)
 	}
-	if e.callCount++; projection == nil {
+	e.callCount++
+	if err := e.breaker.admitCall(e.operation.client.runtime, projection.ID().Number, now); err != nil {
+		e.epoch, e.err, e.isLocalError = projection.ID().Number, err, false
+		e.scheduleRetry(now)
+		return now
+	}
+	if projection == nil {
 		e.requestProjection()
 	} else {
 		e.startAttempt(projection)

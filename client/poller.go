@@ -32,6 +32,8 @@ const (
 	rotationInterval = 500 * time.Millisecond
 	// refreshTimeout is how long a poller without watchers tries to get one answer.
 	refreshTimeout = time.Second
+	// maxSlowdown bounds the result of computeSlowdown.
+	maxSlowdown = 8
 )
 
 // poller asks a group of servers for their topology, on one task that exists only
@@ -101,19 +103,27 @@ func (p *poller) startTask() {
 
 func (p *poller) run() {
 	t := p.topology
+	t.runningPollers.Add(1)
+	defer t.runningPollers.Add(-1)
 	start := t.runtime.Now()
 	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: minHedgeDelay, refreshEnd: start.Add(refreshTimeout)}
 	defer session.closeProbes(0)
 	for session.runRound(); session.publishOutcome(); session.runRound() {
 		age := t.runtime.Now().Sub(start)
 		if session.failures.err != nil && p != &t.mapPoller && age > probeTimeout {
-			t.mapPoller.refresh() // Every server of the chain may have been replaced.
+			t.refreshMapAfterFailure(start.Add(age)) // Every server of the chain may have been replaced.
 		}
-		session.collectResponses(addJitter(t.runtime, min(max(age/8, minPollInterval), maxPollInterval)), nil)
+		session.collectResponses(addJitter(t.runtime, p.computeSlowdown()*min(max(age/8, minPollInterval), maxPollInterval)), nil)
 		if !session.publishOutcome() {
 			return
 		}
 	}
+}
+
+// computeSlowdown returns the factor for a poller's intervals, so that a client polls
+// many failed chains about as often in total as it would poll one.
+func (p *poller) computeSlowdown() time.Duration {
+	return time.Duration(min(p.topology.runningPollers.Load(), maxSlowdown))
 }
 
 // pollSession is the state of a poller's task.
@@ -175,11 +185,11 @@ func (s *pollSession) runRound() {
 		}
 		sent := s.sendProbe(s.queue[0], now)
 		if sent != nil {
-			s.collectResponses(s.hedgeDelay, sent)
+			s.collectResponses(min(s.computeSlowdown()*s.hedgeDelay, 2*maxHedgeDelay), sent)
 		}
 		if s.answerCount > answerCount {
 			if s.rotationTime.IsZero() {
-				s.rotationTime = now.Add(rotationInterval)
+				s.rotationTime = now.Add(s.computeSlowdown() * rotationInterval)
 			}
 			return
 		}

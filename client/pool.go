@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	regularIdleTimeout   = 30 * time.Second
 	fallbackIdleTimeout  = 500 * time.Millisecond
 	discoveryIdleTimeout = 0
+	// failureIdleTimeout lasts until the next trial call, which then needs no TLS handshake.
+	failureIdleTimeout = 3 * maxTrialInterval / 2
 )
 
 // connectionPool shares one connection per server. It has no timer: an expired
@@ -126,6 +129,9 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	if !isDone && conn.userCount == 1 && now.Sub(conn.silenceStart) >= silenceTimeout {
 		conn.DisconnectIfSilent(silenceTimeout)
 		conn.silenceStart = time.Time{}
+	}
+	if errors.Is(err, ErrWrongEpoch) {
+		idleTimeout = max(idleTimeout, failureIdleTimeout)
 	}
 	p.releaseLocked(conn, idleTimeout, now)
 	return body, err

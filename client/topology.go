@@ -28,10 +28,13 @@ type topology struct {
 	endpoints  []string
 	clusterMap atomic.Pointer[cluster.Map]
 	mapPoller  poller
+	// runningPollers counts the tasks of mapPoller and of the chains' pollers.
+	runningPollers atomic.Int32
 
 	mutex          sync.Mutex
 	chains         map[uint32]*chainView
 	nextMapRefresh time.Time
+	lastMapRefresh time.Time
 }
 
 // chainView is what a client knows about one chain.
@@ -39,6 +42,8 @@ type chainView struct {
 	id         uint32
 	projection atomic.Pointer[cluster.Projection]
 	poller     poller
+	// headBreaker covers writes, and tailBreaker all other requests.
+	headBreaker, tailBreaker circuitBreaker
 	// load belongs to the router.
 	load chainLoad
 }
@@ -189,6 +194,20 @@ func (t *topology) refreshMapIfDue(now time.Time) {
 	isDue := now.After(t.nextMapRefresh)
 	if isDue {
 		t.nextMapRefresh = now.Add(addJitter(t.runtime, mapRefreshInterval))
+	}
+	t.mutex.Unlock()
+	if isDue {
+		t.mapPoller.refresh()
+	}
+}
+
+// refreshMapAfterFailure looks for a chain's replacement servers, at most once per
+// probeTimeout however many chains fail.
+func (t *topology) refreshMapAfterFailure(now time.Time) {
+	t.mutex.Lock()
+	isDue := now.Sub(t.lastMapRefresh).Abs() >= probeTimeout
+	if isDue {
+		t.lastMapRefresh = now
 	}
 	t.mutex.Unlock()
 	if isDue {

@@ -34,6 +34,7 @@ The first 16,000 clean seeds were followed by five more data-loss bugs, of which
 | Healthy heads were evicted for a hung disk: a write that began after the clock was read was measured as the uptime | A start in the future counts as zero | The status page under load; a soak |
 | 9,000 clients collapsed to 2,000 appends/s | [client-overload.md](client-overload.md) | `bench` |
 | Clients never left a chain that answered, but seconds late | [scale.md](scale.md) | 20 chains on separate machines |
+| After a restart of 1,000 servers, the retries of waiting appends kept every chain down until the load ended (P5) | A circuit breaker per chain; one poll rate per client ([scale.md](scale.md)) | Load machines with spare CPU |
 | 1,000 servers starting at once kept the registry from forming; `status` called them unreachable | Backoff; paced requests | 111 machines |
 | A rejoining registry node took 6 s to vote; hedged requests overloaded a starved registry | Local read; adaptive delay | Timing restarts |
 | Seals stayed provisional: after one read error in recovery; for a retired member; after a format while the other disks were unreadable | Reread; [membership.md](membership.md); the identity records the format's path | Simulation |
