@@ -30,8 +30,8 @@ Guess: direct I/O from 4 KiB pages makes long scatter lists. With `MADV_HUGEPAGE
 62,000 against 60,000/s (4 KiB), 40,000 against 47,000/s (mixed), 961 against 917 MB/s (1 MiB). The
 device takes 254 segments per request, so the guess was wrong. The code is in the tag `experiment/huge-pages`.
 
-## Busy polling: not built
+## Busy polling: rejected
 
 A lone append crosses 6 process boundaries at about 100 µs each, the cost of waking an idle core.
 Spinning while a batch is in flight would remove most of that, but costs a core per server at moderate
-load, on hosts that run many servers.
+load, on hosts that run many servers. A later prototype was slower (missed-targets.md).

@@ -11,5 +11,5 @@ tests. CPU is the three servers' total per append.
 | 2, CPU | | 89 / 85 / 79 µs | 113 / 116 / 108 µs | 39 / 42 / 39 ms | 67 / 68 / 67 ms |
 
 In series 1 the other load changed more than TLS did, and twice TLS looks faster. Series 2 had steady load and is the
-one in docs/security.md. It is consistent with itself: the client's extra 5.7 ms per 8 MiB for one encryption and the
-servers' extra 28 ms for three decryptions and two encryptions are both 1.5 GB/s. An idle machine was not available.
+one that docs/security.md first had. It is consistent with itself: the client's extra 5.7 ms per 8 MiB for one encryption and the
+servers' extra 28 ms for three decryptions and two encryptions are both 1.5 GB/s. docs/performance.md has later figures from an idle machine.

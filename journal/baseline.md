@@ -1,0 +1,41 @@
+# The baseline
+
+The tag `baseline` is commit `9971dc6ee23429394da5aea1c0fbb85c36aa361d`, the version before any speed work. It was measured
+with `benchmarks/suite.sh` against `51ffbfe`, alternately, in 3 rounds on one otherwise idle VM (docs/performance.md has the
+hardware). The cells list rounds 1, 2 and 3. The VM became slower after round 1, and during the baseline's and the peers'
+second round the host took CPU time away from it, so compare within a round and distrust round 2.
+
+"Reference" is a bare chain that receives, checksums, forwards, writes, syncs and acknowledges, with no index or epochs.
+
+| Case | `baseline` | `51ffbfe` | Others |
+| --- | --- | --- | --- |
+| 4 KiB, thousands/s | 56.2, 52.8, 56.7 | 75.0, 56.6, 64.7 | NATS 33.1, 13.6, 30.8; SeaweedFS 20.2, 17.1, 17.2; reference 84.9, 63.7, 68.6 |
+| Its p99, ms | 17.9, 17.5, 16.9 | 12.5, 15.5, 14.8 | NATS 44, 107, 55; SeaweedFS 46, 55, 56 |
+| Its CPU, µs | 85, 84, 86 | 65, 79, 71 | NATS 176, 282, 194; reference 73, 89, 80 |
+| 4 KiB pipelined, thousands/s | 65.5, 57.8, 58.9 | 80.1, 65.2, 55.9 | |
+| Mixed, thousands/s | 38.4, 32.2, 32.3 | 41.0, 31.4, 30.9 | NATS 14.2, 10.3, 12.6; reference 41.3, 32.5, 34.7 |
+| Its CPU, µs | 118, 131, 122 | 91, 123, 114 | NATS 328, 411, 405; reference 105, 127, 115 |
+| Mixed, MB/s | 505, 435, 424 | 539, 422, 415 | A third of `fio`: 645, 509, 486 |
+| 1 MiB, MB/s | 676, 580, 527 | 778, 568, 577 | The same |
+| Mixed on tmpfs, thousands/s | 55.1, 41.2, 54.7 | 69.4, 51.8, 60.2 | NATS 59.3, 29.2, 52.4 |
+| One client, p50, ms | 1.61, 1.79, 1.67 | 1.09, 1.63, 1.23 | SeaweedFS 1.37, 1.44, 1.48; etcd 1.63, 2.04, 1.76; NATS 1.70, 3.00, 2.15; reference 1.03, 1.24, 1.06 |
+| Open loop, small p99, ms | 35, 75, 39 | 26, 42, 33 | |
+| Open loop, small p99.9, ms | 63, 105, 58 | 38, 79, 51 | |
+| 20 chains, 4 KiB, thousands/s | 123, 93, 116 | 232, 224, 200 | Reference 237, 277, 249 |
+| 20 chains, mixed, thousands/s | 95, 70, 73 | 121, 115, 103 | Reference 151, 136, 132 |
+| 8 MiB over 4 chains, MB/s | 1,969, 1,574, 1,678 | 1,893, 1,748, 1,614 | |
+| Cached reads, thousands/s | 97, 92, 78 | 154, 131, 137 | |
+| Cold reads, thousands/s | 27, 25, 23 | 75, 60, 68 | `fio` 168, 133, 158 |
+| Cold 1 MiB reads, MB/s | 2,205, 2,051, 1,825 | 2,366, 1,655, 1,976 | `fio` 2,395, 2,326, 1,736 |
+| Cold interleaved ranges, MB/s | 196, 147, 152 | 341, 316, 320 | `fio` 689, 543, 648 |
+| 450 connections, MiB | 255, 258, 278 | 217, 224, 225 | |
+| 19,000 connections, MiB | 548, 531, 550 | 782, 776, 772 | |
+| 19,000 connections, thousands/s | 1.4, 1.2, 6.5 | 47.0, 36.5, 32.8 | |
+| Their timeouts after 6 s | 11,674, 18,991, 0 | 0, 0, 0 | |
+| Overload, MiB | 279, 286, 286 | 277, 278, 279 | |
+
+Mixed and 1 MiB appends on disk, and 8 MiB appends, did not improve.
+
+The early tmpfs figures rose from run to run, for the peers too. The guess was that the host backs a guest's page on its
+first use. Writing and deleting 75 GB in `/dev/shm` beforehand removed the trend: five mixed runs in a row, with small
+variations of the settings, gave 69, 70, 68, 59 and 66 thousand appends/s, against 30 to 51 on VMs without that step.

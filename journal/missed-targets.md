@@ -1,0 +1,63 @@
+# The speed targets that were missed
+
+[baseline.md](baseline.md) has the figures, and [trade-offs.md](trade-offs.md) the larger attempts. The attempts here are single
+2 to 5 s runs with the switches of the tag `experiment/trade-offs`; equal settings differ by about 5% on one VM. The bare
+reference chain, which has no index or epochs, misses the same append targets, and chainstore is within about 15% of it.
+
+## 4 KiB at 3 times the peer, and mixed at 90% of the device
+
+Roofline: 1,530 MB/s over 3 replicas is 120,000 appends/s of 4 KiB, or 39,000 mixed. But 512 closed-loop clients give
+512 / latency, so 92,000/s needs 5.6 ms. A write with its sync takes 1.4 ms per 500 KB on the shared disk, an append also waits for
+the previous one on the slowest of 3 members, and the pipeline takes 4.4 ms even on tmpfs (111,000/s). With 1,024 clients the
+disk gave 94,900/s at a p99 of 19.6 ms. Mixed did not rise with 2,048 clients (531 MB/s, beside 554 for 1 MiB), so there the device is the limit.
+
+| Attempt, 4 KiB; the default gave 74,000 to 80,000/s | Thousands/s |
+| --- | --- |
+| 2, 4, 16 processors per server instead of 8 | 52, 74, 74 |
+| No wait for a fuller batch; the same with depth 8 | 75, 75 |
+| Batches of 512 KiB; of 128 KiB with 2 syncs | 73, 70 |
+| 8 receipts per task, and batches sent without a task switch | 74 |
+
+Syncing at most 1 MiB at a time lowered mixed from 42,100 to 37,700/s.
+
+## CPU per append
+
+Profile at 4 KiB, taken on a shared machine. The head has two thirds of the samples: receipts 31%, reading requests 14%, the
+scheduler 15%, admission 9%, writing and indexing 7%, building batches 5%, the runtime's monitor 5%, forwarding 5%, checksums 1.5%.
+The middle member: socket writes 21%, disk calls 18%, the index 12%, decoding 12%, the monitor 11%, the scheduler 10%.
+
+Roofline: one `sendmsg` and one `recvfrom` per append, which independent clients force, cost about 20 µs in this VM. Pipelined
+clients share them and reach 43 to 56 µs. A batch costs about 1.5 ms in wake-ups at most, which is up to 24 µs for each of its 62 appends.
+Attempts: 4 processors 59 µs, 2 processors 57 µs, the event loop 56 µs, each at lower throughput; `GOGC=1000` nothing.
+
+## Mixed on tmpfs
+
+Roofline: one thread writes tmpfs at 2.2 GB/s, or 165,000 appends/s. The servers use only 7.5 cores, so the closed loop's latency is
+the limit: each batch is copied into, sent, received and verified twice, and written, in sequence. Profile of the servers: copies 20%,
+wake-ups and context switches 18%, checksums 7%. Against 67,200/s: 16 processors 63,000, batches of 128 KiB 68,800, of 512 KiB 56,400,
+depth 8 without a wait 67,000, batches sent without a task switch 58,000, two client processes 66,600.
+
+## One client
+
+Roofline: `fio` with 3 writers takes 0.5 ms per synced 4 KiB, and 6 wake-ups of another process take about 0.1 ms each. That is 1.1 ms,
+which is what both chainstore and the reference get at best. Polling the links for 1 ms before sleeping (`SPIN=1000`) made it 2.8 ms,
+probably because the polling goroutine keeps the processor on which it has just made the writer runnable. Two processors changed
+nothing. Halving it needs fewer hops than a chain has.
+
+## Small appends behind large blobs
+
+An 8 MiB batch takes 30 ms: two transfers, and 24 MiB of writes to one device, which alone take 16 ms. At one per second, 3% of the
+small appends are behind one, so it sets their p99. Without such blobs the p99 is 12 ms. With two per second, against 31 ms: forwarding in
+pieces 26, syncs of at most 1 MiB 30, no wait for fuller batches 33, three connections 33. The fix is to split a blob over several batches
+with small ones between them, which changes the log's format and the atomicity of a batch.
+
+## 20 chains
+
+One client process had left the machine half idle. With three, 2% is idle: the clients take 13.5 cores, or 54 µs per append, and the servers
+70 µs. So 32 cores give 258,000/s, and 300,000 needs 107 µs in total. The profile is flat: system calls 45%, of which socket writes are 27 points
+and reads 10, and no function has more than 5.4%. Against 258,000/s: a wait of 10 ms with 3 processors 259,000. In shorter runs, against
+220,000/s: 10 ms 244,000, and 20 ms with 4 processors 239,000. A longer wait was not adopted, since it adds latency at moderate load.
+
+## Cold reads
+
+See [cold-reads.md](cold-reads.md). Interleaved ranges read 2.5 device bytes per payload byte, for the same reason, and cost 15 ms of CPU per MiB.
