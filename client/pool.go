@@ -126,7 +126,8 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	if !isDone && conn.userCount == 1 && now.Sub(conn.silenceStart) >= silenceTimeout {
+	// Other calls get extra time, but overlapping ones must not keep a dead connection open (P5).
+	if !isDone && now.Sub(conn.silenceStart) >= silenceTimeout*time.Duration(min(conn.userCount, 2)) {
 		conn.DisconnectIfSilent(silenceTimeout)
 		conn.silenceStart = time.Time{}
 	}

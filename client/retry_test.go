@@ -362,3 +362,24 @@ func TestAppendsLeaveCongestedChains(t *testing.T) {
 		})
 	}
 }
+
+func TestOverlappingCallsDoNotKeepASilentConnectionOpen(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.chains[0].intercept = func(protocol.Type) error {
+			m.scheduler.Sleep(time.Minute)
+			return nil
+		}
+		startCall := func() pooledCall {
+			return c.pool.start(m.chains[0].servers[0].host.Address, protocol.TypeTopology, []byte("{}"), nil, c.runtime.NewSignal())
+		}
+		overlapping := startCall()
+		for range 7 {
+			call := startCall()
+			m.scheduler.Sleep(time.Second)
+			_, _ = c.pool.finish(call, regularIdleTimeout)
+		}
+		if !overlapping.IsDone() {
+			t.Error("the connection is open after 7s without a response, expected it closed")
+		}
+	})
+}

@@ -33,6 +33,8 @@ The first 16,000 clean seeds were followed by five more data-loss bugs, of which
 | --- | --- | --- |
 | Healthy heads were evicted for a hung disk: a write that began after the clock was read was measured as the uptime | A start in the future counts as zero | The status page under load; a soak |
 | 9,000 clients collapsed to 2,000 appends/s | [client-overload.md](client-overload.md) | `bench` |
+| After a restart of 1,000 servers, waiting appends resent their payloads so often that no chain formed (P5) | A circuit breaker and a shared poll rate; [scale.md](scale.md) | 111 machines with fast load machines |
+| A client whose short calls overlapped never closed a dead connection (P5) | It is closed after 6 s | Simulation, 1 of 70,000 |
 | Clients never left a chain that answered, but seconds late | [scale.md](scale.md) | 20 chains on separate machines |
 | After a restart of 1,000 servers, the retries of waiting appends kept every chain down until the load ended (P5) | A circuit breaker per chain; one poll rate per client ([scale.md](scale.md)) | Load machines with spare CPU |
 | 1,000 servers starting at once kept the registry from forming; `status` called them unreachable | Backoff; paced requests | 111 machines |
