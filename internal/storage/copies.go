@@ -37,8 +37,16 @@ func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte
 
 // IsDamageProven reads r again, and reports whether that gave no error and no intact
 // batch. A Damaged range may be intact if it was marked after a read error.
+// Files that the catalog does not name count too, since Restore reads them.
 func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
+	segments, err := s.listNearbySegments(log, r)
+	if err != nil {
+		return false
+	}
 	var views []extentView
+	for _, g := range segments {
+		views = append(views, extentView{Range: rangeset.Range{Start: g.start, End: r.End}, segment: g, isReadable: true})
+	}
 	s.withMutex(func() {
 		for _, e := range s.logs[log].listExtentsFrom(r.Start) {
 			if e.Start < r.End && !e.segment.disk.IsLost {

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
@@ -388,6 +389,25 @@ func TestRestoreKeepsAFileWithBytesOutsideTheExtent(t *testing.T) {
 		m.check(m.Restore(log.id, second, newFetch(log.data)))
 		if actual := m.findFiles(`\.log$`); !slices.Contains(actual, path) {
 			m.t.Errorf("segments = %q, expected %s, which has the only copy of the first batch", actual, path)
+		}
+	})
+}
+
+func TestDamageIsNotProvenWhileAnotherFileHasTheBatch(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newModel(1).addLog(1, 0)
+		m.start()
+		m.check(m.Write(log.batches[:1]))
+		path, stored := m.findFiles(`\.log$`)[0], log.batches[0].Range()
+		copyPath := path[:len(path)-len("00000000.log")] + "00000000.log"
+		m.check(filesystem.WriteFileAtomically(m.disks, copyPath, m.disks.Content(path)))
+		m.disks.FlipBit(path, 0)
+		if m.IsDamageProven(log.id, stored) {
+			m.t.Errorf("damage of %v is proven, although %s has it intact", stored, copyPath)
+		}
+		m.disks.FlipBit(copyPath, 0)
+		if !m.IsDamageProven(log.id, stored) {
+			m.t.Errorf("damage of %v is not proven, although every copy is damaged", stored)
 		}
 	})
 }
