@@ -39,12 +39,13 @@ func (c *Condition) WaitUntil(runtime Runtime, mutex *sync.Mutex, timeout time.D
 		c.waiters = append(c.waiters, signal)
 		if !waitUnlocked(signal, mutex, remaining) {
 			c.waiters = slices.DeleteFunc(c.waiters, func(waiter Signal) bool { return waiter == signal })
+			return predicate()
 		}
 		if predicate() {
 			return true
 		}
 		if timeout != NoTimeout {
-			remaining = timeout - runtime.Now().Sub(start)
+			remaining = min(remaining, timeout-runtime.Now().Sub(start))
 		}
 	}
 	return false
