@@ -1,11 +1,21 @@
 # Runs on separate machines
 
-Every attempt, in order. Method, hardware and current figures are in docs/scale.md. Nothing was repeated to measure variance.
+Every attempt, in order. Method, hardware and current figures are in docs/scale.md.
 
-## Faults (3ef0078)
+## Faults
 
-Passed at the first attempt: 839,354 operations, 6 recoveries checked against P5, 0 violations. It predates the registry
-backoff and the congestion rule below. The histories' fault records were written by hand from the injection times.
+3ef0078 passed at the first attempt: 839,354 operations, 6 recoveries checked against P5, 0 violations. It predates the registry
+backoff and the congestion rule below. A script generated the histories' fault records from the planned injection times.
+
+72df16a passed a longer plan that adds the runbook's procedures: 992,292 operations, 9 recoveries, 0 violations, 9 intact replicas.
+Its longest append took 23.7 s and returned 9 s after a split with a power loss had healed. Every chain was writable after 1 s, but the
+load process held about 30,000 waiting appends and its own sampler ran 3 s late. Each waiting call wakes 10 times a second, which is the
+likely cause; that process was not profiled. The test script ran `--format-only` before the stopped server had released its lock. That
+was refused, correctly, and the step was repeated after the load.
+
+543dc51 changed the client once more, so the plan was repeated on it, with that script fixed: 915,957 operations,
+7 recoveries, 0 violations, and a longest append of 8.8 s. Two of the nine faults ended only 15 s or less before the next one,
+so their recoveries were not checked.
 
 Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB/s mixed against 45 for the reference pipeline.
 
@@ -34,6 +44,26 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
    | Slower polls, and rotation among servers every 4 s instead of 0.5 s | 23.9 s |
    | Both | 23.6 s |
 
+8. 83942c3 with a profiling endpoint, the same restart. Chains formed after 10 to 18.5 s and **22,673 appends failed**. On the load
+   machines, 36% of the process's CPU time was dialing and TLS handshakes, 27% the waiting appends' loops, and 9% JSON.
+9. The same with 8-core load machines, expecting the problem to vanish. **No chain formed for 74 s, until the load had ended, and 995,386
+   appends failed.** The slow load machines had been protecting the servers, which were now at 100% CPU, 36% of theirs in handshakes,
+   with the registry starved. In a mock, one client with 7 appends/s sent 230 writes, 35 polls and 4 to 6 dials a second, because each
+   waiting append retried by itself. The variants of attempt 7 had left those writes alone, and shared the servers with unchanged clients.
+10. A circuit breaker per head and tail, pollers that share one rate, and one map refresh per 3 s (72df16a), not measured apart: 10 writes,
+    12 polls and 2 dials a second in the mock. No append failed in any of four restarts:
+
+    | Registry | Load machines | Every chain writable | Backlog cleared |
+    | --- | --- | --- | --- |
+    | On three server machines | 8 cores | 15.1 s | 15.3 s |
+    | The same | 2 cores | 15.8 s | 18.6 s |
+    | The same, a new deployment | 8 cores | Logs not collected | 12.6 s |
+    | On three 8-core machines of its own | 8 cores | 7.1 s for the last server | 4.8 s |
+
+    In the second run the registry's machines were at about 95% CPU while the median server machine was at 40%.
+11. 72df16a: 153,287 appends/s, the pauses and the loss of 11 hosts, this time at the full 22,200 appends/s. The smaller clusters and the
+    idle figures were not repeated.
+
 ## 20 chains at 150,000 appends/s
 
 1. 79efbbe, stopped after 94 s: the rate held with no failed append, but p99 was about 3 s. Three heads ran on machines with 9 to 16%
@@ -47,8 +77,13 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
    and no epoch change but the crashed head's three. **The client and the placement changed together**, so their shares are unknown. The
    detector did act: chains ended with 2.7 to 7.5 GB. One of the 40 checks was again still running when the results were collected.
 5. The same build, 34 chains: 2,124 MB/s mixed against 1,986.
+6. 72df16a on new machines, heads as `init` placed them: no failed append, all 40 checks passed, **p99.9 608 ms**. The chains ended
+   between 43 and 99% full, and two were full. These machines were slower: the reference pipeline reached 927 MB/s instead of 1,266.
+7. 72df16a, mixed, three alternating pairs: 1,070, 1,046 and 962 MB/s against 944, 926 and 927.
+8. 543dc51, 34 chains: 1,911 and 1,859 MB/s against 1,653 and 1,645, **below 2 GB/s** on these machines. With 3 servers on each of the
+   same 102 machines: 3,270 MB/s, in one run and without the reference pipeline.
 
-Not measured: the detector's effect on one machine whose latency exceeds 150 ms everywhere. All runs together used 289 core-hours.
+Not measured: the detector's effect on one machine whose latency exceeds 150 ms everywhere. All runs together used about 700 core-hours.
 
 ## Deployment
 
@@ -59,4 +94,6 @@ servers. Awkward:
 - `declare-lost server` advises `admin replace` although a spare takes over by itself.
 - The runbook says that a replacement machine gets a new host name. The old name with `--format-only` also works.
 - A client gives up after 2 s if every endpoint refuses connections, so a load that starts with the servers fails.
+- `status` still advises `declare-lost` for a second or so after that command has returned.
+- The systemd units were not used: the last runs started their commands as the user `chainstore` with `setpriv`.
 - `status` shows a full chain as `read-only`, like one with a single member.
