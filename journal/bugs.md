@@ -14,6 +14,7 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A disk that failed during start-up was skipped by recovery, then counted as present (P1) | It is read first | Simulation, 1 of 50,000 seeds |
 | The same kind: a disk whose reread ended in mid-report made that report count. No test: the window is one disk read | Disks must be accounted for before and after | Looking for the kind |
 | A restore deleted an old segment file whose other bytes were a last copy (P1) | Such a file is left to reclamation | Simulation, 1 of 100,000 |
+| A seal counted a batch as damaged although another local file had it | Every local file is read | Simulation, 1 of 100,000 |
 | `data_lost` during a read error, or for a copy outside the catalog. The simulation had been relaxed to accept both | Every file is searched; an error gives `unavailable` | Independent check |
 | `data_lost` while repair moved the last copy to a server that had already answered | Two searches must agree | Simulation, 1 of 25,000 |
 | Recovery adopted a torn copy of a batch before its valid one | Intact batches first | Storage fault matrix |
@@ -41,13 +42,17 @@ The first 16,000 clean seeds were followed by five more data-loss bugs, of which
 | A rejoining registry node took 6 s to vote; hedged requests overloaded a starved registry | Local read; adaptive delay | Timing restarts |
 | Seals stayed provisional: after one read error in recovery; for a retired member; after a format while the other disks were unreadable | Reread; [membership.md](membership.md); the identity records the format's path | Simulation |
 | A retired server's removal raced with a 2-member epoch, whose seal then waited for it | It is put back into the map | Simulation, 1 of 100,000 |
-| Repair slept for the length of a backward clock jump, which Go's monotonic clock cannot make (no test) | One clock reading | Simulation, 1 of 100,000 |
+| Repair, and later a timed wait, slept for the length of a backward clock jump, which Go's monotonic clock cannot make (no test) | One clock reading; the timer decides | Simulation, 3 of 200,000 |
 | One unrecoverable batch blocked the repair of later segments | Repair goes on | Simulation, 1 of 50,000 |
 | A restore could not use a peer with a gap, and went on with an inverted range | Zero-filled reads | Simulation traces |
 | `verify` left damage over a link that had just healed, or (no test) a dead idle connection, and (no test) counted damage beyond a seal | Retry; reconnect; clamp | Simulation |
 | Another program took the freed ballast, so no epoch could be stored | 16 reserve files | Real full ext4 and XFS |
 | Pebble write errors ended the process; two start-up crash loops | The catalog moves to another disk | Reading Pebble's source |
 | Clients at the descriptor limit could keep peers from linking, and HTTP was not counted | A shared limit and a reserve | Review |
+
+## Still open
+
+docs/testing.md lists the failing seeds. Each new range of 100,000 seeds has so far found 3 to 5 new failures, so the rate has not yet fallen.
 
 ## Tests that were wrong
 
