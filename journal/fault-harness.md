@@ -55,3 +55,8 @@ P5. `--max-disk-bytes` now bounds the run. Figures from a shared disk measure th
   first run. The registry tests had found it minutes earlier.
 - A healthy member was removed for "no disk progress": `verify` in the soak found missing bytes in a chain without a fault.
   The HTTP load test had found it too.
+
+## Long runs
+
+`random-faults --secure` passed for one hour at 5d06950 (50 rounds, 701,399 verified appends, slowest recovery 1.7 s) and for 33 minutes
+at 543dc51 (28 rounds, 388,693 appends). Fixes that the simulation found landed after each began, so the hour is due again.
