@@ -65,3 +65,4 @@ Each replacement was checked by someone who did not write it.
 | A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |
 | Certificate renewal | It dialed a registry node that had not started; it now waits for 3 voters |
 | Filling a disk | The append in flight when the disk fills has an unknown outcome; the next must get `no_space` |
+| A chain fills up | A pinned append that was refused for space may have the code `unavailable`, if an earlier attempt crossed an epoch change |
