@@ -138,13 +138,7 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	if !s.waitUntil(0, isCataloged) {
 		return false
 	}
-	scanner := s.newScanner(view)
-	defer scanner.close()
-	for found := range scanner.scanRange(view.Range) {
-		if !found.isIntact {
-			s.markDamaged(view, found.Range)
-		}
-	}
+	s.verifyBatches(view, view.Range)
 	_, _, err := s.readIndex(view)
 	return err == nil && s.publishExtent(e, nil) == nil && s.waitUntil(0, isCataloged)
 }

@@ -236,7 +236,7 @@ func (s *Store) recoverLog(handle *catalogHandle, log cluster.EpochID, disks []*
 
 // measureSegment returns the log offset at which a file ends. A file that will be
 // adopted needs a sync, because after SIGKILL its last write may not be durable. If
-// that sync fails, the scan still sees only what the device has.
+// that sync fails, neither the size nor a read shows what a power loss would leave.
 func (s *Store) measureSegment(g segment, needsSync bool) (end uint64, err error) {
 	size, err := retryTransient(func() (int64, error) {
 		file, err := s.fileSystem.Open(g.path(), 0)
@@ -246,9 +246,8 @@ func (s *Store) measureSegment(g segment, needsSync bool) (end uint64, err error
 		defer file.Close()
 		if needsSync {
 			if err := file.Sync(); err != nil {
-				s.logger.Warn("segment sync failed during recovery", "path", g.path(), "error", err)
+				return 0, err
 			}
-			needsSync = false
 		}
 		return file.Size()
 	})

@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// Verify reads about 16 MiB of whole batches from the device, starting at the batch
+// boundary r.Start and skipping gaps. It marks what is invalid as Damaged, and checks
+// the index of each extent whose start it passes. It returns the offset of the next
+// step, which is at least r.End after the last one.
+func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err error) {
+	next = r.Start
+	for remainingBytes := uint64(transferBytes); remainingBytes > 0 && next < r.End; {
+		var view extentView
+		s.withMutex(func() {
+			if extents := s.logs[log].listExtentsFrom(next); len(extents) > 0 {
+				view = extents[0].view()
+			}
+		})
+		if view.extent == nil || view.Start >= r.End {
+			return r.End, nil
+		}
+		start := max(next, view.Start)
+		next = s.verifyExtent(view, rangeset.Range{Start: start, End: min(r.End, start+remainingBytes)})
+		remainingBytes -= min(remainingBytes, next-start)
+	}
+	return next, nil
+}
+
+func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64) {
+	if r.Start == view.Start && view.isReadable && !view.hasBuilder {
+		if _, _, err := s.readIndex(view); err != nil {
+			s.withMutex(func() { view.extent.isIndexSuspect = true })
+			// The caller expects the index to be repaired and counted on return.
+			if s.maintainExtent(view.extent) != nil {
+				s.withMutex(func() { s.scheduleMaintenance(view.extent) })
+			}
+		}
+	}
+	return s.verifyBatches(view, r)
+}
+
+// verifyBatches marks the invalid batches that start in r as Damaged, and returns the end of the last one.
+func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64) {
+	scanner := s.newScanner(view)
+	defer scanner.close()
+	for found := range scanner.scanRange(r) {
+		if next = found.End; !found.isIntact || next == view.End && s.syncFileSize(view, scanner.file) != nil {
+			s.markDamaged(view, found.Range)
+		}
+	}
+	return next
+}
+
+// syncFileSize makes it certain that the device has the end of an extent, which was
+// just read from file. If the file was truncated in the last batch's padding, a failed
+// write beyond the extent hides that with zeros and a size that a power loss reverts.
+// The sync acknowledges nothing of that write (R5).
+func (s *Store) syncFileSize(view extentView, file filesystem.File) error {
+	sizeBytes, err := retryTransient(file.Size)
+	if err != nil || view.segment.start+uint64(sizeBytes) == view.End {
+		return err
+	}
+	// A segment that is open after the write in progress was synced by its writer.
+	s.lockLog(view.segment.log).writeLock.Release()
+	var isOpen bool
+	if s.withMutex(func() { isOpen = view.extent.isOpen }); isOpen {
+		return nil
+	}
+	return file.Sync()
+}
