@@ -41,9 +41,24 @@ func parseSegmentPath(path string) (log cluster.EpochID, start uint64) {
 	return log, start
 }
 
-// scanBatches returns the batches that would survive a power loss.
-func scanBatches(disks *memory.FileSystem) (batches []storedBatch) {
-	disks.VisitDurable(func(path string, data []byte) {
+// formatLogPath returns the directory of log's segments on the disk at directory.
+func formatLogPath(directory string, log cluster.EpochID) string {
+	return fmt.Sprintf("%s/logs/%010d-%016x", directory, log.Number, log.Checksum)
+}
+
+// scanLog returns the batches of log on the disks of m.
+func scanLog(m *machine, log cluster.EpochID) (batches []storedBatch) {
+	for _, directory := range m.directories {
+		batches = append(batches, scanPath(m.disks, formatLogPath(directory, log))...)
+	}
+	return batches
+}
+
+func scanBatches(disks *memory.FileSystem) []storedBatch { return scanPath(disks, "/") }
+
+// scanPath returns the batches at or under root that would survive a power loss.
+func scanPath(disks *memory.FileSystem, root string) (batches []storedBatch) {
+	disks.VisitDurable(root, func(path string, data []byte) {
 		if !strings.HasSuffix(path, segmentSuffix) {
 			return
 		}
@@ -127,11 +142,7 @@ func (s *simulation) admitSegmentDamage(target *machine, path string, damaged ra
 	if chain == nil {
 		return false
 	}
-	target.disks.VisitDurable(func(durablePath string, data []byte) {
-		if durablePath == path {
-			syncedBytes = uint64(len(data))
-		}
-	})
+	target.disks.VisitDurable(path, func(_ string, data []byte) { syncedBytes = uint64(len(data)) })
 	log, _ := parseSegmentPath(path)
 	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
 	mayBeOpen := target.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())

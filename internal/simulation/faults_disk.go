@@ -88,9 +88,7 @@ func (s *simulation) recordLoss(m *machine, kind string, target any) {
 func (s *simulation) takeBackup(m *machine) {
 	if m.server != nil && !m.isClaimed {
 		s.tracef("%s is backed up", m.name)
-		m.backup = memory.New()
-		m.backup.Restore("/", m.disks.Snapshot("/"))
-		m.backup.Crash(nil)
+		m.backup = new(m.disks.Snapshot("/"))
 	}
 }
 
@@ -99,13 +97,14 @@ func (s *simulation) restoreBackup(m *machine) {
 	if m.backup == nil {
 		return
 	}
-	directories := s.pickDirectories(m)
+	directories, backup := s.pickDirectories(m), memory.New()
+	backup.Restore("/", *m.backup)
 	isRestored := isUnder(directories)
-	restored := slices.DeleteFunc(scanBatches(m.backup), func(b storedBatch) bool { return !isRestored(b) })
+	restored := slices.DeleteFunc(scanBatches(backup), func(b storedBatch) bool { return !isRestored(b) })
 	if s.admitLoss(m, append(slices.DeleteFunc(scanBatches(m.disks), isRestored), restored...)) {
 		s.recordLoss(m, "old disk", directories)
 		for _, directory := range directories {
-			m.disks.Restore(directory, m.backup.Snapshot(directory))
+			m.disks.Restore(directory, backup.Snapshot(directory))
 		}
 	}
 }

@@ -153,8 +153,12 @@ func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) 
 	// A record's binary form starts with the fields that its receipt repeats.
 	pattern := codec.AppendVarint(codec.AppendVarint(codec.AppendString(nil, receipt.File), receipt.Offset), receipt.Length)
 	var holders []string
+	latest := s.registry.findLatestProjection(request.chain).ID()
 	for _, m := range s.machines {
-		if chain := s.findChain(m); (chain == nil || chain.ID == request.chain) && (m.hasLostData || holdsRecord(m, pattern)) {
+		// Most records are in the latest log, so it is searched first.
+		holdsInLatest := func(directory string) bool { return holdsRecord(m, formatLogPath(directory, latest), pattern) }
+		if chain := s.findChain(m); (chain == nil || chain.ID == request.chain) &&
+			(m.hasLostData || slices.ContainsFunc(m.directories, holdsInLatest) || holdsRecord(m, "/", pattern)) {
 			holders = append(holders, m.name)
 		}
 	}
@@ -164,10 +168,10 @@ func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) 
 	return nil
 }
 
-// holdsRecord reports whether the metadata of a synced batch contains pattern.
-func holdsRecord(m *machine, pattern []byte) (isFound bool) {
+// holdsRecord reports whether the metadata of a synced batch under root contains pattern.
+func holdsRecord(m *machine, root string, pattern []byte) (isFound bool) {
 	const metadataLengthOffset = 64
-	m.disks.VisitDurable(func(path string, data []byte) {
+	m.disks.VisitDurable(root, func(path string, data []byte) {
 		if isFound || classifyFile(path) != "segment" {
 			return
 		}
@@ -199,16 +203,10 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	}) {
 		return fmt.Errorf("R11: seals %v do not extend the open seals %v", next.Seals, openSeals)
 	}
-	held := map[string]map[uint64]rangeset.Set{}
-	for _, m := range s.machines {
-		if !m.hasLostData {
-			held[m.name] = collectRanges(scanBatches(m.disks))
-		}
-	}
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
 		sealed, added := s.registry.histories[next.Chain][seal.Epoch-1], rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
-		uncommitted, uncopied := findMissing(held, sealed, seal.Epoch, added), findMissing(held, next, seal.Epoch, added)
+		uncommitted, uncopied := s.findMissing(sealed, sealed.ID(), added), s.findMissing(next, sealed.ID(), added)
 		if len(uncommitted) > 0 {
 			s.counters["seal: includes uncommitted batches"]++
 		}
@@ -219,12 +217,12 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	return nil
 }
 
-// findMissing returns the parts of a range of an epoch's log that some member of projection lacks.
-// held omits the servers that may have lost them.
-func findMissing(held map[string]map[uint64]rangeset.Set, projection *cluster.Projection, epoch uint64, r rangeset.Range) (missing rangeset.Set) {
+// findMissing returns the parts of a range of log that some member of projection lacks.
+// It ignores the servers that may have lost them.
+func (s *simulation) findMissing(projection *cluster.Projection, log cluster.EpochID, r rangeset.Range) (missing rangeset.Set) {
 	for _, member := range projection.Members {
-		if ranges, isIntact := held[member.Name]; isIntact {
-			missing = missing.Union(ranges[epoch].Gaps(r))
+		if m := s.findMachine(member.Name); !m.hasLostData {
+			missing = missing.Union(collectRanges(scanLog(m, log))[log.Number].Gaps(r))
 		}
 	}
 	return missing

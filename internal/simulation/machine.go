@@ -48,7 +48,7 @@ type machine struct {
 	// hasLostData is true once a fault has destroyed or hidden synced data here.
 	hasLostData bool
 	// backup is an earlier state of the disks, or nil.
-	backup *memory.FileSystem
+	backup *memory.Snapshot
 
 	diskFault diskFault
 }

@@ -139,7 +139,7 @@ func (m *machine) simulateDisk(operation memory.Operation, path string) error {
 
 // findPayload returns where payload is synced in a log file, or an empty path.
 func (m *machine) findPayload(payload string) (path string, offset int64) {
-	m.disks.VisitDurable(func(candidate string, data []byte) {
+	m.disks.VisitDurable(dataDirectory, func(candidate string, data []byte) {
 		if index := bytes.Index(data, []byte(payload)); index >= 0 && isLogPath(candidate) {
 			path, offset = candidate, int64(index)
 		}

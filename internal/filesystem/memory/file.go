@@ -29,6 +29,10 @@ type content struct {
 func (c *content) size() int64 { return max(int64(len(c.data)), c.allocatedBytes) }
 
 func extendWithZeros(data []byte, length int) []byte {
+	if length > cap(data) {
+		// append grows a large slice by only a quarter, which copies a log many times.
+		data = append(make([]byte, 0, max(length, 2*len(data))), data...)
+	}
 	return append(data, make([]byte, max(0, length-len(data)))...)
 }
 

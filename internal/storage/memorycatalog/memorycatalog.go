@@ -105,7 +105,11 @@ func (c *catalog) Sync() error {
 }
 
 func (c *catalog) writeRows(rows []row) error {
-	data := make([]byte, 8)
+	sizeBytes := 8
+	for _, r := range rows {
+		sizeBytes += len(r.key) + len(r.value) + 2*binary.MaxVarintLen16
+	}
+	data := make([]byte, 8, sizeBytes)
 	for _, r := range rows {
 		data = codec.AppendString(codec.AppendString(data, string(r.key)), string(r.value))
 	}
