@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// deduplicationWindow is the number of blobs whose copies Cat drops without a search.
-	deduplicationWindow = 1 << 17
+	// catMemoryBlobs is the number of blobs that Cat sorts without a temporary file, and
+	// whose copies it drops without a search.
+	catMemoryBlobs = 1 << 18
 	// catBatchBlobs bounds the blobs of a batch, whose bytes are bounded by maxPieceBytes.
 	catBatchBlobs = 4096
 	// catDepth batches are in flight, each with up to catBatchConcurrency requests.
@@ -47,7 +48,8 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // receipt before the call, and never a blob without those that its writer had stored
 // before sending it. It fails if any chain is unreadable.
 //
-// Cat sorts the blobs that are already stored in memory, at a few hundred bytes each.
+// Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
+// it does so in os.TempDir, with about 150 bytes for each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
 	var settings catOptions
 	for _, option := range options {
@@ -60,15 +62,15 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 		if c.direct != nil {
 			return protocol.Errorf(ErrInvalidArgument, "prefix %q spans chains, and a Direct view has one server", prefix)
 		}
-		scanner, merger := newPrefixScanner(c, prefix), ordering.NewMerger(deduplicationWindow)
+		scanner, merger := newPrefixScanner(c, prefix), ordering.NewMerger(catMemoryBlobs)
+		defer merger.Close()
 		for scanCount, interval := 1, minFollowInterval; ; scanCount++ {
 			start := c.runtime.Now()
-			found, err := scanner.scan(ctx, merger.IsUndecidable)
-			if err != nil {
+			if err := scanner.scan(ctx, merger); err != nil {
 				return err
 			}
 			scanTime := c.runtime.Now().Sub(start)
-			if err := c.readBlobs(ctx, merger.Advance(found), emit); err != nil {
+			if err := c.readBlobs(ctx, merger, emit); err != nil {
 				return err
 			}
 			var delay time.Duration
@@ -99,8 +101,8 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 	return nil
 }
 
-// readBlobs emits the data of records in order, and fetches it ahead in batches.
-func (c *Client) readBlobs(ctx context.Context, records []ordering.Record, emit func(Blob) error) error {
+// readBlobs advances merger and emits the data of its records, fetched ahead in batches.
+func (c *Client) readBlobs(ctx context.Context, merger *ordering.Merger, emit func(Blob) error) error {
 	batches := newPipeline(ctx, c.runtime, catDepth, func(blobs []Blob) error {
 		for _, blob := range blobs {
 			if err := emit(blob); err != nil {
@@ -110,16 +112,27 @@ func (c *Client) readBlobs(ctx context.Context, records []ordering.Record, emit 
 		return nil
 	})
 	defer batches.close()
-	for len(records) > 0 {
-		count, sizeBytes := 1, records[0].Length
-		for ; count < min(len(records), catBatchBlobs) && sizeBytes+records[count].Length <= maxPieceBytes; count++ {
-			sizeBytes += records[count].Length
+	var batch []ordering.Record
+	var sizeBytes uint64
+	submitBatch := func() error {
+		records := batch
+		batch, sizeBytes = nil, 0
+		return batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, records) })
+	}
+	err := merger.Advance(ctx, func(r ordering.Record) (err error) {
+		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > maxPieceBytes {
+			err = submitBatch()
 		}
-		batch := records[:count]
-		records = records[count:]
-		if err := batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, batch) }); err != nil {
-			return err
-		}
+		batch, sizeBytes = append(batch, r), sizeBytes+r.Length
+		return err
+	})
+	if err == nil && len(batch) > 0 {
+		err = submitBatch()
+	}
+	if err != nil && err == ctx.Err() { //nolint:errorlint // Only the bare error lacks a code.
+		return newExpiryError(err, protocol.Errorf(ErrUnavailable, "stopped sorting blobs"))
+	} else if err != nil {
+		return err
 	}
 	return batches.drain()
 }

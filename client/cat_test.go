@@ -86,17 +86,25 @@ func TestScanSearchesForCopiesOutsideWindow(t *testing.T) {
 		late := slices.Clone(source.entries[:2])
 		source.entries[1].Kind = protocol.KindReserve
 		scanner, merger := newPrefixScanner(c, "camera"), ordering.NewMerger(2)
-		found, err := scanner.scan(t.Context(), merger.IsUndecidable)
-		m.requireSuccess(err)
-		merger.Advance(found)
+		defer merger.Close()
+		scanTwice := func() (released []ordering.Record) {
+			for range 2 {
+				m.requireSuccess(scanner.scan(t.Context(), merger))
+				m.requireSuccess(merger.Advance(t.Context(), func(r ordering.Record) error {
+					released = append(released, r)
+					return nil
+				}))
+			}
+			return released
+		}
+		scanTwice()
 
 		for _, entry := range late {
 			entry.Name = protocol.FileName{Prefix: "camera", Chain: other.projection.Chain, Epoch: other.projection.ID()}.String()
 			other.entries = append(other.entries, entry)
 		}
-		found, err = scanner.scan(t.Context(), merger.IsUndecidable)
-		if err != nil || len(found) != 1 || found[0].Request.Sequence != 2 {
-			t.Errorf("scan = %+v, %v; expected only sequence 2", found, err)
+		if released := scanTwice(); len(released) != 1 || released[0].Request.Sequence != 2 {
+			t.Errorf("released %+v, expected only sequence 2", released)
 		}
 	})
 }

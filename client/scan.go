@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/ordering"
@@ -34,30 +35,26 @@ func newPrefixScanner(c *Client, prefix string) *prefixScanner {
 	return &prefixScanner{c, prefix, map[string]rangeset.Set{}}
 }
 
-// scan returns at least the chunks that were visible when it began and that no earlier
-// scan returned. It omits those for which isUndecidable is true and an earlier scan
-// returned a copy.
-func (s *prefixScanner) scan(ctx context.Context, isUndecidable func(*ordering.Record) bool) ([]ordering.Record, error) {
+// scan gives merger at least the chunks that were visible when it began and that no
+// earlier scan found.
+func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger) error {
 	gaps, err := s.listGaps(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	found, err := s.listRecords(ctx, gaps, nil)
+	found, err := s.listRecords(ctx, gaps, merger.Add)
+	if err == nil && merger.NeedsEarlierScans() {
+		err = s.listEarlierScans(ctx, merger)
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	copies, err := s.findEarlierCopies(ctx, found, isUndecidable)
-	if err != nil {
-		return nil, err
-	}
-	for start, end := 0, 1; end <= len(found); end++ {
-		last := &found[end-1]
-		if end == len(found) || found[end].File != last.File || found[end].Offset != last.Offset+last.Length {
-			s.scanned[last.File] = s.scanned[last.File].Add(rangeset.Range{Start: found[start].Offset, End: last.Offset + last.Length})
-			start = end
+	for index, ranges := range found {
+		for _, r := range ranges {
+			s.scanned[gaps[index].file] = s.scanned[gaps[index].file].Add(r)
 		}
 	}
-	return slices.DeleteFunc(found, func(r ordering.Record) bool { return copies[r.Identity()] }), nil
+	return nil
 }
 
 // listGaps returns the ranges below each file's size that have no known chunk.
@@ -97,45 +94,41 @@ func appendFileRanges(parts []fileRange, file string, ranges rangeset.Set) ([]fi
 	return parts, nil
 }
 
-// listRecords returns the chunks that start in parts, in the order of parts. If filter
-// is not nil, only those whose identity it contains.
-func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, filter map[ordering.Identity]bool) ([]ordering.Record, error) {
-	results := make([][]ordering.Record, len(parts))
-	err := runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
+// listRecords calls consume, one call at a time, for the chunks that start in parts. It
+// returns their ranges for each part.
+func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, consume func(ordering.Record) error) ([][]rangeset.Range, error) {
+	var mutex sync.Mutex
+	found := make([][]rangeset.Range, len(parts))
+	return found, runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
 		part := parts[index]
 		return s.client.listChunks(ctx, part, func(entry *protocol.Entry) error {
-			if r := ordering.NewRecord(part.file, entry); r.Offset >= part.offset && (filter == nil || filter[r.Identity()]) {
-				results[index] = append(results[index], r)
+			if entry.Offset < part.offset {
+				return nil
 			}
-			return nil
+			if ranges := found[index]; len(ranges) > 0 && ranges[len(ranges)-1].End == entry.Offset {
+				ranges[len(ranges)-1].End += entry.Length
+			} else {
+				found[index] = append(ranges, entry.Range())
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			return consume(ordering.NewRecord(part.file, entry))
 		})
 	})
-	return slices.Concat(results...), err
 }
 
-// findEarlierCopies lists all earlier scans again if any of found is undecidable. That
-// takes a blob that became visible a whole deduplication window after its successor.
-func (s *prefixScanner) findEarlierCopies(ctx context.Context, found []ordering.Record, isUndecidable func(*ordering.Record) bool) (map[ordering.Identity]bool, error) {
-	undecidable := map[ordering.Identity]bool{}
-	for index := range found {
-		if isUndecidable(&found[index]) {
-			undecidable[found[index].Identity()] = true
-		}
-	}
-	if len(undecidable) == 0 {
-		return nil, nil
-	}
+// listEarlierScans lists everything again. That takes a blob that became visible a whole
+// deduplication window after its successor.
+func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) (err error) {
 	var parts []fileRange
 	for _, file := range slices.Sorted(maps.Keys(s.scanned)) {
-		var err error
 		if parts, err = appendFileRanges(parts, file, s.scanned[file]); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	earlier, err := s.listRecords(ctx, parts, undecidable)
-	copies := map[ordering.Identity]bool{}
-	for index := range earlier {
-		copies[earlier[index].Identity()] = true
-	}
-	return copies, err
+	_, err = s.listRecords(ctx, parts, func(r ordering.Record) error {
+		merger.MarkEarlier(r)
+		return nil
+	})
+	return err
 }

@@ -1,0 +1,55 @@
+// Package spill provides collections that move to a temporary file in os.TempDir
+// once they exceed a number of entries. They are not safe for concurrent use.
+//
+// After the first I/O failure a collection's content is undefined and Err reports
+// the failure, so a caller checks Err before it relies on a result.
+package spill
+
+import (
+	"fmt"
+	"os"
+)
+
+// temporaryFile is created by the first write, and has no name, so that it also
+// disappears when the process is killed.
+type temporaryFile struct {
+	file *os.File
+	err  error
+}
+
+func (f *temporaryFile) writeAt(data []byte, offset int64) {
+	if f.err == nil && f.file == nil {
+		if f.file, f.err = os.CreateTemp("", "chainstore-*"); f.err == nil {
+			_ = os.Remove(f.file.Name()) // Windows refuses to remove an open file; Close repeats it.
+		}
+	}
+	if f.err == nil {
+		_, f.err = f.file.WriteAt(data, offset)
+	}
+}
+
+// readAt fills data, with zeros after a failure.
+func (f *temporaryFile) readAt(data []byte, offset int64) {
+	if f.err == nil {
+		_, f.err = f.file.ReadAt(data, offset)
+	}
+	if f.err != nil {
+		clear(data)
+	}
+}
+
+// Err returns the first I/O failure.
+func (f *temporaryFile) Err() error {
+	if f.err != nil {
+		return fmt.Errorf("temporary file (TMPDIR selects its directory): %w", f.err)
+	}
+	return nil
+}
+
+// Close deletes the file. Only Err and Close may be called afterwards.
+func (f *temporaryFile) Close() {
+	if f.file != nil {
+		_, _ = f.file.Close(), os.Remove(f.file.Name()) // The content is no longer needed.
+		f.file = nil
+	}
+}
