@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -98,7 +99,7 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 	for _, seal := range projection.Seals {
 		if !seal.IsFinal() {
 			status.ProvisionalSeals = append(status.ProvisionalSeals,
-				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.Unheard), listLossCommands(seal.Unheard, reports)})
+				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.Unheard), listLossCommands(chain, seal.Unheard, reports)})
 		}
 	}
 	return status
@@ -123,17 +124,21 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 }
 
 // listLossCommands returns the declarations that stand in for the unheard servers.
-// One that responds with all of its disks is about to be heard and needs none.
-func listLossCommands(unheard []string, reports map[string]*ServerStatus) []string {
+// One that responds with all of its disks is about to be heard and needs none. A
+// declaration that chain already has is not repeated while it takes effect.
+func listLossCommands(chain *cluster.Chain, unheard []string, reports map[string]*ServerStatus) []string {
 	commands := []string{}
 	for _, name := range unheard {
-		report := reports[name]
+		report, server := reports[name], cmp.Or(chain.FindServer(name), &cluster.Server{})
+		if server.State == cluster.ServerLost {
+			continue
+		}
 		if report == nil {
 			commands = append(commands, fmt.Sprintf("chainstore admin declare-lost server %s --accept-data-loss", name))
 			continue
 		}
 		for _, disk := range report.Disks {
-			if disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed {
+			if (disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed) && !slices.Contains(server.LostDisks, disk.ID) {
 				commands = append(commands, fmt.Sprintf("chainstore admin declare-lost disk %s %s --accept-data-loss", name, disk.ID))
 			}
 		}

@@ -63,18 +63,35 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 			plan.Next.FindChain(name).FindServer(name).State, lostNames = cluster.ServerLost, append(lostNames, name)
 		}
 	}
+	forecast := plan.Next.Next()
 	for _, name := range lostNames {
 		chain := plan.Next.FindChain(name)
 		if len(chain.UsableServers()) == 0 {
 			return nil, refusef("chain %d would have no server left", chain.ID)
 		}
 		remaining := s.listCompleteCopies(chain)
-		plan.addEffect("%s never joins again, and chain %d keeps %s; `chainstore admin replace %s` restores the rest", name, chain.ID, formatCopies(remaining), name)
+		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), forecastReplacement(forecast, name))
 		if err := s.checkLastCopy(plan, chain, name, "server "+name, remaining, acceptsDataLoss); err != nil {
 			return nil, err
 		}
 	}
 	return plan.finish(s.Map)
+}
+
+// forecastReplacement says how the chain of the lost server called name gets its next
+// server. If the chain takes a spare by itself, it assigns that spare in m.
+func forecastReplacement(m *cluster.Map, name string) string {
+	chain := m.FindChain(name)
+	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
+	switch spares := m.SelectSpares(chain, name); {
+	case len(staying) >= cluster.ReplicaCount:
+		return "it already has a replacement"
+	case m.SpareDelaySeconds == 0:
+		return fmt.Sprintf("automatic replacement is off, so run `chainstore admin replace %s`", name)
+	case len(spares) > 0 && m.ReplaceServer(name, spares[0]) == nil:
+		return fmt.Sprintf("spare %s replaces it automatically", spares[0].Name)
+	}
+	return "no spare is on a host outside the chain: one that `chainstore admin add-spare` adds replaces it automatically"
 }
 
 // PlanDeclareDiskLost abandons a failed or missing disk of the server called

@@ -32,14 +32,16 @@ func TestPrintStatusListsProblemsAfterChains(t *testing.T) {
 1      read-only  12     0 B     4       d:only                     e stopped
 
 Problems:
-  d: disk 1f at "/a" is failed
   no response from e
-  chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 1m30s left
-  chain 1: not in the current epoch: e
-  chain 1: 2 of 3 servers remain; replace each lost one with 'chainstore admin replace'
-  chain 1: the seal of epoch 11 is provisional until e reports. If that data is permanently lost, run:
-      COMMAND
+  no registry quorum is known: appends and reads continue, but no chain can replace a failed member
+  chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 90 s left
+  chain 1: one member remains, and appends need 2
   chain 1: d: histories conflict
+  chain 1: the seal of epoch 11 is provisional, so listings and new objects may fail; it waits for e. Only if that data is permanently lost, run:
+      COMMAND
+  chain 1: not in the current epoch: e
+  chain 1: 2 of 3 servers remain and no spare has joined; see 'chainstore admin add-spare' and 'chainstore admin replace'
+  chain 1: d: disk 1f at "/a" is failed
 
 Chains:   1 repairing, 1 read-only
 Registry: no response

@@ -21,6 +21,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/deployment"
+	"github.com/rivenmoor/chainstore/internal/health"
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -270,10 +271,8 @@ func (c *Cluster) WaitUntilHealthy() {
 	c.WaitUntil(func() error {
 		status, err := c.Client.Status(c.t.Context())
 		for _, chain := range status.Chains {
-			isIncomplete := slices.ContainsFunc(chain.Members, func(member client.MemberStatus) bool {
-				return member.Role == "repairing" || member.MissingBytes == nil || *member.MissingBytes > 0
-			})
-			if isIncomplete || !chain.Writable || len(chain.Members) != cluster.ReplicaCount || len(chain.ProvisionalSeals) > 0 {
+			isUnknown := slices.ContainsFunc(chain.Members, func(member client.MemberStatus) bool { return member.MissingBytes == nil })
+			if isUnknown || health.AssessChain(chain, nil).State.Label != health.StateHealthy {
 				return fmt.Errorf("chain is not healthy: %+v", chain)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/rivenmoor/chainstore/internal/health"
 )
 
 // noValue stands for a zero or unknown quantity, which keeps the others prominent.
@@ -18,9 +20,10 @@ var formatFunctions = template.FuncMap{
 	"formatRate":          formatRate,
 	"formatLatency":       formatLatency,
 	"formatPercent":       formatPercent,
-	"formatSeconds":       formatSeconds,
+	"formatSeconds":       health.FormatSeconds,
+	"formatSymbol":        formatSymbol,
 	"formatTime":          formatTime,
-	"computeUsedFraction": computeUsedFraction,
+	"computeUsedFraction": health.ComputeUsedFraction,
 }
 
 func formatBytes(sizeBytes uint64) string { return humanize.Bytes(sizeBytes) }
@@ -48,16 +51,9 @@ func formatLatency(latency time.Duration) string {
 
 func formatPercent(fraction float64) string { return fmt.Sprintf("%.0f%%", 100*fraction) }
 
-func formatSeconds(seconds float64) string {
-	switch {
-	case seconds < 120:
-		return fmt.Sprintf("%.0f s", max(seconds, 1))
-	case seconds < 2*3600:
-		return fmt.Sprintf("%.0f min", seconds/60)
-	case seconds < 48*3600:
-		return fmt.Sprintf("%.0f h", seconds/3600)
-	}
-	return fmt.Sprintf("%.0f days", seconds/(24*3600))
+// formatSymbol tells the severities apart without color.
+func formatSymbol(severity health.Severity) string {
+	return [...]string{"✓", "↻", "!", "✕"}[severity]
 }
 
 func formatTime(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" }

@@ -89,7 +89,7 @@ func (p *Page) RenderChain(ctx context.Context, id int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	chain := current.view.Chains[id]
-	page := chainPage{Cluster: current.view, Chain: chain, Problems: findChainProblems([]*chainView{chain})}
+	page := chainPage{Cluster: current.view, Chain: chain, Problems: groupProblems([]*chainView{chain}, nil)}
 	epochs, err := p.source.Epochs(ctx, id)
 	page.Epochs, page.EpochsError = slices.Clone(epochs[max(len(epochs)-maxListedEpochs, 0):]), err
 	slices.Reverse(page.Epochs)
@@ -99,7 +99,7 @@ func (p *Page) RenderChain(ctx context.Context, id int) ([]byte, error) {
 type chainPage struct {
 	Cluster  *clusterView
 	Chain    *chainView
-	Problems []problem
+	Problems []problemGroup
 	// Epochs are the latest ones, newest first.
 	Epochs      []*client.Projection
 	EpochsError error

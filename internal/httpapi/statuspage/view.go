@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/health"
 )
 
 // clusterView is the data of the overview.
@@ -14,7 +14,7 @@ type clusterView struct {
 	client.Status
 	Time         time.Time
 	RateInterval time.Duration
-	Problems     []problem
+	Problems     []problemGroup
 	// Chains are indexed by ID.
 	Chains []*chainView
 	traffic
@@ -27,14 +27,11 @@ type clusterView struct {
 }
 
 type chainView struct {
-	client.ChainStatus
+	health.Chain
 	// Servers holds the members in chain order, and then the absent servers.
 	Servers []serverView
-	// State is the most severe condition, or healthyState.
-	State state
 	traffic
 	MissingBytes uint64
-	UsedFraction float64
 }
 
 type serverView struct {
@@ -46,14 +43,11 @@ type serverView struct {
 	Report *client.ServerStatus
 }
 
-const (
-	roleRepairing = "repairing"
-	roleAbsent    = "absent"
-)
+const roleAbsent = "absent"
 
 func newClusterView(previous, current sample) *clusterView {
 	view := &clusterView{Status: current.Status, Time: current.time, RateInterval: current.time.Sub(previous.time)}
-	previousReports, reports := indexReports(previous.Servers), indexReports(current.Servers)
+	previousReports, reports := health.IndexReports(previous.Status), health.IndexReports(current.Status)
 	for _, status := range current.Chains {
 		chain := newChainView(status, reports)
 		for _, server := range chain.Servers {
@@ -64,21 +58,16 @@ func newClusterView(previous, current sample) *clusterView {
 		}
 		view.addChain(chain)
 	}
-	view.Problems = slices.Concat(findChainProblems(view.Chains), findClusterProblems(current))
-	slices.SortStableFunc(view.Problems, func(a, b problem) int { return cmp.Compare(b.Severity, a.Severity) })
+	clusterProblems := health.FindClusterProblems(current.Status)
+	if current.err != nil {
+		clusterProblems = []health.Problem{{Condition: health.Condition{Label: "no status", Severity: health.SeverityCritical}, Text: current.err.Error()}}
+	}
+	view.Problems = groupProblems(view.Chains, clusterProblems)
 	return view
 }
 
-func indexReports(reports []client.ServerStatus) map[string]*client.ServerStatus {
-	byName := make(map[string]*client.ServerStatus, len(reports))
-	for index := range reports {
-		byName[reports[index].Name] = &reports[index]
-	}
-	return byName
-}
-
 func newChainView(status client.ChainStatus, reports map[string]*client.ServerStatus) *chainView {
-	chain := &chainView{ChainStatus: status}
+	chain := &chainView{Chain: health.AssessChain(status, reports)}
 	for _, member := range status.Members {
 		chain.Servers = append(chain.Servers, serverView{member.Name, member.Role, member.MissingBytes, reports[member.Name]})
 	}
@@ -89,15 +78,13 @@ func newChainView(status client.ChainStatus, reports map[string]*client.ServerSt
 		if server.MissingBytes != nil {
 			chain.MissingBytes += *server.MissingBytes
 		}
-		chain.UsedFraction = max(chain.UsedFraction, server.computeUsedFraction())
 	}
-	chain.State = classifyChain(chain)
 	return chain
 }
 
 func (v *clusterView) addChain(chain *chainView) {
 	v.Chains = append(v.Chains, chain)
-	if chain.State == healthyState {
+	if chain.State.Label == health.StateHealthy {
 		v.HealthyCount++
 	}
 	v.StoredBytes += chain.StoredBytes
@@ -114,34 +101,12 @@ func (v *clusterView) ChainsBySeverity() []*chainView {
 }
 
 // Severity returns that of the worst problem.
-func (v *clusterView) Severity() severity {
+func (v *clusterView) Severity() health.Severity {
 	if len(v.Problems) == 0 {
-		return severityHealthy
+		return health.SeverityHealthy
 	}
 	return v.Problems[0].Severity
 }
 
 // ServerCount includes the spares and the servers that did not respond.
 func (v *clusterView) ServerCount() int { return len(v.Servers) + len(v.Unreachable) }
-
-func (s serverView) disks() []protocol.DiskStatus {
-	if s.Report == nil {
-		return nil
-	}
-	return s.Report.Disks
-}
-
-func (s serverView) computeUsedFraction() float64 {
-	var totalBytes, availableBytes uint64
-	for _, disk := range s.disks() {
-		totalBytes, availableBytes = totalBytes+disk.TotalBytes, availableBytes+disk.AvailableBytes
-	}
-	return computeUsedFraction(totalBytes, availableBytes)
-}
-
-func computeUsedFraction(totalBytes, availableBytes uint64) float64 {
-	if totalBytes == 0 {
-		return 0
-	}
-	return 1 - float64(availableBytes)/float64(totalBytes)
-}

@@ -1,0 +1,94 @@
+// Package health derives chain states and problems from a client.Status, for the
+// status command and the status page. It does no I/O.
+package health
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+// Severity orders problems.
+type Severity int
+
+// The severities, in ascending order.
+const (
+	SeverityHealthy Severity = iota
+	SeverityNotice
+	SeverityWarning
+	SeverityCritical
+)
+
+func (s Severity) String() string { return [...]string{"healthy", "notice", "warning", "critical"}[s] }
+
+// Condition is a kind of problem, or the state of a chain.
+type Condition struct {
+	Label    string
+	Severity Severity
+}
+
+// Problem is one occurrence of a condition.
+type Problem struct {
+	Condition
+	Text string
+}
+
+// IndexReports returns the servers' reports by name.
+func IndexReports(status client.Status) map[string]*client.ServerStatus {
+	reports := make(map[string]*client.ServerStatus, len(status.Servers))
+	for index := range status.Servers {
+		reports[status.Servers[index].Name] = &status.Servers[index]
+	}
+	return reports
+}
+
+// FindClusterProblems returns the problems that concern no single chain.
+func FindClusterProblems(status client.Status) (problems []Problem) {
+	if len(status.Unreachable) > 0 {
+		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, "no response from " + joinNames(status.Unreachable)})
+	}
+	var nonVoters []string
+	for _, node := range status.Registry {
+		if node.Role != "voter" {
+			nonVoters = append(nonVoters, node.Name+" ("+node.Role+")")
+		}
+	}
+	if 2*len(nonVoters) >= len(status.Registry) {
+		problems = append(problems, Problem{Condition{"registry", SeverityCritical},
+			"no registry quorum is known: appends and reads continue, but no chain can replace a failed member"})
+	} else if len(nonVoters) > 0 {
+		problems = append(problems, Problem{Condition{"registry", SeverityWarning}, "not voting: " + joinNames(nonVoters)})
+	}
+	return problems
+}
+
+// joinNames lists the first names and counts the rest.
+func joinNames(names []string) string {
+	const maxNameCount = 24
+	if len(names) <= maxNameCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+}
+
+// ComputeUsedFraction returns the share of totalBytes that is not available.
+func ComputeUsedFraction(totalBytes, availableBytes uint64) float64 {
+	if totalBytes == 0 {
+		return 0
+	}
+	return 1 - float64(availableBytes)/float64(totalBytes)
+}
+
+// FormatSeconds rounds a duration to one unit.
+func FormatSeconds(seconds float64) string {
+	switch {
+	case seconds < 120:
+		return fmt.Sprintf("%.0f s", max(seconds, 1))
+	case seconds < 2*3600:
+		return fmt.Sprintf("%.0f min", seconds/60)
+	case seconds < 48*3600:
+		return fmt.Sprintf("%.0f h", seconds/3600)
+	}
+	return fmt.Sprintf("%.0f days", seconds/(24*3600))
+}
