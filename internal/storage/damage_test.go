@@ -334,6 +334,23 @@ func TestRestoreKeepsBytesThatItCannotRead(t *testing.T) {
 	})
 }
 
+func TestRestoreKeepsItsNewFileIfTheIndexCannotBeWritten(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
+		m.verifyLog(log)
+		m.setFault(failMatching(".idx", syscall.EIO, math.MaxInt, memory.OperationCreate))
+		if err := m.Restore(log.id, log.batches[0].Range(), newFetch(log.data)); err == nil {
+			m.t.Fatal("Restore succeeded without an index file")
+		}
+		m.clearFault()
+		// The peer has lost its copy since.
+		m.check(m.Restore(log.id, log.batches[0].Range(), newFetch()))
+		waitForBackgroundTasks()
+		m.checkComplete(expected)
+	})
+}
+
 func TestReadRawReturnsWhatFollowsAGap(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		log := newModel(1).addLog(2, 0)

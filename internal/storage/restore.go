@@ -197,7 +197,8 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 		err = s.writeIndex(replacement, e.Range, encodedIndex)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.fileSystem.Remove(replacement.path()+filesystem.TemporarySuffix), s.fileSystem.Remove(replacement.path()))
+		// A file that was renamed stays, as after a crash: its fetched batches may be the last copy by now.
+		return nil, errors.Join(err, s.fileSystem.Remove(replacement.path()+filesystem.TemporarySuffix))
 	}
 	var isShared, isReadable bool
 	s.withMutex(func() {
