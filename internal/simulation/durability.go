@@ -107,7 +107,8 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		}
 	}
 	projections := s.registry.histories[chain.ID]
-	for _, b := range scanBatches(target.disks) {
+	stored := scanBatches(target.disks)
+	for _, b := range stored {
 		seal, isSealed := s.registry.findSeal(chain.ID, b.epoch)
 		isFinal := isSealed && seal.IsFinal()
 		needsMember := !isFinal && projections[b.epoch-1].FindMember(target.name) >= 0
@@ -125,6 +126,7 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 			return false
 		}
 	}
+	recordLostDuplicates(target, stored, remaining)
 	target.hasLostData, s.injection.lossEpochs[chain.ID] = true, uint64(len(projections))
 	return true
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"path/filepath"
 	"slices"
@@ -12,26 +14,110 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
+var (
+	allOperations = []memory.Operation{
+		memory.OperationWrite, memory.OperationSync, memory.OperationRead, memory.OperationOpen, memory.OperationCreate, memory.OperationSize,
+		memory.OperationRename, memory.OperationRemove, memory.OperationList, memory.OperationSyncDirectory, memory.OperationMakeDirectory,
+		memory.OperationAllocate, memory.OperationMeasureSpace,
+	}
+	// fileClasses are the results of classifyFile, in the proportion in which faults hit them.
+	fileClasses = []string{"segment", "segment", "segment", "index", "catalog", "projection"}
+)
+
 var diskFaults = []*fault{
 	{name: "slow disk", probability: 0.2, inject: func(s *simulation, target *machine) {
 		s.degradeDisk(target, diskFault{extraLatency: s.DrawDuration(50*time.Millisecond, 1500*time.Millisecond)})
 	}},
 	{name: "hung disk", probability: 0.2, inject: func(s *simulation, target *machine) { s.degradeDisk(target, diskFault{isHung: true}) }},
-	{name: "disk errors", probability: 0.3, inject: func(s *simulation, target *machine) {
-		operations := pick(s.Scheduler,
-			[]memory.Operation{memory.OperationWrite}, []memory.Operation{memory.OperationSync}, []memory.Operation{memory.OperationRead},
-			[]memory.Operation{
-				memory.OperationWrite, memory.OperationSync, memory.OperationRead, memory.OperationOpen, memory.OperationCreate,
-				memory.OperationRename, memory.OperationRemove, memory.OperationList, memory.OperationSyncDirectory,
-			})
-		s.degradeDisk(target, diskFault{failingOperations: operations, errorProbability: pick(s.Scheduler, 0.03, 0.3, 1)})
-	}},
+	{name: "disk errors", probability: 0.3, areas: areaStorage, inject: (*simulation).failOperations},
 	{name: "full disk", probability: 0.15, inject: (*simulation).fillDisks},
-	{name: "damaged files", probability: 0.45, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
+	{name: "damaged files", probability: 0.45, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
 		for _, m := range s.pickGroup(target, 1+s.Random.IntN(3)) {
 			s.damageFiles(m)
 		}
 	}},
+	{name: "disk errors during a restart", probability: 0.1, areas: areaStorage, inject: (*simulation).failOperationsDuringRestart},
+	{name: "one copy of a batch", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).leaveOneCopy},
+	{name: "restart with different last batches", probability: 0.1, areas: areaStorage | areaMembership, isAllowed: isLossy, inject: newOutage(3, (*simulation).damageLastBatches)},
+	{name: "verify", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, _ *machine) { s.startVerification() }},
+}
+
+func (s *simulation) failOperations(target *machine) {
+	operations := pick(s.Scheduler,
+		[]memory.Operation{memory.OperationWrite}, []memory.Operation{memory.OperationSync}, []memory.Operation{memory.OperationRead},
+		allOperations, []memory.Operation{pick(s.Scheduler, allOperations...), pick(s.Scheduler, allOperations...)})
+	s.degradeDisk(target, diskFault{
+		fileClass:         pick(s.Scheduler, "", "", "", "segment", pick(s.Scheduler, fileClasses...)),
+		failingOperations: operations, errorProbability: pick(s.Scheduler, 0.03, 0.3, 0.7, 1),
+	})
+}
+
+// failOperationsDuringRestart makes the errors begin before, during or just after recovery.
+func (s *simulation) failOperationsDuringRestart(target *machine) {
+	s.claimServers(s.pickGroup(target, pick(s.Scheduler, 1, 3)), func(group []*machine) {
+		for _, m := range group {
+			s.stopServer(m, s.DrawBool(0.5))
+		}
+	})
+	s.holdFor(s.DrawDuration(0, pick[time.Duration](s.Scheduler, 0, 10, 50)*s.profile.maxDiskLatency))
+	s.failOperations(target)
+}
+
+// startVerification makes the servers find their damage and restore it while other faults go on.
+func (s *simulation) startVerification() {
+	c := pick(s.Scheduler, s.clients...)
+	s.workerCount++
+	s.control.Go(func() {
+		_, _ = c.client.Verify(context.Background(), nil) // Faults may make it fail.
+		s.workerCount--
+	})
+}
+
+// leaveOneCopy damages one batch of target on the chain's other servers, and a
+// neighboring batch on target. Another fault then hits target while it repairs that.
+func (s *simulation) leaveOneCopy(target *machine) {
+	stored := scanBatches(target.disks)
+	if len(stored) < 2 {
+		return
+	}
+	index := pick(s.Scheduler, len(stored)-1, 1+s.Random.IntN(len(stored)-1))
+	for _, m := range s.pickGroup(target, maxMachineCount)[1:] {
+		for _, b := range scanBatches(m.disks) {
+			if b.batchKey == stored[index].batchKey {
+				s.damageBatch(m, b)
+			}
+		}
+	}
+	if s.DrawBool(0.7) {
+		s.damageBatch(target, stored[index-1])
+	}
+	if s.DrawBool(0.7) {
+		s.startVerification()
+		s.waitForEvent(pick(s.Scheduler, repairEvents...), time.Second)
+	}
+	pick(s.Scheduler, (*simulation).failOperations, (*simulation).failOperationsDuringRestart, newOutage(0, (*simulation).damageFiles))(s, target)
+}
+
+// damageLastBatches damages some of the batches of m that a seal may have to decide about.
+func (s *simulation) damageLastBatches(m *machine) {
+	const lastBatchCount = 4
+	stored := scanBatches(m.disks)
+	slices.SortStableFunc(stored, func(a, b storedBatch) int {
+		return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.logRange.Start, a.logRange.Start))
+	})
+	for _, b := range stored[:min(len(stored), lastBatchCount)] {
+		if s.DrawBool(0.5) {
+			s.damageBatch(m, b)
+		}
+	}
+}
+
+// damageBatch damages the header of b, or any byte of it.
+func (s *simulation) damageBatch(m *machine, b storedBatch) {
+	offset := b.fileRange.Start + s.Random.Uint64N(pick(s.Scheduler, batch.HeaderBytes, b.fileRange.Length()))
+	if content := m.disks.Content(b.path); offset < uint64(len(content)) {
+		s.damageContent(m, b.path, content, offset)
+	}
 }
 
 // degradeDisk applies fault to one disk of target, or to all.
@@ -130,10 +216,10 @@ func (s *simulation) unmountDirectory(target *machine) {
 // damageFiles silently corrupts a few files of m.
 func (s *simulation) damageFiles(m *machine) {
 	for range 1 + s.Random.IntN(3) {
-		class := pick(s.Scheduler, "segment", "segment", "segment", "index", "catalog", "projection")
+		class := pick(s.Scheduler, fileClasses...)
 		paths := slices.DeleteFunc(m.disks.ListFiles("/"), func(path string) bool { return classifyFile(path) != class })
 		if len(paths) > 0 {
-			s.damageFile(m, class, pick(s.Scheduler, paths[len(paths)-1], pick(s.Scheduler, paths...)))
+			s.damageFile(m, pick(s.Scheduler, paths[len(paths)-1], pick(s.Scheduler, paths...)))
 		}
 	}
 }
@@ -152,7 +238,7 @@ func classifyFile(path string) string {
 	return ""
 }
 
-func (s *simulation) damageFile(m *machine, class, path string) {
+func (s *simulation) damageFile(m *machine, path string) {
 	content := m.disks.Content(path)
 	if len(content) == 0 {
 		return
@@ -160,7 +246,12 @@ func (s *simulation) damageFile(m *machine, class, path string) {
 	// Most of a small batch is padding, so offsets near the start of a block are favored.
 	offset := s.Random.Uint64N(uint64(len(content)))
 	blockStart := offset / batch.Alignment * batch.Alignment
-	offset = min(offset, pick(s.Scheduler, offset, blockStart+s.Random.Uint64N(400)))
+	s.damageContent(m, path, content, min(offset, pick(s.Scheduler, offset, blockStart+s.Random.Uint64N(400))))
+}
+
+// damageContent damages the file at path, which holds content, at offset.
+func (s *simulation) damageContent(m *machine, path string, content []byte, offset uint64) {
+	class, blockStart := classifyFile(path), offset/batch.Alignment*batch.Alignment
 	admit := func(kind string, start, end uint64) bool {
 		damaged := rangeset.Range{Start: start, End: end}
 		if class == "segment" && !s.admitSegmentDamage(m, path, damaged) {

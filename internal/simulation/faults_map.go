@@ -15,9 +15,10 @@ func allowsReplacement(p *profile) bool { return !p.hasRollback && !p.hasSpare }
 
 var mapFaults = []*fault{
 	{name: "new chain", probability: 0.1, inject: (*simulation).addChain},
-	{name: "drained server", probability: 0.1, isAllowed: allowsReplacement, inject: (*simulation).drainServer},
-	{name: "replaced server", probability: 0.12, isAllowed: allowsReplacement, inject: func(s *simulation, target *machine) { s.replaceServer(target, false) }},
-	{name: "destroyed server", probability: 0.2, isAllowed: isLossy, inject: func(s *simulation, target *machine) { s.replaceServer(target, true) }},
+	{name: "drained server", probability: 0.1, areas: areaMembership, isAllowed: allowsReplacement, inject: (*simulation).drainServer},
+	{name: "replaced server", probability: 0.12, areas: areaMembership, isAllowed: allowsReplacement, inject: func(s *simulation, target *machine) { s.replaceServer(target, false) }},
+	{name: "destroyed server", probability: 0.2, areas: areaMembership, isAllowed: isLossy, inject: func(s *simulation, target *machine) { s.replaceServer(target, true) }},
+	{name: "disk declared lost", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).loseDisk},
 }
 
 // changeMap commits edit as an operator would: through a client, until the latest map satisfies isDone.
@@ -69,6 +70,37 @@ func (s *simulation) drainServer(target *machine) {
 		setState(cluster.ServerDrained)
 		s.hold()
 		setState(cluster.ServerActive)
+	})
+}
+
+// loseDisk restarts target without one of two healthy disks, and declares that disk lost.
+func (s *simulation) loseDisk(target *machine) {
+	s.claimMapEntry(target, func() {
+		s.claimServers([]*machine{target}, func([]*machine) {
+			if target.server == nil || target.needsFormat {
+				return
+			}
+			disks := target.server.Status().Disks
+			lost := pick(s.Scheduler, disks...)
+			if len(disks) < 2 || hasMissingDisk(disks) || len(s.findChain(target).FindServer(target.name).LostDisks) > 0 {
+				return
+			}
+			if s.stopServer(target, true); !s.admitDamage(target, isUnder([]string{lost.Path})) {
+				return
+			}
+			s.recordLoss(target, "lost disk", lost.Path)
+			target.disks.Delete(lost.Path)
+			target.backup = nil
+			s.startServer(target)
+			s.hold()
+			s.changeMap(
+				func(next *cluster.Map) {
+					next.FindChain(target.name).FindServer(target.name).LostDisks = []string{lost.ID}
+				},
+				func(current *cluster.Map) bool {
+					return len(current.FindChain(target.name).FindServer(target.name).LostDisks) > 0
+				})
+		})
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 var networkFaults = []*fault{
-	{name: "partition", probability: 0.35, inject: func(s *simulation, target *machine) { s.partitionHosts(target, true, true) }},
+	{name: "partition", probability: 0.35, areas: areaMembership, inject: func(s *simulation, target *machine) { s.partitionHosts(target, true, true) }},
 	{name: "one-way partition", probability: 0.2, inject: func(s *simulation, target *machine) {
 		isOutgoing := s.DrawBool(0.5)
 		s.partitionHosts(target, isOutgoing, !isOutgoing)
@@ -30,7 +30,7 @@ var networkFaults = []*fault{
 		s.hold()
 		s.registry.outageCount--
 	}},
-	{name: "late and lost registry replies", probability: 0.2, inject: func(s *simulation, _ *machine) {
+	{name: "late and lost registry replies", probability: 0.2, areas: areaMembership, inject: func(s *simulation, _ *machine) {
 		s.registry.lossProbability = pick(s.Scheduler, 0.1, 0.4)
 		s.hold()
 		s.registry.lossProbability = 0

@@ -10,17 +10,17 @@ import (
 func isLossy(p *profile) bool { return p.isLossy }
 
 var processFaults = []*fault{
-	{name: "restart of one server", probability: 0.4, inject: newOutage(1, nil)},
-	{name: "restart of two servers", probability: 0.3, inject: newOutage(2, nil)},
-	{name: "restart of a chain", probability: 0.4, inject: newOutage(3, nil)},
-	{name: "restart with an empty disk", probability: 0.35, isAllowed: isLossy, inject: newOutage(0, (*simulation).emptyDisks)},
-	{name: "restart with an old disk", probability: 0.45, isAllowed: isLossy, inject: newOutage(0, (*simulation).restoreBackup)},
-	{name: "old disks behind an absent member", probability: 0.25, isAllowed: isLossy, inject: (*simulation).rewindMajority},
-	{name: "restart with damaged files", probability: 0.4, isAllowed: isLossy, inject: newOutage(0, (*simulation).damageFiles)},
-	{name: "restart without a directory", probability: 0.25, isAllowed: isLossy, inject: (*simulation).unmountDirectory},
+	{name: "restart of one server", probability: 0.4, areas: areaStorage | areaMembership, inject: newOutage(1, nil)},
+	{name: "restart of two servers", probability: 0.3, areas: areaMembership, inject: newOutage(2, nil)},
+	{name: "restart of a chain", probability: 0.4, areas: areaStorage | areaMembership, inject: newOutage(3, nil)},
+	{name: "restart with an empty disk", probability: 0.35, areas: areaStorage | areaMembership, isAllowed: isLossy, inject: newOutage(0, (*simulation).emptyDisks)},
+	{name: "restart with an old disk", probability: 0.45, areas: areaStorage, isAllowed: isLossy, inject: newOutage(0, (*simulation).restoreBackup)},
+	{name: "old disks behind an absent member", probability: 0.25, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).rewindMajority},
+	{name: "restart with damaged files", probability: 0.4, areas: areaStorage, isAllowed: isLossy, inject: newOutage(0, (*simulation).damageFiles)},
+	{name: "restart without a directory", probability: 0.25, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).unmountDirectory},
 	{name: "crash loop", probability: 0.1, inject: (*simulation).loopCrashes},
-	{name: "pause", probability: 0.35, inject: func(s *simulation, target *machine) { s.pauseServer(target, s.hold) }},
-	{name: "failure of a proposer", probability: 0.35, inject: (*simulation).failProposer},
+	{name: "pause", probability: 0.35, areas: areaMembership, inject: func(s *simulation, target *machine) { s.pauseServer(target, s.hold) }},
+	{name: "failure of a proposer", probability: 0.35, areas: areaMembership, inject: (*simulation).failProposer},
 	{name: "clock jump", probability: 0.1, inject: (*simulation).jumpClock},
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 )
 
@@ -14,6 +15,8 @@ type fault struct {
 	name string
 	// probability is the chance that a seed enables the fault.
 	probability float64
+	// areas are the parts of the system that the fault stresses.
+	areas area
 	// isAllowed, unless nil, says whether the promises cover the fault under a profile.
 	isAllowed func(p *profile) bool
 	// inject causes the fault at or around target, waits, and undoes it.
@@ -22,11 +25,30 @@ type fault struct {
 
 func (f *fault) String() string { return f.name }
 
+// area is a set of parts of the system on which a seed can concentrate its faults.
+type area uint8
+
+const (
+	areaStorage area = 1 << iota
+	areaMembership
+)
+
+// computeProbability returns the chance that a seed with focus, which may be empty, enables f.
+func (f *fault) computeProbability(focus area) float64 {
+	switch {
+	case focus == 0:
+		return f.probability
+	case focus&f.areas != 0:
+		return max(f.probability, 0.5)
+	}
+	return f.probability / 5
+}
+
 func drawFaults(s *scheduler.Scheduler, p *profile) []*fault {
 	var enabled []*fault
 	for len(enabled) == 0 {
 		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, mapFaults) {
-			if (f.isAllowed == nil || f.isAllowed(p)) && s.DrawBool(f.probability) {
+			if (f.isAllowed == nil || f.isAllowed(p)) && s.DrawBool(f.computeProbability(p.focus)) {
 				enabled = append(enabled, f)
 			}
 		}
@@ -38,23 +60,31 @@ func drawFaults(s *scheduler.Scheduler, p *profile) []*fault {
 type event string
 
 const (
-	eventBatch       event = "batch sent"
-	eventSync        event = "sync started"
-	eventDurable     event = "durable position sent"
-	eventWatermark   event = "watermark sent"
-	eventReceipt     event = "receipt sent"
-	eventConfirm     event = "confirmation requested"
-	eventFileCreated event = "file created"
-	eventSeal        event = "seal requested"
-	eventFill        event = "fill requested"
-	eventFetch       event = "log range requested"
-	eventProposal    event = "compare-and-swap sent"
-	eventCommit      event = "compare-and-swap committed"
+	eventBatch           event = "batch sent"
+	eventSync            event = "sync started"
+	eventDurable         event = "durable position sent"
+	eventWatermark       event = "watermark sent"
+	eventReceipt         event = "receipt sent"
+	eventConfirm         event = "confirmation requested"
+	eventFileCreated     event = "file created"
+	eventSeal            event = "seal requested"
+	eventFill            event = "fill requested"
+	eventFetch           event = "log range requested"
+	eventProposal        event = "compare-and-swap sent"
+	eventCommit          event = "compare-and-swap committed"
+	eventSegmentRead     event = "segment read"
+	eventSegmentRestored event = "restored segment renamed"
+	eventSegmentRemoved  event = "segment removed"
 )
 
 var (
 	dataEvents   = []event{eventBatch, eventSync, eventDurable, eventWatermark, eventReceipt, eventConfirm, eventFileCreated}
 	changeEvents = []event{eventSeal, eventSeal, eventFill, eventFetch, eventProposal, eventCommit}
+	repairEvents = []event{eventSegmentRead, eventSegmentRestored, eventSegmentRemoved, eventFetch, eventSeal}
+
+	segmentEvents = map[memory.Operation]event{
+		memory.OperationRead: eventSegmentRead, memory.OperationRename: eventSegmentRestored, memory.OperationRemove: eventSegmentRemoved,
+	}
 )
 
 // injectionState is the state of the fault phase.
@@ -104,6 +134,9 @@ func (s *simulation) injectRandomFault() {
 	}
 	if s.DrawBool(s.profile.triggerProbability) {
 		events := pick(s.Scheduler, dataEvents, dataEvents, changeEvents)
+		if s.profile.focus&areaStorage != 0 && s.DrawBool(0.5) {
+			events = repairEvents
+		}
 		if source := s.waitForEvent(pick(s.Scheduler, events...), 2*time.Second); source != nil && !source.isDestroyed {
 			target = pick(s.Scheduler, source, source, target)
 		}

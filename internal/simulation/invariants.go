@@ -21,8 +21,20 @@ import (
 type monitor struct {
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest
+	seals    map[callKey]sealRequest
+	// streamLogs holds the log of each replication stream, by the successor's end.
+	streamLogs map[*network.Conn]cluster.EpochID
+	// watermarks holds the highest one that was sent for each log.
+	watermarks map[cluster.EpochID]uint64
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
+}
+
+func newMonitor() monitor {
+	return monitor{
+		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
+		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{},
+	}
 }
 
 type callKey struct {
@@ -85,6 +97,12 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte) {
 			var list protocol.ListRequest
 			_ = json.Unmarshal(f.body, &list)
 			request.epoch = list.Epoch.Number
+		case protocol.TypeReplicate:
+			s.monitor.streamLogs[conn] = protocol.ReadEpoch(codec.NewDecoder(f.body))
+			continue
+		case protocol.TypeSeal:
+			s.monitor.seals[callKey{conn, f.callID}] = s.observeSealRequest(s.findOwner(conn), f.body)
+			continue
 		default:
 			continue
 		}
@@ -104,7 +122,18 @@ func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
 		if e, exists := frameEvents[f.frameType]; exists {
 			s.notifyEvent(e, sender)
 		}
+		if f.frameType == protocol.TypeWatermark {
+			log := s.monitor.streamLogs[conn]
+			watermark, _ := protocol.DecodeOffset(f.body) // Servers send only valid frames.
+			s.monitor.watermarks[log] = max(s.monitor.watermarks[log], watermark)
+		}
 		key := callKey{conn, f.callID}
+		if request, exists := s.monitor.seals[key]; exists {
+			delete(s.monitor.seals, key)
+			if err := s.checkSealReport(sender, request, f); err != nil {
+				s.failf("report of %s on logs %v: %w", sender.name, request.logs, err)
+			}
+		}
 		if request, exists := s.monitor.requests[key]; exists {
 			delete(s.monitor.requests, key)
 			if err := s.checkResponse(sender, request, f); err != nil {

@@ -47,6 +47,8 @@ type machine struct {
 	needsFormat bool
 	// hasLostData is true once a fault has destroyed or hidden synced data here.
 	hasLostData bool
+	// lostDuplicates are the batches that had several copies here when a fault destroyed one.
+	lostDuplicates map[batchKey]bool
 	// backup is an earlier state of the disks, or nil.
 	backup *memory.Snapshot
 
@@ -55,7 +57,9 @@ type machine struct {
 
 // diskFault is the misbehavior of a machine's disks under one directory.
 type diskFault struct {
-	directory    string
+	directory string
+	// fileClass, unless empty, limits the fault to the files for which classifyFile returns it.
+	fileClass    string
 	isHung       bool
 	extraLatency time.Duration
 	// failingOperations fail with errorProbability.
@@ -70,11 +74,11 @@ func (s *simulation) addServers(count int) []cluster.Server {
 	servers := make([]cluster.Server, count)
 	for index := range servers {
 		name := formatServerName(len(s.machines))
-		m := &machine{name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true}
+		m := &machine{name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true, lostDuplicates: map[batchKey]bool{}}
 		for disk := range s.profile.diskCount {
 			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
 		}
-		m.disks.Hook = func(operation memory.Operation, path string) error { return s.simulateDisk(m, operation, path) }
+		m.disks.Hook = func(operation memory.Operation, path string) error { return s.interceptOperation(m, operation, path) }
 		s.machines = append(s.machines, m)
 		s.startServer(m)
 		servers[index] = cluster.Server{Name: name, Address: m.host.Address, State: cluster.ServerActive}
@@ -165,6 +169,16 @@ func (s *simulation) cutPower(m *machine) {
 	m.disks.Crash(s.Random)
 }
 
+func (s *simulation) interceptOperation(m *machine, operation memory.Operation, path string) error {
+	err := s.simulateDisk(m, operation, path)
+	if err == nil && operation == memory.OperationRemove {
+		if err := s.checkRemoval(m, path); err != nil {
+			s.failf("%s deletes %s: %w", m.name, path, err)
+		}
+	}
+	return err
+}
+
 // simulateDisk gives a filesystem operation its latency and its injected error.
 func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path string) error {
 	const hangPollInterval = 50 * time.Millisecond
@@ -176,6 +190,9 @@ func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path s
 	case memory.OperationCreate:
 		s.notifyEvent(eventFileCreated, m)
 	default:
+		if e, exists := segmentEvents[operation]; exists && classifyFile(path) == "segment" {
+			s.notifyEvent(e, m)
+		}
 		latency /= 10
 	}
 	s.Sleep(latency)
@@ -201,5 +218,5 @@ func (s *simulation) simulateDisk(m *machine, operation memory.Operation, path s
 }
 
 func (f *diskFault) covers(path string) bool {
-	return f.directory != "" && strings.HasPrefix(path, f.directory)
+	return f.directory != "" && strings.HasPrefix(path, f.directory) && (f.fileClass == "" || classifyFile(path) == f.fileClass)
 }

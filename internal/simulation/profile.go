@@ -26,6 +26,8 @@ type profile struct {
 	faultDuration, meanFaultGap, maxHoldDuration time.Duration
 	injectorCount                                int
 	faults                                       []*fault
+	// focus, unless empty, makes the faults frequent and takes most of them from these areas.
+	focus area
 	// triggerProbability is the chance that a fault waits for a protocol event.
 	triggerProbability float64
 	// isBenign limits the faults to short pauses, which must change no epoch.
@@ -69,6 +71,11 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	if p.isBenign {
 		p.faults, p.injectorCount = []*fault{&shortPauseFault}, 1
 		return p
+	}
+	if p.focus = pick(s, 0, 0, 0, areaStorage, areaStorage, areaMembership, areaStorage|areaMembership); p.focus != 0 {
+		p.chainCount, p.isLossy = 1, p.isLossy || p.focus&areaStorage != 0
+		p.meanFaultGap, p.injectorCount = 200*time.Millisecond, pick(s, 2, 3, 5)
+		p.maxHoldDuration = pick(s, time.Second, 3*time.Second, 12*time.Second)
 	}
 	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
 	p.hasRollback = !p.isLossy && !p.hasSpare && s.DrawBool(0.3)

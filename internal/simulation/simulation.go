@@ -110,7 +110,7 @@ func (s *simulation) startCluster() error {
 	s.network = network.New(s.Scheduler)
 	s.network.MaxLatency, s.network.WindowBytes = s.profile.maxNetworkLatency, s.profile.windowBytes
 	s.network.OnWrite, s.network.OnArrival = s.observeWrite, s.observeArrival
-	s.monitor.requests = map[callKey]dataRequest{}
+	s.monitor = newMonitor()
 	s.recorder = history.NewRecorder(s.control, s.recordOperation)
 	s.recordUnprovenMiss = s.recorder.StartFault("deduplication miss without proof", true)
 	s.workload = history.NewWorkload(history.WorkloadConfig{

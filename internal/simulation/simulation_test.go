@@ -41,6 +41,7 @@ var rarePaths = []string{
 	"log: server wedged",
 	"log: " + unprovenMissMessage,
 	"loss: empty disk",
+	"loss: lost disk",
 	"loss: missing directory",
 	"loss: old disk",
 	"operation: append no_space",
@@ -55,6 +56,8 @@ var rarePaths = []string{
 	"seal: includes uncommitted batches",
 	"seal: provisional became final",
 	"seal: provisional was extended",
+	"seal: report checked against the disks",
+	"storage: segment removal checked",
 }
 
 func TestMain(m *testing.M) {

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// The invariants in this file treat every copy of a committed batch as the last one.
+// A client notices that a server ignored or deleted its copy only if faults have
+// destroyed all the others, which few seeds do.
+
+// sealRequest is a request that has arrived at a server and has no response yet.
+type sealRequest struct {
+	logs []cluster.EpochID
+	// committed holds, for each log, the committed batches that the server had at the arrival.
+	committed [][]storedBatch
+}
+
+// isCommitted reports whether a watermark on the wire has passed b.
+func (s *simulation) isCommitted(b storedBatch) bool {
+	log, _ := parseSegmentPath(b.path)
+	return b.logRange.End <= s.monitor.watermarks[log]
+}
+
+func (s *simulation) observeSealRequest(receiver *machine, body []byte) sealRequest {
+	var decoded protocol.SealRequest
+	_ = json.Unmarshal(body, &decoded) // Servers send only valid requests.
+	request := sealRequest{logs: decoded.Logs}
+	for _, log := range request.logs {
+		request.committed = append(request.committed, slices.DeleteFunc(scanLog(receiver, log), func(b storedBatch) bool { return !s.isCommitted(b) }))
+	}
+	return request
+}
+
+// checkSealReport verifies that a report which can make a seal final omits no
+// committed batch that was intact on the sender's disks throughout the call (R12).
+func (s *simulation) checkSealReport(sender *machine, request sealRequest, response frame) error {
+	var report protocol.SealResponse
+	if response.frameType != protocol.TypeReply || json.Unmarshal(response.body, &report) != nil {
+		return nil
+	}
+	for index, log := range report.Logs {
+		if !report.HasAllDisks && !log.IsWitness {
+			continue
+		}
+		s.counters["seal: report checked against the disks"]++
+		for _, b := range request.committed[index] {
+			if b.logRange.End > log.Watermark && !log.Held.Contains(b.logRange) && slices.Contains(scanPath(sender.disks, b.path), b) {
+				return fmt.Errorf("R12: %+v omits the committed batch %v, which is intact in %s", report, b.logRange, b.path)
+			}
+		}
+	}
+	return nil
+}
+
+// checkRemoval verifies that m keeps a copy of each committed batch in the file that its server is about to delete.
+func (s *simulation) checkRemoval(m *machine, path string) error {
+	if classifyFile(path) != "segment" {
+		return nil
+	}
+	log, _ := parseSegmentPath(path)
+	stored := scanLog(m, log)
+	s.counters["storage: segment removal checked"]++
+	for _, b := range stored {
+		isOtherCopy := func(other storedBatch) bool { return other.batchKey == b.batchKey && other.path != path }
+		if b.path == path && s.isCommitted(b) && !slices.ContainsFunc(stored, isOtherCopy) && !m.lostDuplicates[b.batchKey] {
+			return fmt.Errorf("P1: it has the only local copy of the committed batch %v", b.logRange)
+		}
+	}
+	return nil
+}
+
+// recordLostDuplicates notes the batches of which a fault destroys one local copy and
+// leaves another. The server may have verified the first and be about to delete the second.
+func recordLostDuplicates(m *machine, stored, remaining []storedBatch) {
+	for _, b := range stored {
+		if !slices.Contains(remaining, b) && slices.ContainsFunc(remaining, func(other storedBatch) bool { return other.batchKey == b.batchKey }) {
+			m.lostDuplicates[b.batchKey] = true
+		}
+	}
+}
