@@ -144,7 +144,7 @@ func (f Finder) Answer(history *cluster.History, request protocol.LookupRequest)
 	}
 	// Coverage can grow through repair and shrink through a catalog rebuild, so it
 	// must hold both before and after the query.
-	response := protocol.LookupResponse{Gaps: f.findGaps(history, request), HasAllDisks: f.Node.Store.Health().HasAllDisks}
+	response := protocol.LookupResponse{HasAllDisks: f.Node.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
 	var err error
 	if response.Entries, err = f.queryStore(history, request); len(response.Gaps) == 0 {
 		response.Gaps = f.findGaps(history, request)

@@ -51,6 +51,8 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		}
 	}
 	health := n.Store.Health()
+	// A catalog rebuild that started and ended meanwhile may have hidden a range.
+	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
 	for _, missing := range m.repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.Find(missing.Epoch).ID()) {

@@ -94,7 +94,7 @@ const (
 	DiskFull DiskState = "full"
 	// DiskFailed disks keep returning I/O errors.
 	DiskFailed DiskState = "failed"
-	// DiskMissing disks belong to the server but were not found at start-up.
+	// DiskMissing disks belong to the server but were not found at start-up, and have not been read since.
 	DiskMissing DiskState = "missing"
 )
 

@@ -195,7 +195,7 @@ func (s *simulation) restoreBackup(m *machine) {
 	}
 }
 
-// unmountDirectory restarts target without one of its disks, and later with it again.
+// unmountDirectory restarts target without one of its disks, which returns while it runs or at another restart.
 func (s *simulation) unmountDirectory(target *machine) {
 	s.claimServers([]*machine{target}, func([]*machine) {
 		s.stopServer(target, true)
@@ -208,7 +208,9 @@ func (s *simulation) unmountDirectory(target *machine) {
 		target.disks.Delete(directory)
 		s.startServer(target)
 		s.hold()
-		s.stopServer(target, s.DrawBool(0.5))
+		if s.DrawBool(0.5) {
+			s.stopServer(target, s.DrawBool(0.5))
+		}
 		target.disks.Restore(directory, content)
 	})
 }

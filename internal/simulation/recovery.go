@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	stopWorkload()
 	err = errors.Join(err, s.waitUntil(convergenceTimeout, s.checkWorkersEnded))
 	if err == nil {
-		s.remountDisks()
+		s.formatEmptyDisks()
 		err = s.waitUntil(convergenceTimeout, s.checkConvergence)
 	}
 	// Conflicting histories stop a chain, but must raise an alarm (R16).
@@ -90,12 +91,15 @@ func isHalted(m *machine) bool {
 	return m.server != nil && slices.ContainsFunc(m.server.Status().Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "halted") })
 }
 
-// remountDisks does what an operator does about a disk that was unreadable when
-// its server started, and is therefore reported missing: restart that server.
-func (s *simulation) remountDisks() {
+// formatEmptyDisks does what an operator does about a new disk that was unreadable when
+// its server was started to format it: start that server with --format-empty again.
+func (s *simulation) formatEmptyDisks() {
 	for _, m := range s.machines {
-		if m.server != nil && hasMissingDisk(m.server.Status().Disks) {
-			s.counters["recovery: restart for a missing disk"]++
+		isEmpty := func(directory string) bool {
+			return !slices.ContainsFunc(m.disks.ListFiles(directory), func(path string) bool { return filepath.Base(path) == "identity" })
+		}
+		if m.server != nil && m.needsFormat && slices.ContainsFunc(m.directories, isEmpty) {
+			s.counters["recovery: restart to format a disk"]++
 			s.killServer(m)
 			s.startServer(m)
 		}

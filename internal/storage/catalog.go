@@ -159,12 +159,7 @@ func (s *Store) createCatalog() (*catalogHandle, error) {
 		return nil, errNoDisk
 	}
 	for _, d := range s.listUsableDisks() {
-		names, _ := s.fileSystem.List(d.Path) // A catalog that stays is never opened.
-		for _, name := range names {
-			if path := filepath.Join(d.Path, name); strings.HasPrefix(name, catalogNamePrefix) && (previous == nil || path != previous.directory) {
-				_ = s.fileSystem.Remove(path)
-			}
-		}
+		s.removeCatalogs(d, previous)
 	}
 	name := fmt.Sprintf("%s%016x", catalogNamePrefix, s.runtime.Uint64())
 	s.withMutex(func() { s.catalogLocation = catalogLocation{selected.ID, name} })
@@ -172,6 +167,16 @@ func (s *Store) createCatalog() (*catalogHandle, error) {
 		return nil, err
 	}
 	return s.openCatalog(selected, name)
+}
+
+// removeCatalogs deletes the catalogs on d, except that of kept, which may be nil.
+func (s *Store) removeCatalogs(d *disk, kept *catalogHandle) {
+	names, _ := s.fileSystem.List(d.Path) // A catalog that stays is never opened.
+	for _, name := range names {
+		if path := filepath.Join(d.Path, name); strings.HasPrefix(name, catalogNamePrefix) && (kept == nil || path != kept.directory) {
+			_ = s.fileSystem.Remove(path)
+		}
+	}
 }
 
 // discardCatalog closes and deletes a failed catalog after its last use.
@@ -216,6 +221,8 @@ func (s *Store) rebuildCatalog() error {
 			return err
 		}
 	}
+	// Another file may have a range that recatalogExtent dropped.
+	s.recoverAllDisks(handle)
 	if err := s.syncCatalog(handle); err != nil && !filesystem.IsNoSpace(err) {
 		return err
 	}
@@ -239,7 +246,10 @@ func (s *Store) recatalogExtent(handle *catalogHandle, e *extent) error {
 	}
 	table := s.lockLog(view.segment.log)
 	defer table.writeLock.Release()
-	s.withMutex(func() { table.removeExtent(e) })
+	s.withMutex(func() {
+		table.removeExtent(e)
+		s.removedExtentCount++
+	})
 	s.adoptBatches([]extentView{view}, view.End)
 	return nil
 }

@@ -9,59 +9,65 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// ReadCopies returns the concatenated, unverified bytes of r from every file that has
-// all of r, whether or not the catalog names that file. It fails unless it has examined
-// every disk without an error, so success proves that no other copy is here (R14).
-func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
+// visitCopies calls visit for each file that may hold a part of r, whether or not the
+// catalog names it. Success proves that this server has no other such file (R12, R14).
+func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(segment) error) error {
 	segments, err := s.listNearbySegments(log, r)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	data := make([]byte, r.Length())
 	for _, g := range segments {
+		if err := visit(g); err != nil {
+			return fmt.Errorf("read range %v from %s: %w", r, g.path(), err)
+		}
+	}
+	// A concurrent restore can move the only copy to a file that was not listed.
+	current, err := s.listNearbySegments(log, r)
+	if err == nil && !slices.Equal(current, segments) {
+		return fmt.Errorf("the segments of log %v changed", log)
+	}
+	return err
+}
+
+// ReadCopies returns the concatenated, unverified bytes of r from every file that has
+// all of r. Success proves that no other copy is here.
+func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
+	data := make([]byte, r.Length())
+	err = s.visitCopies(log, r, func(g segment) error {
 		if g.start > r.Start {
-			continue
+			return nil
 		}
 		if err := s.files.readAt(fileKey{segment: g}, data, r.Start-g.start); err == nil {
 			copies = append(copies, data...)
 		} else if !isAbsent(err) {
-			return nil, fmt.Errorf("read range %v from %s: %w", r, g.path(), err)
+			return err
 		}
-	}
-	// A concurrent restore can move the only copy to a file that was not listed.
-	if current, err := s.listNearbySegments(log, r); err != nil || !slices.Equal(current, segments) || !s.Health().HasAllDisks {
-		return nil, errors.Join(fmt.Errorf("a disk is missing or failed, or the segments of log %v changed", log), err)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return copies, nil
 }
 
-// IsDamageProven reads r again, and reports whether that gave no error and no intact
-// batch. A Damaged range may be intact if it was marked after a read error.
-// Files that the catalog does not name count too, since Restore reads them.
+var errNotProven = errors.New("a batch is intact or unreadable")
+
+// IsDamageProven reads r again from every file, and reports whether that gave no error
+// and no intact batch. A Damaged range may be intact if it was marked after a read error.
 func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
-	segments, err := s.listNearbySegments(log, r)
-	if err != nil {
-		return false
-	}
-	var views []extentView
-	for _, g := range segments {
-		views = append(views, extentView{Range: rangeset.Range{Start: g.start, End: r.End}, segment: g, isReadable: true})
-	}
-	s.withMutex(func() {
-		for _, e := range s.logs[log].listExtentsFrom(r.Start) {
-			if e.Start < r.End && !e.segment.disk.IsLost {
-				views = append(views, e.view())
-			}
-		}
-	})
-	return !slices.ContainsFunc(views, func(view extentView) bool {
+	err := s.visitCopies(log, r, func(g segment) error {
+		view := extentView{Range: rangeset.Range{Start: max(g.start, r.Start), End: r.End}, segment: g, isReadable: true}
 		scanner := s.newScanner(view)
 		defer scanner.close()
-		for found := range scanner.scanRange(view.Intersect(r)) {
+		for found := range scanner.scanRange(view.Range) {
 			if found.isIntact {
-				return true
+				return errNotProven
 			}
 		}
-		return scanner.hasUnreadBytes
+		if scanner.hasUnreadBytes {
+			return errNotProven
+		}
+		return nil
 	})
+	return err == nil
 }

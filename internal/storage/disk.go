@@ -45,17 +45,24 @@ type disk struct {
 	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
 	writeCount, stalledTickCount int
 	// failureCount is the number of consecutive failed writes.
-	failureCount     int
-	isActive         bool
-	hasBallast       bool
-	isFailed, isHung bool
+	failureCount           int
+	isActive, isInspecting bool
+	hasBallast             bool
+	isFailed, isHung       bool
 	// readErrorCount is positive while recovery has not read everything on the disk.
 	readErrorCount int
+	// isReopening is true until that is so for a disk that was missing at start-up.
+	isReopening bool
 }
 
 func (d *disk) isPresent() bool  { return d.lock != nil }
 func (d *disk) isUsable() bool   { return d.isPresent() && !d.IsLost && !d.isFailed }
 func (d *disk) isReadable() bool { return d.isPresent() && !d.IsLost && !d.isHung }
+
+// hasAllDisks needs the mutex.
+func (s *Store) hasAllDisks() bool {
+	return !slices.ContainsFunc(s.disks, func(d *disk) bool { return !d.IsLost && (!d.isUsable() || d.readErrorCount > 0) })
+}
 
 func (s *Store) isFull(d *disk) bool { return d.space.AvailableBytes < 2*s.config.ReserveBytes }
 
@@ -73,19 +80,24 @@ type Health struct {
 	IsCatalogReady bool
 	// ChecksumErrors counts the damage found since Open.
 	ChecksumErrors uint64
+	// RemovedExtentCount increases whenever a catalog rebuild shrinks LogState.Indexed, even briefly.
+	RemovedExtentCount uint64
 }
 
 // Health does no I/O.
 func (s *Store) Health() Health {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	health := Health{IsFull: true, HasAllDisks: true, IsCatalogReady: s.catalog.isUsable(), ChecksumErrors: s.checksumErrors.Load()}
+	health := Health{
+		IsFull: true, HasAllDisks: s.hasAllDisks(), IsCatalogReady: s.catalog.isUsable(),
+		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount,
+	}
 	for _, d := range s.disks {
 		state := protocol.DiskHealthy
 		switch {
 		case d.IsLost:
 			continue
-		case !d.isPresent():
+		case !d.isPresent() || d.isReopening:
 			state = protocol.DiskMissing
 		case d.isFailed || d.readErrorCount > 0:
 			state = protocol.DiskFailed
@@ -93,7 +105,6 @@ func (s *Store) Health() Health {
 			state = protocol.DiskFull
 		}
 		health.IsFull = health.IsFull && (!d.isUsable() || s.isFull(d))
-		health.HasAllDisks = health.HasAllDisks && d.isUsable() && d.readErrorCount == 0
 		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
 	}
 	return health
@@ -102,6 +113,11 @@ func (s *Store) Health() Health {
 func (s *Store) listUsableDisks() []*disk {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.filterUsableDisks()
+}
+
+// filterUsableDisks needs the mutex.
+func (s *Store) filterUsableDisks() []*disk {
 	return slices.DeleteFunc(slices.Clone(s.disks), func(d *disk) bool { return !d.isUsable() })
 }
 
@@ -190,7 +206,7 @@ func (s *Store) applyDiskChange(d *disk) {
 	}
 }
 
-// monitorDisk measures d's space, detects hung writes and probes a failing disk.
+// monitorDisk inspects d, detects hung writes and probes a failing disk.
 func (s *Store) monitorDisk(d *disk) {
 	for tickCount := 0; ; tickCount++ {
 		var isIdle bool
@@ -215,8 +231,25 @@ func (s *Store) monitorDisk(d *disk) {
 		if s.waitUntil(activeInterval, func() bool { return s.isClosed || d.IsLost }) {
 			return
 		}
+		s.withMutex(func() {
+			// It has its own task, because it may hang with the disk.
+			if !d.isInspecting {
+				d.isInspecting = true
+				s.startTask(func() { s.inspectDisk(d) })
+			}
+		})
+	}
+}
+
+// inspectDisk measures d, or fails it if it is no longer mounted.
+func (s *Store) inspectDisk(d *disk) {
+	if err := s.checkMounted(d); errors.Is(err, errUnmounted) {
+		s.withMutex(func() { s.failDisk(d, err) })
+		s.checkRecoveryError(d, err)
+	} else {
 		s.refreshSpace(d)
 	}
+	s.withMutex(func() { d.isInspecting = false })
 }
 
 // refreshSpace measures d, and creates or releases its ballast.
@@ -254,7 +287,11 @@ var errNoDisk = errors.New("every disk is missing, failed or lost")
 func (s *Store) probeDisk(d *disk) error {
 	d.probeLock.Acquire(s.runtime)
 	defer d.probeLock.Release()
-	if err := s.writeFile(d, filepath.Join(d.Path, probeName), []byte(probeName)); err != nil {
+	err := s.checkMounted(d)
+	if !errors.Is(err, errUnmounted) {
+		err = s.writeFile(d, filepath.Join(d.Path, probeName), []byte(probeName))
+	}
+	if err != nil {
 		return fmt.Errorf("probe disk %s: %w", d.ID, err)
 	}
 	s.withMutex(func() {

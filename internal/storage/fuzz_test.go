@@ -2,12 +2,13 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
@@ -53,10 +54,9 @@ func FuzzScanSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, offset uint32, replacement []byte) {
 		s := &Store{fileSystem: memory.New()}
 		view := extentView{Range: rangeset.Range{End: uint64(len(original))}, segment: segment{disk: &disk{}}, isReadable: true}
-		damaged := buffer.Copy(original).Bytes
+		damaged := slices.Clone(original)
 		copy(damaged[int(offset)%len(damaged):], replacement)
-		file, err := s.createSegmentFile(view.segment, "")
-		if err != nil || file.WriteBuffers([][]byte{damaged}, 0) != nil {
+		if err := errors.Join(s.fileSystem.MakeDirectory(view.segment.directory()), filesystem.WriteFileAtomically(s.fileSystem, view.segment.path(), damaged)); err != nil {
 			t.Fatalf("writing the segment failed: %v", err)
 		}
 		var actual []rangeset.Range

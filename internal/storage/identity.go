@@ -45,20 +45,34 @@ type catalogLocation struct {
 	Name   string `json:"name"`
 }
 
+// errUnreadable marks a directory that may become readable, as opposed to one that is refused.
+var errUnreadable = errors.New("directory is unreadable")
+
+func (s *Store) newDisk(known knownDisk) *disk {
+	return &disk{knownDisk: known, wakeup: s.runtime.NewSignal()}
+}
+
 func (s *Store) openDisks() error {
 	var identities []*identity
 	for _, directory := range s.config.Directories {
-		d := &disk{knownDisk: knownDisk{Path: filepath.Clean(directory)}, wakeup: s.runtime.NewSignal()}
-		s.disks = append(s.disks, d)
-		found, err := s.openDisk(d)
-		if err != nil {
-			return fmt.Errorf("data directory %q: %w", directory, err)
-		}
+		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
+		found, err := s.openDisk(d, s.config.FormatEmpty)
 		if found != nil {
-			identities = append(identities, found)
+			err, identities = s.checkUnique(d), append(identities, found)
+		}
+		s.disks = append(s.disks, d)
+		if errors.Is(err, errUnreadable) {
+			// One unreadable disk must not stop the others.
+			s.logger.Warn("data directory is unreadable", "path", d.Path, "error", err)
+		} else if err != nil {
+			return fmt.Errorf("data directory %q: %w", directory, err)
 		}
 	}
 	s.mergeIdentities(identities)
+	// A catalog that some identity does not name may have missed a replaced segment.
+	if len(identities) > 0 && !slices.ContainsFunc(identities, func(found *identity) bool { return found.Catalog != identities[0].Catalog }) {
+		s.catalogLocation = identities[0].Catalog
+	}
 	if len(s.listUsableDisks()) == 0 {
 		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or pass --format-empty to format empty directories",
 			s.config.Directories, s.config.ServerName)
@@ -76,49 +90,56 @@ func (s *Store) openDisks() error {
 	return nil
 }
 
-// openDisk locks d. It returns no identity for an empty directory, which stays locked
-// only if it is to be formatted.
-func (s *Store) openDisk(d *disk) (*identity, error) {
+// openDisk locks d unless it fails. It returns no identity for an empty directory,
+// which is locked only if it is to be formatted.
+func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 	names, err := s.listDurably(d.Path)
 	if err != nil {
-		// One unreadable disk must not stop the others.
-		s.logger.Warn("data directory is unreadable", "path", d.Path, "error", err)
-		return nil, nil
+		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == "lost+found" || name == identityNames[0]+filesystem.TemporarySuffix
 	})
 	if len(names) == 0 {
-		if !s.config.FormatEmpty {
+		if !formatEmpty {
 			return nil, nil
 		}
 		if err := s.createDataDirectory(d.Path); err != nil {
 			return nil, err
 		}
 	}
-	if d.lock, err = s.fileSystem.Lock(d.Path); err != nil {
+	lock, err := s.fileSystem.Lock(d.Path)
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
+	} else if err != nil {
 		return nil, err
 	}
 	found, err := s.readIdentity(d)
 	switch {
+	case errors.Is(err, syscall.EIO):
+		err = fmt.Errorf("%w: %w", errUnreadable, err)
 	case len(names) == 0 && isAbsent(err):
-		d.ID, d.formatPath, d.isNew = fmt.Sprintf("%016x", s.runtime.Uint64()), d.Path, true
+		d.ID, d.formatPath, d.isNew, d.lock = fmt.Sprintf("%016x", s.runtime.Uint64()), d.Path, true, lock
 		s.logger.Info("formatting empty data directory", "disk", d.ID, "path", d.Path)
 		return nil, nil
-	case errors.Is(err, syscall.EIO):
-		s.logger.Warn("data directory is unreadable", "path", d.Path, "error", err)
-		err, d.lock = d.lock.Close(), nil
-		return nil, err
 	case err != nil:
-		return nil, fmt.Errorf("it contains %q but no valid identity file: %w", names[:min(len(names), 3)], err)
+		err = fmt.Errorf("it contains %q but no valid identity file: %w", names[:min(len(names), 3)], err)
 	case found.ClusterID != s.config.ClusterID || found.ServerName != s.config.ServerName:
-		return nil, fmt.Errorf("it belongs to server %q of cluster %q, expected server %q of cluster %q",
+		err = fmt.Errorf("it belongs to server %q of cluster %q, expected server %q of cluster %q",
 			found.ServerName, found.ClusterID, s.config.ServerName, s.config.ClusterID)
-	case s.findDisk(found.DiskID) != nil:
-		return nil, fmt.Errorf("it is a copy of %q: both have disk ID %s", s.findDisk(found.DiskID).Path, found.DiskID)
+	default:
+		d.ID, d.formatPath, d.lock = found.DiskID, found.FormatPath, lock
+		return found, nil
 	}
-	d.ID, d.formatPath = found.DiskID, found.FormatPath
-	return found, nil
+	return nil, errors.Join(err, lock.Close())
+}
+
+// checkUnique fails if a present disk has the ID of d, which is not in s.disks.
+func (s *Store) checkUnique(d *disk) error {
+	if other := s.findDisk(d.ID); other != nil && other.isPresent() {
+		return fmt.Errorf("it is a copy of %q: both have disk ID %s", other.Path, d.ID)
+	}
+	return nil
 }
 
 // createDataDirectory creates path and syncs each directory above it that it changes.
@@ -135,16 +156,17 @@ func (s *Store) createDataDirectory(path string) error {
 
 func (s *Store) readIdentity(d *disk) (found *identity, err error) {
 	var copies [len(identityNames)][]byte
+	var errs [len(identityNames)]error
 	for number, name := range slices.Backward(identityNames[:]) {
 		candidate := &identity{}
-		if _, copies[number], err = s.readMetadataFile(filepath.Join(d.Path, name)); err == nil {
-			if err = json.Unmarshal(copies[number], candidate); err == nil {
+		if _, copies[number], errs[number] = s.readMetadataFile(filepath.Join(d.Path, name)); errs[number] == nil {
+			if errs[number] = json.Unmarshal(copies[number], candidate); errs[number] == nil {
 				found = candidate
 			}
 		}
 	}
 	if found == nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; %w", errs[0], errs[1])
 	}
 	if bytes.Equal(copies[0], copies[1]) {
 		d.savedIdentity = copies[0]
@@ -152,29 +174,41 @@ func (s *Store) readIdentity(d *disk) (found *identity, err error) {
 	return found, nil
 }
 
-// mergeIdentities adds the disks that any identity lists. A catalog is trusted only
-// if every identity names it: otherwise it may have missed a replaced segment.
+// mergeIdentities adds the disks that any identity lists, and the losses that one
+// records. After Open it needs identityLock and the mutex.
 func (s *Store) mergeIdentities(identities []*identity) {
-	for number, found := range identities {
-		if number == 0 {
-			s.catalogLocation = found.Catalog
-		} else if found.Catalog != s.catalogLocation {
-			s.catalogLocation = catalogLocation{}
-		}
+	for _, found := range identities {
 		for _, known := range found.Disks {
-			if d := s.findDisk(known.ID); d != nil {
-				d.IsLost = d.IsLost || known.IsLost
-				continue
+			d := s.findDisk(known.ID)
+			if d == nil {
+				d = s.addDisk(known)
 			}
-			known.IsLost = known.IsLost || slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isNew && d.Path == known.Path })
-			// A format also replaces a disk that it did not know of, because found was unreadable then.
-			known.IsLost = known.IsLost || slices.ContainsFunc(identities, func(later *identity) bool {
-				return later.FormatPath == known.Path && !later.listsDisk(known.ID) && !found.listsDisk(later.DiskID)
-			})
-			s.disks = slices.DeleteFunc(s.disks, func(d *disk) bool { return d.ID == "" && d.Path == known.Path })
-			s.disks = append(s.disks, &disk{knownDisk: known, wakeup: s.runtime.NewSignal()})
+			isReplaced := slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isNew && d.Path == known.Path }) ||
+				// A format also replaces a disk that it did not know of, because found was unreadable then.
+				slices.ContainsFunc(identities, func(later *identity) bool {
+					return later.FormatPath == known.Path && !later.listsDisk(known.ID) && !found.listsDisk(later.DiskID)
+				})
+			d.IsLost = d.IsLost || known.IsLost || isReplaced && !d.isPresent()
 		}
 	}
+}
+
+// addDisk adds a missing disk, which replaces the entry of a directory without a known identity.
+func (s *Store) addDisk(known knownDisk) *disk {
+	d := s.newDisk(known)
+	s.disks = append(slices.DeleteFunc(s.disks, func(other *disk) bool { return other.ID == "" && other.Path == known.Path }), d)
+	return d
+}
+
+// buildIdentity returns what the identity files of d should contain. It needs the mutex.
+func (s *Store) buildIdentity(d *disk) *identity {
+	current := &identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation}
+	for _, other := range s.disks {
+		if other.ID != "" {
+			current.Disks = append(current.Disks, other.knownDisk)
+		}
+	}
+	return current
 }
 
 // saveIdentities updates the identity files that differ from the current state. It
@@ -182,22 +216,21 @@ func (s *Store) mergeIdentities(identities []*identity) {
 func (s *Store) saveIdentities() error {
 	s.identityLock.Acquire(s.runtime)
 	defer s.identityLock.Release()
-	current := identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName}
-	s.withMutex(func() {
-		current.Catalog = s.catalogLocation
-		for _, d := range s.disks {
-			if d.ID != "" {
-				current.Disks = append(current.Disks, d.knownDisk)
-			}
-		}
-	})
 	disks := s.listUsableDisks()
 	var failures []error
 	for _, d := range disks {
-		current.DiskID, current.FormatPath = d.ID, d.formatPath
+		var current *identity
+		s.withMutex(func() { current = s.buildIdentity(d) })
 		encoded, err := json.Marshal(current)
+		if err == nil && bytes.Equal(encoded, d.savedIdentity) {
+			continue
+		}
+		if err == nil && !d.isNew {
+			// An identity in an empty mount point would make it pass for the disk.
+			err = s.checkMounted(d)
+		}
 		for _, name := range identityNames {
-			if err == nil && !bytes.Equal(encoded, d.savedIdentity) {
+			if err == nil {
 				err = s.writeFile(d, filepath.Join(d.Path, name), encodeMetadata(0, encoded))
 			}
 		}
@@ -231,6 +264,7 @@ func (s *Store) DeclareDisksLost(ids []string) error {
 	return s.saveIdentities()
 }
 
+// findDisk needs the mutex once Recover has returned.
 func (s *Store) findDisk(id diskID) *disk {
 	if position := slices.IndexFunc(s.disks, func(d *disk) bool { return d.ID == id }); position >= 0 && id != "" {
 		return s.disks[position]

@@ -63,7 +63,7 @@ func (s *Store) writeCopies(holders []*disk, name string, data []byte) error {
 	for copyCount < metadataCopyCount && len(candidates) > 0 {
 		results := s.runOnDisks(candidates[:min(metadataCopyCount-copyCount, len(candidates))], func(d *disk) error {
 			return s.writeWithReserve(d, func() error {
-				if err := s.makeDurableDirectory(d.Path, filepath.Dir(name)); err != nil {
+				if err := s.makeDiskDirectory(d, filepath.Dir(name)); err != nil {
 					return err
 				}
 				return filesystem.WriteFileAtomically(s.fileSystem, filepath.Join(d.Path, name), data)
@@ -148,7 +148,26 @@ func (s *Store) LoadProjections() [][]byte {
 			_ = s.writeCopies(holders, formatProjectionPath(number), encodeMetadata(number, encoded)) // One copy exists.
 		}
 	})
-	return entries[:slices.IndexFunc(entries, func(encoded []byte) bool { return encoded == nil })]
+	entries = entries[:slices.IndexFunc(entries, func(encoded []byte) bool { return encoded == nil })]
+	s.withMutex(func() { s.nextProjection = uint64(len(entries)) + 1 })
+	return entries
+}
+
+// checkProjectionsLoaded fails if d may have an epoch that LoadProjections could not
+// read and that was not stored since, because the server's history is then incomplete (R16).
+func (s *Store) checkProjectionsLoaded(d *disk) error {
+	var number uint64
+	if s.withMutex(func() { number = s.nextProjection }); number == 0 {
+		return nil
+	}
+	data, err := s.readFile(filepath.Join(d.Path, formatProjectionPath(number)))
+	if err != nil && !isAbsent(err) {
+		return err
+	}
+	if storedNumber, _, err := decodeMetadata(data); err == nil && storedNumber == number {
+		return fmt.Errorf("it has the projection of epoch %d, which this process has not loaded", number)
+	}
+	return nil
 }
 
 // PutProjection durably stores the entry of an epoch. It fails with
@@ -164,6 +183,11 @@ func (s *Store) PutProjection(number uint64, encoded []byte) error {
 	if err := s.writeCopies(nil, formatProjectionPath(number), encodeMetadata(number, encoded)); err != nil {
 		return fmt.Errorf("store projection of epoch %d: %w", number, err)
 	}
+	s.withMutex(func() {
+		if s.nextProjection == number {
+			s.nextProjection++
+		}
+	})
 	return nil
 }
 

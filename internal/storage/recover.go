@@ -33,18 +33,18 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
 		}
 	}
 	s.finalLengths = maps.Clone(finalLengths)
-	examined := s.listUsableDisks()
-	s.recoverDisks(handle, examined)
+	s.recoverAllDisks(handle)
 	s.withMutex(func() {
 		s.isRecovered = true
 		s.startTask(s.runReclamation)
 		for _, d := range s.disks {
-			// A disk that failed before recovery counts only once it works and has been read (R12).
-			if d.isPresent() && !d.IsLost && !slices.Contains(examined, d) {
-				d.readErrorCount++
-			}
 			if d.readErrorCount > 0 {
 				s.startRereading(d)
+			}
+		}
+		for _, directory := range s.config.Directories {
+			if path := filepath.Clean(directory); s.awaitsDisk(path) {
+				s.startTask(func() { s.watchDirectory(path) })
 			}
 		}
 		isFailed := handle.isFailed
@@ -87,8 +87,23 @@ func (s *Store) loadCatalog() (*catalogHandle, error) {
 	return handle, rows.Close()
 }
 
-// recoverDisks examines the logs on disks that are not Indexed up to a final length.
-func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk) {
+// recoverAllDisks examines the usable disks. A failed one counts only once it works and has been read (R12).
+func (s *Store) recoverAllDisks(handle *catalogHandle) {
+	var usable []*disk
+	s.withMutex(func() {
+		for _, d := range s.disks {
+			if d.isUsable() {
+				usable = append(usable, d)
+			} else if d.isPresent() && !d.IsLost {
+				s.markUnread(d)
+			}
+		}
+	})
+	s.recoverDisks(handle, usable, s.finalLengths)
+}
+
+// recoverDisks examines the logs on disks that are not Indexed up to their length in completeLengths.
+func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk, completeLengths map[cluster.EpochID]uint64) {
 	directories := map[cluster.EpochID][]*disk{}
 	s.withMutex(func() {
 		for log := range s.logs {
@@ -105,26 +120,34 @@ func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk) {
 		}
 	}
 	for _, log := range slices.SortedFunc(maps.Keys(directories), compareLogs) {
-		if length, isFinal := s.finalLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
+		if length, isFinal := completeLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
 			s.recoverLog(handle, log, disks, s.listSegments(log, directories[log]))
 		}
 	}
+	for _, d := range disks {
+		s.checkRecoveryError(d, cmp.Or(s.checkProjectionsLoaded(d), s.checkMounted(d)))
+	}
 }
 
-// checkRecoveryError records that d may hold more than was found. Its server does not
-// count as heard (R12) until a later pass reads it without an error.
+// checkRecoveryError calls markUnread unless err is nil or proves absence.
 func (s *Store) checkRecoveryError(d *disk, err error) {
 	if err == nil || isAbsent(err) {
 		return
 	}
 	s.withMutex(func() {
-		if d.readErrorCount++; d.readErrorCount == 1 {
+		if d.readErrorCount == 0 {
 			s.logger.Error("recovery could not read a disk", "disk", d.ID, "error", err)
-			if s.isRecovered {
-				s.startRereading(d)
-			}
 		}
+		s.markUnread(d)
 	})
+}
+
+// markUnread records that d may hold more than was found. Its server does not count
+// as heard (R12) until a later pass reads it without an error. It needs the mutex.
+func (s *Store) markUnread(d *disk) {
+	if d.readErrorCount++; d.readErrorCount == 1 && s.isRecovered {
+		s.startRereading(d)
+	}
 }
 
 // startRereading needs the mutex.
@@ -140,16 +163,26 @@ func (s *Store) rereadDisk(d *disk) error {
 	defer s.releaseCatalog(handle)
 	var isGone, isUsable bool
 	var errorCount int
-	s.withMutex(func() { isGone, isUsable, errorCount = d.IsLost || !d.isPresent(), d.isUsable(), d.readErrorCount })
+	completeLengths := s.finalLengths
+	s.withMutex(func() {
+		isGone, isUsable, errorCount = d.IsLost || !d.isPresent(), d.isUsable(), d.readErrorCount
+		// Another process may have replaced its segments without this catalog.
+		if d.isReopening {
+			completeLengths = nil
+		}
+	})
 	if isUsable {
-		s.recoverDisks(handle, []*disk{d})
+		if err := s.checkMounted(d); err != nil {
+			return err
+		}
+		s.recoverDisks(handle, []*disk{d}, completeLengths)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !isGone && (!isUsable || d.readErrorCount != errorCount) {
-		return fmt.Errorf("disk %s at %q has failed or returned read errors", d.ID, d.Path)
+	if d.readErrorCount != errorCount || !isGone && !isUsable {
+		return fmt.Errorf("disk %s at %q has failed or was not read completely", d.ID, d.Path)
 	}
-	d.readErrorCount = 0
+	d.readErrorCount, d.isReopening = 0, false
 	return nil
 }
 

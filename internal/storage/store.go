@@ -80,8 +80,6 @@ type Store struct {
 	// metadataLock serializes access to projections and cluster maps, and
 	// identityLock to identity files.
 	metadataLock, identityLock platform.Lock
-	// disks is not modified after Open.
-	disks []*disk
 	// finalLengths and isRecovered are not modified after Recover.
 	finalLengths map[cluster.EpochID]uint64
 	isRecovered  bool
@@ -91,7 +89,12 @@ type Store struct {
 	// changed announces the end of a task, of an extent's lock and of an extent's
 	// indexing, and changes of the catalog.
 	changed platform.Condition
+	disks   []*disk
 	logs    map[cluster.EpochID]*logTable
+	// removedExtentCount is reported as Health.RemovedExtentCount.
+	removedExtentCount uint64
+	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
+	nextProjection uint64
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// builders holds the indexes that the catalog lacks. It is copied on write.

@@ -1,7 +1,8 @@
 package storage
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -33,19 +34,24 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 	}
 }
 
-// listNearbySegments returns the files of log that may hold a part of r. After an
-// error they are those of the other disks.
+// listNearbySegments returns the files of log that may hold a part of r. It fails
+// unless it has listed every disk, and then returns the files of the others.
 func (s *Store) listNearbySegments(log cluster.EpochID, r rangeset.Range) (segments []segment, listErr error) {
-	for _, d := range s.listUsableDisks() {
-		g := segment{disk: d, log: log}
-		names, err := s.fileSystem.List(g.directory())
-		if err != nil && !isAbsent(err) {
-			listErr = err
+	var disks []*disk
+	s.withMutex(func() {
+		if disks = s.filterUsableDisks(); !s.hasAllDisks() {
+			listErr = errors.New("a disk is missing, failed or not read completely")
 		}
+	})
+	for _, d := range disks {
+		names, err := s.fileSystem.List(segment{disk: d, log: log}.directory())
+		if isAbsent(err) {
+			err = s.checkMounted(d)
+		}
+		listErr = cmp.Or(listErr, err)
 		for _, name := range names {
-			_, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id)
-			isNearby := g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes
-			if err == nil && name == fmt.Sprintf(segmentNameFormat, g.start, g.id) && isNearby {
+			g, indexed, isValid := parseFileName(d, log, name)
+			if isValid && indexed.IsEmpty() && g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes {
 				segments = append(segments, g)
 			}
 		}

@@ -187,7 +187,7 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 }
 
 func (s *Store) createSegmentFile(g segment, suffix string) (filesystem.File, error) {
-	if err := s.makeDurableDirectory(g.disk.Path, logsDirectory, formatLogName(g.log)); err != nil {
+	if err := s.makeDiskDirectory(g.disk, logsDirectory, formatLogName(g.log)); err != nil {
 		return nil, err
 	}
 	return s.fileSystem.Open(g.path()+suffix, filesystem.Create|filesystem.Direct)

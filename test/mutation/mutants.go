@@ -376,7 +376,7 @@ var mutants = []mutant{
 		{"filesystem/os.go", "unix.LOCK_EX", "unix.LOCK_SH"},
 	}},
 	{"R15", "An empty directory is formatted without the flag", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"storage/identity.go", "!s.config.FormatEmpty", "false && !s.config.FormatEmpty"},
+		{"storage/identity.go", "if !formatEmpty {", "if false {"},
 	}},
 	{"R15", "A missing disk is declared lost automatically", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"storage/identity.go", "return d.isNew && d.Path == known.Path", "return d.Path == known.Path"},

@@ -1,0 +1,236 @@
+package storage_test
+
+import (
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+const firstDirectory, secondDirectory = "/data/disk0", "/data/disk1"
+
+// unmount removes the directory at path until mount is called.
+func (m *machine) unmount(path string) (mount func()) {
+	snapshot := m.disks.Snapshot(path)
+	m.disks.Delete(path)
+	return func() { m.disks.Restore(path, snapshot) }
+}
+
+func TestMissingDiskIsReopenedAndRecovered(t *testing.T) {
+	for name, hide := range map[string]func(m *machine, path string) (reveal func()){
+		"absent": (*machine).unmount,
+		"unreadable": func(m *machine, path string) func() {
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationList))
+			return m.clearFault
+		},
+	} {
+		// One of the disks has the catalog.
+		for _, path := range []string{firstDirectory, secondDirectory} {
+			t.Run(name+path, func(t *testing.T) {
+				runMachine(t, 2, func(m *machine) {
+					expected, _ := m.startWithLog()
+					for range 8 {
+						m.writeLog(expected.addLog(2, 0))
+					}
+					m.kill()
+					reveal := hide(m, path)
+					m.start()
+					waitForBackgroundTasks()
+					states := []protocol.DiskState{protocol.DiskHealthy, protocol.DiskHealthy}
+					states[slices.Index(m.config.Directories, path)] = protocol.DiskMissing
+					m.checkDiskStates(false, states...)
+
+					reveal()
+					m.setFault(failMatching(path+"/logs", syscall.EIO, math.MaxInt, memory.OperationList))
+					waitForBackgroundTasks()
+					m.checkDiskStates(false, states...)
+
+					m.clearFault()
+					waitForBackgroundTasks()
+					m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+					m.checkComplete(expected)
+					if _, err := m.disks.Lock(path); err == nil {
+						m.t.Errorf("%s is not locked", path)
+					}
+					catalogs := m.findFiles("catalog-")
+					m.restart()
+					if actual := m.findFiles("catalog-"); len(actual) != 1 || !slices.Equal(actual, catalogs) {
+						m.t.Errorf("catalogs after a restart = %q, expected one and %q", actual, catalogs)
+					}
+					m.checkComplete(expected)
+				})
+			})
+		}
+	}
+}
+
+func TestWrongDirectoryIsNeitherReopenedNorModified(t *testing.T) {
+	for name, create := range map[string]func(m *machine){
+		"empty": func(m *machine) { m.check(m.disks.MakeDirectory(secondDirectory)) },
+		"copy":  func(m *machine) { m.disks.Restore(secondDirectory, m.disks.Snapshot(firstDirectory)) },
+		"foreign": func(m *machine) {
+			m.disks.Restore(secondDirectory, m.disks.Snapshot("/other"))
+		},
+		"no identity": func(m *machine) {
+			m.check(m.disks.MakeDirectory(secondDirectory))
+			m.check(filesystem.WriteFileAtomically(m.disks, secondDirectory+"/notes", nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMachine(t, 2, func(m *machine) {
+				config := m.config
+				m.config.ServerName, m.config.Directories = "other", []string{"/other"}
+				m.startWithLog()
+				m.kill()
+				m.config = config
+				m.startWithLog()
+				m.kill()
+				mount := m.unmount(secondDirectory)
+				m.setFault(failMatching(secondDirectory, syscall.EIO, math.MaxInt, memory.OperationSyncDirectory))
+				m.config.FormatEmpty = true
+				m.start()
+				waitForBackgroundTasks()
+				m.clearFault()
+				create(m)
+				expected := m.disks.ListFiles(secondDirectory)
+				waitForBackgroundTasks()
+				m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
+				if actual := m.disks.ListFiles(secondDirectory); !slices.Equal(actual, expected) {
+					m.t.Errorf("files = %q, expected %q", actual, expected)
+				}
+				mount()
+				waitForBackgroundTasks()
+				m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+			})
+		})
+	}
+}
+
+func TestReopenedDiskIsMergedWithOneThatWasFormattedWithoutIt(t *testing.T) {
+	for _, path := range []string{firstDirectory, secondDirectory} {
+		runMachine(t, 2, func(m *machine) {
+			m.start()
+			m.kill()
+			m.disks.Delete(secondDirectory)
+			m.config.FormatEmpty = true
+			m.setFault(failMatching(firstDirectory, syscall.EIO, math.MaxInt, memory.OperationRead))
+			m.start()
+			m.kill()
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationRead))
+			m.start()
+			m.clearFault()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+		})
+	}
+}
+
+func TestReopenedDiskRevealsSegmentsThatWereReplacedWithoutTheCatalog(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		_, log := m.startWithLog()
+		m.kill()
+		path := firstDirectory
+		if strings.HasPrefix(m.findFiles("catalog-")[0], path) {
+			path = secondDirectory
+		}
+		m.disks.Delete(path + "/logs")
+		mount := m.unmount(path)
+		m.check(m.tryStart(map[cluster.EpochID]uint64{log.id: log.length()}))
+		expected := m.State(log.id).Damaged
+		mount()
+		waitForBackgroundTasks()
+		if actual := m.State(log.id).Damaged; !slices.Equal(actual, expected) || !m.Health().HasAllDisks {
+			m.t.Errorf("damaged ranges = %v with %+v, expected %v and all disks", actual, m.Health(), expected)
+		}
+	})
+}
+
+func TestUnmountedDiskProvesNoAbsence(t *testing.T) {
+	for diskCount := 1; diskCount <= 2; diskCount++ {
+		runMachine(t, diskCount, func(m *machine) {
+			expected, log := m.startWithLog()
+			mount := m.unmount(firstDirectory)
+			if _, err := m.ReadCopies(log.id, log.batches[0].Range()); err == nil {
+				m.t.Error("ReadCopies succeeded without a disk")
+			}
+			for _, b := range log.batches {
+				if m.IsDamageProven(log.id, b.Range()) {
+					m.t.Errorf("damage of %v is proven without a disk", b.Range())
+				}
+			}
+			m.check(m.disks.MakeDirectory(firstDirectory))
+			waitForBackgroundTasks()
+			if actual := m.disks.ListFiles(firstDirectory); len(actual) > 0 || m.Health().HasAllDisks {
+				m.t.Errorf("mount point has %q with %+v, expected no file and a failed disk", actual, m.Health())
+			}
+			mount()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, slices.Repeat([]protocol.DiskState{protocol.DiskHealthy}, diskCount)...)
+			m.checkComplete(expected)
+		})
+	}
+}
+
+func TestDiskWithAnUnloadedProjectionDoesNotCount(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		m.check(m.PutProjection(1, []byte("projection")))
+		m.kill()
+		m.disks.Delete(firstDirectory + "/projections")
+		mount := m.unmount(secondDirectory)
+		m.start()
+		m.LoadProjections()
+		mount()
+		waitForBackgroundTasks()
+		m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
+		m.check(m.PutProjection(1, []byte("projection")))
+		waitForBackgroundTasks()
+		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+	})
+}
+
+func TestDiskThatHangsInEveryOperationFails(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		release := make(chan struct{})
+		defer close(release)
+		m.setFault(func(_ memory.Operation, path string) error {
+			if strings.HasPrefix(path, firstDirectory) && !strings.HasSuffix(path, "cluster-map") {
+				<-release
+				return fs.ErrClosed
+			}
+			return nil
+		})
+		go func() { _ = m.PutClusterMap(1, nil) }() // It hangs on the first disk.
+		time.Sleep(20 * time.Second)
+		m.checkDiskStates(false, protocol.DiskFailed, protocol.DiskHealthy)
+	})
+}
+
+func TestCatalogRebuildFindsAnotherCopyOfADroppedRange(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		path := m.findFiles(`\.log$`)[0]
+		m.disks.Restore(path[:len(path)-len("00000000.log")]+"00000000.log", m.disks.Snapshot(path))
+		m.disks.Delete(path)
+		m.disks.Delete(m.findFiles(`\.idx$`)[0])
+		m.setFault(failMatching("/rows", syscall.EIO, 1, memory.OperationSync))
+		next := expected.addLog(1, 0)
+		m.writeLog(next)
+		m.CloseSegments(next.id)
+		time.Sleep(time.Second)
+		health := m.Health()
+		if actual := m.State(log.id).Indexed; !slices.Equal(actual, rangeset.Set{{End: log.length()}}) || !health.IsCatalogReady || health.RemovedExtentCount != 1 {
+			m.t.Errorf("indexed ranges = %v with %+v, expected %d bytes and one removed extent", actual, health, log.length())
+		}
+	})
+}
