@@ -26,6 +26,7 @@ type adminCommands struct {
 		Map             mapCommand             `cmd:"" help:"Print the cluster map as JSON."`
 		Token           tokenCommands          `cmd:"" help:"Create, list and revoke access tokens."`
 		Renew           renewCommand           `cmd:"" name:"renew-certificates" help:"Replace the nodes' keys and certificates."`
+		RotateAuthority rotateCommand          `cmd:"" help:"Replace the authority, which revokes every older certificate."`
 		RebuildRegistry rebuildRegistryCommand `cmd:"" help:"Fill an empty registry from the servers' projection stores."`
 	} `cmd:"" group:"Administration" help:"Change a running cluster."`
 }

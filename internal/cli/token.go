@@ -90,22 +90,3 @@ func (c *revokeTokenCommand) Run(env *environment) error {
 		return admin.PlanRevoke(s, id)
 	})
 }
-
-type renewCommand struct {
-	Nodes    []string      `arg:"" optional:"" name:"node" help:"Name of a node or of a host (default: all, and the operator)."`
-	Lifetime time.Duration `help:"Validity of the new certificates (default: 17520h, which is 2 years)."`
-	deploymentFlag
-}
-
-func (c *renewCommand) Run(env *environment) error {
-	if c.Lifetime < 0 {
-		return protocol.Errorf(protocol.InvalidArgument, "--lifetime is %s, expected a positive duration", c.Lifetime)
-	}
-	expiry := time.Now().Add(cmp.Or(c.Lifetime, security.DefaultNodeLifetime))
-	files, err := c.directory().RenewCertificates(c.Nodes, expiry)
-	if err != nil {
-		return err
-	}
-	return printResult(env, false, nil, append(files,
-		fmt.Sprintf("these files are valid until %s; copy them to their hosts, where running nodes load them without a restart", expiry.UTC().Format(time.RFC3339))))
-}

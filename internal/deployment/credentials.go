@@ -44,7 +44,7 @@ func (d Directory) issueCredentials(inventory *Inventory, isNew bool) error {
 	for _, node := range inventory.Servers {
 		requests = append(requests, request{d.NodeDirectory(node), node.Name, []string{node.Address}, security.KindServer})
 	}
-	requests = slices.DeleteFunc(requests, func(r request) bool { return security.HasCertificate(r.directory, r.hosts) })
+	requests = slices.DeleteFunc(requests, func(r request) bool { return security.HasCertificate(r.directory, r.hosts, d.OperatorDirectory()) })
 	if len(requests) == 0 && !isNew {
 		return nil
 	}
@@ -84,22 +84,33 @@ func (d Directory) RenewCertificates(names []string, expiry time.Time) ([]string
 		return nil, err
 	}
 	var directories, files []string
-	nodes := slices.Concat(inventory.Registry.Nodes, inventory.Servers)
+	nodes := inventory.listNodes()
 	if len(names) == 0 {
 		directories = append(directories, d.OperatorDirectory())
 	} else if nodes, err = SelectNodes(nodes, names); err != nil {
 		return nil, err
 	}
+	directories = append(directories, d.listNodeDirectories(nodes)...)
+	for _, directory := range directories {
+		files = append(files, filepath.Join(directory, security.NodeFileName))
+	}
+	return files, updateDirectories(directories, func(directory string) error { return authority.RenewNode(directory, expiry) })
+}
+
+func (d Directory) listNodeDirectories(nodes []Node) (directories []string) {
 	for _, node := range nodes {
 		directories = append(directories, d.NodeDirectory(node))
 	}
+	return directories
+}
+
+func updateDirectories(directories []string, update func(directory string) error) error {
 	var group errgroup.Group
 	group.SetLimit(issueConcurrency)
 	for _, directory := range directories {
-		group.Go(func() error { return authority.RenewNode(directory, expiry) })
-		files = append(files, filepath.Join(directory, security.NodeFileName))
+		group.Go(func() error { return update(directory) })
 	}
-	return files, group.Wait()
+	return group.Wait()
 }
 
 // CreateToken issues a token into the new file outputPath and records its claims.

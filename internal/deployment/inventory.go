@@ -58,6 +58,8 @@ type Inventory struct {
 	Servers    []Node   `json:"servers"`
 }
 
+func (i *Inventory) listNodes() []Node { return slices.Concat(i.Registry.Nodes, i.Servers) }
+
 // Registry is a set of embedded nodes or, if Nodes is empty, an existing etcd.
 type Registry struct {
 	Endpoints []string `json:"endpoints"`

@@ -1,8 +1,8 @@
 package security
 
 import (
+	"bytes"
 	"crypto/ecdsa"
-	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -21,7 +22,6 @@ const (
 	// DefaultNodeLifetime is the validity period of a new node certificate.
 	DefaultNodeLifetime = 2 * 365 * 24 * time.Hour
 
-	authorityLifetime = 30 * 365 * 24 * time.Hour
 	// clockSkew is how far a certificate is backdated for hosts whose clock is behind.
 	clockSkew = time.Hour
 )
@@ -42,10 +42,12 @@ const (
 // Authority signs the certificates and tokens of one cluster. It is safe for
 // concurrent use.
 type Authority struct {
-	directory   string
-	certificate *x509.Certificate
-	key         *ecdsa.PrivateKey
-	tokenKey    ed25519.PrivateKey
+	directory string
+	// keySet signs. generation counts the key sets that signed before it.
+	*keySet
+	generation int
+	// trusted has keySet and, during a rotation, one other; the older comes first.
+	trusted []*keySet
 }
 
 // CreateAuthority generates the keys of a new cluster in directory. If that
@@ -57,36 +59,7 @@ func CreateAuthority(directory, clusterID string) (*Authority, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return nil, fmt.Errorf("create authority: directory %s is not empty: %w", directory, fs.ErrExist)
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	_, tokenKey, err := ed25519.GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "chainstore authority", Organization: []string{clusterID}},
-		NotBefore:             time.Now().Add(-clockSkew),
-		NotAfter:              time.Now().Add(authorityLifetime),
-		KeyUsage:              x509.KeyUsageCertSign,
-		BasicConstraintsValid: true,
-		IsCA:                  true,
-		MaxPathLenZero:        true,
-	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, fmt.Errorf("sign CA certificate of cluster %q: %w", clusterID, err)
-	}
-	if err := CreateSecretDirectory(directory); err != nil {
-		return nil, err
-	}
-	err = errors.Join(
-		WriteSecretFile(filepath.Join(directory, caKeyFileName), encodePrivateKey(key)),
-		WriteSecretFile(filepath.Join(directory, tokenKeyFileName), encodePrivateKey(tokenKey)),
-		replaceFile(filepath.Join(directory, CAFileName), encodeBlock(certificateBlockType, certificate), publicFileMode),
-	)
-	if err != nil {
+	if err := createKeySet(directory, clusterID, nil); err != nil {
 		return nil, err
 	}
 	return OpenAuthority(directory)
@@ -96,32 +69,45 @@ func CreateAuthority(directory, clusterID string) (*Authority, error) {
 // error matches fs.ErrNotExist.
 func OpenAuthority(directory string) (*Authority, error) {
 	authority := &Authority{directory: directory}
-	var err error
-	if authority.certificate, err = readCACertificate(authority.CAFile()); err == nil {
-		authority.key, err = readPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, caKeyFileName))
-	}
-	if err == nil {
-		authority.tokenKey, err = readPrivateKey[ed25519.PrivateKey](filepath.Join(directory, tokenKeyFileName))
-	}
-	if err != nil {
+	if err := authority.loadKeySets(); err != nil {
 		return nil, fmt.Errorf("open authority: %w", err)
 	}
 	return authority, nil
 }
 
-func readCACertificate(path string) (*x509.Certificate, error) {
-	certificate, err := readCertificate(path)
-	if err == nil && (!certificate.IsCA || len(certificate.Subject.Organization) != 1) {
-		return nil, fmt.Errorf("%s is not the CA certificate of a chainstore cluster: its subject is %q", path, certificate.Subject)
+func (a *Authority) loadKeySets() error {
+	entries, err := os.ReadDir(a.directory)
+	if err != nil {
+		return err
 	}
-	return certificate, err
+	for _, entry := range entries {
+		if generation, err := strconv.Atoi(entry.Name()); err == nil {
+			a.generation = max(a.generation, generation)
+		}
+	}
+	// Two directories around the current one may hold a key set, but never both.
+	keySets := make([]*keySet, 3)
+	for index, directory := range []string{a.formatGenerationPath(a.generation - 1), a.formatGenerationPath(a.generation), filepath.Join(a.directory, nextDirectoryName)} {
+		if keySets[index], err = readKeySet(directory); err != nil {
+			return err
+		}
+	}
+	if a.keySet = keySets[1]; a.keySet == nil {
+		return fmt.Errorf("%s: %w", filepath.Join(a.formatGenerationPath(a.generation), CAFileName), fs.ErrNotExist)
+	}
+	a.trusted = slices.DeleteFunc(keySets, func(keys *keySet) bool { return keys == nil })
+	return nil
+}
+
+func (a *Authority) formatGenerationPath(generation int) string {
+	if generation == 0 {
+		return a.directory
+	}
+	return filepath.Join(a.directory, strconv.Itoa(generation))
 }
 
 // ClusterID returns the ID that the authority was created with.
 func (a *Authority) ClusterID() string { return a.certificate.Subject.Organization[0] }
-
-// CAFile returns the path of the CA certificate, which clients trust.
-func (a *Authority) CAFile() string { return filepath.Join(a.directory, CAFileName) }
 
 // IssueNode creates or replaces the credentials directory of the node called
 // name. Its certificate is valid for hosts, which are DNS names or IP addresses.
@@ -136,21 +122,30 @@ func (a *Authority) IssueNode(directory, name string, hosts []string, kind NodeK
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	tokenPublicKey, err := x509.MarshalPKIXPublicKey(a.tokenKey.Public())
-	if err != nil {
-		return err
-	}
 	if err := CreateSecretDirectory(directory); err != nil {
 		return err
 	}
-	err = errors.Join(
-		replaceFile(filepath.Join(directory, CAFileName), encodeBlock(certificateBlockType, a.certificate.Raw), publicFileMode),
-		replaceFile(filepath.Join(directory, tokenPublicKeyFileName), encodeBlock(publicKeyBlockType, tokenPublicKey), publicFileMode),
-	)
-	if err != nil {
+	if err := a.writeTrustFiles(directory); err != nil {
 		return err
 	}
 	return a.writeKeyPair(directory, template, time.Now().Add(DefaultNodeLifetime))
+}
+
+// writeTrustFiles writes the public parts of the trusted key sets.
+func (a *Authority) writeTrustFiles(directory string) error {
+	var certificates, tokenKeys []byte
+	for _, keys := range a.trusted {
+		tokenKey, err := x509.MarshalPKIXPublicKey(keys.tokenKey.Public())
+		if err != nil {
+			return err
+		}
+		certificates = append(certificates, encodeBlock(certificateBlockType, keys.certificate.Raw)...)
+		tokenKeys = append(tokenKeys, encodeBlock(publicKeyBlockType, tokenKey)...)
+	}
+	return errors.Join(
+		replaceFile(filepath.Join(directory, CAFileName), certificates, publicFileMode),
+		replaceFile(filepath.Join(directory, tokenPublicKeyFileName), tokenKeys, publicFileMode),
+	)
 }
 
 // RenewNode replaces the key and the certificate in a credentials directory. The
@@ -161,8 +156,8 @@ func (a *Authority) RenewNode(directory string, expiry time.Time) error {
 	if err != nil {
 		return err
 	}
-	if err := previous.CheckSignatureFrom(a.certificate); err != nil {
-		return fmt.Errorf("%s was not issued by the authority of cluster %s: %w", path, a.ClusterID(), err)
+	if !slices.ContainsFunc(a.trusted, func(keys *keySet) bool { return previous.CheckSignatureFrom(keys.certificate) == nil }) {
+		return fmt.Errorf("%s was not issued by the authority of cluster %s", path, a.ClusterID())
 	}
 	return a.writeKeyPair(directory, &x509.Certificate{Subject: previous.Subject, IPAddresses: previous.IPAddresses, DNSNames: previous.DNSNames}, expiry)
 }
@@ -182,8 +177,12 @@ func (a *Authority) writeKeyPair(directory string, template *x509.Certificate, e
 	return WriteSecretFile(filepath.Join(directory, NodeFileName), append(encodeBlock(certificateBlockType, certificate), encodePrivateKey(key)...))
 }
 
-// HasCertificate reports whether directory holds a node certificate that names hosts.
-func HasCertificate(directory string, hosts []string) bool {
+// HasCertificate reports whether directory holds a node certificate that names hosts, and
+// trusts the same authorities as the credentials directory reference, if that exists.
+func HasCertificate(directory string, hosts []string, reference string) bool {
+	actual, _ := os.ReadFile(filepath.Join(directory, CAFileName))
+	expected, _ := os.ReadFile(filepath.Join(reference, CAFileName))
 	certificate, err := readCertificate(filepath.Join(directory, NodeFileName))
-	return err == nil && !slices.ContainsFunc(hosts, func(host string) bool { return certificate.VerifyHostname(host) != nil })
+	return err == nil && (expected == nil || bytes.Equal(actual, expected)) &&
+		!slices.ContainsFunc(hosts, func(host string) bool { return certificate.VerifyHostname(host) != nil })
 }

@@ -25,9 +25,9 @@ const reloadInterval = time.Second
 // foreign is ignored. It is safe for concurrent use.
 type Credentials struct {
 	directory string
-	authority *x509.Certificate
+	clusterID string
 	roots     *x509.CertPool
-	tokenKey  ed25519.PublicKey
+	tokenKeys []ed25519.PublicKey
 
 	mutex       sync.Mutex
 	keyPair     *tls.Certificate
@@ -39,11 +39,7 @@ type Credentials struct {
 // LoadCredentials reads a directory written by Authority.IssueNode.
 func LoadCredentials(directory string) (*Credentials, error) {
 	c := &Credentials{directory: directory, roots: x509.NewCertPool()}
-	var err error
-	if c.authority, err = readCACertificate(c.CAFile()); err == nil {
-		c.roots.AddCert(c.authority)
-		c.tokenKey, err = readBlock[ed25519.PublicKey](filepath.Join(directory, tokenPublicKeyFileName), publicKeyBlockType, os.ReadFile, x509.ParsePKIXPublicKey)
-	}
+	err := c.loadTrustFiles()
 	if err == nil {
 		err = c.loadKeyPair()
 	}
@@ -51,6 +47,24 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials: %w", err)
 	}
 	return c, nil
+}
+
+func (c *Credentials) loadTrustFiles() error {
+	certificates, err := readCACertificates(c.CAFile())
+	if err != nil {
+		return err
+	}
+	c.clusterID = certificates[0].Subject.Organization[0]
+	for _, certificate := range certificates {
+		c.roots.AddCert(certificate)
+	}
+	path := filepath.Join(c.directory, tokenPublicKeyFileName)
+	c.tokenKeys, err = readBlocks[ed25519.PublicKey](path, publicKeyBlockType, os.ReadFile, x509.ParsePKIXPublicKey)
+	// Otherwise a rotation could end while the node still accepts the old tokens.
+	if err == nil && len(c.tokenKeys) != len(certificates) {
+		return fmt.Errorf("%s has %d keys, but %s has %d certificates: copy both files", path, len(c.tokenKeys), c.CAFile(), len(certificates))
+	}
+	return err
 }
 
 func (c *Credentials) loadKeyPair() error {
@@ -85,7 +99,7 @@ func (c *Credentials) refreshKeyPair() *tls.Certificate {
 }
 
 // ClusterID returns the cluster that the credentials belong to.
-func (c *Credentials) ClusterID() string { return c.authority.Subject.Organization[0] }
+func (c *Credentials) ClusterID() string { return c.clusterID }
 
 // CAFile returns the path of the CA certificate.
 func (c *Credentials) CAFile() string { return filepath.Join(c.directory, CAFileName) }

@@ -7,11 +7,15 @@
 //	ca.key     the key that signs node certificates
 //	token.key  the Ed25519 key that signs tokens
 //
+// Those three files are a key set. A rotation creates the next one in the subdirectory
+// "next", renames that to the generation's number, 1 at first, when it begins to sign,
+// and finally deletes the previous one.
+//
 // A node's credentials directory contains:
 //
-//	ca.crt     the CA certificate
+//	ca.crt     the CA certificate of each trusted key set
 //	node.pem   the node's certificate and private key
-//	token.pub  the Ed25519 key that verifies tokens
+//	token.pub  the Ed25519 key that verifies tokens, for each of them
 //
 // The certificate and its key share one file, so that one rename replaces both.
 // Files with a secret have mode 0600, and no error message contains a secret.
@@ -36,6 +40,7 @@ const (
 	caKeyFileName          = "ca.key"
 	tokenKeyFileName       = "token.key"
 	tokenPublicKeyFileName = "token.pub"
+	nextDirectoryName      = "next"
 
 	secretFileMode      fs.FileMode = 0o600
 	publicFileMode      fs.FileMode = 0o644
@@ -64,11 +69,15 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("write %s: %w", path, err), os.Remove(temporary.Name()))
 	}
-	parent, err := os.Open(directory)
+	return syncDirectory(directory)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // CreateSecretDirectory creates directory, if necessary, and sets its mode to 0700.
@@ -104,31 +113,41 @@ func encodePrivateKey(key any) []byte {
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {
-	return readBlock[*x509.Certificate](path, certificateBlockType, os.ReadFile, x509.ParseCertificate)
+	return selectFirst(readBlocks[*x509.Certificate](path, certificateBlockType, os.ReadFile, x509.ParseCertificate))
 }
 
 func readPrivateKey[Key any](path string) (Key, error) {
-	return readBlock[Key](path, privateKeyBlockType, readPrivateKeyFile, x509.ParsePKCS8PrivateKey)
+	return selectFirst(readBlocks[Key](path, privateKeyBlockType, readPrivateKeyFile, x509.ParsePKCS8PrivateKey))
 }
 
-// readBlock parses the first PEM block of path, which must hold a Value.
-func readBlock[Value, Parsed any](path, blockType string, read func(string) ([]byte, error), parse func([]byte) (Parsed, error)) (Value, error) {
-	var value Value
+func selectFirst[Value any](values []Value, err error) (first Value, _ error) {
+	if err != nil {
+		return first, err
+	}
+	return values[0], nil
+}
+
+// readBlocks parses the leading PEM blocks of path that have blockType. There must be
+// one, and each must hold a Value.
+func readBlocks[Value, Parsed any](path, blockType string, read func(string) ([]byte, error), parse func([]byte) (Parsed, error)) ([]Value, error) {
 	content, err := read(path)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil || block.Type != blockType {
-		return value, fmt.Errorf("%s does not start with a PEM block of type %s", path, blockType)
+	var values []Value
+	for block, rest := pem.Decode(content); block != nil && block.Type == blockType; block, rest = pem.Decode(rest) {
+		parsed, err := parse(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", path, err)
+		}
+		value, isExpectedType := any(parsed).(Value)
+		if !isExpectedType {
+			return nil, fmt.Errorf("%s holds a %T, expected a %T", path, parsed, value)
+		}
+		values = append(values, value)
 	}
-	parsed, err := parse(block.Bytes)
-	if err != nil {
-		return value, fmt.Errorf("parse %s: %w", path, err)
+	if len(values) == 0 {
+		return nil, fmt.Errorf("%s does not start with a PEM block of type %s", path, blockType)
 	}
-	value, isExpectedType := any(parsed).(Value)
-	if !isExpectedType {
-		return value, fmt.Errorf("%s holds a %T, expected a %T", path, parsed, value)
-	}
-	return value, nil
+	return values, nil
 }

@@ -171,7 +171,7 @@ func authenticateCaller(t *testing.T, server *Credentials, clientConfig *tls.Con
 func TestOnlyServerCertificateIsMember(t *testing.T) {
 	authority := createTestAuthority(t)
 	server := issueTestNode(t, authority, KindServer)
-	anonymous, err := LoadClientTLS(authority.CAFile())
+	anonymous, err := LoadClientTLS(filepath.Join(authority.directory, CAFileName))
 	testutil.RequireNoError(t, err)
 	foreign := issueTestNode(t, createTestAuthority(t), KindServer).ClientTLS()
 	foreign.RootCAs = anonymous.RootCAs
@@ -231,7 +231,7 @@ func TestRenewalIgnoresUnusableKeyPairs(t *testing.T) {
 		if actual := credentials.Expiry(); !actual.Equal(renewedExpiry) || !bytes.Equal(credentials.loadedBytes, renewed) {
 			t.Errorf("expiry = %v, expected %v", actual, renewedExpiry)
 		}
-		if !HasCertificate(credentials.directory, []string{"127.0.0.1"}) || HasCertificate(credentials.directory, []string{"localhost"}) {
+		if !HasCertificate(credentials.directory, []string{"127.0.0.1"}, credentials.directory) || HasCertificate(credentials.directory, []string{"localhost"}, credentials.directory) {
 			t.Error("renewal changed the certificate's hosts")
 		}
 	})

@@ -110,9 +110,10 @@ func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 		return access.Principal{}, nil
 	}
 	claims, signedText, signature, err := splitToken(token)
+	hasSigned := func(key ed25519.PublicKey) bool { return ed25519.Verify(key, []byte(signedText), signature) }
 	switch {
 	case err != nil:
-	case !ed25519.Verify(c.tokenKey, []byte(signedText), signature) || claims.ClusterID != c.ClusterID():
+	case !slices.ContainsFunc(c.tokenKeys, hasSigned) || claims.ClusterID != c.ClusterID():
 		err = errors.New("token was not issued by this cluster's authority")
 	case !slices.Contains(tokenRoles, claims.Role) || claims.ID == "":
 		err = fmt.Errorf("token has id=%q role=%q, expected an ID and one of %q", claims.ID, claims.Role, tokenRoles)

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -76,13 +75,7 @@ func TestRollingRestartFailsNoAppend(t *testing.T) {
 		c.Restart(server.Name)
 		c.Run("admin", "undrain", server.Host)
 		c.Restart(c.Inventory.Registry.Nodes[index].Name)
-		c.WaitUntil(func() error {
-			status, err := c.Client.Status(t.Context())
-			if slices.ContainsFunc(status.Registry, func(node protocol.RegistryNode) bool { return node.Role != "voter" }) {
-				return fmt.Errorf("registry = %+v, expected only voters", status.Registry)
-			}
-			return err
-		})
+		c.WaitForVoters()
 	}
 	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
 	expectIntactReplicas(t, c)

@@ -129,14 +129,7 @@ func fetchExpiry(t *testing.T, config *tls.Config, port int) time.Time {
 func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 3})
-	// A chain is healthy before the last registry node has joined and listens.
-	c.WaitUntil(func() error {
-		status, err := c.Client.Status(t.Context())
-		if len(status.Registry) != 3 || slices.ContainsFunc(status.Registry, func(node client.RegistryNode) bool { return node.Role != "voter" }) {
-			return fmt.Errorf("registry = %+v, expected 3 voters", status.Registry)
-		}
-		return err
-	})
+	c.WaitForVoters()
 	load, startTime := c.StartLoad(), time.Now()
 	config := loadNodeTLS(t, c.Directory.OperatorDirectory())
 	server := c.FindNode("h0-s0")

@@ -123,14 +123,6 @@ func (c *Cluster) FindNode(name string) deployment.Node {
 	return nodes[0]
 }
 
-// BuildNodeArguments returns the arguments with which a unit in deploy/ starts a node.
-func (c *Cluster) BuildNodeArguments(name string) []string {
-	if strings.HasPrefix(name, "registry-") {
-		return []string{"registry", "--config", filepath.Join(c.Directory.NodeDirectory(c.FindNode(name)), deployment.RegistryFileName)}
-	}
-	return []string{"server", "--config", filepath.Join(c.Directory.NodeDirectory(c.FindNode(name)), deployment.ServerFileName)}
-}
-
 func (c *Cluster) openLog(name string) *os.File {
 	file, err := os.OpenFile(c.JoinPath("logs", name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	testutil.RequireNoError(c.t, err)
@@ -162,6 +154,36 @@ func (c *Cluster) FormatAndRestart(name string) {
 	c.Kill(name)
 	c.Run(append(c.BuildNodeArguments(name), "--format-only")...)
 	c.Restart(name)
+}
+
+// RestartHosts restarts every node as the runbook does, one at a time. load may be nil.
+func (c *Cluster) RestartHosts(load *Load) {
+	c.t.Helper()
+	for _, server := range c.Inventory.Servers {
+		c.Run("admin", "drain", server.Host)
+		c.Kill(server.Name)
+		if load != nil {
+			load.WaitForProgress()
+		}
+		c.Restart(server.Name)
+		c.Run("admin", "undrain", server.Host)
+	}
+	for _, node := range c.Inventory.Registry.Nodes {
+		c.Restart(node.Name)
+		c.WaitForVoters()
+	}
+}
+
+// WaitForVoters waits until every registry node votes. A chain is healthy before that.
+func (c *Cluster) WaitForVoters() {
+	c.t.Helper()
+	c.WaitUntil(func() error {
+		status, err := c.Client.Status(c.t.Context())
+		if len(status.Registry) != c.Config.RegistryCount || slices.ContainsFunc(status.Registry, func(node client.RegistryNode) bool { return node.Role != "voter" }) {
+			return cmp.Or(err, fmt.Errorf("registry = %+v, expected %d voters", status.Registry, c.Config.RegistryCount))
+		}
+		return nil
+	})
 }
 
 // Kill sends SIGKILL to those of the nodes that are running, then waits for them.
