@@ -28,8 +28,8 @@ const (
 	maximumProbation = time.Minute
 	healthyPeriod    = 10 * time.Minute
 
-	// churnPeriod is how long an epoch change delays optional ones.
-	churnPeriod = time.Minute
+	// recentEpochPeriod is how long an epoch change delays optional ones.
+	recentEpochPeriod = time.Minute
 )
 
 // observation is what a monitor knows about one server, itself included.
@@ -163,7 +163,7 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 			m.findObservation(member.Name).admittedAt = m.now
 		}
 	}
-	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > churnPeriod }), m.now)
+	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > recentEpochPeriod }), m.now)
 	m.projection, m.dueSince = next, time.Time{}
 }
 

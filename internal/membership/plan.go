@@ -22,10 +22,10 @@ const (
 	optionalStagger = time.Second
 	groupDelay      = 1500 * time.Millisecond
 
-	// Each recent epoch beyond churnAllowance delays optional changes by churnDelay.
-	churnAllowance    = 4
-	churnDelay        = 500 * time.Millisecond
-	maximumChurnDelay = 8 * time.Second
+	// Each recent epoch beyond undelayedEpochCount delays optional changes by epochBackoff.
+	undelayedEpochCount = 4
+	epochBackoff        = 500 * time.Millisecond
+	maximumEpochBackoff = 8 * time.Second
 )
 
 // State is the part of a decision's input that heartbeats do not carry.
@@ -151,13 +151,13 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 		}
 		return reason, delay
 	}
-	churn := 0
+	recentEpochCount := 0
 	for _, at := range m.epochTimes {
-		if m.now.Sub(at) <= churnPeriod {
-			churn++
+		if m.now.Sub(at) <= recentEpochPeriod {
+			recentEpochCount++
 		}
 	}
-	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(churn-churnAllowance, 0))*churnDelay, maximumChurnDelay)
+	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(recentEpochCount-undelayedEpochCount, 0))*epochBackoff, maximumEpochBackoff)
 }
 
 // findOutsideReason lets a server that is not a member propose only if no server

@@ -133,7 +133,7 @@ func TestHungAndSlowDisks(t *testing.T) {
 func TestProbationDoublesWithEachRemoval(t *testing.T) {
 	f := newFixture(t, "a", "a", "b", "c")
 	for _, seconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
-		f.expectNoPlan(2 * churnPeriod)
+		f.expectNoPlan(2 * recentEpochPeriod)
 		f.commitEpoch("a", "b")
 		f.expectPlan(seconds*time.Second, seconds*time.Second+2*step, "a", "b", "c")
 		f.commitEpoch("a", "b", "c")

@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -37,9 +39,13 @@ func newReport(name string, watermark, start, end uint64) protocol.SealResponse 
 
 // newHistory returns an epoch of members, and a lone survivor's provisional seal of it at length.
 func newHistory(t *testing.T, length uint64, members ...string) *cluster.History {
+	return newHistoryWithSeal(t, cluster.Seal{Epoch: 1, Length: length, Unheard: members}, members...)
+}
+
+func newHistoryWithSeal(t *testing.T, seal cluster.Seal, members ...string) *cluster.History {
 	first := newProjection(members...)
 	second := cluster.NewProjection(cluster.Configuration{
-		Epoch: 2, Parent: first.ID(), Members: first.Members[:1], Seals: []cluster.Seal{{Epoch: 1, Length: length, Unheard: members}},
+		Epoch: 2, Parent: first.ID(), Members: first.Members[:1], Seals: []cluster.Seal{seal},
 	})
 	history, err := new(cluster.History).Extend([]*cluster.Projection{first, second})
 	if err != nil {
@@ -104,6 +110,39 @@ func TestResolveKeepsAMemberWithBatchesBeyondAGapUnheard(t *testing.T) {
 	expected := cluster.Seal{Epoch: 1, Length: 10, Unheard: []string{"b", "c"}, BeyondGap: []string{"b"}}
 	if difference := cmp.Diff(expected, actual); difference != "" {
 		t.Errorf("seal (-expected +actual):\n%s", difference)
+	}
+}
+
+// The test enumerates which of 4 batches each member holds, and every sequence of reporting groups.
+func TestResolveNeverMakesASealFinalBeforeTheContiguousEnd(t *testing.T) {
+	const batchCount = 4
+	names := []string{"a", "b", "c"}
+	for assignment := range 1 << (batchCount * len(names)) {
+		var reports []protocol.SealResponse
+		var union rangeset.Set
+		for index, name := range names {
+			report := newReport(name, 0, 0, 0)
+			for offset := range uint64(batchCount) {
+				if assignment>>(uint64(index*batchCount)+offset)&1 == 1 {
+					report.Logs[0].Held = report.Logs[0].Held.Add(rangeset.Range{Start: offset, End: offset + 1})
+				}
+			}
+			reports, union = append(reports, report), union.Union(report.Logs[0].Held)
+		}
+		isVisited := map[string]bool{}
+		for pending := []cluster.Seal{{Epoch: 1, Unheard: names}}; len(pending) > 0; pending = pending[1:] {
+			history := newHistoryWithSeal(t, pending[0], names...)
+			for subset := 1; subset < 1<<len(names); subset++ {
+				group := slices.DeleteFunc(slices.Clone(reports), func(report protocol.SealResponse) bool { return subset>>slices.Index(names, report.Name)&1 == 0 })
+				actual := resolveFirstLog(history, group, newChain(""), 2).Seals[0]
+				if expected := union.ContiguousEnd(0); (actual.IsFinal() || len(group) == len(names)) && (actual.Length != expected || !actual.IsFinal()) {
+					t.Fatalf("reports %+v change seal %+v to %+v, expected a final length of %d", group, pending[0], actual, expected)
+				}
+				if key := fmt.Sprint(actual); !actual.IsFinal() && !isVisited[key] {
+					isVisited[key], pending = true, append(pending, actual)
+				}
+			}
+		}
 	}
 }
 

@@ -299,6 +299,12 @@ var mutants = []mutant{
 		{"manager/report.go", "= health.HasAllDisks && health.IsCatalogReady", "= health.IsCatalogReady"},
 		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
+	{"R12", "A disk that is read during the report counts", nameScript("TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount"), []edit{
+		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
+	}},
+	{"R12", "A seal forgets batches beyond a gap", nameScript("TestR12MembersWithDifferentBatchesThatNeverReportTogether"), []edit{
+		{"seal/seal.go", "if !isHeard || isBeyondGap {", "if !isHeard {"},
+	}},
 	{"R12", "A member that cannot read a batch is heard", nameScript("TestR12MemberThatCannotReadItsLastBatchIsNotHeard"), []edit{
 		{"manager/report.go", "hasReadAll = false", ""},
 	}},
@@ -355,6 +361,12 @@ var mutants = []mutant{
 	}},
 	{"R14", "Declaring a range lost also waives its proof", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"lookup/finder.go", " && lost.WaiveProof", ""},
+	}},
+	{"R14", "Verify counts damage beyond the seal", nameScript("TestVerifyIgnoresDamageBeyondTheSeal"), []edit{
+		{"repair/scrub.go", "checked.Range.End = min(checked.Range.End, length)", ""},
+	}},
+	{"R14", "Repair uses a connection to a machine that restarted", nameScript("TestRepairDoesNotUseConnectionsToAMachineThatRestarted"), []edit{
+		{"manager/heartbeat.go", "their next call.\n\t\tpeer.Disconnect()", "their next call."},
 	}},
 
 	{"R15", "Recovery stops at a damaged batch", testID{"internal/storage", "TestRecoveryScansPastDamage"}, []edit{

@@ -43,6 +43,36 @@ func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
 	})
 }
 
+func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.sendWrite(s.newAppend("above the watermark")).expectReceipt()
+		s.killAll()
+		s.suspendEpochChanges()
+		segmentPath, _ := s.c.findPayload("above the watermark")
+		s.c.injectDiskError = func(operation memory.Operation, path string) error {
+			if operation == memory.OperationSyncDirectory && strings.HasSuffix(path, "/logs") && !strings.HasPrefix(segmentPath, path) {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.c.start()
+		s.waitUntil("recovery has left a disk unread", func() bool { return len(s.c.getStatus().Alarms) > 0 })
+
+		// The disk is read completely while the report verifies the batch on the other one.
+		failRecovery := s.c.injectDiskError
+		s.c.injectDiskError = func(operation memory.Operation, path string) error {
+			if operation != memory.OperationRead || path != segmentPath {
+				return failRecovery(operation, path)
+			}
+			s.c.injectDiskError = nil
+			s.waitUntil("every disk was read", func() bool { return len(s.c.getStatus().Alarms) == 0 })
+			return nil
+		}
+		expectEqual(s, "has_all_disks of the first report", s.sealServer(s.c).HasAllDisks, false)
+		expectEqual(s, "has_all_disks of the second report", s.sealServer(s.c).HasAllDisks, true)
+	})
+}
+
 func TestR14UnreadableLastCopyIsNotLost(t *testing.T) {
 	runScriptPerMember(t, func(s *script, holder *machine) {
 		receipt := s.appendBlob("last copy")

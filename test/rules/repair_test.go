@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
 func (c *call) expectVerification(s *script) (response protocol.VerifyResponse) {
@@ -48,5 +50,40 @@ func TestVerifyRepairsOverALinkThatHasJustHealed(t *testing.T) {
 		s.sleep(6500 * time.Millisecond) // The fetches from both peers have timed out.
 		restore()
 		expectEqual(s, "unrepaired_bytes", verification.expectVerification(s).UnrepairedBytes, 0)
+	})
+}
+
+func TestVerifyIgnoresDamageBeyondTheSeal(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendToHeadOnly(s.appendBlob("committed"), "uncommitted")
+		s.a.kill()
+		s.waitForMembers(s.b, s.c)
+		s.a.start()
+		s.waitForMembers(s.a, s.b, s.c)
+		// Without their headers, the last visible batch and the one beyond the seal are one damaged range.
+		path, _ := s.a.findPayload("uncommitted")
+		s.a.disks.Truncate(path, int64(s.readHistory().Seals()[0].Length-batch.Alignment))
+		response := s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectVerification(s)
+		expectEqual(s, "damaged_bytes", response.DamagedBytes, batch.Alignment)
+		expectEqual(s, "unrepaired_bytes", response.UnrepairedBytes, 0)
+	})
+}
+
+func TestRepairDoesNotUseConnectionsToAMachineThatRestarted(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("damaged")
+		firstBatch := protocol.LogRange{Log: s.readLatestProjection().ID(), Range: rangeset.Range{End: batch.Alignment}}
+		repairFirstBatch := func() {
+			s.c.corruptPayload("damaged")
+			s.sendJSON(s.c, protocol.TypeFetch, protocol.FetchRequest{LogRange: firstBatch, Mode: protocol.FetchCheck}).expectReply()
+			s.sendJSON(s.c, protocol.TypeFill, protocol.FillRequest{LogRange: firstBatch}).expectReply()
+		}
+		s.b.kill()
+		repairFirstBatch() // It leaves an idle connection to a.
+		s.a.host.PowerOff()
+		s.a.kill()
+		s.a.start()
+		s.waitForMembers(s.a, s.c)
+		repairFirstBatch()
 	})
 }

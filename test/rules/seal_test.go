@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -191,6 +192,47 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 		s.a.start()
 		s.waitForFinalSeals()
 		s.sendRead(laterReceipt).expectData("later")
+	})
+}
+
+func TestR12MembersWithDifferentBatchesThatNeverReportTogether(t *testing.T) {
+	payloads := []string{"only on a", "only on b", "only on c"}
+	runScriptPerMember(t, func(s *script, firstAbsent *machine) {
+		s.appendBlob("first")
+		// The batches are in flight together, so none records a watermark that covers another.
+		s.c.isSyncBlocked = true
+		var calls []*call
+		for _, payload := range payloads {
+			calls = append(calls, s.sendWrite(s.newAppend(payload)).expectPending())
+		}
+		s.c.isSyncBlocked = false
+		var receipts []protocol.Receipt
+		for _, pending := range calls {
+			receipts = append(receipts, pending.expectReceipt())
+		}
+		s.killAll()
+		for index, m := range s.machines {
+			m.corruptPayload(payloads[(index+1)%len(payloads)])
+			m.corruptPayload(payloads[(index+2)%len(payloads)])
+		}
+
+		for round := range 2 * len(s.machines) {
+			absentIndex := (slices.Index(s.machines, firstAbsent) + round) % len(s.machines)
+			present := slices.Delete(slices.Clone(s.machines), absentIndex, absentIndex+1)
+			for _, m := range present {
+				m.start()
+			}
+			s.waitForMembers(present...)
+			s.killAll()
+		}
+		expectEqual(s, "the first seal is final", s.readHistory().Seals()[0].IsFinal(), true)
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.waitForMembers(s.machines...)
+		for index, receipt := range receipts {
+			s.sendRead(receipt).expectData(payloads[index])
+		}
 	})
 }
 
