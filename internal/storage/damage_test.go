@@ -243,6 +243,27 @@ func TestBytesOfAFailedSyncAreNotRecoveredFromThePageCache(t *testing.T) {
 	})
 }
 
+func TestRecoveryFindsBatchesThatAFailedWriteStored(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.config.SegmentBytes = 1 << 30
+		log := newModel(1).addLog(2, 0)
+		m.start()
+		m.check(m.Write(log.batches[:1]))
+		m.setFault(failMatching(".log", syscall.EIO, math.MaxInt, memory.OperationSync))
+		if err := m.Write(log.batches[1:]); err == nil {
+			m.t.Fatal("Write succeeded without a sync")
+		}
+		m.clearFault()
+		waitForBackgroundTasks()
+		m.kill()
+		m.disks.Restore("/", m.disks.Snapshot("/")) // The device has the bytes despite the error.
+		m.start()
+		if actual := m.State(log.id).Indexed; !actual.Contains(rangeset.Range{End: log.length()}) {
+			m.t.Errorf("indexed ranges = %v, expected all %d bytes", actual, log.length())
+		}
+	})
+}
+
 func TestReadErrorsDuringRecoveryAreNotAbsence(t *testing.T) {
 	for _, operation := range []memory.Operation{memory.OperationRead, memory.OperationOpen, memory.OperationList, memory.OperationSize} {
 		for _, errorCount := range []int64{1, math.MaxInt} {

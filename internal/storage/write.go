@@ -85,7 +85,8 @@ func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch) (count 
 			_ = s.fileSystem.Remove(e.segment.path()) // Recovery ignores what is not valid in it.
 		}
 		s.withMutex(func() {
-			writer.isWriting = false
+			// The batches may have reached the device all the same, and be their last copy one day.
+			writer.isWriting, e.isWholeFile = false, false
 			s.closeWriter(writer)
 		})
 		if filesystem.IsNoSpace(err) {
