@@ -135,7 +135,10 @@ func (n *Node) RefreshMap() error {
 	case version == known.MapVersion():
 		return nil
 	case version < known.MapVersion():
-		_, err := n.Registry.Append(registry.MapStream, registry.Entry{Number: known.Map.Version, Value: known.Map.Encode()}, RegistryTimeout)
+		isStored, err := n.Registry.Append(registry.MapStream, registry.Entry{Number: known.Map.Version, Value: known.Map.Encode()}, RegistryTimeout)
+		if isStored {
+			n.Logger.Warn("restored a cluster map that the registry had lost", "version", known.Map.Version)
+		}
 		return err
 	}
 	entries, err := n.Registry.Read(registry.MapStream, version, 1, RegistryTimeout)
