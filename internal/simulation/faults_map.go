@@ -37,10 +37,10 @@ func (s *simulation) addChain(*machine) {
 	if len(s.machines)+cluster.ReplicaCount > maxMachineCount {
 		return
 	}
-	servers := s.addServers(cluster.ReplicaCount)
+	servers, chainCount := s.addServers(cluster.ReplicaCount), len(s.registry.clusterMap.Chains)
 	s.changeMap(
 		func(next *cluster.Map) { next.AddChain(servers) },
-		func(current *cluster.Map) bool { return current.FindChain(servers[0].Name) != nil })
+		func(current *cluster.Map) bool { return len(current.Chains) > chainCount })
 }
 
 // claimMapEntry runs change unless target is not an active server, or another change concerns it.
@@ -128,6 +128,6 @@ func (s *simulation) replaceServer(target *machine, isLost bool) {
 			if err := next.ReplaceServer(target.name, replacement); err != nil {
 				s.failf("replace %s: %w", target.name, err)
 			}
-		}, func(current *cluster.Map) bool { return current.FindChain(replacement.Name) != nil })
+		}, func(current *cluster.Map) bool { return s.findState(current, target) != cluster.ServerActive })
 	})
 }

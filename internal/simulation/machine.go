@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -49,6 +50,10 @@ type machine struct {
 	hasLostData bool
 	// lostDuplicates are the batches that had several copies here when a fault destroyed one.
 	lostDuplicates map[batchKey]bool
+	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
+	// directory then failed to sync. Their server may never have held them, even if another sync made them durable.
+	newestSegments map[string]string
+	failedSegments map[string]bool
 	// backup is an earlier state of the disks, or nil.
 	backup *memory.Snapshot
 
@@ -74,7 +79,10 @@ func (s *simulation) addServers(count int) []cluster.Server {
 	servers := make([]cluster.Server, count)
 	for index := range servers {
 		name := formatServerName(len(s.machines))
-		m := &machine{name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true, lostDuplicates: map[batchKey]bool{}}
+		m := &machine{
+			name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true,
+			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
+		}
 		for disk := range s.profile.diskCount {
 			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
 		}
@@ -171,7 +179,12 @@ func (s *simulation) cutPower(m *machine) {
 
 func (s *simulation) interceptOperation(m *machine, operation memory.Operation, path string) error {
 	err := s.simulateDisk(m, operation, path)
-	if err == nil && operation == memory.OperationRemove {
+	switch {
+	case operation == memory.OperationCreate && classifyFile(path) == "segment":
+		m.newestSegments[filepath.Dir(path)] = path
+	case operation == memory.OperationSyncDirectory && err != nil:
+		m.failedSegments[m.newestSegments[path]] = true
+	case operation == memory.OperationRemove && err == nil && !m.failedSegments[path]:
 		if err := s.checkRemoval(m, path); err != nil {
 			s.failf("%s deletes %s: %w", m.name, path, err)
 		}
