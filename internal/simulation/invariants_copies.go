@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -57,25 +58,28 @@ func (s *simulation) checkSealReport(sender *machine, request sealRequest, respo
 	return nil
 }
 
-// checkRemoval verifies that m keeps a copy of each committed batch in the file that its server is about to delete.
-func (s *simulation) checkRemoval(m *machine, path string) error {
-	if classifyFile(path) != "segment" {
-		return nil
-	}
+// checkRemoval verifies that m keeps a copy of each committed batch in the segment that its
+// server is about to delete, and returns the error that the deletion must fail with, if any.
+func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 	log, _ := parseSegmentPath(path)
 	stored := scanLog(m, log)
 	s.counters["storage: segment removal checked"]++
 	for _, b := range stored {
 		isOtherCopy := func(other storedBatch) bool { return other.batchKey == b.batchKey && other.path != path }
-		if b.path == path && s.isCommitted(b) && !slices.ContainsFunc(stored, isOtherCopy) && !m.lostDuplicates[b.batchKey] {
-			return fmt.Errorf("P1: it has the only local copy of the committed batch %v", b.logRange)
+		switch {
+		case b.path != path || slices.ContainsFunc(stored, isOtherCopy):
+		case m.lostDuplicates[b.batchKey]:
+			// The server may have verified the other copy just before the fault, and admitLoss counted on this one.
+			s.counters["storage: removal raced with damage"]++
+			injected = syscall.EIO
+		case s.isCommitted(b):
+			s.failf("P1: %s deletes %s, which has its only copy of the committed batch %v", m.name, path, b.logRange)
 		}
 	}
-	return nil
+	return injected
 }
 
-// recordLostDuplicates notes the batches of which a fault destroys one local copy and
-// leaves another. The server may have verified the first and be about to delete the second.
+// recordLostDuplicates notes the batches of which a fault destroys one local copy and leaves another.
 func recordLostDuplicates(m *machine, stored, remaining []storedBatch) {
 	for _, b := range stored {
 		if !slices.Contains(remaining, b) && slices.ContainsFunc(remaining, func(other storedBatch) bool { return other.batchKey == b.batchKey }) {

@@ -48,7 +48,7 @@ type machine struct {
 	needsFormat bool
 	// hasLostData is true once a fault has destroyed or hidden synced data here.
 	hasLostData bool
-	// lostDuplicates are the batches that had several copies here when a fault destroyed one.
+	// lostDuplicates are the batches that had several copies here when a fault destroyed one, since the process started.
 	lostDuplicates map[batchKey]bool
 	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
 	// directory then failed to sync. Their server may never have held them, even if another sync made them durable.
@@ -112,6 +112,7 @@ func (s *simulation) startServer(m *machine) {
 	s.tracef("%s starts", m.name)
 	process := s.NewProcess(m.name)
 	m.process = process
+	clear(m.lostDuplicates)
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
 		if m.process != process {
@@ -177,6 +178,7 @@ func (s *simulation) cutPower(m *machine) {
 	m.disks.Crash(s.Random)
 }
 
+// interceptOperation is the hook of the disks of m.
 func (s *simulation) interceptOperation(m *machine, operation memory.Operation, path string) error {
 	err := s.simulateDisk(m, operation, path)
 	switch {
@@ -184,10 +186,8 @@ func (s *simulation) interceptOperation(m *machine, operation memory.Operation, 
 		m.newestSegments[filepath.Dir(path)] = path
 	case operation == memory.OperationSyncDirectory && err != nil:
 		m.failedSegments[m.newestSegments[path]] = true
-	case operation == memory.OperationRemove && err == nil && !m.failedSegments[path]:
-		if err := s.checkRemoval(m, path); err != nil {
-			s.failf("%s deletes %s: %w", m.name, path, err)
-		}
+	case operation == memory.OperationRemove && err == nil && classifyFile(path) == "segment" && !m.failedSegments[path]:
+		return s.checkRemoval(m, path)
 	}
 	return err
 }
