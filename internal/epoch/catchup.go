@@ -13,9 +13,13 @@ import (
 )
 
 const (
-	// A server polls the registry rarely while it serves, and more often while it does not.
-	servingPollInterval = 5 * time.Second
-	waitingPollInterval = time.Second
+	// A server of a chain polls the registry rarely, because heartbeats announce newer
+	// epochs and a proposal reads the registry first. A spare has only the polls.
+	chainPollInterval = 5 * time.Second
+	sparePollInterval = time.Second
+	// restartPollInterval precedes the first poll of a server that has stored its chain, so
+	// that only proposers use the registry when a fleet restarts (journal/registry-restart.md).
+	restartPollInterval = 12 * time.Second
 	// minimumPollInterval bounds the registry load that mistaken clients can cause.
 	minimumPollInterval = 50 * time.Millisecond
 	// A poll is followed by a delay of up to backoffFactor times its duration, so a
@@ -37,6 +41,9 @@ func DrawBackoff(runtime platform.Runtime, start time.Time) time.Duration {
 // RunRegistryPolling keeps the cluster map and the history equal to the registry's. It never returns.
 func (k *Keeper) RunRegistryPolling() {
 	runtime := k.node.Runtime
+	if k.node.Topology().Chain != nil {
+		k.waitForPoll(restartPollInterval)
+	}
 	for hasFailed, firstStart := false, runtime.Now(); ; {
 		hadChain, start := k.node.Topology().Chain != nil, runtime.Now()
 		err := k.SynchronizeWithRegistry()
@@ -46,16 +53,21 @@ func (k *Keeper) RunRegistryPolling() {
 		if hasFailed = err != nil; !hadChain {
 			k.NotifySubscribers()
 		}
-		interval := waitingPollInterval
-		if k.View().IsServing() {
-			interval = servingPollInterval
-		} else if k.node.Topology().Map == nil {
-			interval = min(max(start.Sub(firstStart)/4, waitingPollInterval/4), 2*waitingPollInterval)
+		interval := sparePollInterval
+		if topology := k.node.Topology(); topology.Chain != nil {
+			interval = chainPollInterval
+		} else if topology.Map == nil {
+			interval = min(max(start.Sub(firstStart)/4, sparePollInterval/4), 2*sparePollInterval)
 		}
 		platform.Sleep(runtime, max(minimumPollInterval, DrawBackoff(runtime, start)))
-		// The jitter spreads the polls of servers that started together.
-		k.catchUpSignal.Wait(context.Background(), interval/2+time.Duration(runtime.Uint64()%uint64(interval/2)))
+		k.waitForPoll(interval)
 	}
+}
+
+// waitForPoll returns after RequestCatchUp, or after half to all of interval, which
+// spreads the polls of servers that started together.
+func (k *Keeper) waitForPoll(interval time.Duration) {
+	k.catchUpSignal.Wait(context.Background(), interval/2+time.Duration(k.node.Runtime.Uint64()%uint64(interval/2)))
 }
 
 // SynchronizeWithRegistry adopts the registry's newer map and projections, and

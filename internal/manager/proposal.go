@@ -20,6 +20,8 @@ import (
 const (
 	sealTimeout  = 2500 * time.Millisecond
 	adoptTimeout = time.Second
+	// registryRetryStagger applies per position in the proposed chain.
+	registryRetryStagger = 1500 * time.Millisecond
 )
 
 var errSuperseded = errors.New("another proposal was committed")
@@ -30,6 +32,8 @@ type proposal struct {
 	base  *epoch.View
 	chain *cluster.Chain
 	plan  *membership.Plan
+	// hasReadRegistry is false if the proposal failed because the registry did not answer.
+	hasReadRegistry bool
 	// reports holds the answer of every sealed server. members holds those of the
 	// servers that are still proposed.
 	reports, members []protocol.SealResponse
@@ -39,7 +43,9 @@ func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *memb
 	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
 	if err := p.changeEpoch(); err != nil {
 		m.node.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
-		m.keeper.RequestCatchUp()
+		if p.hasReadRegistry {
+			m.keeper.RequestCatchUp()
+		}
 		platform.Sleep(m.node.Runtime, proposalRetryDelay)
 	}
 }
@@ -49,9 +55,12 @@ func (p *proposal) changeEpoch() error {
 	// Sealing without a reachable registry would stop a chain that could go on (R10).
 	start := n.Runtime.Now()
 	if err := p.keeper.SynchronizeWithRegistry(); err != nil {
-		platform.Sleep(n.Runtime, epoch.DrawBackoff(n.Runtime, start)/2)
+		// Later proposers wait longer, so that a registry that returns gets one proposal per chain.
+		rank := time.Duration(slices.Index(p.plan.Members, n.Name))
+		platform.Sleep(n.Runtime, min(rank, 2)*registryRetryStagger+epoch.DrawBackoff(n.Runtime, start)/4)
 		return err
 	}
+	p.hasReadRegistry = true
 	// With an older map, a server that joined since would be taken for one that left.
 	if p.keeper.View() != p.base || n.Topology().Chain != p.chain {
 		return errSuperseded

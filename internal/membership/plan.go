@@ -21,6 +21,9 @@ const (
 	requiredStagger = 100 * time.Millisecond
 	optionalStagger = time.Second
 	groupDelay      = 1500 * time.Millisecond
+	// outsideStagger is added for servers that are not members. They propose after a
+	// restart of the whole fleet, when the registry is slow.
+	outsideStagger = time.Second
 
 	// Each recent epoch beyond undelayedEpochCount delays optional changes by epochBackoff.
 	undelayedEpochCount = 4
@@ -136,6 +139,7 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 		delay += groupDelay
 	}
 	if !m.isMember(m.name) {
+		delay += rank * outsideStagger
 		if len(plan.Members) < min(len(state.Chain.UsableServers()), cluster.ReplicaCount) {
 			delay += groupDelay
 		}

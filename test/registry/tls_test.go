@@ -7,8 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
@@ -26,6 +31,7 @@ func TestEveryRegistryListenerRequiresMemberCertificate(t *testing.T) {
 	local := clustertest.Start(t, localcluster.Config{Chains: 1, Secure: true})
 	foreign := issueCredentials(t, t.TempDir(), "foreign").ClientTLS()
 	foreign.RootCAs = local.ClientConfig().TLS.RootCAs
+	refusedConfigs := map[string]*tls.Config{"no": local.ClientConfig().TLS, "a foreign": foreign}
 	checkListener := func(address string, expectedStatus int) {
 		t.Helper()
 		testutil.WaitUntil(t, "the listener answers a member", func() error {
@@ -34,15 +40,25 @@ func TestEveryRegistryListenerRequiresMemberCertificate(t *testing.T) {
 			}
 			return nil
 		})
-		for name, tlsConfig := range map[string]*tls.Config{"no": local.ClientConfig().TLS, "a foreign": foreign} {
+		for name, tlsConfig := range refusedConfigs {
 			if actual, err := requestVersion(address, tlsConfig); err == nil {
 				t.Errorf("%s answered %s certificate with status %d, expected a failed handshake", address, name, actual)
 			}
 		}
 	}
 	node := local.Nodes()[3]
-	checkListener(node.Address, http.StatusOK)
 	checkListener(node.PeerAddress, http.StatusOK)
+	readMapVersion := func(tlsConfig *tls.Config, timeout time.Duration) error {
+		config := etcdregistry.Config{Endpoints: []string{node.Address}, ClusterID: local.RegistryConfig().ClusterID, TLS: tlsConfig}
+		_, err := openRegistry(t, config).LatestNumber(registry.MapStream, timeout)
+		return err
+	}
+	testutil.RequireNoError(t, readMapVersion(local.RegistryConfig().TLS, callTimeout))
+	for name, tlsConfig := range refusedConfigs {
+		if err := readMapVersion(tlsConfig, time.Second); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s answered %s certificate with error %v, expected a failed handshake", node.Address, name, err)
+		}
+	}
 
 	// Without the others, the node answers probes and does not start etcd.
 	for _, name := range registryNames {

@@ -3,6 +3,8 @@ package rules
 import (
 	"testing"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/registry"
 )
 
 // A fleet that starts at once overloads the registry, which recovers only if servers
@@ -26,5 +28,25 @@ func TestServersBackOffFromOverloadedRegistry(t *testing.T) {
 			m.isRegistryUnreachable = false
 		}
 		s.waitForMembers(s.a, s.b, s.c)
+	})
+}
+
+// After a restart of the whole fleet, the registry's work per chain decides whether P5 holds.
+func TestRestartedChainCallsRegistryFromOneServer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.registry.latency = 200 * time.Millisecond
+		for _, m := range s.machines {
+			m.kill()
+			m.start()
+		}
+		var actual [3]uint64
+		s.registry.beforeAppend = func(registry.Entry) {
+			for index, m := range s.machines {
+				actual[index] = m.getStatus().Counters.RegistryRequests
+			}
+		}
+		s.waitForMembers(s.a, s.b, s.c)
+		// The proposer reads the map's version and the latest epoch, and commits the next.
+		expectEqual(s, "registry calls of a, b and c until the commit", actual, [3]uint64{3, 0, 0})
 	})
 }

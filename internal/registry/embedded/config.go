@@ -113,3 +113,13 @@ func (c *Config) clientTLS() *tls.Config {
 	}
 	return c.Credentials.ClientTLS()
 }
+
+// serverTLS requires a certificate of the cluster. It is nil without Credentials.
+func (c *Config) serverTLS() *tls.Config {
+	if c.Credentials == nil {
+		return nil
+	}
+	config := c.Credentials.ServerTLS()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	return config
+}

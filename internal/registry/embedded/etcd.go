@@ -36,9 +36,7 @@ func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
 	config.MaxLearners = len(n.Peers)
 
 	var err error
-	if config.ListenClientUrls, err = n.resolveListenURLs(n.ClientAddress); err != nil {
-		return nil, err
-	}
+	config.ListenClientUrls = nil // See serveClients.
 	if config.ListenPeerUrls, err = n.resolveListenURLs(n.peerListenAddress()); err != nil {
 		return nil, err
 	}
@@ -47,11 +45,10 @@ func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
 	if n.Credentials != nil {
 		// etcd reads the certificate and key again for each handshake. The authority
 		// signs only members, so the source address of a peer need not be in its certificate.
-		config.ClientTLSInfo = transport.TLSInfo{
+		config.PeerTLSInfo = transport.TLSInfo{
 			CertFile: n.Credentials.CertificateFile(), KeyFile: n.Credentials.KeyFile(), TrustedCAFile: n.Credentials.CAFile(),
 			ClientCertAuth: true, SkipClientSANVerify: true,
 		}
-		config.PeerTLSInfo = config.ClientTLSInfo
 		config.TlsMinVersion = "TLS1.3"
 	}
 

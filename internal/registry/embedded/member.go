@@ -56,7 +56,8 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	exclusion := make(chan struct{})
+	exclusion, clientFailure := make(chan struct{}), make(chan error, 1)
+	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
 	go n.promoteMember(ctx, etcd.Server)
 	go func() {
 		if n.waitForExclusion(ctx, etcd) {
@@ -67,7 +68,9 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	case err := <-etcd.Err():
-		return fmt.Errorf("%w: listener failed: %w", errRestart, err)
+		return fmt.Errorf("%w: peer listener failed: %w", errRestart, err)
+	case err := <-clientFailure:
+		return fmt.Errorf("%w: client listener failed: %w", errRestart, err)
 	case <-etcd.Server.StopNotify():
 		return fmt.Errorf("%w: it was removed", errRestart)
 	case <-exclusion:
@@ -87,13 +90,19 @@ func (n *node) promoteMember(ctx context.Context, server *etcdserver.EtcdServer)
 	}
 }
 
+// waitForCatchUp returns nil once the member has applied every committed entry. etcd's
+// own check accepts 90% of them, and its ReadyNotify comes 6 s late when the member
+// receives a snapshot.
+func waitForCatchUp(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return server.LinearizableReadNotify(ctx)
+}
+
 func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	// A linearizable read waits until the member has applied every committed entry.
-	// etcd's own check accepts 90% of them, and its ReadyNotify comes 6 s late when
-	// the member receives a snapshot.
-	if err := server.LinearizableReadNotify(ctx); err != nil {
+	if err := waitForCatchUp(ctx, server); err != nil {
 		return err
 	}
 	if member := server.Cluster().Member(server.MemberID()); member != nil && !member.IsLearner {

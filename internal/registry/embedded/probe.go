@@ -98,9 +98,7 @@ func (n *node) answerProbes() (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.Credentials != nil {
-		tlsConfig := n.Credentials.ServerTLS()
-		tlsConfig.ClientAuth = tls.RequireAndVerifyClientCert
+	if tlsConfig := n.serverTLS(); tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	server := &http.Server{

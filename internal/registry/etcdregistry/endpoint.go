@@ -9,32 +9,62 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 )
 
-// endpoint is the connection to one etcd node.
+// endpoint is the connection to one etcd node. It is safe for concurrent use.
 type endpoint struct {
-	name string
-	conn *grpc.ClientConn
+	name, address string
+	tlsConfig     *tls.Config
+
+	mutex sync.Mutex
+	conn  *grpc.ClientConn
 }
 
-func openEndpoint(text string, tlsConfig *tls.Config) (endpoint, error) {
+func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
 	name, address, hasName := strings.Cut(strings.TrimSpace(text), "=")
 	if !hasName {
 		name, address = "", name
 	}
 	conn, err := Dial(address, tlsConfig)
 	if err != nil {
-		return endpoint{}, err
+		return nil, err
 	}
-	return endpoint{name: cmp.Or(name, strings.TrimPrefix(conn.Target(), targetScheme)), conn: conn}, nil
+	return &endpoint{name: cmp.Or(name, strings.TrimPrefix(conn.Target(), targetScheme)), address: address, tlsConfig: tlsConfig, conn: conn}, nil
+}
+
+// refreshConn returns the connection, after replacing a failed one with an idle one.
+// gRPC redials a failed connection in the background, so a registry that returns would
+// get a TLS handshake from every server on every node.
+func (e *endpoint) refreshConn() *grpc.ClientConn {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.conn.GetState() == connectivity.TransientFailure {
+		_ = e.conn.Close()
+		e.conn, _ = Dial(e.address, e.tlsConfig) // It succeeded in openEndpoint.
+	}
+	return e.conn
+}
+
+func (e *endpoint) close() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.conn.Close()
+}
+
+// callEndpoint makes one attempt, which dials if e is not connected.
+func callEndpoint[Response any](ctx context.Context, e *endpoint, call func(context.Context, *grpc.ClientConn) (Response, error)) (Response, error) {
+	defer e.refreshConn()
+	return call(ctx, e.refreshConn())
 }
 
 // targetScheme makes every connection attempt resolve the host name. gRPC's DNS
@@ -42,7 +72,6 @@ func openEndpoint(text string, tlsConfig *tls.Config) (endpoint, error) {
 const targetScheme = "passthrough:///"
 
 // Dial returns a lazy connection to the etcd node at [http://|https://]HOST:PORT.
-// It reconnects at least once per second, where gRPC's default backs off to 120 s.
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	hostPort, isPlain := strings.CutPrefix(strings.TrimSuffix(address, "/"), "http://")
 	hostPort, isEncrypted := strings.CutPrefix(hostPort, "https://")
@@ -61,10 +90,8 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
 		}),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 800 * time.Millisecond},
-			MinConnectTimeout: 10 * time.Second,
-		}),
+		// No call waits for the backoff, because refreshConn replaces a failed connection.
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 10 * time.Second}),
 		// Timeout also becomes TCP_USER_TIMEOUT, so a connection is replaced after
 		// a partition instead of waiting for TCP's retransmission backoff.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
@@ -72,8 +99,10 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	)
 }
 
-func (e endpoint) fetchRole(ctx context.Context) string {
-	status, err := etcdserverpb.NewMaintenanceClient(e.conn).Status(ctx, &etcdserverpb.StatusRequest{})
+func (e *endpoint) fetchRole(ctx context.Context) string {
+	status, err := callEndpoint(ctx, e, func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.StatusResponse, error) {
+		return etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{})
+	})
 	switch {
 	case err != nil:
 		return "unreachable"

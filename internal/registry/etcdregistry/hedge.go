@@ -17,6 +17,7 @@ const (
 	// therefore gets fewer duplicates, not more.
 	minHedgeDelay, maxHedgeDelay = 50 * time.Millisecond, 600 * time.Millisecond
 	latencyFactor                = 3
+	maxRecentLatency             = maxHedgeDelay / latencyFactor
 	// retryDelay follows a failure once every endpoint has been tried.
 	retryDelay = 100 * time.Millisecond
 )
@@ -51,7 +52,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 			index := (firstIndex + attemptCount) % len(c.endpoints)
 			go func() {
 				startTime := time.Now()
-				response, err := call(ctx, c.endpoints[index].conn)
+				response, err := callEndpoint(ctx, c.endpoints[index], call)
 				select {
 				case results <- result{index, time.Since(startTime), response, err}:
 				case <-ctx.Done():
@@ -85,7 +86,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 // recordLatency updates the moving average. Concurrent calls may lose a sample.
 func (c *Client) recordLatency(latency time.Duration) {
 	average := (time.Duration(c.recentLatency.Load()) + latency) / 2
-	c.recentLatency.Store(int64(min(average, maxHedgeDelay/latencyFactor)))
+	c.recentLatency.Store(int64(min(average, maxRecentLatency)))
 }
 
 // isPermanent reports whether every node would reject the request.

@@ -46,7 +46,7 @@ type Config struct {
 type Client struct {
 	clusterID string
 	keyPrefix string
-	endpoints []endpoint
+	endpoints []*endpoint
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
 	// recentLatency is a time.Duration: the moving average of recent attempts.
@@ -69,13 +69,15 @@ func New(config Config) (*Client, error) {
 		c.endpoints = append(c.endpoints, endpoint)
 	}
 	c.preferredIndex.Store(rand.Int64N(int64(len(c.endpoints))))
+	// The first call includes a TLS handshake, and its hedge would cost another.
+	c.recentLatency.Store(int64(maxRecentLatency))
 	return c, nil
 }
 
 // Close closes the connections.
 func (c *Client) Close() (err error) {
 	for _, endpoint := range c.endpoints {
-		err = errors.Join(err, endpoint.conn.Close())
+		err = errors.Join(err, endpoint.close())
 	}
 	return err
 }

@@ -194,6 +194,30 @@ func TestUnreachableNodes(t *testing.T) {
 	}
 }
 
+// A registry that returns must not get a TLS handshake from every server on every node.
+func TestFailedConnectionsAreNotDialedInBackground(t *testing.T) {
+	t.Parallel()
+	addresses := []string{reserveAddress(t), reserveAddress(t), reserveAddress(t)}
+	client := openClient(t, "a", addresses...)
+	// ListNodes returns only after each dial has failed.
+	client.ListNodes(timeout)
+	var group sync.WaitGroup
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.AfterFunc(2*time.Second, func() { listener.Close() })
+		group.Go(func() {
+			if conn, err := listener.Accept(); err == nil {
+				conn.Close()
+				t.Errorf("the client dialed %s without a call", address)
+			}
+		})
+	}
+	group.Wait()
+}
+
 func TestInitializeIsIdempotent(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, "a", startNode(t))

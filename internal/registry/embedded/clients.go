@@ -1,0 +1,48 @@
+package embedded
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/rivenmoor/chainstore/internal/wait"
+)
+
+const handshakeTimeout = 10 * time.Second
+
+// serveClients serves etcd's gRPC API once the member has caught up, until ctx ends or
+// the listener fails. Before that the address refuses connections, so that servers go
+// to another node at once.
+//
+// etcd's own client listener is too slow for a fleet that restarts: it queues connections
+// until ReadyNotify, parses the key pair for each handshake, and passes gRPC through
+// net/http. See journal/registry-restart.md.
+func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for waitForCatchUp(ctx, server) != nil {
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	listener, err := net.Listen("tcp", n.ClientAddress)
+	if err != nil {
+		return err
+	}
+	// Stop closes connections only after every handshake has ended, which may be after etcd has stopped.
+	refuseAfterStop := func(callContext context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		if ctx.Err() != nil {
+			return nil, rpctypes.ErrGRPCStopped
+		}
+		return handler(callContext, request)
+	}
+	grpcServer := v3rpc.Server(server, n.serverTLS(), refuseAfterStop, grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
+	context.AfterFunc(ctx, grpcServer.Stop)
+	return grpcServer.Serve(listener)
+}
