@@ -45,7 +45,7 @@ const (
 	openBlobs = 120_000
 )
 
-// workload generates one log in which the files take turns.
+// workload generates one log in which the files alternate.
 type workload struct {
 	log       cluster.EpochID
 	files     []string

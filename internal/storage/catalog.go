@@ -67,15 +67,15 @@ func (s *Store) releaseCatalog(handle *catalogHandle) {
 }
 
 // checkCatalogError returns err, which fails the catalog unless its disk is full. It
-// then gets the ballast's space, and after that moves to another disk if one has space.
+// then gets the main reserve's space, and after that moves to another disk if one has space.
 func (s *Store) checkCatalogError(handle *catalogHandle, err error) error {
 	if err == nil {
 		return nil
 	}
 	s.withMutex(func() {
 		canMove := slices.ContainsFunc(s.disks, func(d *disk) bool { return d != handle.disk && d.isUsable() && !s.isFull(d) })
-		if filesystem.IsNoSpace(err) && (handle.disk.hasBallast || !canMove) {
-			s.startTask(func() { s.releaseBallast(handle.disk) })
+		if filesystem.IsNoSpace(err) && (handle.disk.hasMainReserve || !canMove) {
+			s.startTask(func() { s.releaseMainReserve(handle.disk) })
 		} else {
 			s.failCatalog(handle, err)
 		}
@@ -129,7 +129,7 @@ func (s *Store) openCatalog(d *disk, name string) (handle *catalogHandle, err er
 	handle = &catalogHandle{disk: d, directory: filepath.Join(d.Path, name)}
 	handle.Catalog, err = s.config.OpenCatalog(handle.directory, func(err error) { _ = s.checkCatalogError(handle, err) })
 	if filesystem.IsNoSpace(err) {
-		s.releaseBallast(d)
+		s.releaseMainReserve(d)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open catalog %s: %w", handle.directory, err)

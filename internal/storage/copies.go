@@ -12,7 +12,7 @@ import (
 // visitCopies calls visit for each file that may hold a part of r, whether or not the
 // catalog names it. Success proves that this server has no other such file (R12, R14).
 func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(segment) error) error {
-	segments, err := s.listNearbySegments(log, r)
+	segments, err := s.listCandidateSegments(log, r)
 	if err != nil {
 		return err
 	}
@@ -22,7 +22,7 @@ func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(se
 		}
 	}
 	// A concurrent restore can move the only copy to a file that was not listed.
-	current, err := s.listNearbySegments(log, r)
+	current, err := s.listCandidateSegments(log, r)
 	if err == nil && !slices.Equal(current, segments) {
 		return fmt.Errorf("the segments of log %v changed", log)
 	}

@@ -107,7 +107,7 @@ func TestRestoreMergesDifferentlyDamagedCopies(t *testing.T) {
 	})
 }
 
-func TestRestoreKeepsPartialProgressAndDoesNotRewriteInVain(t *testing.T) {
+func TestRestoreKeepsPartialProgressAndWritesNothingWithoutProgress(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		expected, log := m.startWithLog()
 		lost, peer := log.batches[1].Range(), slices.Clone(log.data)

@@ -27,8 +27,8 @@ const (
 
 // disk is one data directory. With a reserve of R bytes, it is full below 2R of
 // available space, which leaves room for the batches in flight and for manifests. It
-// takes no batch below R/2, which leaves room for indexes and projections. The ballast
-// file frees another R if something else fills the disk, and the reserve files R/4.
+// takes no batch below R/2, which leaves room for indexes and projections. The main reserve
+// file frees another R if something else fills the disk, and the metadata reserves R/4.
 type disk struct {
 	knownDisk
 	formatPath string
@@ -38,8 +38,8 @@ type disk struct {
 	// isNew and savedIdentity are guarded by Store.identityLock.
 	isNew         bool
 	savedIdentity []byte
-	// ballastLock and probeLock serialize access to those files.
-	ballastLock, probeLock platform.Lock
+	// reserveLock and probeLock serialize access to those files.
+	reserveLock, probeLock platform.Lock
 
 	space filesystem.Space
 	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
@@ -47,7 +47,7 @@ type disk struct {
 	// failureCount is the number of consecutive failed writes.
 	failureCount           int
 	isActive, isInspecting bool
-	hasBallast             bool
+	hasMainReserve         bool
 	isFailed, isHung       bool
 	// readErrorCount is positive while recovery has not read everything on the disk.
 	readErrorCount int
@@ -181,7 +181,7 @@ func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error 
 
 // writeFile replaces a small file on d.
 func (s *Store) writeFile(d *disk, path string, data []byte) error {
-	return s.writeWithBallast(d, func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) })
+	return s.writeWithMainReserve(d, func() error { return filesystem.WriteFileAtomically(s.fileSystem, path, data) })
 }
 
 // failDisk stops writing to d unless it is the last usable disk. It needs the mutex.
@@ -252,18 +252,18 @@ func (s *Store) inspectDisk(d *disk) {
 	s.withMutex(func() { d.isInspecting = false })
 }
 
-// refreshSpace measures d, and creates or releases its ballast.
+// refreshSpace measures d, and creates or releases its main reserve.
 func (s *Store) refreshSpace(d *disk) {
 	space, err := retryTransient(func() (filesystem.Space, error) { return s.fileSystem.MeasureSpace(d.Path) })
 	if err != nil {
 		return
 	}
-	var needsBallast bool
-	s.withMutex(func() { d.space, needsBallast = space, !d.hasBallast && d.isUsable() })
+	var needsReserveFiles bool
+	s.withMutex(func() { d.space, needsReserveFiles = space, !d.hasMainReserve && d.isUsable() })
 	if reserve := s.config.ReserveBytes; space.AvailableBytes < reserve/4 {
-		s.releaseBallast(d)
-	} else if needsBallast && space.AvailableBytes >= 3*reserve {
-		s.createBallast(d)
+		s.releaseMainReserve(d)
+	} else if needsReserveFiles && space.AvailableBytes >= 3*reserve {
+		s.createReserveFiles(d)
 	}
 }
 
@@ -276,7 +276,7 @@ func (s *Store) Probe() error {
 		return errNoDisk
 	}
 	err := s.probeDisk(selected)
-	if filesystem.IsNoSpace(err) && len(s.listReserveFiles(selected)) > 0 {
+	if filesystem.IsNoSpace(err) && len(s.listMetadataReserves(selected)) > 0 {
 		return s.fileSystem.SyncDirectory(selected.Path)
 	}
 	return err

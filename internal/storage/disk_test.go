@@ -190,14 +190,14 @@ func TestFullDiskServesReadsAndEpochChangesAcrossRestarts(t *testing.T) {
 			m.checkDiskStates(true, protocol.DiskFull)
 			m.check(errors.Join(m.Probe(), m.PutProjection(number+1, []byte("projection")), expected.compare(m.Store)))
 			waitForBackgroundTasks()
-			// It also takes the space of the ballast.
+			// It also takes the space of the main reserve.
 			m.disks.SetCapacity(directory, m.disks.UsedBytes(directory))
 		}
 		m.disks.SetCapacity(directory, 0)
 		waitForBackgroundTasks()
 		m.checkDiskStates(true, protocol.DiskHealthy)
 		if actual := m.disks.UsedBytes(directory + "/ballast"); actual != reserveBytes {
-			m.t.Errorf("ballast has %d bytes, expected %d", actual, reserveBytes)
+			m.t.Errorf("main reserve has %d bytes, expected %d", actual, reserveBytes)
 		}
 		m.writeLog(log)
 		m.checkComplete(expected)

@@ -62,7 +62,7 @@ func (s *Store) writeCopies(holders []*disk, name string, data []byte) error {
 	copyCount, err := len(holders), errNoDisk
 	for copyCount < metadataCopyCount && len(candidates) > 0 {
 		results := s.runOnDisks(candidates[:min(metadataCopyCount-copyCount, len(candidates))], func(d *disk) error {
-			return s.writeWithReserve(d, func() error {
+			return s.writeWithAllReserves(d, func() error {
 				if err := s.makeDiskDirectory(d, filepath.Dir(name)); err != nil {
 					return err
 				}

@@ -60,7 +60,7 @@ type Config struct {
 
 	// SegmentBytes is the size at which a segment is closed. Zero means 256 MiB.
 	SegmentBytes uint64
-	// ReserveBytes is the size of each disk's ballast file, and scales the margins of
+	// ReserveBytes is the size of each disk's main reserve file, and scales the margins of
 	// free space. Zero means 64 MiB.
 	ReserveBytes uint64
 	// CacheBytes bounds the cache of index runs. Zero means 32 MiB.

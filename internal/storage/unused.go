@@ -23,7 +23,7 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 					return
 				}
 			}
-			segments, _ := s.listNearbySegments(damaged.log, r) // A later restore lists an unreadable directory again.
+			segments, _ := s.listCandidateSegments(damaged.log, r) // A later restore lists an unreadable directory again.
 			for _, g := range slices.DeleteFunc(segments, func(g segment) bool { return g == damaged }) {
 				if data := s.readSegmentCopy(g, r); data != nil && !yield(data) {
 					s.logger.Warn("an unused segment had the only valid copy", "path", g.path(), "range", r)
@@ -34,9 +34,9 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 	}
 }
 
-// listNearbySegments returns the files of log that may hold a part of r. It fails
+// listCandidateSegments returns the files of log that may hold a part of r. It fails
 // unless it has listed every disk, and then returns the files of the others.
-func (s *Store) listNearbySegments(log cluster.EpochID, r rangeset.Range) (segments []segment, listErr error) {
+func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment, listErr error) {
 	var disks []*disk
 	s.withMutex(func() {
 		if disks = s.filterUsableDisks(); !s.hasAllDisks() {

@@ -56,7 +56,7 @@ func formatArchiveFile(log cluster.EpochID, number int) string {
 	return protocol.FileName{Prefix: fmt.Sprintf("instrument-%04d", number), Epoch: log, Counter: uint32(number)}.String()
 }
 
-// writeArchiveLog writes one epoch's log, in which the files take turns, and returns its length.
+// writeArchiveLog writes one epoch's log, in which the files alternate, and returns its length.
 func writeArchiveLog(t *testing.T, store *storage.Store, log cluster.EpochID) (length uint64) {
 	const blobsPerBatch = 20_000
 	files, sum, blobCount := make([]string, filesPerEpoch), checksum.Compute(tinyBlob), *capacityBlobs/archiveEpochs

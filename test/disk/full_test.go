@@ -86,12 +86,12 @@ func (f *fixture) checkHealthy() {
 	f.checkBlobs()
 }
 
-// fillDisk takes the last byte of a mount, and then the space of its ballast.
+// fillDisk takes the last byte of a mount, and then the space of its main reserve.
 func (f *fixture) fillDisk(mount string) (release func()) {
 	releaseFirst := consumeSpace(f.t, mount, 0)
-	testutil.WaitUntil(f.t, "the ballast is deleted", func() error {
+	testutil.WaitUntil(f.t, "the main reserve is deleted", func() error {
 		if _, err := os.Stat(filepath.Join(mount, "ballast")); err == nil {
-			return errors.New("ballast exists")
+			return errors.New("main reserve exists")
 		}
 		return nil
 	})
@@ -170,7 +170,7 @@ func TestChainOnFullDisks(t *testing.T) {
 		testutil.WaitUntil(t, "the chain takes appends", f.appendBlob)
 		f.appendBlobs(20)
 		for _, mount := range f.mounts {
-			testutil.WaitUntil(t, "the ballast is recreated", func() error {
+			testutil.WaitUntil(t, "the main reserve is recreated", func() error {
 				_, err := os.Stat(filepath.Join(mount, "ballast"))
 				return err
 			})

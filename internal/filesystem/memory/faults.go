@@ -24,7 +24,7 @@ func (f *FileSystem) endProcess() {
 }
 
 // Crash simulates a power loss. Each unsynced directory operation and sector is kept
-// or dropped, and a file that grew may end in zeros or noise. If random is nil,
+// or dropped, and a file that grew may end in zeros or random bytes. If random is nil,
 // everything unsynced is dropped.
 func (f *FileSystem) Crash(random *rand.Rand) {
 	f.mutex.Lock()

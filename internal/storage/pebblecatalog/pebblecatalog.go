@@ -52,9 +52,9 @@ type catalog struct {
 
 	// instanceMutex is shared by open iterators. Both mutexes are held to change the fields below.
 	instanceMutex sync.RWMutex
-	// db is nil if it could not be opened again. guard is nil unless db is writable.
-	db    *pebble.DB
-	guard *guard
+	// db is nil if it could not be opened again. filter is nil unless db is writable.
+	db     *pebble.DB
+	filter *errorFilter
 }
 
 // Open opens or creates the catalog in directory.
@@ -74,19 +74,19 @@ func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (storage
 // ensureWritable opens db for writing. That needs space for a new manifest, so on a
 // full disk it fails and leaves db read-only.
 func (c *catalog) ensureWritable() error {
-	if c.guard != nil {
-		return c.guard.checkStopped()
+	if c.filter != nil {
+		return c.filter.checkStopped()
 	}
 	c.instanceMutex.Lock()
 	defer c.instanceMutex.Unlock()
 	if err := c.closeInstance(); err != nil {
 		return err
 	}
-	g := &guard{FS: c.fileSystem, onFailure: c.reportFailure}
-	err := c.openInstance(g, false)
-	g.isOpen.Store(true)
-	if err = errors.Join(g.checkStopped(), err); err == nil {
-		c.guard = g
+	filter := &errorFilter{FS: c.fileSystem, onFailure: c.reportFailure}
+	err := c.openInstance(filter, false)
+	filter.isOpen.Store(true)
+	if err = errors.Join(filter.checkStopped(), err); err == nil {
+		c.filter = filter
 		return nil
 	}
 	_ = c.closeInstance() // err has the cause.
@@ -111,7 +111,7 @@ func (c *catalog) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
 				time.AfterFunc(warmingDelay, func() { c.warmCache(information.Output.Tables) })
 			},
 			BackgroundError: func(err error) {
-				// The guard reports and delays the writes to a full disk.
+				// The filter reports and delays the writes to a full disk.
 				if !filesystem.IsNoSpace(err) {
 					c.reportFailure(err)
 					time.Sleep(retryDelay)
@@ -237,7 +237,7 @@ func (c *catalog) flush() (err error) {
 		case err := <-c.failures:
 			return err
 		}
-		if err := c.guard.checkStopped(); err != nil {
+		if err := c.filter.checkStopped(); err != nil {
 			return err
 		}
 		c.flushed, c.unflushedBytes = nil, c.unflushedBytes-c.flushingBytes
@@ -250,8 +250,8 @@ func (c *catalog) Close() error {
 	defer c.writeMutex.Unlock()
 	c.instanceMutex.Lock()
 	defer c.instanceMutex.Unlock()
-	if c.guard != nil {
-		c.guard.stop(errClosed) // Pebble waits for its flush, which may be waiting for space.
+	if c.filter != nil {
+		c.filter.stop(errClosed) // Pebble waits for its flush, which may be waiting for space.
 	}
 	return c.closeInstance()
 }
@@ -262,7 +262,7 @@ type quietLogger struct{}
 func (quietLogger) Infof(string, ...any)  {}
 func (quietLogger) Errorf(string, ...any) {}
 
-// Fatalf must not return. Behind the guard, Pebble calls it only for a violated invariant.
+// Fatalf must not return. Behind the filter, Pebble calls it only for a violated invariant.
 func (quietLogger) Fatalf(format string, arguments ...any) {
 	panic("catalog: " + fmt.Sprintf(format, arguments...))
 }
