@@ -189,6 +189,7 @@ func (s *Store) failDisk(d *disk, cause error) {
 	if d.isUsable() && slices.ContainsFunc(s.disks, func(other *disk) bool { return other != d && other.isUsable() }) {
 		s.logger.Error("disk failed", "disk", d.ID, "path", d.Path, "error", cause)
 		d.isFailed = true
+		d.wakeup.Notify()
 		s.applyDiskChange(d)
 	}
 }
