@@ -37,7 +37,8 @@ func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte
 		if g.start > r.Start {
 			return nil
 		}
-		if err := s.files.readAt(fileKey{segment: g}, data, r.Start-g.start); err == nil {
+		_, err := confirmAbsence(s, g.disk, func() (any, error) { return nil, s.files.readAt(fileKey{segment: g}, data, r.Start-g.start) })
+		if err == nil {
 			copies = append(copies, data...)
 		} else if !isAbsent(err) {
 			return err

@@ -236,12 +236,12 @@ func (s *Store) ReportDamage(log cluster.EpochID, batchRange rangeset.Range) {
 	}
 }
 
-// markDamaged ignores damage in a segment that was replaced since view was taken.
+// markDamaged ignores a segment that was not read, or was replaced since view was taken.
 func (s *Store) markDamaged(view extentView, r rangeset.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	e := view.extent
-	if r = r.Intersect(view.Range); e.segment != view.segment || !e.segment.disk.isUsable() || e.damaged.Contains(r) {
+	if r = r.Intersect(view.Range); e.segment != view.segment || !view.isReadable || e.damaged.Contains(r) {
 		return
 	}
 	s.logger.Warn("log range is damaged", "log", e.segment.log, "range", r, "path", e.segment.path())

@@ -94,7 +94,7 @@ func (s *Store) openDisks() error {
 // which is locked only if it is to be formatted.
 func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 	names, err := s.listDurably(d.Path)
-	if err != nil {
+	if err != nil && !isAbsent(err) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {

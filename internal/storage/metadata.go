@@ -160,7 +160,7 @@ func (s *Store) checkProjectionsLoaded(d *disk) error {
 	if s.withMutex(func() { number = s.nextProjection }); number == 0 {
 		return nil
 	}
-	data, err := s.readFile(filepath.Join(d.Path, formatProjectionPath(number)))
+	data, err := confirmAbsence(s, d, func() ([]byte, error) { return s.readFile(filepath.Join(d.Path, formatProjectionPath(number))) })
 	if err != nil && !isAbsent(err) {
 		return err
 	}

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 )
@@ -23,6 +24,19 @@ func (s *Store) checkMounted(d *disk) error {
 		return fmt.Errorf("disk %s at %q: %w", d.ID, d.Path, errUnmounted)
 	}
 	return nil
+}
+
+// confirmAbsence runs an operation on a path of d. It returns fs.ErrNotExist only if
+// that was the result both before and after a check that d is mounted.
+func confirmAbsence[Result any](s *Store, d *disk, operation func() (Result, error)) (Result, error) {
+	result, err := operation()
+	if !errors.Is(err, fs.ErrNotExist) {
+		return result, err
+	}
+	if err := s.checkMounted(d); err != nil {
+		return result, err
+	}
+	return operation()
 }
 
 // makeDiskDirectory creates the path of elements on d, but never in an empty mount point.

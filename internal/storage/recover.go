@@ -111,9 +111,7 @@ func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk, completeLengt
 		}
 	})
 	for _, d := range disks {
-		names, err := s.listDurably(filepath.Join(d.Path, logsDirectory))
-		s.checkRecoveryError(d, err)
-		for _, name := range names {
+		for _, name := range s.listForRecovery(d, filepath.Join(d.Path, logsDirectory)) {
 			if log, isValid := parseLogName(name); isValid {
 				directories[log] = append(directories[log], d)
 			}
@@ -125,8 +123,14 @@ func (s *Store) recoverDisks(handle *catalogHandle, disks []*disk, completeLengt
 		}
 	}
 	for _, d := range disks {
-		s.checkRecoveryError(d, cmp.Or(s.checkProjectionsLoaded(d), s.checkMounted(d)))
+		s.checkRecoveryError(d, s.checkProjectionsLoaded(d))
 	}
+}
+
+func (s *Store) listForRecovery(d *disk, directory string) []string {
+	names, err := confirmAbsence(s, d, func() ([]string, error) { return s.listDurably(directory) })
+	s.checkRecoveryError(d, err)
+	return names
 }
 
 // checkRecoveryError calls markUnread unless err is nil or proves absence.
@@ -172,9 +176,6 @@ func (s *Store) rereadDisk(d *disk) error {
 		}
 	})
 	if isUsable {
-		if err := s.checkMounted(d); err != nil {
-			return err
-		}
 		s.recoverDisks(handle, []*disk{d}, completeLengths)
 	}
 	s.mutex.Lock()
@@ -196,9 +197,7 @@ type segmentFiles struct {
 func (s *Store) listSegments(log cluster.EpochID, disks []*disk) (segments []*segmentFiles) {
 	for _, d := range disks {
 		directory := segment{disk: d, log: log}.directory()
-		names, err := s.listDurably(directory)
-		s.checkRecoveryError(d, err)
-		for _, name := range names {
+		for _, name := range s.listForRecovery(d, directory) {
 			if strings.HasSuffix(name, filesystem.TemporarySuffix) {
 				// After recovery, a temporary file may be in use.
 				if !s.isRecovered {
@@ -271,19 +270,17 @@ func (s *Store) recoverLog(handle *catalogHandle, log cluster.EpochID, disks []*
 // adopted needs a sync, because after SIGKILL its last write may not be durable. If
 // that sync fails, neither the size nor a read shows what a power loss would leave.
 func (s *Store) measureSegment(g segment, needsSync bool) (end uint64, err error) {
-	size, err := retryTransient(func() (int64, error) {
-		file, err := s.fileSystem.Open(g.path(), 0)
-		if err != nil {
-			return 0, err
-		}
+	var size int64
+	file, err := s.openSegment(g, 0)
+	if err == nil {
 		defer file.Close()
 		if needsSync {
-			if err := file.Sync(); err != nil {
-				return 0, err
-			}
+			err = file.Sync()
 		}
-		return file.Size()
-	})
+	}
+	if err == nil {
+		size, err = retryTransient(file.Size)
+	}
 	s.checkRecoveryError(g.disk, err)
 	return g.start + uint64(size), err
 }

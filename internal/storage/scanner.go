@@ -47,13 +47,19 @@ func (v extentView) newUnreadableError() error {
 	return fmt.Errorf("disk %s at %q is missing, hung or lost", v.segment.disk.ID, v.segment.disk.Path)
 }
 
+func (s *Store) openSegment(g segment, flags filesystem.Flags) (filesystem.File, error) {
+	return confirmAbsence(s, g.disk, func() (filesystem.File, error) {
+		return retryTransient(func() (filesystem.File, error) { return s.fileSystem.Open(g.path(), flags) })
+	})
+}
+
 func (s *Store) newScanner(view extentView) *scanner {
 	c := &scanner{view: view}
 	if !view.isReadable {
 		c.err = view.newUnreadableError()
 		return c
 	}
-	c.file, c.err = retryTransient(func() (filesystem.File, error) { return s.fileSystem.Open(view.segment.path(), filesystem.Direct) })
+	c.file, c.err = s.openSegment(view.segment, filesystem.Direct)
 	return c
 }
 

@@ -215,18 +215,14 @@ func (s *Store) readFile(path string) ([]byte, error) {
 }
 
 // listDurably lists directory and syncs it, because a killed process may have left
-// entries that are not durable. An absent directory is empty.
+// entries that are not durable.
 func (s *Store) listDurably(directory string) ([]string, error) {
-	names, err := retryTransient(func() ([]string, error) {
+	return retryTransient(func() ([]string, error) {
 		if err := s.fileSystem.SyncDirectory(directory); err != nil {
 			return nil, err
 		}
 		return s.fileSystem.List(directory)
 	})
-	if isAbsent(err) {
-		return nil, nil
-	}
-	return names, err
 }
 
 // makeDurableDirectory creates the path of elements below root.

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -44,11 +43,10 @@ func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (se
 		}
 	})
 	for _, d := range disks {
-		names, err := s.fileSystem.List(segment{disk: d, log: log}.directory())
-		if isAbsent(err) {
-			err = s.checkMounted(d)
+		names, err := confirmAbsence(s, d, func() ([]string, error) { return s.fileSystem.List(segment{disk: d, log: log}.directory()) })
+		if err != nil && !isAbsent(err) {
+			listErr = err
 		}
-		listErr = cmp.Or(listErr, err)
 		for _, name := range names {
 			g, indexed, isValid := parseFileName(d, log, name)
 			if isValid && indexed.IsEmpty() && g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes {

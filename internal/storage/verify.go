@@ -47,16 +47,19 @@ func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64) {
 	scanner := s.newScanner(view)
 	defer scanner.close()
 	for found := range scanner.scanRange(r) {
-		if next = found.End; !found.isIntact || next == view.End && s.syncFileSize(view, scanner.file) != nil {
+		if next = found.End; !found.isIntact {
 			s.markDamaged(view, found.Range)
 		}
+	}
+	if scanner.file != nil && s.syncFileSize(view, scanner.file) != nil {
+		s.markDamaged(view, rangeset.Range{Start: r.Start, End: next})
 	}
 	return next
 }
 
-// syncFileSize makes it certain that the device has the end of an extent, which was
-// just read from file. If the file was truncated in the last batch's padding, a failed
-// write beyond the extent hides that with zeros and a size that a power loss reverts.
+// syncFileSize makes it certain that the device has what was just read from file. If
+// the file was truncated in a batch's padding, a failed write beyond the extent hides
+// that with zeros and a size that a power loss reverts.
 // The sync acknowledges nothing of that write (R5).
 func (s *Store) syncFileSize(view extentView, file filesystem.File) error {
 	sizeBytes, err := retryTransient(file.Size)
