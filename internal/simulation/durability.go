@@ -27,6 +27,7 @@ type batchKey struct {
 // storedBatch is an intact, synced batch.
 type storedBatch struct {
 	batchKey
+	log       cluster.EpochID
 	checksum  checksum.Sum
 	path      string
 	fileRange rangeset.Range
@@ -70,7 +71,7 @@ func scanPath(disks *memory.FileSystem, root string) (batches []storedBatch) {
 				continue
 			}
 			fileRange := rangeset.Range{Start: offset, End: offset + uint64(len(b.Bytes))}
-			batches, offset = append(batches, storedBatch{batchKey{log.Number, b.Range()}, checksum.Compute(b.Bytes), path, fileRange}), fileRange.End
+			batches, offset = append(batches, storedBatch{batchKey{log.Number, b.Range()}, log, checksum.Compute(b.Bytes), path, fileRange}), fileRange.End
 		}
 	})
 	return batches

@@ -25,19 +25,19 @@ var (
 )
 
 var diskFaults = []*fault{
-	{name: "slow disk", probability: 0.2, inject: func(s *simulation, target *machine) {
+	{name: "slow disk", probability: 0.2, areas: areaDevice, inject: func(s *simulation, target *machine) {
 		s.degradeDisk(target, diskFault{extraLatency: s.DrawDuration(50*time.Millisecond, 1500*time.Millisecond)})
 	}},
-	{name: "hung disk", probability: 0.2, inject: func(s *simulation, target *machine) { s.degradeDisk(target, diskFault{isHung: true}) }},
-	{name: "disk errors", probability: 0.3, areas: areaStorage, inject: (*simulation).failOperations},
-	{name: "full disk", probability: 0.15, inject: (*simulation).fillDisks},
+	{name: "hung disk", probability: 0.2, areas: areaDevice, inject: func(s *simulation, target *machine) { s.degradeDisk(target, diskFault{isHung: true}) }},
+	{name: "disk errors", probability: 0.3, areas: areaStorage | areaDevice, inject: (*simulation).failOperations},
+	{name: "full disk", probability: 0.15, areas: areaDevice, inject: (*simulation).fillDisks},
 	{name: "damaged files", probability: 0.45, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
 		for _, m := range s.pickGroup(target, 1+s.Random.IntN(3)) {
 			s.damageFiles(m)
 		}
 	}},
-	{name: "disk errors during a restart", probability: 0.1, areas: areaStorage, inject: (*simulation).failOperationsDuringRestart},
-	{name: "one copy of a batch", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).leaveOneCopy},
+	{name: "disk errors during a restart", probability: 0.1, areas: areaStorage | areaDevice, inject: (*simulation).failOperationsDuringRestart},
+	{name: "one copy of a batch", probability: 0.1, areas: areaStorage | areaDevice, isAllowed: isLossy, inject: (*simulation).leaveOneCopy},
 	{name: "restart with different last batches", probability: 0.1, areas: areaStorage | areaMembership, isAllowed: isLossy, inject: newOutage(3, (*simulation).damageLastBatches)},
 	{name: "verify", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, _ *machine) { s.startVerification() }},
 }

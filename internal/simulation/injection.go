@@ -29,7 +29,9 @@ func (f *fault) String() string { return f.name }
 type area uint8
 
 const (
+	// areaStorage is lasting damage and its repair, and areaDevice is transient disk faults.
 	areaStorage area = 1 << iota
+	areaDevice
 	areaMembership
 )
 
@@ -149,6 +151,9 @@ func (s *simulation) runFault(f *fault, target *machine) {
 	s.counters["fault: "+f.name]++
 	s.tracef("FAULT %s at %s", f.name, target.name)
 	f.inject(s, target)
+	for _, m := range s.machines {
+		s.checkIndexCoverage(m)
+	}
 	s.tracef("END of %s at %s", f.name, target.name)
 }
 

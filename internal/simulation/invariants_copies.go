@@ -23,8 +23,7 @@ type sealRequest struct {
 
 // isCommitted reports whether a watermark on the wire has passed b.
 func (s *simulation) isCommitted(b storedBatch) bool {
-	log, _ := parseSegmentPath(b.path)
-	return b.logRange.End <= s.monitor.watermarks[log]
+	return b.logRange.End <= s.monitor.watermarks[b.log]
 }
 
 func (s *simulation) observeSealRequest(receiver *machine, body []byte) sealRequest {
@@ -56,6 +55,23 @@ func (s *simulation) checkSealReport(sender *machine, request sealRequest, respo
 		}
 	}
 	return nil
+}
+
+// checkIndexCoverage verifies that a server which claims to have read all its disks has indexed
+// each committed batch that it started with and still has. It would report a gap as absence (R8, R14).
+func (s *simulation) checkIndexCoverage(m *machine) {
+	if m.server == nil {
+		return
+	}
+	if health := m.store.Health(); !health.HasAllDisks || !health.IsCatalogReady {
+		return
+	}
+	s.counters["storage: index coverage checked"]++
+	for _, b := range m.initialBatches {
+		if s.isCommitted(b) && !m.store.State(b.log).Indexed.Contains(b.logRange) && slices.Contains(scanPath(m.disks, b.path), b) {
+			s.failf("R14: %s has not indexed the committed batch %v, which is intact in %s", m.name, b.logRange, b.path)
+		}
+	}
 }
 
 // checkRemoval verifies that m keeps a copy of each committed batch in the segment that its

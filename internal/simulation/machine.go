@@ -38,6 +38,9 @@ type machine struct {
 	// process is nil while the server is down, and server is nil until it has started.
 	process *scheduler.Process
 	server  *server.Server
+	// store belongs to server, and initialBatches were on the disks when process started.
+	store          *storage.Store
+	initialBatches []storedBatch
 	// isClaimed is true while a fault controls the process and the directories.
 	isClaimed bool
 	// isDestroyed machines never start again.
@@ -111,7 +114,7 @@ func (s *simulation) startServer(m *machine) {
 	}
 	s.tracef("%s starts", m.name)
 	process := s.NewProcess(m.name)
-	m.process = process
+	m.process, m.initialBatches = process, scanBatches(m.disks)
 	clear(m.lostDuplicates)
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
@@ -145,7 +148,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	if err != nil {
 		return err
 	}
-	m.needsFormat = m.needsFormat && hasMissingDisk(store.Health().Disks)
+	m.store, m.needsFormat = store, m.needsFormat && hasMissingDisk(store.Health().Disks)
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
@@ -163,6 +166,7 @@ func hasMissingDisk(disks []protocol.DiskStatus) bool {
 
 // killServer ends the process. Its connections close, and the page cache survives.
 func (s *simulation) killServer(m *machine) {
+	s.checkIndexCoverage(m)
 	if m.process != nil {
 		m.process.Kill()
 	}

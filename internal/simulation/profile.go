@@ -72,7 +72,7 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		p.faults, p.injectorCount = []*fault{&shortPauseFault}, 1
 		return p
 	}
-	if p.focus = pick(s, 0, 0, 0, areaStorage, areaStorage, areaMembership, areaStorage|areaMembership); p.focus != 0 {
+	if p.focus = pick(s, 0, 0, 0, 0, areaStorage, areaStorage, areaDevice, areaStorage|areaDevice, areaMembership, areaStorage|areaMembership); p.focus != 0 {
 		p.chainCount, p.isLossy = 1, p.isLossy || p.focus&areaStorage != 0
 		p.meanFaultGap, p.injectorCount = 200*time.Millisecond, pick(s, 2, 3, 5)
 		p.maxHoldDuration = pick(s, time.Second, 3*time.Second, 12*time.Second)

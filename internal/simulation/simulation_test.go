@@ -57,6 +57,7 @@ var rarePaths = []string{
 	"seal: provisional became final",
 	"seal: provisional was extended",
 	"seal: report checked against the disks",
+	"storage: index coverage checked",
 	"storage: segment removal checked",
 }
 
