@@ -47,6 +47,9 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 	if len(servers) < cluster.ReplicaCount {
 		return nil, invalidf("a chain needs %d servers, but only %q were named", cluster.ReplicaCount, listNames(servers))
 	}
+	if plan := planRepeatedAddition(s, servers); plan != nil {
+		return plan, nil
+	}
 	for _, server := range servers {
 		if err := s.checkUnused(server); err != nil {
 			return nil, err
@@ -71,6 +74,26 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 	}
 	plan.describePending = func(s Snapshot) string { return s.describeUnsettled(memberNames) }
 	return plan.finish(s.Map)
+}
+
+// planRepeatedAddition returns a plan without a change if servers are as PlanAddChains
+// leaves them: in chains, except for fewer spares than a chain needs. Otherwise it returns nil.
+func planRepeatedAddition(s Snapshot, servers []cluster.Server) *Plan {
+	plan := &Plan{}
+	var memberNames []string
+	for _, server := range servers {
+		if chain := s.Map.FindChain(server.Name); chain != nil && !chain.IsLost(server.Name) {
+			plan.addEffect("%s is already in chain %d", server.Name, chain.ID)
+			plan.watchedChains, memberNames = append(plan.watchedChains, chain.ID), append(memberNames, server.Name)
+		} else if findSpare(s.Map, server.Name) < 0 {
+			return nil
+		}
+	}
+	if len(memberNames) < cluster.ReplicaCount || len(servers)-len(memberNames) >= cluster.ReplicaCount {
+		return nil
+	}
+	plan.describePending = func(s Snapshot) string { return s.describeUnsettled(memberNames) }
+	return plan
 }
 
 // PlanSpareDelay sets how long a server is away before a spare replaces it. Zero

@@ -15,18 +15,20 @@ import (
 // one of its disks, if it may hold the only copy of an acknowledged append.
 // remaining lists the complete copies without it.
 func (s Snapshot) checkLastCopy(plan *Plan, chain *cluster.Chain, name, subject string, remaining []string, acceptsDataLoss bool) error {
-	risk := ""
+	return acceptRisk(plan, subject, s.describeLastCopyRisk(chain, name, remaining), acceptsDataLoss)
+}
+
+func (s Snapshot) describeLastCopyRisk(chain *cluster.Chain, name string, remaining []string) string {
 	if len(remaining) == 0 {
-		risk = fmt.Sprintf("no other server of chain %d is known to hold all of its data", chain.ID)
-	} else {
-		for _, seal := range s.findLatestProjection(chain).Seals {
-			if slices.Contains(seal.Unheard, name) {
-				risk = fmt.Sprintf("the seal of epoch %d of chain %d is provisional, so appends after log offset %d exist nowhere else if another member's disk was emptied or is old",
-					seal.Epoch, chain.ID, seal.Length)
-			}
+		return fmt.Sprintf("no other server of chain %d is known to hold all of its data", chain.ID)
+	}
+	for _, seal := range s.findLatestProjection(chain).Seals {
+		if slices.Contains(seal.Unheard, name) {
+			return fmt.Sprintf("the seal of epoch %d of chain %d is provisional, so appends after log offset %d exist nowhere else if another member's disk was emptied or is old",
+				seal.Epoch, chain.ID, seal.Length)
 		}
 	}
-	return acceptRisk(plan, subject, risk, acceptsDataLoss)
+	return ""
 }
 
 func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {

@@ -156,6 +156,9 @@ func (s Snapshot) selectSpare(chain *cluster.Chain, name, spareName string) (clu
 			return spare, nil
 		}
 	}
+	if len(s.Map.Spares) == 0 {
+		return cluster.Server{}, refusef("the cluster has no spare: run `chainstore admin add-spare`")
+	}
 	return cluster.Server{}, refusef("none of the spares %q is running on a host outside chain %d: run `chainstore admin add-spare`, or choose one with --with",
 		listNames(s.Map.Spares), chain.ID)
 }

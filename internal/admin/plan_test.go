@@ -176,6 +176,7 @@ func TestRepeatedPlanChangesNothing(t *testing.T) {
 		"replace": func(s Snapshot) (*Plan, error) { return PlanReplace(s, "a", "") },
 		"lose":    func(s Snapshot) (*Plan, error) { return PlanDeclareServersLost(s, []string{"a"}, false) },
 		"spare":   func(s Snapshot) (*Plan, error) { return PlanAddSpares(s, buildServers("x")) },
+		"chain":   func(s Snapshot) (*Plan, error) { return PlanAddChains(s, buildServers("x", "y", "z", "s")) },
 		"revoke":  func(s Snapshot) (*Plan, error) { return PlanRevoke(s, "id") },
 	} {
 		snapshot := buildSnapshot()

@@ -65,7 +65,7 @@ func refusef(format string, arguments ...any) error {
 func findServer(m *cluster.Map, name string) (*cluster.Chain, *cluster.Server, error) {
 	chain := m.FindChain(name)
 	if chain == nil {
-		return nil, nil, invalidf("server %q is in no chain of cluster map version %d", name, m.Version)
+		return nil, nil, invalidf("server %q is in no chain of cluster map version %d: the name is wrong, or its replacement is complete", name, m.Version)
 	}
 	return chain, chain.FindServer(name), nil
 }

@@ -98,7 +98,15 @@ func (f *changeFlags) reportAndWait(env *environment, session *admin.Session, wa
 	if err := printResult(env, f.JSON, result, append(slices.Clip(plan.Effects), summary)); err != nil || f.DryRun || wait <= 0 {
 		return err
 	}
-	return session.WaitUntilComplete(env.ctx, plan, wait, func(pending string) { fmt.Fprintln(env.stderr, "waiting:", pending) })
+	hasWaited := false
+	err := session.WaitUntilComplete(env.ctx, plan, wait, func(pending string) {
+		hasWaited = true
+		fmt.Fprintln(env.stderr, "waiting:", pending)
+	})
+	if err == nil && hasWaited {
+		fmt.Fprintln(env.stderr, "complete")
+	}
+	return err
 }
 
 // printResult prints value as JSON, or lines as text.
@@ -147,7 +155,7 @@ func (f *newServerFlags) addServers(env *environment, wait time.Duration, plan f
 }
 
 // resolveServers returns the servers that one argument names. A host stands for
-// those of its servers that are in no chain.
+// those of its servers that are in no chain, or for all if there is none.
 func (f *newServerFlags) resolveServers(env *environment, session *admin.Session, clusterMap *cluster.Map, argument string) ([]cluster.Server, error) {
 	for _, spare := range clusterMap.Spares {
 		if spare.Name == argument || spare.Address == argument {
@@ -169,14 +177,15 @@ func (f *newServerFlags) resolveServers(env *environment, session *admin.Session
 	if err != nil {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%v", err)
 	}
-	var servers []cluster.Server
+	var servers, unused []cluster.Server
 	for _, node := range nodes {
-		if node.Name == argument || clusterMap.FindChain(node.Name) == nil {
-			servers = append(servers, node.ToServer())
+		servers = append(servers, node.ToServer())
+		if clusterMap.FindChain(node.Name) == nil {
+			unused = append(unused, node.ToServer())
 		}
 	}
-	if len(servers) == 0 {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "every server of host %q is already in a chain or lost", argument)
+	if len(unused) > 0 {
+		return unused, nil
 	}
 	return servers, nil
 }

@@ -67,14 +67,18 @@ func (e *environment) printReceipt(receipt client.Receipt, err error) error {
 }
 
 type appendCommand struct {
-	Prefix         string `arg:"" help:"Prefix of the file that takes the blob."`
-	Path           string `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
-	Pin            bool   `help:"Wait for the prefix's first chain instead of moving to another."`
-	IdempotencyKey string `placeholder:"KEY" help:"Store the blob once: repeating the command returns the first receipt."`
+	Prefix         string  `arg:"" help:"Prefix of the file that takes the blob."`
+	Path           string  `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	Pin            bool    `help:"Wait for the prefix's first chain instead of moving to another."`
+	IdempotencyKey *string `placeholder:"KEY" help:"Store the blob once: repeating the command returns the first receipt."`
 	directFlags
 }
 
 func (c *appendCommand) Run(env *environment) error {
+	key, err := readOptionalFlag("--idempotency-key", c.IdempotencyKey)
+	if err != nil {
+		return err
+	}
 	data, err := readBlob(env, c.Path)
 	if err != nil {
 		return err
@@ -83,8 +87,8 @@ func (c *appendCommand) Run(env *environment) error {
 	if c.Pin {
 		options = append(options, client.Pinned())
 	}
-	if c.IdempotencyKey != "" {
-		options = append(options, client.WithIdempotencyKey(c.IdempotencyKey))
+	if key != "" {
+		options = append(options, client.WithIdempotencyKey(key))
 	}
 	return c.withClient(func(store *client.Client) error {
 		return env.printReceipt(store.Append(env.ctx, c.Prefix, data, options...))

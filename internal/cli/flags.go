@@ -11,7 +11,7 @@ import (
 
 // clientFlags are the flags of every command that connects to a cluster.
 type clientFlags struct {
-	Endpoints []string      `env:"CHAINSTORE_ENDPOINTS" default:"127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104" placeholder:"HOST:PORT" help:"Addresses of some servers (default: those of 'chainstore dev')."`
+	Endpoints []string      `env:"CHAINSTORE_ENDPOINTS" default:"127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104" placeholder:"HOST:PORT" help:"Addresses of some servers, not their HTTP ports (default: those of 'chainstore dev')."`
 	Timeout   time.Duration `env:"CHAINSTORE_TIMEOUT" default:"30s" help:"Timeout of each operation, retries included; not of a whole transfer."`
 	JSON      bool          `name:"json" help:"Print JSON."`
 	CAFile    string        `name:"ca-file" env:"CHAINSTORE_CA_FILE" placeholder:"PATH" help:"Certificate of the cluster's authority; enables TLS."`
@@ -41,6 +41,18 @@ func (f *clientFlags) config() (client.Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// readOptionalFlag returns "" for a flag that is absent. It refuses an empty value, as from
+// an unset shell variable, for a flag whose absence removes a protection.
+func readOptionalFlag(name string, value *string) (string, error) {
+	if value == nil {
+		return "", nil
+	}
+	if *value == "" {
+		return "", protocol.Errorf(protocol.InvalidArgument, "%s is empty, expected a value or no flag", name)
+	}
+	return *value, nil
 }
 
 // withClient calls run with a new client and closes the client afterwards.

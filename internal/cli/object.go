@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -141,6 +142,8 @@ type listCommand struct {
 func (c *listCommand) Run(env *environment) error {
 	if c.NamePrefix == "/" {
 		c.NamePrefix = ""
+	} else if strings.HasPrefix(c.NamePrefix, "/") {
+		return protocol.Errorf(protocol.InvalidArgument, "name prefix %q starts with \"/\", which no name does", c.NamePrefix)
 	}
 	return c.withClient(func(store *client.Client) error {
 		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix), func(object client.Object) string {

@@ -17,7 +17,7 @@ type serverCommand struct {
 	DataDir     []string  `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory; repeat it for each disk."`
 	Registry    []string  `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
 	FormatEmpty bool      `help:"Format empty data directories, which declares their previous disks lost."`
-	FormatOnly  bool      `help:"Format empty data directories and exit. Replacing a disk that is not declared lost also needs --format-empty."`
+	FormatOnly  bool      `help:"Format empty data directories and exit. If one may just be unmounted, it refuses unless --format-empty is given too."`
 	Reserve     byteCount `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
 	SegmentSize byteCount `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
 	ScrubRate   byteCount `default:"20MB" help:"Bytes verified per second in the background, raised as needed for a pass every 90 days; 0 disables it."`
@@ -38,11 +38,11 @@ func (c *serverCommand) Run(env *environment) (err error) {
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err
 	}
-	if c.FormatOnly {
-		return daemon.Format(config)
-	}
 	if config.RegistryTLS, err = c.loadRegistryTLS(); err != nil {
 		return err
+	}
+	if c.FormatOnly {
+		return formatDisks(env, config)
 	}
 	return daemon.Run(env.ctx, config)
 }

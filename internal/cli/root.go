@@ -116,6 +116,9 @@ func runCommand(env *environment, arguments []string) error {
 		if index := slices.IndexFunc(arguments, negativeNumberPattern.MatchString); index >= 0 {
 			return protocol.Errorf(protocol.InvalidArgument, "%s is negative, expected a number of at least 0", arguments[index])
 		}
+		if strings.HasPrefix(arguments[0], "-") {
+			return protocol.Errorf(protocol.InvalidArgument, "%v: flags follow the command, as in 'chainstore status --json'", err)
+		}
 		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
 	}
 	return selected.Run(env)

@@ -46,6 +46,21 @@ func TestEveryCommandPrintsHelp(t *testing.T) {
 	}
 }
 
+func TestMistakesAreRefusedBeforeConnecting(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"admin token create new.token --role=read --scope=":  "--scope is empty",
+		"append lab1 --endpoints=no-port --idempotency-key=": "--idempotency-key is empty",
+		"ls /lab1 --endpoints=no-port":                       `starts with "/"`,
+		"--json status":                                      "flags follow the command",
+	} {
+		var stderr strings.Builder
+		exitCode := Run(t.Context(), strings.Fields(arguments), strings.NewReader(""), io.Discard, &stderr)
+		if exitCode != exitCodes[protocol.InvalidArgument] || !strings.Contains(stderr.String(), expected) {
+			t.Errorf("%q: exit code = %d, stderr = %q; expected %q", arguments, exitCode, &stderr, expected)
+		}
+	}
+}
+
 func TestHelpAndVersionNeedNoCommand(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"": "Usage: chainstore <command>", "help": "Usage: chainstore <command>", "help put": "Usage: chainstore put",

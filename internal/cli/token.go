@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/access"
@@ -20,14 +21,18 @@ type tokenCommands struct {
 type createTokenCommand struct {
 	Output   string        `arg:"" name:"token-file" help:"File to create."`
 	Role     string        `required:"" enum:"append,read,admin" help:"One of: ${enum}."`
-	Scope    string        `placeholder:"PREFIX" help:"Limit the token to this prefix and the names below it (default: every name)."`
+	Scope    *string       `placeholder:"PREFIX" help:"Limit the token to this prefix and the names below it (default: every name)."`
 	Lifetime time.Duration `help:"How long the token is valid, such as 720h (default: until it is revoked)."`
 	deploymentFlag
 	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (c *createTokenCommand) Run(env *environment) error {
-	claims, err := c.directory().CreateToken(c.Output, access.Role(c.Role), c.Scope, c.Lifetime)
+	scope, err := readOptionalFlag("--scope", c.Scope)
+	if err != nil {
+		return err
+	}
+	claims, err := c.directory().CreateToken(c.Output, access.Role(c.Role), scope, c.Lifetime)
 	if err != nil {
 		return err
 	}
@@ -64,6 +69,7 @@ func (c *listTokensCommand) Run(env *environment) error {
 type revokeTokenCommand struct {
 	Token string `arg:"" name:"id-or-file" help:"ID of the token, or its file."`
 	changeFlags
+	deploymentFlag
 	waitFlag
 }
 
@@ -77,6 +83,11 @@ func (c *revokeTokenCommand) Run(env *environment) error {
 		}
 		claims, _ := security.ParseClaims(token) // ReadTokenFile has checked it.
 		id, clusterID = claims.ID, claims.ClusterID
+	}
+	// The servers accept any ID, so a typing error would leave the token valid.
+	tokens, err := c.directory().ListTokens()
+	if clusterID == "" && err == nil && !slices.ContainsFunc(tokens, func(claims security.Claims) bool { return claims.ID == id }) {
+		fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, id)
 	}
 	if config, err := c.config(); err == nil {
 		if own, _ := security.ParseClaims(config.Token); own.ID == id {

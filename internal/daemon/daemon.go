@@ -47,7 +47,8 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-func (c *Config) validate() error {
+// Validate checks the names and the listen addresses.
+func (c *Config) Validate() error {
 	if c.ClusterID == "" || c.Name == "" {
 		return errors.New("--cluster-id and --name must not be empty")
 	}
@@ -75,10 +76,23 @@ func (c *Config) network() platform.Network {
 	return platform.TCP{}
 }
 
+// OpenRegistry returns a client of the server's registry.
+func (c *Config) OpenRegistry() (*etcdregistry.Client, error) {
+	config := etcdregistry.Config{Endpoints: c.RegistryEndpoints, ClusterID: c.ClusterID, TLS: c.RegistryTLS}
+	if config.TLS == nil && c.Credentials != nil {
+		config.TLS = c.Credentials.ClientTLS()
+	}
+	store, err := etcdregistry.New(config)
+	if err != nil {
+		return nil, fmt.Errorf("--registry: %w", err)
+	}
+	return store, nil
+}
+
 // Run serves until ctx ends, which returns nil, or until a fatal error. A server
 // is crash-only: Run releases nothing, and the process must exit afterwards.
 func Run(ctx context.Context, config Config) error {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return err
 	}
 	configureRuntime()
@@ -136,16 +150,12 @@ func openServer(config Config, descriptors *semaphore.Weighted) (*server.Server,
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
 		Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	}
-	registryConfig := etcdregistry.Config{Endpoints: config.RegistryEndpoints, ClusterID: config.ClusterID, TLS: config.RegistryTLS}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate
-		if registryConfig.TLS == nil {
-			registryConfig.TLS = config.Credentials.ClientTLS()
-		}
 	}
 	var err error
-	if serverConfig.Registry, err = etcdregistry.New(registryConfig); err != nil {
-		return nil, fmt.Errorf("--registry: %w", err)
+	if serverConfig.Registry, err = config.OpenRegistry(); err != nil {
+		return nil, err
 	}
 	// The address and the directory locks each fence the previous process (R10).
 	if serverConfig.Listener, err = serverConfig.Network.Listen(config.Address); err != nil {

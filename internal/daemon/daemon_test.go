@@ -37,7 +37,7 @@ func TestValidateGuardsListenersAndIdentity(t *testing.T) {
 	} {
 		config := Config{ClusterID: "cluster", Name: "server", Address: "127.0.0.1:1"}
 		testCase.modify(&config)
-		if err := config.validate(); (err == nil) != (testCase.expected == "") || err != nil && !strings.Contains(err.Error(), testCase.expected) {
+		if err := config.Validate(); (err == nil) != (testCase.expected == "") || err != nil && !strings.Contains(err.Error(), testCase.expected) {
 			t.Errorf("%s: error = %v, expected %q", testCase.name, err, testCase.expected)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // Format formats the data directories that are empty or absent, without serving. Unless
 // config.FormatEmpty is set, it refuses to replace a disk that is not declared lost.
 func Format(config Config) error {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return err
 	}
 	if !config.FormatEmpty {

@@ -43,6 +43,7 @@ func TestAddedChainTakesLoadAndNamesKeepOneWinner(t *testing.T) {
 		return err
 	})
 	expectText(t, c.Run("admin", "add-chain", "h3", "h4", "h5"), "chain 1 is new, with 3 copies")
+	expectText(t, c.Run("admin", "add-chain", "h3", "h4", "h5"), "h3-s0 is already in chain 1")
 
 	freshClient := c.NewClient(c.Directory.AdminTokenFile())
 	var fileOnNewChain string

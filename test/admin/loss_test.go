@@ -60,7 +60,10 @@ func TestDeclaringServerLostMakesSealFinal(t *testing.T) {
 	}
 	expectText(t, c.Run("status"), "declare-lost server "+lost+" --accept-data-loss")
 	c.ExpectFailure("may hold the last copy", "admin", "declare-lost", "server", lost)
-	c.Run("admin", "declare-lost", "server", lost, "--accept-data-loss")
+	expectText(t, c.Run("admin", "declare-lost", "server", lost, "--accept-data-loss"), "replaces it automatically")
+	if actual := c.Run("status"); strings.Contains(actual, "declare-lost") {
+		t.Errorf("status = %q, expected no further declaration", actual)
+	}
 	waitForProofOfAbsence(t, c, "absent")
 	endFault()
 

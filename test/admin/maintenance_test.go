@@ -134,11 +134,34 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 	expectIntactReplicas(t, c)
 }
 
+func TestServerKeepsItsNameWithNewDisks(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	load := c.StartLoad()
+	c.Kill("h0-s0")
+	testutil.RequireNoError(t, os.RemoveAll(c.FindNode("h0-s0").ListDataDirectories()[0]))
+	load.WaitForProgress()
+	c.FormatAndRestart("h0-s0")
+	c.WaitUntilHealthy()
+	load.Finish()
+	expectIntactReplicas(t, c)
+
+	// With its chain down, an unmounted disk may hold the last copy.
+	c.Kill(firstServers...)
+	directory, format := c.FindNode("h1-s0").ListDataDirectories()[0], append(c.BuildNodeArguments("h1-s0"), "--format-only")
+	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	c.ExpectFailure("may hold the last copy", format...)
+	if _, err := os.Stat(directory); err == nil {
+		t.Errorf("%s exists, expected the refused command to create nothing", directory)
+	}
+	c.Run(append(format, "--format-empty")...)
+}
+
 func TestServerIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	load := c.StartLoad()
-	c.ExpectFailure("none of the spares", "admin", "replace", "h0-s0")
+	c.ExpectFailure("has no spare", "admin", "replace", "h0-s0")
 	c.Config.HostCount++
 	c.Init()
 	c.ExpectFailure("--format-", c.BuildNodeArguments("h3-s0")...)

@@ -86,6 +86,9 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	tokens := strings.Split(c.Run("admin", "token", "list"), "\n")
 	c.ExpectFailure("permission denied", "admin", "token", "revoke", strings.Fields(tokens[0])[0], "--token-file", "revoked")
+	if actual := c.Run("admin", "token", "revoke", "0123456789abcdef", "--dry-run"); !strings.Contains(actual, "no record of token") {
+		t.Errorf("output = %q, expected a warning about the unknown ID", actual)
+	}
 	c.Run("admin", "token", "revoke", strings.Fields(tokens[1])[0])
 	if _, err := revoked.Append(t.Context(), "lab1/run", []byte("data")); !errors.Is(err, client.ErrUnauthenticated) {
 		t.Errorf("error after revocation = %v, expected %v", err, client.ErrUnauthenticated)
