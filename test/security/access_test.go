@@ -346,8 +346,10 @@ func checkRegistryListeners(t *testing.T, c caller, clusterID string, clientPort
 		clientPort + 1: {"/version", "/members", "/raft/probing", "/raft/stream/message/1", "/raft", "/raft/snapshot"},
 	} {
 		for _, path := range paths {
-			if status := c.sendHTTP(t, client, http.MethodGet, fmt.Sprint("127.0.0.1:", port), path); (status != 0) != c.reachesRegistry {
-				t.Errorf("registry port %d, path %s: status = %d, expected an answer: %t", port, path, status, c.reachesRegistry)
+			// The client port serves only gRPC, which is checked below.
+			expectsAnswer := c.reachesRegistry && port != clientPort
+			if status := c.sendHTTP(t, client, http.MethodGet, fmt.Sprint("127.0.0.1:", port), path); (status != 0) != expectsAnswer {
+				t.Errorf("registry port %d, path %s: status = %d, expected an answer: %t", port, path, status, expectsAnswer)
 			}
 		}
 	}
