@@ -135,8 +135,8 @@ func (e *exchange) finishCall(now time.Time) {
 		e.recordFailure(err, now)
 		return
 	}
-	if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite {
-		c.router.recordReceipt(e.chain, sizeBytes, call.sendTime, now)
+	if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite && c.router.recordReceipt(e.chain, sizeBytes, call.sendTime, now) {
+		c.pool.expire(call.conn, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
 	e.isDone, e.err = true, nil

@@ -84,6 +84,16 @@ func (p *connectionPool) releaseLocked(conn *connection, idleTimeout time.Durati
 	}
 }
 
+// expire closes conn unless it is in use, so that a client that changes its chain needs no second descriptor.
+func (p *connectionPool) expire(conn *connection, now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections[conn.address] == conn {
+		conn.expiry = now
+		p.closeIfExpired(conn, now)
+	}
+}
+
 func (p *connectionPool) closeIfExpired(conn *connection, now time.Time) {
 	if conn.userCount == 0 && (!now.Before(conn.expiry) || p.isClosed.Load()) {
 		conn.Disconnect()

@@ -207,6 +207,39 @@ func TestSaturationCausesFewDuplicates(t *testing.T) {
 	})
 }
 
+func TestStallTimeoutOfFastChainIsShort(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		var first int
+		for range 20 {
+			first, _ = m.appendText(c, "camera", "before")
+		}
+		m.chains[first].servers[0].process.SetPaused(true)
+		if _, latency := m.appendText(c, "camera", "frame"); latency > 30*time.Millisecond {
+			t.Errorf("latency = %v, expected at most 30ms", latency)
+		}
+	})
+}
+
+func TestLatencyTailCausesFewDuplicates(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		const appendCount = 3000
+		for _, chain := range m.chains {
+			chain.intercept = interceptWrites(func() error {
+				if len(chain.writes)%20 == 0 {
+					m.scheduler.Sleep(45 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		for range appendCount {
+			m.appendText(c, "camera", "frame")
+		}
+		if actual := len(m.chains[0].writes) + len(m.chains[1].writes) - appendCount; actual > appendCount/350 {
+			t.Errorf("%d appends sent %d extra writes, expected at most %d", appendCount, actual, appendCount/350)
+		}
+	})
+}
+
 func TestAllConcurrentAppendsLeaveStalledChain(t *testing.T) {
 	runMock(t, 2, func(m *mockCluster, c *Client) {
 		first, _ := m.appendText(c, "camera", "before")

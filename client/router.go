@@ -12,9 +12,6 @@ import (
 // prefer has regained its members.
 const recoveryPollInterval = 2 * time.Second
 
-// congestionDuration is how long appends avoid a congested chain.
-const congestionDuration = 10 * time.Second
-
 // avoidanceCause is the reason why an append leaves a chain.
 type avoidanceCause int
 
@@ -60,8 +57,7 @@ type chainLoad struct {
 	avoidanceEnd     time.Time
 	avoidedEpoch     uint64
 	nextRecoveryPoll time.Time
-	// congestionEnd is like avoidanceEnd, but no receipt or epoch change resets it.
-	congestionEnd time.Time
+	congestion       placement.ChainCongestion
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -97,7 +93,7 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 // client that sends it nothing about its recovery.
 func (r *router) describeChain(chain *chainView, now time.Time) placement.Condition {
 	projection := chain.projection.Load()
-	condition := placement.Condition{IsImpaired: isAvoided(chain, now) || now.Before(chain.load.congestionEnd), InFlightBytes: chain.load.inFlightBytes}
+	condition := placement.Condition{IsImpaired: isAvoided(chain, now), IsCongested: chain.load.congestion.IsAvoided(now), InFlightBytes: chain.load.inFlightBytes}
 	if projection == nil || len(projection.Members) >= cluster.ReplicaCount {
 		return condition
 	}
@@ -120,25 +116,22 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 	chain.load.inFlightBytes -= sizeBytes
 }
 
-// recordReceipt notes that chain answered an attempt that was sent at sendTime.
-func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now time.Time) {
+// recordReceipt notes that chain answered an attempt that was sent at sendTime, and
+// reports whether appends now leave it as congested.
+func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now time.Time) (isLeaving bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timer.Observe(sizeBytes, now.Sub(sendTime))
 	r.budget.Deposit()
 	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
 	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
-	if !now.Before(chain.load.congestionEnd) && r.congestion.Observe(sizeBytes, now.Sub(sendTime), now) {
-		chain.load.congestionEnd = now.Add(addJitter(r.topology.runtime, congestionDuration))
-	}
+	return r.congestion.Observe(&chain.load.congestion, sizeBytes, now.Sub(sendTime), now, r.topology.runtime.Uint64)
 }
 
-// recordDiscovery takes the duration of the first discovery as the first latency
-// sample, so that thousands of clients that start at once do not all see a stall.
 func (r *router) recordDiscovery(latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.timer.Observe(0, latency)
+	r.timer.ObserveDiscovery(latency)
 }
 
 func (r *router) computeStallTimeout(sizeBytes int) time.Duration {
@@ -169,6 +162,8 @@ func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Tim
 	// A single stall is rarely an epoch change, and may be this client's own overload.
 	if isRepeated := !chain.load.avoidanceEnd.IsZero(); cause == causeFailure || cause == causeStall && isRepeated {
 		chain.poller.refresh()
+	} else if cause == causeStall {
+		r.timer.ObserveStall()
 	}
 	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, avoidanceDurations[cause]))
 	chain.load.avoidedEpoch = chain.projection.Load().ID().Number

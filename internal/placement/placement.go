@@ -46,6 +46,8 @@ type Condition struct {
 	// IsImpaired is true for a chain that is read-only, or was recently stalled,
 	// overloaded, full or in an epoch change.
 	IsImpaired bool
+	// IsCongested is true for a chain that answers, but late.
+	IsCongested bool
 	// IsDegraded is true for a chain with 2 members.
 	IsDegraded bool
 	// InFlightBytes counts the client's own appends.
@@ -55,19 +57,22 @@ type Condition struct {
 // Choose returns the index in a ranking of chainCount chains that takes a blob of
 // sizeBytes. It calls describe only for the indexes that it considers.
 //
-// The first chain that is not impaired is chosen, with two exceptions. A degraded
+// The first chain that is neither impaired nor congested is chosen, with two exceptions. A degraded
 // one yields to the next if that has 3 members; the search ends there, or a rack
 // failure would send all load to the few intact chains. A large blob skips chains
-// that this client already keeps busy.
+// that this client already keeps busy. A congested chain is the last resort.
 func Choose(chainCount, sizeBytes int, describe func(index int) Condition) int {
-	best, bestBytes := 0, math.MaxInt
+	best, bestBytes, hasCongested := 0, math.MaxInt, false
 	for index := 0; index < chainCount; index++ {
 		condition := describe(index)
-		if condition.IsImpaired {
+		if condition.IsCongested && !condition.IsImpaired && !hasCongested && bestBytes == math.MaxInt {
+			best, hasCongested = index, true
+		}
+		if condition.IsImpaired || condition.IsCongested {
 			continue
 		}
 		if condition.IsDegraded && bestBytes == math.MaxInt && index+1 < chainCount {
-			if next := describe(index + 1); !next.IsImpaired && !next.IsDegraded {
+			if next := describe(index + 1); !next.IsImpaired && !next.IsCongested && !next.IsDegraded {
 				index, condition = index+1, next
 			}
 		}

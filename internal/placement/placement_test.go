@@ -58,6 +58,18 @@ func TestChoose(t *testing.T) {
 	}
 }
 
+func TestCongestedChainIsLastResort(t *testing.T) {
+	impaired, congested := Condition{IsImpaired: true}, Condition{IsCongested: true}
+	for _, testCase := range []struct {
+		conditions []Condition
+		expected   int
+	}{{[]Condition{congested, impaired, {}}, 2}, {[]Condition{impaired, congested, congested}, 1}, {[]Condition{{IsDegraded: true}, congested}, 0}} {
+		if actual := Choose(len(testCase.conditions), 1, func(index int) Condition { return testCase.conditions[index] }); actual != testCase.expected {
+			t.Errorf("Choose(%+v) = %d, expected %d", testCase.conditions, actual, testCase.expected)
+		}
+	}
+}
+
 func TestStallTimerAdapts(t *testing.T) {
 	var timer StallTimer
 	expectTimeout := func(sizeBytes int, minimum, maximum time.Duration) {
@@ -76,6 +88,31 @@ func TestStallTimerAdapts(t *testing.T) {
 		timer.Observe(4096, 300*time.Millisecond)
 	}
 	expectTimeout(4096, 1100, 1201)
+}
+
+func TestStallTimerFollowsPeakLatency(t *testing.T) {
+	var timer StallTimer
+	expectAfterReceipts := func(receiptCount int, latency, expected time.Duration) {
+		t.Helper()
+		for range receiptCount {
+			timer.Observe(1, latency)
+		}
+		if actual := timer.Timeout(1).Round(time.Millisecond); actual != expected {
+			t.Errorf("timeout after %d receipts in %v = %v, expected %v", receiptCount, latency, actual, expected)
+		}
+	}
+	expectAfterReceipts(warmUpCount-1, time.Millisecond, 100*time.Millisecond)
+	expectAfterReceipts(1, time.Millisecond, 25*time.Millisecond)
+	expectAfterReceipts(1, 20*time.Millisecond, 40*time.Millisecond)
+	timer.ObserveStall()
+	expectAfterReceipts(0, 0, 80*time.Millisecond)
+	timer.ObserveStall()
+	expectAfterReceipts(0, 0, 100*time.Millisecond)
+	expectAfterReceipts(355, time.Millisecond, 50*time.Millisecond)
+	expectAfterReceipts(355, time.Millisecond, 25*time.Millisecond)
+	if actual := timer.Timeout(LargeBlobBytes); actual < 100*time.Millisecond {
+		t.Errorf("timeout of a large blob = %v, expected at least 100ms", actual)
+	}
 }
 
 func TestRetryBudgetRefills(t *testing.T) {

@@ -3,8 +3,17 @@ package placement
 import "time"
 
 const (
-	minStallTimeout = 100 * time.Millisecond
+	minStallTimeout = 25 * time.Millisecond
 	maxStallTimeout = 3 * time.Second
+	// baseStallTimeout is the minimum for large blobs, whose copies are expensive, and
+	// until warmUpCount receipts of small ones have arrived.
+	baseStallTimeout = 100 * time.Millisecond
+	warmUpCount      = 8
+	// Below baseStallTimeout, the timeout is peakMultiple times the recent peak latency.
+	// The peak loses 1/peakLifetime with each receipt and a stall raises it to the timeout,
+	// so false alarms settle below 1 in 350 appends. See journal/stall-timeout.md.
+	peakMultiple = 2
+	peakLifetime = 512
 	// latencyMultiple keeps the timeout above the latency tail of a saturated chain.
 	latencyMultiple = 4
 )
@@ -19,6 +28,9 @@ func EstimateTransferTime(sizeBytes int) time.Duration {
 type StallTimer struct {
 	// smallLatency and largeLatency are moving averages.
 	smallLatency, largeLatency time.Duration
+	// peakLatency and receiptCount cover small blobs.
+	peakLatency  time.Duration
+	receiptCount int
 }
 
 func (t *StallTimer) selectAverage(sizeBytes int) *time.Duration {
@@ -31,13 +43,46 @@ func (t *StallTimer) selectAverage(sizeBytes int) *time.Duration {
 // Timeout returns the stall timeout for a blob of sizeBytes.
 func (t *StallTimer) Timeout(sizeBytes int) time.Duration {
 	adaptive := latencyMultiple * max(t.smallLatency, *t.selectAverage(sizeBytes))
-	return min(max(adaptive, minStallTimeout), maxStallTimeout) + EstimateTransferTime(sizeBytes)
+	return min(max(adaptive, t.computeMinimum(sizeBytes)), maxStallTimeout) + EstimateTransferTime(sizeBytes)
 }
 
-// Observe records the latency of a successful attempt. One that exceeded the timeout
-// shows that the timeout is too short, and has twice the weight. It counts for at most
-// twice the timeout, so that one pause does not hide the next.
+func (t *StallTimer) computeMinimum(sizeBytes int) time.Duration {
+	if sizeBytes >= LargeBlobBytes || t.receiptCount < warmUpCount {
+		return baseStallTimeout
+	}
+	return min(max(peakMultiple*t.peakLatency, minStallTimeout), baseStallTimeout)
+}
+
+// ObserveStall records that a chain which was answering has exceeded the timeout. Another
+// chain usually answers first, so Observe never sees the latency of that attempt.
+func (t *StallTimer) ObserveStall() {
+	if t.receiptCount >= warmUpCount {
+		t.raisePeak(t.computeMinimum(0))
+	}
+}
+
+func (t *StallTimer) raisePeak(latency time.Duration) {
+	t.peakLatency = min(max(t.peakLatency, latency), baseStallTimeout/peakMultiple)
+}
+
+// ObserveDiscovery takes the duration of a client's first request as a first estimate, so
+// that thousands of clients that start at once do not all see a stall.
+func (t *StallTimer) ObserveDiscovery(latency time.Duration) { t.updateAverage(0, latency) }
+
+// Observe records the latency of a successful attempt.
 func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
+	t.updateAverage(sizeBytes, latency)
+	if sizeBytes < LargeBlobBytes {
+		t.receiptCount++
+		t.peakLatency -= t.peakLatency / peakLifetime
+		t.raisePeak(latency)
+	}
+}
+
+// updateAverage gives twice the weight to a latency above the timeout, which shows that
+// the timeout is too short. It counts for at most twice the timeout, so that one pause
+// does not hide the next.
+func (t *StallTimer) updateAverage(sizeBytes int, latency time.Duration) {
 	timeout, average := t.Timeout(sizeBytes), t.selectAverage(sizeBytes)
 	if latency > timeout {
 		*average += (min(latency, 2*timeout) - *average) / 4
