@@ -104,13 +104,8 @@ func (m *mockCluster) startChain() (servers []cluster.Server) {
 	for index := range cluster.ReplicaCount {
 		name := fmt.Sprintf("server-%d", cluster.ReplicaCount*len(m.chains)+index)
 		s := &mockServer{mock: m, chain: chain, server: cluster.Server{Name: name, Address: name + ":1", State: cluster.ServerActive}}
-		s.host, s.process = m.network.AddHost(s.server.Address), m.scheduler.NewProcess(name)
-		s.transport = transport.NewServer(s.process, slog.New(slog.DiscardHandler))
-		sockets := s.host.Attach(s.process)
-		s.process.Go(func() {
-			listener, _ := sockets.Listen(s.server.Address)
-			_ = s.transport.Serve(listener, nil, func(platform.Conn) transport.Session { return s })
-		})
+		s.host = m.network.AddHost(s.server.Address)
+		s.start()
 		chain.servers, servers = append(chain.servers, s), append(servers, s.server)
 	}
 	m.chains = append(m.chains, chain)
@@ -175,6 +170,16 @@ func (m *mockCluster) countConnections() (count int) {
 		}
 	}
 	return count
+}
+
+func (s *mockServer) start() {
+	s.process = s.mock.scheduler.NewProcess(s.server.Name)
+	s.transport = transport.NewServer(s.process, slog.New(slog.DiscardHandler))
+	sockets := s.host.Attach(s.process)
+	s.process.Go(func() {
+		listener, _ := sockets.Listen(s.server.Address)
+		_ = s.transport.Serve(listener, nil, func(platform.Conn) transport.Session { return s })
+	})
 }
 
 func (s *mockServer) kill() {

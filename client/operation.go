@@ -25,6 +25,8 @@ type operation struct {
 	client   *Client
 	signal   platform.Signal
 	deadline time.Time
+	// isWrite makes the first discovery outlast a restart of the whole cluster (P5).
+	isWrite bool
 }
 
 func (c *Client) startOperation(ctx context.Context) *operation {
@@ -32,7 +34,7 @@ func (c *Client) startOperation(ctx context.Context) *operation {
 	if !hasDeadline {
 		deadline = c.runtime.Now().Add(c.timeout)
 	}
-	return &operation{ctx, c, c.runtime.NewSignal(), deadline}
+	return &operation{ctx: ctx, client: c, signal: c.runtime.NewSignal(), deadline: deadline}
 }
 
 // checkExpiry returns the reason why o must stop, if there is one.

@@ -54,6 +54,8 @@ type pollOutcome struct {
 	err *Error
 	// isAllRefused is true if every server refused or closed the connection.
 	isAllRefused bool
+	// hasDialFailure is true if some server was not listening, as during a restart.
+	hasDialFailure bool
 }
 
 // isFatal reports whether the client's credentials were refused.
@@ -146,9 +148,9 @@ type pollSession struct {
 
 // pollFailures counts the requests that failed since the last answer.
 type pollFailures struct {
-	count, refusalCount int
-	err                 *Error
-	isLocal             bool
+	count, refusalCount     int
+	err                     *Error
+	isLocal, hasDialFailure bool
 }
 
 // probe is the connection to one server, and the request in flight on it, if any.
@@ -164,7 +166,7 @@ func (s *pollSession) publishOutcome() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failures := &s.failures
-	s.outcome = pollOutcome{failures.err, failures.refusalCount >= max(s.addressCount, failures.count)}
+	s.outcome = pollOutcome{failures.err, failures.refusalCount >= max(s.addressCount, failures.count), failures.hasDialFailure}
 	if len(s.watchers) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
 		s.isRunning, s.outcome = false, pollOutcome{}
 	}
@@ -266,7 +268,9 @@ func (s *pollSession) recordFailure(err error) {
 	failures.isLocal = isLocalFailure(err)
 	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal {
 		failures.refusalCount++
-		if !isDialFailure(err) {
+		if isDialFailure(err) {
+			failures.hasDialFailure = true
+		} else {
 			failure.Message += " (check the port and the TLS settings)"
 		}
 	}

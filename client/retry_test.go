@@ -60,23 +60,29 @@ func TestDiscoveryFailsEarly(t *testing.T) {
 	testCases := []struct {
 		name     string
 		prepare  func(chain *mockChain)
+		isRead   bool
 		expected Code
 		limit    time.Duration
 	}{
 		{"refused token", func(chain *mockChain) {
 			chain.intercept = func(protocol.Type) error { return protocol.Errorf(ErrUnauthenticated, "token is revoked") }
-		}, ErrUnauthenticated, 300 * time.Millisecond},
+		}, false, ErrUnauthenticated, 300 * time.Millisecond},
 		{"no process listens", func(chain *mockChain) {
 			for _, server := range chain.servers {
 				server.kill()
 			}
-		}, ErrUnavailable, 3 * time.Second},
+		}, true, ErrUnavailable, 3 * time.Second},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			runMock(t, 1, func(m *mockCluster, c *Client) {
 				testCase.prepare(m.chains[0])
-				_, err := c.Append(t.Context(), "camera", []byte("frame"))
+				var err error
+				if testCase.isRead {
+					_, err = c.Read(t.Context(), protocol.FileName{Prefix: "camera", Epoch: m.chains[0].projection.ID()}.String(), 0, 1)
+				} else {
+					_, err = c.Append(t.Context(), "camera", []byte("frame"))
+				}
 				expectCode(t, err, testCase.expected)
 				if actual := m.scheduler.Now(); actual > testCase.limit {
 					t.Errorf("failed after %v, expected at most %v", actual, testCase.limit)
@@ -84,6 +90,19 @@ func TestDiscoveryFailsEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFirstAppendOutlastsRestartOfEveryServer(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		const outageDuration = 8 * time.Second
+		for _, server := range m.chains[0].servers {
+			server.kill()
+			m.scheduler.After(outageDuration, server.start)
+		}
+		if _, latency := m.appendText(c, "camera", "frame"); latency > outageDuration+time.Second {
+			t.Errorf("latency = %v, expected at most 1s more than %v", latency, outageDuration)
+		}
+	})
 }
 
 func TestAppendResumesAfterHeadFailure(t *testing.T) {

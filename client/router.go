@@ -57,7 +57,9 @@ type chainLoad struct {
 	avoidanceEnd     time.Time
 	avoidedEpoch     uint64
 	nextRecoveryPoll time.Time
-	congestion       placement.ChainCongestion
+	// hasStalledOnce is true if one stall, and nothing else, followed the last receipt.
+	hasStalledOnce bool
+	congestion     placement.ChainCongestion
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -121,6 +123,10 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now time.Time) (isLeaving bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if chain.load.hasStalledOnce {
+		chain.load.hasStalledOnce = false
+		r.timer.ObserveFalseAlarm()
+	}
 	r.timer.Observe(sizeBytes, now.Sub(sendTime))
 	r.budget.Deposit()
 	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
@@ -162,9 +168,8 @@ func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Tim
 	// A single stall is rarely an epoch change, and may be this client's own overload.
 	if isRepeated := !chain.load.avoidanceEnd.IsZero(); cause == causeFailure || cause == causeStall && isRepeated {
 		chain.poller.refresh()
-	} else if cause == causeStall {
-		r.timer.ObserveStall()
 	}
+	chain.load.hasStalledOnce = cause == causeStall && chain.load.avoidanceEnd.IsZero()
 	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, avoidanceDurations[cause]))
 	chain.load.avoidedEpoch = chain.projection.Load().ID().Number
 	return true

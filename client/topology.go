@@ -17,6 +17,7 @@ const (
 	// mapRefreshInterval is the mean time between map refreshes of an active client.
 	mapRefreshInterval = time.Minute
 	// refusalTimeout ends the first discovery if every endpoint refuses or closes connections.
+	// A write goes on waiting for servers that are not listening.
 	refusalTimeout = 2 * time.Second
 )
 
@@ -237,7 +238,12 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 			return m, nil
 		case cause != nil:
 			return nil, newExpiryError(cause, outcome.err)
-		case outcome.isFatal(), m == nil && outcome.isAllRefused && now.Sub(start) >= refusalTimeout:
+		case outcome.isFatal():
+			return nil, outcome.err
+		case o.isWrite && outcome.hasDialFailure:
+			// The wait is an outage, not a sample of the latency.
+			start = now
+		case m == nil && outcome.isAllRefused && now.Sub(start) >= refusalTimeout:
 			return nil, outcome.err
 		}
 		o.wait(now.Add(recheckInterval))

@@ -125,6 +125,7 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	if o.client.direct != nil {
 		return false, o.callDirect(r)
 	}
+	o.isWrite = true
 	m, err := o.waitForMap(0)
 	switch {
 	case err != nil:

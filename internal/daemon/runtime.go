@@ -73,6 +73,11 @@ func limitConnections(descriptors *semaphore.Weighted) func(net.Conn, http.ConnS
 	}
 }
 
+// computeMemoryLimit moves in steps of 1,024 connections, because setting the limit stops the world.
+func computeMemoryLimit(connectionCount int) int64 {
+	return memoryLimitBytes + int64(connectionCount/1024*1024)*connectionMemoryBytes
+}
+
 // adjustMemoryLimit never returns, unless the environment sets the limit.
 func adjustMemoryLimit(countConnections func() int) {
 	if os.Getenv("GOMEMLIMIT") != "" {
@@ -80,8 +85,7 @@ func adjustMemoryLimit(countConnections func() int) {
 	}
 	limitBytes := int64(memoryLimitBytes)
 	for range time.Tick(memoryLimitInterval) {
-		// Setting the limit stops the world, so it moves in steps of 1,024 connections.
-		if next := memoryLimitBytes + int64(countConnections()/1024*1024)*connectionMemoryBytes; next != limitBytes {
+		if next := computeMemoryLimit(countConnections()); next != limitBytes {
 			limitBytes = next
 			debug.SetMemoryLimit(limitBytes)
 		}

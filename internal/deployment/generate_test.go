@@ -136,3 +136,20 @@ func TestExampleFileGivesFleet(t *testing.T) {
 		t.Errorf("%d chains, %d spares, warnings %q; expected 20, 3 and none", len(result.FirstMap.Chains), len(result.FirstMap.Spares), result.Warnings)
 	}
 }
+
+// Every new client downloads the cluster map from an endpoint, so a few would be overloaded.
+func TestEndpointsSpreadOverLargeFleet(t *testing.T) {
+	directory := Directory(t.TempDir())
+	if _, err := generate(t, directory, sampleFile+"[[host]]\nname = \"c{1..117}\"\n"); err != nil {
+		t.Fatal(err)
+	}
+	content, err := os.ReadFile(directory.EnvironmentFile())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, rest, _ := strings.Cut(string(content), "ENDPOINTS='")
+	list, _, _ := strings.Cut(rest, "'")
+	if actual := len(slices.Compact(slices.Sorted(strings.SplitSeq(list, ",")))); actual != 100 {
+		t.Errorf("121 servers give %d distinct endpoints, expected 100", actual)
+	}
+}

@@ -10,8 +10,8 @@ const (
 	baseStallTimeout = 100 * time.Millisecond
 	warmUpCount      = 8
 	// Below baseStallTimeout, the timeout is peakMultiple times the recent peak latency.
-	// The peak loses 1/peakLifetime with each receipt and a stall raises it to the timeout,
-	// so false alarms settle below 1 in 350 appends. See journal/stall-timeout.md.
+	// The peak loses 1/peakLifetime with each receipt and a false alarm raises it to the
+	// timeout, so false alarms settle below 1 in 350 appends. See journal/stall-timeout.md.
 	peakMultiple = 2
 	peakLifetime = 512
 	// latencyMultiple keeps the timeout above the latency tail of a saturated chain.
@@ -53,9 +53,9 @@ func (t *StallTimer) computeMinimum(sizeBytes int) time.Duration {
 	return min(max(peakMultiple*t.peakLatency, minStallTimeout), baseStallTimeout)
 }
 
-// ObserveStall records that a chain which was answering has exceeded the timeout. Another
-// chain usually answers first, so Observe never sees the latency of that attempt.
-func (t *StallTimer) ObserveStall() {
+// ObserveFalseAlarm records that a chain exceeded the timeout once and then answered. Another
+// chain usually answers first, so Observe never sees the latency of the late attempt.
+func (t *StallTimer) ObserveFalseAlarm() {
 	if t.receiptCount >= warmUpCount {
 		t.raisePeak(t.computeMinimum(0))
 	}

@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
@@ -45,4 +47,25 @@ func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
 			t.Fatalf("request of type %d: error = %v, expected %v", step.requestType, actual, step.expected)
 		}
 	}
+}
+
+// Refusing the requests of a queue that advances makes a head with 19,000 writers collapse.
+func TestSmallRequestsWaitLongerWhileTheirQueueAdvances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budgets := budgetPair{small: buffer.NewBudget(platform.System{}, 1)}
+		expectTimeout := func(expected time.Duration) {
+			t.Helper()
+			if _, actual := budgets.selectBudget(1); actual != expected {
+				t.Errorf("timeout = %v, expected %v", actual, expected)
+			}
+		}
+		budgets.small.Acquire(1, 0)
+		go budgets.small.Acquire(1, time.Hour)
+		synctest.Wait()
+		expectTimeout(smallBudgetTimeout)
+		budgets.small.Release(1)
+		expectTimeout(largeBudgetTimeout)
+		time.Sleep(smallBudgetTimeout)
+		expectTimeout(smallBudgetTimeout)
+	})
 }
