@@ -125,8 +125,8 @@ func (s *Store) syncCatalog(handle *catalogHandle) error {
 }
 
 // openCatalog makes the catalog called name on d the current one.
-func (s *Store) openCatalog(d *disk, name string) (handle *catalogHandle, err error) {
-	handle = &catalogHandle{disk: d, directory: filepath.Join(d.Path, name)}
+func (s *Store) openCatalog(d *disk, name string) (_ *catalogHandle, err error) {
+	handle := &catalogHandle{disk: d, directory: filepath.Join(d.Path, name)}
 	handle.Catalog, err = s.config.OpenCatalog(handle.directory, func(err error) { _ = s.checkCatalogError(handle, err) })
 	if filesystem.IsNoSpace(err) {
 		s.releaseMainReserve(d)

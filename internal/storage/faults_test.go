@@ -61,7 +61,8 @@ type faultRun struct {
 
 	process *scheduler.Process
 	// store is nil until the process has recovered.
-	store *storage.Store
+	store            *storage.Store
+	onCatalogFailure func(error)
 	// finalLengths holds the logs that were sealed.
 	finalLengths map[cluster.EpochID]uint64
 
@@ -69,8 +70,10 @@ type faultRun struct {
 	failingPaths      *regexp.Regexp
 	failingOperations []memory.Operation
 	errorProbability  float64
-	// unmounted is a directory whose paths are absent, or empty.
-	unmounted string
+	// The paths in unmounted are absent, and operations in hung block. Either may be empty.
+	unmounted, hung string
+	// backup is an earlier state of the disks, or nil.
+	backup *memory.FileSystem
 }
 
 // trackedLog is what the test knows about the device's content of one log.
@@ -118,8 +121,10 @@ func (r *faultRun) runSteps() error {
 	r.startProcess()
 	r.Sleep(settleTime)
 	// Each seed omits some kinds of step, so that the others combine more often.
-	faults := slices.DeleteFunc([]func(){r.drawErrors, r.drawErrors, r.damageFile, r.damageFile, r.crash, r.toggleMount, r.toggleFullDisk, r.clearErrors},
-		func(func()) bool { return r.DrawBool(0.25) })
+	faults := slices.DeleteFunc([]func(){
+		r.drawErrors, r.drawErrors, r.clearErrors, r.damageFile, r.damageFile, r.damageFile, r.crash,
+		r.toggleMount, r.toggleHang, r.toggleFullDisk, r.toggleBackup, r.failCatalog,
+	}, func(func()) bool { return r.DrawBool(0.35) })
 	for range faultStepCount {
 		log := draw(r, r.logs...)
 		if len(faults) > 0 && r.DrawBool(0.4) {
@@ -142,9 +147,13 @@ func (r *faultRun) runSteps() error {
 
 // startProcess starts processes until one has recovered.
 func (r *faultRun) startProcess() {
-	r.process, r.store = r.NewProcess("server"), nil
+	r.process, r.store, r.onCatalogFailure = r.NewProcess("server"), nil, nil
 	config := r.config
-	config.Runtime, config.OpenCatalog = r.process, memorycatalog.NewOpener(r.process, r.disks)
+	config.Runtime = r.process
+	config.OpenCatalog = func(directory string, onFailure func(error)) (storage.Catalog, error) {
+		r.onCatalogFailure = onFailure
+		return memorycatalog.NewOpener(config.Runtime, r.disks)(directory, onFailure)
+	}
 	r.process.Go(func() {
 		store, err := storage.Open(config)
 		for ; err != nil; store, err = storage.Open(config) {
@@ -160,6 +169,9 @@ func (r *faultRun) startProcess() {
 func (r *faultRun) simulateDisk(operation memory.Operation, path string) error {
 	r.ExitIfKilled()
 	r.Sleep(r.DrawDuration(0, 500*time.Microsecond))
+	for r.hung != "" && strings.HasPrefix(path, r.hung) {
+		r.Sleep(500 * time.Millisecond)
+	}
 	isOnOpenFile := slices.Contains([]memory.Operation{memory.OperationRead, memory.OperationWrite, memory.OperationSync, memory.OperationSize}, operation)
 	if r.unmounted != "" && strings.HasPrefix(path, r.unmounted) && !isOnOpenFile {
 		return syscall.ENOENT
@@ -203,6 +215,44 @@ func (r *faultRun) toggleMount() {
 	r.unmounted = draw(r, r.config.Directories...)
 	if r.logger.Info("FAULT unmounted", "path", r.unmounted); r.DrawBool(0.8) {
 		r.crash()
+	}
+}
+
+func (r *faultRun) toggleHang() {
+	if r.hung == "" {
+		r.hung = draw(r, r.config.Directories...)
+	} else {
+		r.hung = ""
+	}
+	r.logger.Info("FAULT hang", "path", r.hung)
+	// A task may have verified a copy before the hang.
+	for _, log := range r.logs {
+		log.damagedAt = r.Now() + settleTime
+	}
+}
+
+// toggleBackup takes a backup, or restarts with one disk in the state of the backup.
+func (r *faultRun) toggleBackup() {
+	if r.backup == nil {
+		r.backup = memory.New()
+		r.backup.Restore("/", r.disks.Snapshot("/"))
+		return
+	}
+	directory := draw(r, r.config.Directories...)
+	r.crash()
+	r.logger.Info("FAULT old disk", "path", directory)
+	r.disks.Restore(directory, r.backup.Snapshot(directory))
+	r.backup = nil
+	for _, log := range r.logs {
+		log.damageCount, log.protected = log.damageCount+1, log.protected.Intersect(r.scanDevice(log))
+	}
+}
+
+// failCatalog reports a background error of the catalog, which starts a rebuild.
+func (r *faultRun) failCatalog() {
+	if onFailure := r.onCatalogFailure; r.store != nil && onFailure != nil {
+		r.logger.Info("FAULT catalog")
+		r.process.Go(func() { onFailure(syscall.EIO) })
 	}
 }
 
@@ -284,7 +334,7 @@ func (r *faultRun) updateProtection() error {
 		if lost := log.protected.Subtract(intact); len(lost) > 0 {
 			return fmt.Errorf("log %v: the last copy of %v was destroyed", log.id, lost)
 		}
-		if r.store != nil && r.Now() > log.damagedAt+settleTime {
+		if r.store != nil && r.hung == "" && r.Now() > log.damagedAt+settleTime {
 			log.protected = log.protected.Union(intact.Intersect(r.store.State(log.id).Indexed))
 		}
 	}
@@ -387,7 +437,7 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 // and repair itself from a peer that lacks the protected batches.
 func (r *faultRun) checkRecovery() error {
 	r.clearErrors()
-	r.unmounted = ""
+	r.unmounted, r.hung = "", ""
 	for _, directory := range r.config.Directories {
 		r.disks.SetCapacity(directory, 0)
 	}
