@@ -23,3 +23,38 @@ func TestReadCopiesFailsUnlessItReadsEveryFile(t *testing.T) {
 		}
 	})
 }
+
+func TestDamageProofOpensEachFileOnce(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		path, openCount := m.findFiles(`\.log$`)[0], 0
+		m.disks.FlipBit(path, 0)
+		m.setFault(func(operation memory.Operation, opened string) error {
+			if operation == memory.OperationOpen && opened == path {
+				openCount++
+			}
+			return nil
+		})
+		if isProven := m.IsDamageProven(log.id, log.batches[0].Range()); !isProven || openCount != 1 {
+			m.t.Errorf("is_proven=%t open_count=%d, expected true and 1", isProven, openCount)
+		}
+	})
+}
+
+func TestDamageIsNotProvenIfARestoreReplacesTheFileMeanwhile(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		path, r := m.findFiles(`\.log$`)[0], log.batches[0].Range()
+		m.ReportDamage(log.id, r)
+		m.setFault(func(operation memory.Operation, opened string) error {
+			if operation == memory.OperationOpen && opened == path {
+				m.clearFault()
+				m.check(m.Restore(log.id, r, newFetch()))
+			}
+			return nil
+		})
+		if m.IsDamageProven(log.id, r) {
+			m.t.Errorf("damage of %v is proven, although a restore moved its intact copy", r)
+		}
+	})
+}

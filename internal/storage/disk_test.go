@@ -280,3 +280,23 @@ func TestDiskThatFailsBeforeRecoveryIsReadOnceItWorks(t *testing.T) {
 		})
 	}
 }
+
+func TestDamageThatIsFoundOnAFailedDiskIsKept(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		_, log := m.startWithLog()
+		path := m.findFiles(`\.log$`)[0]
+		directory, _, _ := strings.Cut(path, "/logs/")
+		m.setFault(failMatching(directory, syscall.EIO, math.MaxInt, memory.OperationWrite))
+		for version := range uint64(3) {
+			m.check(m.PutClusterMap(version, nil))
+		}
+		waitForBackgroundTasks()
+		m.disks.FlipBit(path, 0)
+		m.verifyLog(log)
+		m.clearFault()
+		waitForBackgroundTasks()
+		if actual, expected := m.State(log.id).Damaged, log.batches[0].Range(); len(actual) != 1 || actual[0] != expected {
+			m.t.Errorf("damaged ranges = %v, expected %v", actual, expected)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
@@ -232,5 +233,15 @@ func TestCatalogRebuildFindsAnotherCopyOfADroppedRange(t *testing.T) {
 		if actual := m.State(log.id).Indexed; !slices.Equal(actual, rangeset.Set{{End: log.length()}}) || !health.IsCatalogReady || health.RemovedExtentCount != 1 {
 			m.t.Errorf("indexed ranges = %v with %+v, expected %d bytes and one removed extent", actual, health, log.length())
 		}
+	})
+}
+
+func TestRestoreKeepsTheSegmentOfADiskThatWasBrieflyUnmounted(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		m.ReportDamage(log.id, log.batches[0].Range())
+		m.setFault(failMatching(`\.log$`, syscall.ENOENT, 1, memory.OperationOpen))
+		m.check(m.Restore(log.id, log.batches[0].Range(), log.newPeer(func(b *batch.Batch) bool { return b.Offset > 0 })))
+		m.checkComplete(expected)
 	})
 }

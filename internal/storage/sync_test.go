@@ -72,3 +72,17 @@ func TestRecoveryAdoptsNothingFromAFileThatItCannotSync(t *testing.T) {
 		m.checkHeldRangesSurvivePowerLoss(log)
 	})
 }
+
+func TestFailedWriteDoesNotHideTruncatedPaddingOfAnEarlierBatch(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		log := newModel(1).addLog(3, 0)
+		m.start()
+		m.check(m.Write(log.batches[:2]))
+		path := m.findFiles(`\.log$`)[0]
+		m.disks.Truncate(path, int64(log.batches[1].Offset-1))
+		m.setFault(failMatching(path+"$", syscall.EIO, 1, memory.OperationSync))
+		m.check(m.Write(log.batches[2:]))
+		m.verifyLog(log)
+		m.checkHeldRangesSurvivePowerLoss(log)
+	})
+}
