@@ -72,7 +72,7 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 		}
 		plan.addEffect("%s is a spare, because it does not complete a chain on separate hosts", spare.Name)
 	}
-	plan.describePending = func(s Snapshot) string { return s.describeUnsettled(memberNames) }
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(memberNames) }
 	return plan.finish(s.Map)
 }
 
@@ -92,7 +92,7 @@ func planRepeatedAddition(s Snapshot, servers []cluster.Server) *Plan {
 	if len(memberNames) < cluster.ReplicaCount || len(servers)-len(memberNames) >= cluster.ReplicaCount {
 		return nil
 	}
-	plan.describePending = func(s Snapshot) string { return s.describeUnsettled(memberNames) }
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(memberNames) }
 	return plan
 }
 

@@ -65,14 +65,14 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 			plan.Next.FindChain(name).FindServer(name).State, lostNames = cluster.ServerLost, append(lostNames, name)
 		}
 	}
-	forecast := plan.Next.Next()
+	predictedMap := plan.Next.Next()
 	for _, name := range lostNames {
 		chain := plan.Next.FindChain(name)
 		if len(chain.UsableServers()) == 0 {
 			return nil, refusef("chain %d would have no server left", chain.ID)
 		}
 		remaining := s.listCompleteCopies(chain)
-		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), forecastReplacement(forecast, name))
+		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), predictReplacement(predictedMap, name))
 		if err := s.checkLastCopy(plan, chain, name, "server "+name, remaining, acceptsDataLoss); err != nil {
 			return nil, err
 		}
@@ -80,9 +80,9 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 	return plan.finish(s.Map)
 }
 
-// forecastReplacement says how the chain of the lost server called name gets its next
+// predictReplacement says how the chain of the lost server called name gets its next
 // server. If the chain takes a spare by itself, it assigns that spare in m.
-func forecastReplacement(m *cluster.Map, name string) string {
+func predictReplacement(m *cluster.Map, name string) string {
 	chain := m.FindChain(name)
 	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
 	switch spares := m.SelectSpares(chain, name); {
@@ -129,7 +129,7 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
 		return nil, err
 	}
-	plan.describePending = func(s Snapshot) string { return s.describeUnsettled([]string{name}) }
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
 	return plan.finish(s.Map)
 }
 

@@ -7,19 +7,19 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 )
 
-func TestForecastReplacement(t *testing.T) {
+func TestPredictReplacement(t *testing.T) {
 	m := cluster.NewMap("test", [][]cluster.Server{{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
-	expectForecast := func(name, expected string) {
+	expectPrediction := func(name, expected string) {
 		t.Helper()
 		m.Chains[0].FindServer(name).State = cluster.ServerLost
-		if actual := forecastReplacement(m, name); !strings.Contains(actual, expected) {
-			t.Errorf("forecast for %s = %q, expected %q", name, actual, expected)
+		if actual := predictReplacement(m, name); !strings.Contains(actual, expected) {
+			t.Errorf("prediction for %s = %q, expected %q", name, actual, expected)
 		}
 	}
 	m.Spares = []cluster.Server{{Name: "spare"}}
-	expectForecast("a", "admin replace a")
+	expectPrediction("a", "admin replace a")
 	m.SpareDelaySeconds = 1
-	expectForecast("a", "spare spare replaces it automatically")
-	expectForecast("a", "already has a replacement")
-	expectForecast("b", "admin add-spare")
+	expectPrediction("a", "spare spare replaces it automatically")
+	expectPrediction("a", "already has a replacement")
+	expectPrediction("b", "admin add-spare")
 }

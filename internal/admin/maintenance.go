@@ -95,7 +95,7 @@ func PlanUndrain(s Snapshot, names []string) (*Plan, error) {
 		chain := plan.Next.FindChain(name)
 		plan.addEffect("%s rejoins chain %d, which has %s, and copies what it missed", name, chain.ID, formatCopies(s.listCompleteCopies(chain)))
 	}
-	plan.describePending = func(s Snapshot) string { return s.describeUnsettled(selected) }
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(selected) }
 	return plan.finish(s.Map)
 }
 
@@ -132,7 +132,7 @@ func PlanReplace(s Snapshot, name, spareName string) (*Plan, error) {
 	}
 	remaining = slices.DeleteFunc(remaining, func(other cluster.Server) bool { return other.State == cluster.ServerDrained })
 	plan.describePending = func(s Snapshot) string {
-		if pending := s.describeUnsettled(listNames(remaining)); pending != "" {
+		if pending := s.describePendingServers(listNames(remaining)); pending != "" {
 			return pending
 		}
 		if _, server, err := findServer(s.Map, name); err == nil && server.State != cluster.ServerLost {

@@ -126,9 +126,9 @@ func (s Snapshot) describeIncomplete(chain *cluster.Chain, name string) string {
 	return ""
 }
 
-// describeUnsettled is describeIncomplete for the servers called names, which
+// describePendingServers is describeIncomplete for the servers called names, which
 // also waits until the other members of their chains have adopted the same epoch.
-func (s Snapshot) describeUnsettled(names []string) string {
+func (s Snapshot) describePendingServers(names []string) string {
 	for _, name := range names {
 		chain := s.Map.FindChain(name)
 		if chain == nil {

@@ -10,9 +10,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/alecthomas/kong"
-	"github.com/dustin/go-humanize"
-
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/history"
@@ -26,23 +23,6 @@ type loadCommands struct {
 	Scenario scenarioCommand `cmd:"" group:"Load and testing" help:"Inject faults into a temporary cluster under load, and check the promises."`
 	Record   recordCommand   `cmd:"" group:"Load and testing" help:"Run random operations on a cluster and record their history."`
 	Check    checkCommand    `cmd:"" group:"Load and testing" help:"Check recorded histories against the promises."`
-}
-
-// byteCount is a flag value such as 4096, 10GB or 256MiB.
-type byteCount uint64
-
-// Decode implements kong.MapperValue.
-func (b *byteCount) Decode(context *kong.DecodeContext) error {
-	var text string
-	if err := context.Scan.PopValueInto("size", &text); err != nil {
-		return err
-	}
-	value, err := humanize.ParseBytes(text)
-	if err != nil {
-		return fmt.Errorf("%q is not a size such as 4096, 256MiB or 10GB", text)
-	}
-	*b = byteCount(value)
-	return nil
 }
 
 type benchCommand struct {
@@ -69,7 +49,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(env *environment) error {
-	clientConfig, err := c.config()
+	clientConfig, err := c.loadConfig()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/deployment"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/security"
 )
@@ -18,8 +21,8 @@ type clientFlags struct {
 	TokenFile string        `env:"CHAINSTORE_TOKEN_FILE" placeholder:"PATH" help:"File that contains the access token."`
 }
 
-// config validates the flags and loads the files that they name.
-func (f *clientFlags) config() (client.Config, error) {
+// loadConfig validates the flags and loads the files that they name.
+func (f *clientFlags) loadConfig() (client.Config, error) {
 	if f.Timeout <= 0 {
 		return client.Config{}, protocol.Errorf(protocol.InvalidArgument, "--timeout is %v, expected a positive duration", f.Timeout)
 	}
@@ -57,7 +60,7 @@ func readOptionalFlag(name string, value *string) (string, error) {
 
 // withClient calls run with a new client and closes the client afterwards.
 func (f *clientFlags) withClient(run func(store *client.Client) error) error {
-	config, err := f.config()
+	config, err := f.loadConfig()
 	if err != nil {
 		return err
 	}
@@ -67,4 +70,18 @@ func (f *clientFlags) withClient(run func(store *client.Client) error) error {
 	}
 	defer store.Close()
 	return run(store)
+}
+
+// byteCount is a flag value such as 4096, 10GB or 256MiB.
+type byteCount uint64
+
+// Decode implements kong.MapperValue.
+func (b *byteCount) Decode(context *kong.DecodeContext) error {
+	var text string
+	if err := context.Scan.PopValueInto("size", &text); err != nil {
+		return err
+	}
+	value, err := deployment.ParseSize(text)
+	*b = byteCount(value)
+	return err
 }

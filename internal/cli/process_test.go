@@ -63,6 +63,7 @@ func TestInvalidConfigFileNamesTheProblem(t *testing.T) {
 		`[http]`:               `key "http"`,
 		`http = ["a", "b"]`:    "expected a single value",
 		`reserve = "much"`:     `"much" is not a size`,
+		`reserve = "1,5GB"`:    `"1,5GB" is not a size`,
 		`insecure = "maybe"`:   "maybe",
 		`log-format = "xml"`:   "xml",
 		`http = `:              "line 7",

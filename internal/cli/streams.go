@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"os"
+	"strings"
+	"text/tabwriter"
 
 	"golang.org/x/term"
 )
@@ -56,4 +59,24 @@ func printListing[Entry any](env *environment, isJSON bool, entries iter.Seq2[En
 		_, _ = output.WriteString("]\n")
 	}
 	return output.Flush()
+}
+
+// printResult prints value as JSON, or lines as text.
+func printResult(env *environment, isJSON bool, value any, lines []string) error {
+	if isJSON {
+		return env.printJSON(value)
+	}
+	for _, line := range lines {
+		if _, err := fmt.Fprintln(env.stdout, line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newTable returns a writer that aligns tab-separated columns when it is flushed.
+func (e *environment) newTable(headings ...string) *tabwriter.Writer {
+	table := tabwriter.NewWriter(e.stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, strings.Join(headings, "\t"))
+	return table
 }

@@ -22,16 +22,16 @@ func (d *demonstration) runChecks(ctx context.Context, blobs []blob) error {
 	d.printStep("Verified: another client read all %s blobs back, byte for byte", humanize.Comma(int64(len(blobs))))
 
 	receipt := blobs[0].receipt
-	if _, err := d.analyst.Write(ctx, receipt.File, receipt.Offset, []byte("other bytes")); !errors.Is(err, client.ErrWritten) {
+	if _, err := d.reader.Write(ctx, receipt.File, receipt.Offset, []byte("other bytes")); !errors.Is(err, client.ErrWritten) {
 		return errors.Join(fmt.Errorf("a second write to %+v was not refused as written", receipt), err)
 	}
 	const unwrittenOffset = 1 << 50
-	if _, err := d.analyst.Read(ctx, receipt.File, unwrittenOffset, 1); !errors.Is(err, client.ErrUnwritten) {
+	if _, err := d.reader.Read(ctx, receipt.File, unwrittenOffset, 1); !errors.Is(err, client.ErrUnwritten) {
 		return errors.Join(fmt.Errorf("a read past the end of %q was not refused as unwritten", receipt.File), err)
 	}
 	d.printStep(`Verified: an overwrite is refused as "written", a read past the end as "unwritten"`)
 
-	results, err := d.analyst.Verify(ctx, nil)
+	results, err := d.reader.Verify(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (d *demonstration) compareBlobs(ctx context.Context, blobs []blob) error {
 	group.SetLimit(readConcurrency)
 	for _, blob := range blobs {
 		group.Go(func() error {
-			actual, err := d.analyst.ReadReceipt(ctx, blob.receipt)
+			actual, err := d.reader.ReadReceipt(ctx, blob.receipt)
 			if err != nil {
 				return fmt.Errorf("read %+v: %w", blob.receipt, err)
 			}

@@ -39,9 +39,9 @@ type demonstration struct {
 	output  io.Writer
 	start   time.Time
 	cluster *localcluster.Cluster
-	// analyst reads. It shares nothing with the instruments' clients.
-	analyst *client.Client
-	report  Report
+	// reader reads. It shares nothing with the instruments' clients.
+	reader *client.Client
+	report Report
 }
 
 // Run narrates the demonstration to output. However it ends, it stops its
@@ -61,10 +61,10 @@ func Run(ctx context.Context, output io.Writer) (report Report, err error) {
 		return Report{}, fmt.Errorf("start the cluster: %w", err)
 	}
 	defer d.cluster.Stop()
-	if d.analyst, err = client.New(d.cluster.ClientConfig()); err != nil {
+	if d.reader, err = client.New(d.cluster.ClientConfig()); err != nil {
 		return Report{}, err
 	}
-	defer d.analyst.Close()
+	defer d.reader.Close()
 
 	d.printStep("%d instruments append blobs of 4 KiB to 2 MiB, each with its own client", instrumentCount)
 	blobs, err := runInstruments(ctx, d.cluster.ClientConfig(), d.killAndRestartHead)
@@ -127,7 +127,7 @@ func (d *demonstration) killAndRestartHead(ctx context.Context) error {
 }
 
 func (d *demonstration) findLatestEpoch(ctx context.Context) (*client.Projection, error) {
-	projections, err := d.analyst.Epochs(ctx, 0)
+	projections, err := d.reader.Epochs(ctx, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ const issueConcurrency = 32
 func (d Directory) openAuthority() (*security.Authority, error) {
 	authority, err := security.OpenAuthority(d.authorityDirectory())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%q has no authority: pass the --deployment directory of a secure cluster, with its authority/ in place: %w", d, err)
+		return nil, fmt.Errorf("%q has no authority: pass the --deployment directory of a secure cluster, that contains authority/: %w", d, err)
 	}
 	return authority, err
 }

@@ -1,12 +1,10 @@
 // Package deployment turns a cluster file into a deployment directory: the
 // placement of servers in chains, and each node's configuration and credentials.
-// It does no network I/O.
 package deployment
 
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -16,8 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 )
@@ -152,9 +148,8 @@ type fileParser struct {
 }
 
 func (p *fileParser) checkSize(key, text string) error {
-	// ParseBytes would read "1,5GB" as 15 GB.
-	if _, err := humanize.ParseBytes(text); text != "" && (err != nil || strings.Contains(text, ",")) {
-		return p.errorf("server."+key, "%s is %q, expected a size such as \"64MiB\"", key, text)
+	if _, err := ParseSize(text); text != "" && err != nil {
+		return p.errorf("server."+key, "%s: %v", key, err)
 	}
 	return nil
 }
@@ -301,50 +296,6 @@ func (p *fileParser) addExistingEtcd(schema registrySchema) error {
 	}
 	p.file.registry = Registry{Endpoints: schema.Etcd, CAFile: schema.CAFile, CertFile: schema.CertFile, KeyFile: schema.KeyFile}
 	return nil
-}
-
-func expandDisks(patterns []string) ([]string, error) {
-	var disks []string
-	for _, pattern := range patterns {
-		paths, err := expandRange(pattern)
-		if err != nil {
-			return nil, err
-		}
-		for _, disk := range paths {
-			if !path.IsAbs(disk) || disk != strings.TrimSpace(disk) {
-				return nil, fmt.Errorf("disk is %q, expected an absolute path without surrounding white space", disk)
-			}
-			if disk = path.Clean(disk); slices.Contains(disks, disk) {
-				return nil, fmt.Errorf("disk %q is listed twice", disk)
-			}
-			disks = append(disks, disk)
-		}
-	}
-	return disks, nil
-}
-
-// expandRange expands one "{FIRST..LAST}" in pattern. Numbers are padded with
-// zeros to the width of FIRST.
-func expandRange(pattern string) ([]string, error) {
-	if !strings.ContainsAny(pattern, "{}") {
-		return []string{pattern}, nil
-	}
-	errInvalid := fmt.Errorf("%q is not a pattern with one ascending range of at most %d numbers, such as {01..20}", pattern, maxRangeLength)
-	match := rangePattern.FindStringSubmatch(pattern)
-	if match == nil {
-		return nil, errInvalid
-	}
-	before, after, _ := strings.Cut(pattern, match[0])
-	first, firstErr := strconv.Atoi(match[1])
-	last, lastErr := strconv.Atoi(match[2])
-	if errors.Join(firstErr, lastErr) != nil || last < first || last-first >= maxRangeLength || strings.ContainsAny(before+after, "{}") {
-		return nil, errInvalid
-	}
-	var values []string
-	for number := first; number <= last; number++ {
-		values = append(values, fmt.Sprintf("%s%0*d%s", before, len(match[1]), number, after))
-	}
-	return values, nil
 }
 
 func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

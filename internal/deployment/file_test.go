@@ -66,7 +66,7 @@ func TestParseFileNamesLineAndValue(t *testing.T) {
 		{`"a10"]`, `"c"]`, `:8: registry host "c" is in no [[host]] table`},
 		{registryHosts, `etcd = ["http://e:2379"]`, `:8: etcd endpoint "http://e:2379" is not encrypted`},
 		{registryHosts, `etcd = ["https://e:2379"]`, `:8: etcd endpoint "https://e:2379" needs absolute paths`},
-		{`[defaults]`, "[server]\nreserve = \"1,5GB\"\n[defaults]", `:5: reserve is "1,5GB"`},
+		{`[defaults]`, "[server]\nreserve = \"1,5GB\"\n[defaults]", `:5: reserve: "1,5GB" is not a size`},
 	} {
 		_, err := parseFile("cluster.toml", []byte(strings.Replace(sampleFile, testCase.old, testCase.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), testCase.expected) {

@@ -19,7 +19,7 @@ func PlaceChains(servers []cluster.Server, spareCount int) (chains [][]cluster.S
 		chainCount--
 	}
 	for len(pool.servers) > chainCount*cluster.ReplicaCount {
-		spares = append(spares, pool.takeBest(func(server cluster.Server) score {
+		spares = append(spares, pool.popBestServer(func(server cluster.Server) score {
 			hostCount := pool.hostCounts[server.Host]
 			return score{max(hostCount-chainCount, 0), pool.rackCounts[server.Rack], hostCount}
 		}))
@@ -27,7 +27,7 @@ func PlaceChains(servers []cluster.Server, spareCount int) (chains [][]cluster.S
 	for remainingCount := chainCount; remainingCount > 0; remainingCount-- {
 		var chain []cluster.Server
 		for range cluster.ReplicaCount {
-			chain = append(chain, pool.takeBest(func(server cluster.Server) score {
+			chain = append(chain, pool.popBestServer(func(server cluster.Server) score {
 				sameHostCount, sameRackCount := countNeighbors(chain, server)
 				hostCount := pool.hostCounts[server.Host]
 				// A host with a server for every remaining chain must be in this one.
@@ -66,8 +66,8 @@ func (p *serverPool) hasDistinctHosts(chainCount int) bool {
 	return usableCount >= chainCount*cluster.ReplicaCount
 }
 
-// takeBest removes and returns the first server with the highest score.
-func (p *serverPool) takeBest(computeScore func(cluster.Server) score) cluster.Server {
+// popBestServer removes and returns the first server with the highest score.
+func (p *serverPool) popBestServer(computeScore func(cluster.Server) score) cluster.Server {
 	bestIndex, bestScore := 0, computeScore(p.servers[0])
 	for index, server := range p.servers {
 		if candidate := computeScore(server); slices.Compare(candidate[:], bestScore[:]) > 0 {

@@ -111,11 +111,11 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
 	var last Record // the last one that was kept
 	for found.Sort(); ctx.Err() == nil && (found.Peek() != nil || pending.Peek() != nil); {
-		source, horizon := found, pending.Peek()
-		if horizon != nil && (found.Peek() == nil || compareRequests(*horizon, *found.Peek()) < 0) {
+		source, nextPending := found, pending.Peek()
+		if nextPending != nil && (found.Peek() == nil || compareRequests(*nextPending, *found.Peek()) < 0) {
 			source = pending
 		}
-		isReleased := horizon != nil && horizon.Request.Writer == source.Peek().Request.Writer
+		isReleased := nextPending != nil && nextPending.Request.Writer == source.Peek().Request.Writer
 		r := source.Pop()
 		if source == found && m.checkCopy(&r) || !r.hasKey() && r.identity() == last.identity() {
 			continue

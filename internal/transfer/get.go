@@ -169,5 +169,5 @@ func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, file
 }
 
 func (c *Copier) writeObject(ctx context.Context, reader *client.ObjectReader, output io.Writer) error {
-	return reader.WriteRange(ctx, io.MultiWriter(output, meter{ctx, c.Progress}), 0, reader.Size)
+	return reader.WriteRange(ctx, io.MultiWriter(output, progressWriter{ctx, c.Progress}), 0, reader.Size)
 }

@@ -17,7 +17,7 @@ import (
 
 // PutStream stores everything that content returns as the object name.
 func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string) (Result, error) {
-	object, err := c.Client.PutObject(ctx, name, io.TeeReader(content, meter{ctx, c.Progress}))
+	object, err := c.Client.PutObject(ctx, name, io.TeeReader(content, progressWriter{ctx, c.Progress}))
 	return Result{Object: object}, err
 }
 

@@ -147,13 +147,13 @@ func (c *Copier) setTotal(sizeBytes int64) {
 	}
 }
 
-// meter is a writer that discards its input, reports it as progress, and fails once ctx ends.
-type meter struct {
+// progressWriter is a writer that discards its input, reports it as progress, and fails once ctx ends.
+type progressWriter struct {
 	ctx      context.Context
 	progress Progress
 }
 
-func (m meter) Write(data []byte) (int, error) {
+func (m progressWriter) Write(data []byte) (int, error) {
 	if m.progress != nil {
 		m.progress.Advance(int64(len(data)))
 	}
@@ -173,6 +173,6 @@ func (c *Copier) matchContent(ctx context.Context, content io.Reader, sizeBytes 
 		return false, nil
 	}
 	var actual checksumWriter
-	_, err := io.Copy(&actual, io.TeeReader(content, meter{ctx, c.Progress}))
+	_, err := io.Copy(&actual, io.TeeReader(content, progressWriter{ctx, c.Progress}))
 	return actual.sum == object.Checksum, err
 }

@@ -124,7 +124,7 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 		t.Errorf("status = %+v, expected a repair within epoch %d", after, before.Projection.Epoch)
 	}
 
-	// A new disk takes its place.
+	// A new disk replaces it.
 	testutil.RequireNoError(t, os.Remove(newDirectory))
 	c.Run("admin", "drain", name)
 	c.FormatAndRestart(name)

@@ -89,7 +89,7 @@ func (c *revokeTokenCommand) Run(env *environment) error {
 	if clusterID == "" && err == nil && !slices.ContainsFunc(tokens, func(claims security.Claims) bool { return claims.ID == id }) {
 		fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, id)
 	}
-	if config, err := c.config(); err == nil {
+	if config, err := c.loadConfig(); err == nil {
 		if own, _ := security.ParseClaims(config.Token); own.ID == id {
 			return protocol.Errorf(protocol.InvalidArgument, "token %s is the one in --token-file: create another admin token and revoke with that", id)
 		}

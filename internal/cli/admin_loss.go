@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"github.com/rivenmoor/chainstore/internal/admin"
+)
+
+type declareLostCommands struct {
+	Server lostServerCommand `cmd:"" help:"Declare servers lost that are permanently powered off."`
+	Disk   lostDiskCommand   `cmd:"" help:"Declare a failed or missing disk lost."`
+	Range  lostRangeCommand  `cmd:"" help:"Declare the log ranges lost that every server of a chain lacks."`
+}
+
+type dataLossFlag struct {
+	AcceptDataLoss bool `help:"Proceed although the server or disk may hold the last copy of some data."`
+}
+
+type lostServerCommand struct {
+	Servers []string `arg:"" name:"server" help:"Name of a server that is powered off and never starts again."`
+	dataLossFlag
+	changeFlags
+}
+
+func (c *lostServerCommand) Run(env *environment) error {
+	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) {
+		return admin.PlanDeclareServersLost(s, c.Servers, c.AcceptDataLoss)
+	})
+}
+
+type lostDiskCommand struct {
+	Server string `arg:"" help:"Name of the disk's server."`
+	Disk   string `arg:"" help:"ID, data directory or mount point of the disk."`
+	dataLossFlag
+	changeFlags
+	repairWaitFlag
+}
+
+func (c *lostDiskCommand) Run(env *environment) error {
+	return c.applyPlan(env, c.Wait, func(s admin.Snapshot) (*admin.Plan, error) {
+		return admin.PlanDeclareDiskLost(s, c.Server, c.Disk, c.AcceptDataLoss)
+	})
+}
+
+type lostRangeCommand struct {
+	Chain      uint32 `arg:"" help:"ID of the chain."`
+	WaiveProof bool   `help:"Also let servers answer 'unwritten' and 'not found' for the lost records, and accept their names again."`
+	changeFlags
+}
+
+func (c *lostRangeCommand) Run(env *environment) error {
+	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) {
+		return admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
+	})
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+type verifyCommand struct{ clientFlags }
+
+func (c *verifyCommand) Run(env *environment) error {
+	return c.withClient(func(store *client.Client) error {
+		results, err := verifyReplicas(env, store)
+		if len(results) == 0 {
+			return err
+		}
+		if printError := c.printResults(env, results); err == nil {
+			err = printError
+		}
+		for _, result := range results {
+			if err == nil && result.UnrepairedBytes > 0 {
+				err = protocol.Errorf(protocol.DataLost, "no peer supplied %d damaged bytes of server %s; see 'chainstore status'", result.UnrepairedBytes, result.Server)
+			}
+		}
+		return err
+	})
+}
+
+// verifyReplicas is store.Verify, with a progress bar if stderr is a terminal.
+func verifyReplicas(env *environment, store *client.Client) ([]client.VerifyResult, error) {
+	if !isTerminal(env.stderr) {
+		return store.Verify(env.ctx, nil)
+	}
+	status, err := store.Status(env.ctx)
+	if err != nil {
+		return nil, err
+	}
+	bar, checkedBytes := startProgressBar(env.stderr), map[string]uint64{}
+	defer bar.remove()
+	var totalBytes uint64
+	for _, server := range status.Servers {
+		totalBytes += server.StoredBytes
+	}
+	bar.SetTotal(int64(totalBytes))
+	return store.Verify(env.ctx, func(result client.VerifyResult) {
+		bar.Advance(int64(result.CheckedBytes - checkedBytes[result.Server]))
+		checkedBytes[result.Server] = result.CheckedBytes
+	})
+}
+
+func (c *verifyCommand) printResults(env *environment, results []client.VerifyResult) error {
+	if c.JSON {
+		return env.printJSON(results)
+	}
+	table := env.newTable("CHAIN", "SERVER", "CHECKED", "DAMAGED", "RESULT")
+	for _, result := range results {
+		outcome := "intact"
+		switch {
+		case !result.Done:
+			outcome = "incomplete: " + result.Error
+		case result.UnrepairedBytes > 0:
+			outcome = humanize.Bytes(result.UnrepairedBytes) + " not repaired"
+		case result.DamagedBytes > 0:
+			outcome = "repaired"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", result.Chain, result.Server, humanize.Bytes(result.CheckedBytes), humanize.Bytes(result.DamagedBytes), outcome)
+	}
+	return table.Flush()
+}
