@@ -30,5 +30,27 @@ On tmpfs, on a shared 32-core machine, 200,000 blobs of 4 KiB on one chain:
 
 JSON decoding was half of the client's CPU. Blobs of 8 MiB on 4 chains gave 2,400 MB/s.
 
-The backlog is still listed and sorted before the first blob, so memory is linear in it. A streaming merge would need a
-bound on how far a file's order can differ from a writer's, and a listing does not carry one.
+## Memory
+
+The backlog was sorted in memory: 1.7 to 1.8 GiB for 6 million blobs, so about 90 GiB for 300 million.
+
+- A streaming merge of the files. It needs a bound on how far a file's order can differ from a writer's, and a listing
+  does not carry one: a writer's concurrent appends commit in any order, and heads' clocks differ.
+- Repeated listings that each select the next part. Quadratic.
+- Refuse above a limit. It leaves the largest prefixes, the ones that matter, unreadable as a stream.
+- An external merge sort, with a hash table in a file for keys and writers (chosen). The stream is unchanged.
+
+A blob now enters the window when it is released, not when it is found, and the merge drops copies of pending blobs.
+Before, the second scan of any backlog above the window could trigger the search of all earlier ranges.
+
+6 million blobs of 8 bytes from 4 writers, 2 chains, three alternating runs on a machine with a load average of 30. The
+output had the same MD5 each time. The times only show that it is not slower.
+
+| Version | Peak RSS, MiB | Seconds |
+| --- | --- | --- |
+| In memory | 1,764; 1,707; 1,838 | 25.6; 26.2; 26.6 |
+| Temporary files | 212; 267; 212 | 23.2; 23.7; 21.5 |
+
+The merger alone took 84 s and 238 MiB for 40 million records, and 28 s for 4 million with keys: a key costs three
+system calls, and a disk read once the table exceeds the page cache. Sorting the keys would be faster, but `Follow` needs
+lookups anyway. Nothing larger was run.

@@ -31,6 +31,10 @@ when they are down, so `init-registry` deletes `first-map.json` once it is loade
 `format-empty = true` in a generated file would turn each missing mount into a lost disk. `server --format-only` is a
 separate step, and no generated file or unit can format.
 
+`--format-only` first relied on the other disks of the server to reveal an unmounted one, and the docs warned about the
+case with none. It now asks the chain and applies the last-copy rule above. Refusing for every server that was ever a
+member would be simpler, but reinstalling one of three servers is safe, and a flag that is always needed protects nothing.
+
 ## Certificate and key in one file
 
 With two files there is a moment at which a new certificate meets the old key. Our own loader can keep the previous
