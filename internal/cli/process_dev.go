@@ -56,14 +56,14 @@ func (c *devCommand) Run(env *environment) error {
 
 func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
 	nodes, endpoints := local.Nodes(), local.Endpoints()
-	program, curl, origin := quoteShellWord(os.Args[0]), "curl", "http://"+nodes[0].HTTPAddress
+	program, curl, origin := quoteShellWord(os.Args[0]), "curl -sS", "http://"+nodes[0].HTTPAddress
 	fmt.Fprintf(output, "Cluster %s is ready: %d servers and %d registry nodes, listed in %s.\n\nTry:\n",
 		local.ClusterID(), len(endpoints), len(nodes)-len(endpoints), local.DescriptionPath())
 	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))
 	if local.ClientConfig().TLS != nil {
 		fmt.Fprintf(output, "  export CHAINSTORE_CA_FILE=%s CHAINSTORE_TOKEN_FILE=%s\n", quoteShellWord(local.CAFile()), quoteShellWord(local.TokenFile()))
 		// Other users of the machine could read a token among curl's arguments.
-		curl = `sed 's/^/Authorization: Bearer /' "$CHAINSTORE_TOKEN_FILE" | curl -H @- --cacert "$CHAINSTORE_CA_FILE"`
+		curl = `sed 's/^/Authorization: Bearer /' "$CHAINSTORE_TOKEN_FILE" | curl -sS -H @- --cacert "$CHAINSTORE_CA_FILE"`
 		origin = "https://" + nodes[0].HTTPAddress
 	}
 	fmt.Fprintf(output, `  echo hello | %[1]s append greetings

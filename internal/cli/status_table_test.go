@@ -23,7 +23,6 @@ func TestPrintStatusListsProblemsAfterChains(t *testing.T) {
 		}},
 		Servers: []client.ServerStatus{{Name: "spare"}, {
 			Name: "d", Projection: cluster.NewProjection(cluster.Configuration{Chain: 1}), Counters: protocol.Counters{Wedges: 4},
-			Disks: []protocol.DiskStatus{{ID: "1f", Path: "/a", State: protocol.DiskFailed}, {ID: "2e", State: protocol.DiskHealthy}},
 		}},
 		Unreachable: []string{"e"},
 	}
@@ -40,8 +39,7 @@ Problems:
   chain 1: the seal of epoch 11 is provisional, so listings and new objects may fail; it waits for e. Only if that data is permanently lost, run:
       COMMAND
   chain 1: not in the current epoch: e
-  chain 1: 2 of 3 servers remain and no spare has joined; see 'chainstore admin add-spare' and 'chainstore admin replace'
-  chain 1: d: disk 1f at "/a" is failed
+  chain 1: 2 of 3 servers remain until a spare replaces each lost one
 
 Chains:   1 repairing, 1 read-only
 Registry: no response

@@ -9,7 +9,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
 // lowSpaceFraction is the disk usage at which a server is reported.
@@ -37,13 +36,10 @@ type Chain struct {
 	Problems []Problem
 	// UsedFraction is the disk usage of the fullest server.
 	UsedFraction float64
-
-	// reports are those of the members and absent servers that responded.
-	reports []*client.ServerStatus
 }
 
 // chainConditions are in descending severity. The first one that occurs and has a state
-// sets the chain's. describe returns one text per occurrence.
+// sets the chain's. A failed or missing disk is an alarm. describe returns one text per occurrence.
 var chainConditions = []struct {
 	Condition
 	state    string
@@ -56,7 +52,6 @@ var chainConditions = []struct {
 	{Condition{"provisional seal", SeverityCritical}, StateDegraded, describeSeals},
 	{Condition{StateDegraded, SeverityWarning}, StateDegraded, describeMissingMembers},
 	{Condition{"absent", SeverityWarning}, "", describeAbsentServers},
-	{Condition{"disk failure", SeverityWarning}, "", describeDiskFailures},
 	{Condition{"low space", SeverityWarning}, "", describeLowSpace},
 	{Condition{StateRepairing, SeverityNotice}, StateRepairing, describeRepair},
 }
@@ -65,10 +60,10 @@ var chainConditions = []struct {
 func AssessChain(status client.ChainStatus, reports map[string]*client.ServerStatus) Chain {
 	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}}
 	for _, member := range status.Members {
-		chain.addReport(reports[member.Name])
+		chain.addDiskUsage(reports[member.Name])
 	}
 	for _, name := range status.Absent {
-		chain.addReport(reports[name])
+		chain.addDiskUsage(reports[name])
 	}
 	for _, condition := range chainConditions {
 		for _, text := range condition.describe(&chain) {
@@ -81,7 +76,7 @@ func AssessChain(status client.ChainStatus, reports map[string]*client.ServerSta
 	return chain
 }
 
-func (c *Chain) addReport(report *client.ServerStatus) {
+func (c *Chain) addDiskUsage(report *client.ServerStatus) {
 	if report == nil {
 		return
 	}
@@ -89,7 +84,7 @@ func (c *Chain) addReport(report *client.ServerStatus) {
 	for _, disk := range report.Disks {
 		totalBytes, availableBytes = totalBytes+disk.TotalBytes, availableBytes+disk.AvailableBytes
 	}
-	c.reports, c.UsedFraction = append(c.reports, report), max(c.UsedFraction, ComputeUsedFraction(totalBytes, availableBytes))
+	c.UsedFraction = max(c.UsedFraction, ComputeUsedFraction(totalBytes, availableBytes))
 }
 
 // describeIf returns one formatted text if hasOccurred, and otherwise none.
@@ -137,18 +132,7 @@ func describeAbsentServers(c *Chain) []string {
 	serverCount := len(c.Members) + len(c.Absent)
 	return slices.Concat(
 		describeIf(len(c.Absent) > 0, "not in the current epoch: %s", joinNames(c.Absent)),
-		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain and no spare has joined; see 'chainstore admin add-spare' and 'chainstore admin replace'", serverCount, cluster.ReplicaCount))
-}
-
-func describeDiskFailures(c *Chain) (texts []string) {
-	for _, report := range c.reports {
-		for _, disk := range report.Disks {
-			if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {
-				texts = append(texts, fmt.Sprintf("%s: disk %s at %q is %s", report.Name, disk.ID, disk.Path, disk.State))
-			}
-		}
-	}
-	return texts
+		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain until a spare replaces each lost one", serverCount, cluster.ReplicaCount))
 }
 
 func describeLowSpace(c *Chain) []string {

@@ -28,7 +28,6 @@ func TestAssessChain(t *testing.T) {
 		{"alarm", func(c *chain, _ *report) { c.Alarms = []string{"a: text"} }, "degraded [alarm]"},
 		{"provisional seal", func(c *chain, _ *report) { c.ProvisionalSeals = []client.ProvisionalSeal{{}} }, "degraded [provisional seal]"},
 		{"missing bytes", func(c *chain, _ *report) { c.Members[0].MissingBytes = new(uint64(1)) }, "repairing [repairing]"},
-		{"failed disk", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{State: protocol.DiskFailed}} }, "healthy [disk failure]"},
 		{"low space", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 9}} }, "healthy [low space]"},
 	}
 	for _, testCase := range testCases {
