@@ -53,6 +53,10 @@ func selectRanges(request *http.Request, current validators) ([]rangeSpec, error
 	if request.Method != http.MethodGet {
 		return nil, nil
 	}
+	if query := request.URL.Query(); query.Has("offset") || query.Has("length") {
+		// Ignoring them would return all bytes to a caller that expects a part.
+		return nil, protocol.Errorf(protocol.InvalidArgument, `a read takes no query parameter offset or length; send the header "Range: bytes=FIRST-LAST"`)
+	}
 	if condition := request.Header.Get("If-Range"); condition != "" && condition != current.etag {
 		modified, isValid := parseTimeHeader(request, "If-Range")
 		if !isValid || !modified.Equal(current.modified) {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -18,8 +19,11 @@ const (
 
 func (h *handler) appendBlob(x *exchange) error {
 	var options []client.AppendOption
-	if key := x.request.Header.Get("Idempotency-Key"); key != "" {
-		options = append(options, client.WithIdempotencyKey(key))
+	if keys := x.request.Header.Values("Idempotency-Key"); len(keys) > 0 {
+		if keys[0] == "" {
+			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key is empty; send a key or omit the header")
+		}
+		options = append(options, client.WithIdempotencyKey(keys[0]))
 	}
 	blob, err := x.readBlob()
 	if err != nil {
@@ -153,6 +157,9 @@ type filePage struct {
 
 func (h *handler) listFiles(x *exchange) (err error) {
 	prefix := x.query.Get("prefix")
+	if len(prefix) > 1 {
+		prefix = strings.TrimSuffix(prefix, "/")
+	}
 	if err := x.principal.AuthorizeName(prefix); err != nil {
 		return err
 	}

@@ -28,6 +28,9 @@ func (x *exchange) parseUploadHeaders() (*checksum.Sum, error) {
 	if value := header.Get("Content-Encoding"); value != "" && !strings.EqualFold(value, "identity") {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "Content-Encoding %.100q: the body is stored as it is sent", value)
 	}
+	if value := header.Get("Content-Type"); strings.HasPrefix(strings.ToLower(value), "multipart/form-data") {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "Content-Type %.100q: the form's envelope would be stored; send the file as the body, with curl -T FILE or --data-binary @FILE", value)
+	}
 	values := header.Values(checksumHeader)
 	if len(values) == 0 {
 		return nil, nil

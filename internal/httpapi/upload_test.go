@@ -55,6 +55,7 @@ func TestBadUploadsAreRefused(t *testing.T) {
 		{checksumHeader, "", protocol.InvalidArgument},
 		{"Content-Range", "bytes 5-7/8", protocol.InvalidArgument},
 		{"Content-Encoding", "gzip", protocol.InvalidArgument},
+		{"Content-Type", "Multipart/form-data; boundary=x", protocol.InvalidArgument},
 	} {
 		actual := sendRequest(t, server, "PUT", "/test/a", strings.NewReader("abc"), testCase.name, testCase.value)
 		if actual.StatusCode != http.StatusBadRequest || actual.errorCode() != testCase.expected {

@@ -66,6 +66,9 @@ func testAppendAndRead(t *testing.T, c caller) {
 		for _, header := range []string{"bytes=5-4", "bytes=-1-4"} {
 			c.expectError(400, "invalid_argument", "GET", path, nil, "Range", header)
 		}
+		for _, query := range []string{"?offset=0", "?length=1"} {
+			c.expectError(400, "invalid_argument", "GET", path+query, nil)
+		}
 		for _, unknown := range []string{path[:len(path)-4] + "ffff", "/v1/files/no-such-file"} {
 			c.expectError(409, "unwritten", "GET", unknown, nil, "Range", "bytes=0-0")
 			c.expectError(409, "unwritten", "GET", unknown, nil)
@@ -82,7 +85,9 @@ func testBadAppends(_ *testing.T, c caller) {
 	c.expectError(403, "permission_denied", "POST", "/v1/append/bad", []byte("x"), "Sec-Fetch-Site", "cross-site")
 	c.expectError(400, "invalid_argument", "POST", "/v1/reserve/bad?length=-1", nil)
 	c.expectError(413, "too_large", "POST", "/v1/reserve/bad?length=9000000000000000", nil)
+	c.expectError(400, "invalid_argument", "POST", "/v1/append/bad", []byte("x"), "Idempotency-Key", "")
 	c.expectContent([]byte(`{"files":[]}`+"\n"), "/v1/files?prefix=bad", "")
+	c.expectContent([]byte(`{"files":[]}`+"\n"), "/v1/files?prefix=bad/", "")
 }
 
 func testIdempotencyKey(t *testing.T, c caller) {
