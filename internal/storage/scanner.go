@@ -32,6 +32,8 @@ type scanner struct {
 	storage *buffer.Buffer
 	// buffered is the log range at the start of storage.
 	buffered rangeset.Range
+	// A read that starts below scanEnd reads ahead only that far.
+	scanEnd uint64
 }
 
 // span is a batch, or a range in which no batch starts.
@@ -98,7 +100,11 @@ func (c *scanner) read(destination []byte, offset uint64) {
 func (c *scanner) peek(offset uint64, length int) []byte {
 	end := min(offset+uint64(length), c.view.End)
 	if !c.buffered.Contains(rangeset.Range{Start: offset, End: end}) {
-		next := rangeset.Range{Start: offset, End: max(end, min(offset+readAheadBytes, c.view.End))}
+		readAheadEnd := min(offset+readAheadBytes, c.view.End)
+		if offset < c.scanEnd {
+			readAheadEnd = min(readAheadEnd, c.scanEnd)
+		}
+		next := rangeset.Range{Start: offset, End: max(end, readAheadEnd)}
 		storage, keptBytes := buffer.Get(int(next.Length())), 0
 		if c.buffered.Start <= offset && offset < c.buffered.End {
 			keptBytes = copy(storage.Bytes, c.storage.Bytes[offset-c.buffered.Start:])
@@ -135,6 +141,7 @@ func (c *scanner) scan(offset, limit uint64) span {
 // scanRange yields the spans that start in r.
 func (c *scanner) scanRange(r rangeset.Range) iter.Seq[span] {
 	return func(yield func(span) bool) {
+		c.scanEnd = (min(r.End, c.view.End) + batch.Alignment - 1) / batch.Alignment * batch.Alignment
 		for offset := r.Start; offset < min(r.End, c.view.End); {
 			found := c.scan(offset, c.view.End)
 			if !yield(found) {
