@@ -2,6 +2,8 @@ package filesystem
 
 import (
 	"errors"
+	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,14 +12,13 @@ import (
 const (
 	// maxQueuedReadBytes is the size above which a thread per read is cheap in comparison.
 	maxQueuedReadBytes = 128 << 10
-	// blockedReadLimit leaves most of the runtime's processors to runnable tasks.
-	blockedReadLimit = 3
 	// readSlotTimeout bounds the delay that a slow disk adds to the reads of other disks.
 	readSlotTimeout = 10 * time.Millisecond
 )
 
-// readSlots has one element per thread that waits for a small buffered read.
-var readSlots = make(chan struct{}, blockedReadLimit)
+// findReadSlots returns a channel with one element per thread that waits for a small
+// buffered read. Its capacity leaves most of the runtime's processors to runnable tasks.
+var findReadSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(3, runtime.GOMAXPROCS(0)*3/8)) })
 
 // bufferedFile is read through the page cache.
 //
@@ -36,9 +37,10 @@ func (f bufferedFile) ReadAt(destination []byte, offset int64) (int, error) {
 		return count, nil
 	}
 	if err == nil {
+		slots := findReadSlots()
 		select {
-		case readSlots <- struct{}{}:
-			defer func() { <-readSlots }()
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
 		case <-time.After(readSlotTimeout):
 		}
 	}

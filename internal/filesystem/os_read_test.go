@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
 // openUncachedFile writes a file with direct I/O, and opens it for buffered reads.
@@ -50,12 +51,35 @@ func TestOverlappingUncachedReadsReturnTheContent(t *testing.T) {
 
 func TestReadPastTheEndReturnsWhileEverySlotIsTaken(t *testing.T) {
 	file, content := openUncachedFile(t, 8192)
-	for range blockedReadLimit {
-		readSlots <- struct{}{}
-		t.Cleanup(func() { <-readSlots })
+	slots := findReadSlots()
+	for range cap(slots) {
+		slots <- struct{}{}
+		t.Cleanup(func() { <-slots })
 	}
 	actual, expected := make([]byte, 200), content[8092:]
 	if count, err := file.ReadAt(actual, 8092); !errors.Is(err, io.EOF) || !bytes.Equal(actual[:count], expected) {
 		t.Errorf("count=%d err=%v, expected the last %d bytes and EOF", count, err, len(expected))
 	}
+}
+
+func TestPrefetchLeavesTheContentAndIgnoresTheEndOfTheFile(t *testing.T) {
+	file, expected := openUncachedFile(t, 1<<20)
+	file.(Prefetcher).Prefetch([]rangeset.Range{{Start: 100, End: 9000}, {Start: 500_000, End: 500_001}, {Start: 1<<20 - 1, End: 2 << 20}})
+	actual := make([]byte, len(expected))
+	if _, err := file.ReadAt(actual, 0); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("err=%v, expected the written bytes", err)
+	}
+}
+
+func TestPrefetchOfCachedRangesReturnsWhileEverySlotIsTaken(t *testing.T) {
+	file, content := openUncachedFile(t, 8192)
+	slots, slotsError := file.(bufferedFile).findPrefetchSlots()
+	if _, err := file.ReadAt(content, 0); err != nil || slotsError != nil {
+		t.Fatal(err, slotsError)
+	}
+	for range prefetchThreadLimit {
+		slots <- struct{}{}
+		t.Cleanup(func() { <-slots })
+	}
+	file.(Prefetcher).Prefetch([]rangeset.Range{{Start: 1, End: 10}, {Start: 5000, End: 8192}})
 }

@@ -86,6 +86,17 @@ func (c *fileCache) readAt(key fileKey, destination []byte, offset uint64) error
 	return err
 }
 
+func (c *fileCache) prefetch(key fileKey, ranges []rangeset.Range) {
+	file, err := c.acquire(key)
+	if err != nil {
+		return
+	}
+	defer file.release()
+	if prefetcher, canPrefetch := file.File.(filesystem.Prefetcher); canPrefetch {
+		prefetcher.Prefetch(ranges)
+	}
+}
+
 func (c *fileCache) invalidate(key fileKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

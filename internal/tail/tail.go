@@ -134,6 +134,9 @@ func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *proto
 
 // readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
 func (t *Tail) readChunks(chunks []protocol.Entry, dataOffset uint64, data []byte) error {
+	if len(chunks) > 1 {
+		t.node.Store.Prefetch(chunks)
+	}
 	errs := make([]error, len(chunks))
 	platform.RunParallel(t.node.Runtime, len(chunks), readConcurrency, func(index int) {
 		chunk := &chunks[index]

@@ -1,0 +1,50 @@
+package storage
+
+import (
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+const (
+	// A gap of up to maxPrefetchGapBytes costs less to read than another device request.
+	maxPrefetchGapBytes = 16 << 10
+	// maxPrefetchBytes is below the size at which Linux usually truncates a prefetch.
+	maxPrefetchBytes = 512 << 10
+)
+
+// Prefetch starts to load the small payloads of entries for ReadAt, which reports any
+// error. One task thereby fills the device's queue, and the kernel's read-ahead, which
+// would load other files' blobs, is not triggered. See journal/cold-reads.md.
+func (s *Store) Prefetch(entries []protocol.Entry) {
+	for len(entries) > 0 {
+		first := &entries[0].Location
+		view, err := s.viewExtent(first.Log, first.Position)
+		count := 1
+		for count < len(entries) && entries[count].Location.Log == first.Log && view.Overlaps(entries[count].Location.Batch) {
+			count++
+		}
+		if err == nil && view.isReadable {
+			s.files.prefetch(fileKey{segment: view.segment}, joinSmallPayloads(entries[:count], view.segment.start))
+		}
+		entries = entries[count:]
+	}
+}
+
+// joinSmallPayloads returns the ranges that cover the payloads of at most one block,
+// in a segment that starts at log offset segmentStart.
+func joinSmallPayloads(entries []protocol.Entry, segmentStart uint64) (ranges []rangeset.Range) {
+	for position := range entries {
+		entry := &entries[position]
+		if entry.Length > protocol.BlockBytes {
+			continue
+		}
+		start := entry.Location.Position - segmentStart
+		end, last := start+entry.Length, len(ranges)-1
+		if last >= 0 && start >= ranges[last].End && start-ranges[last].End <= maxPrefetchGapBytes && end-ranges[last].Start <= maxPrefetchBytes {
+			ranges[last].End = end
+		} else {
+			ranges = append(ranges, rangeset.Range{Start: start, End: end})
+		}
+	}
+	return ranges
+}
