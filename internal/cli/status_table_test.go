@@ -38,8 +38,7 @@ Problems:
   chain 1: d: histories conflict
   chain 1: the seal of epoch 11 is provisional, so listings and new objects may fail; it waits for e. Only if that data is permanently lost, run:
       COMMAND
-  chain 1: not in the current epoch: e
-  chain 1: 2 of 3 servers remain until a spare replaces each lost one
+  chain 1: not in the current epoch: e; 2 of 3 servers remain until a spare replaces each lost one
 
 Chains:   1 repairing, 1 read-only
 Registry: no response

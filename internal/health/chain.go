@@ -51,7 +51,7 @@ var chainConditions = []struct {
 	{Condition{"alarm", SeverityCritical}, StateDegraded, func(c *Chain) []string { return c.Alarms }},
 	{Condition{"provisional seal", SeverityCritical}, StateDegraded, describeSeals},
 	{Condition{StateDegraded, SeverityWarning}, StateDegraded, describeMissingMembers},
-	{Condition{"absent", SeverityWarning}, "", describeAbsentServers},
+	{Condition{"absent", SeverityWarning}, "", describeOtherAbsences},
 	{Condition{"low space", SeverityWarning}, "", describeLowSpace},
 	{Condition{StateRepairing, SeverityNotice}, StateRepairing, describeRepair},
 }
@@ -124,15 +124,25 @@ func describeSeals(c *Chain) (texts []string) {
 	return texts
 }
 
-func describeMissingMembers(c *Chain) []string {
-	return describeIf(len(c.Members) > 1 && len(c.Members) < cluster.ReplicaCount, "new appends get %d of %d copies", len(c.Members), cluster.ReplicaCount)
+func (c *Chain) hasTwoMembers() bool {
+	return len(c.Members) > 1 && len(c.Members) < cluster.ReplicaCount
 }
 
-func describeAbsentServers(c *Chain) []string {
+func describeMissingMembers(c *Chain) []string {
+	return describeIf(c.hasTwoMembers(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
+}
+
+func describeOtherAbsences(c *Chain) []string {
+	absences := formatAbsences(c)
+	return describeIf(!c.hasTwoMembers() && absences != "", "%s", absences)
+}
+
+func formatAbsences(c *Chain) string {
 	serverCount := len(c.Members) + len(c.Absent)
-	return slices.Concat(
+	return strings.Join(slices.Concat(
 		describeIf(len(c.Absent) > 0, "not in the current epoch: %s", joinNames(c.Absent)),
-		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain until a spare replaces each lost one", serverCount, cluster.ReplicaCount))
+		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain until a spare replaces each lost one", serverCount, cluster.ReplicaCount),
+	), "; ")
 }
 
 func describeLowSpace(c *Chain) []string {

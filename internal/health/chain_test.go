@@ -24,7 +24,7 @@ func TestAssessChain(t *testing.T) {
 		{"full", fill, "full [full]"},
 		{"full with a silent member", func(c *chain, r *report) { fill(c, r); c.Members[1].Reachable = false }, "unavailable [unavailable full]"},
 		{"one member", func(c *chain, _ *report) { c.Writable, c.Members, c.Absent = false, c.Members[:1], []string{"b", "c"} }, "read-only [read-only absent]"},
-		{"two members", func(c *chain, _ *report) { c.Members = c.Members[:2] }, "degraded [degraded absent]"},
+		{"two members", func(c *chain, _ *report) { c.Members = c.Members[:2] }, "degraded [degraded]"},
 		{"alarm", func(c *chain, _ *report) { c.Alarms = []string{"a: text"} }, "degraded [alarm]"},
 		{"provisional seal", func(c *chain, _ *report) { c.ProvisionalSeals = []client.ProvisionalSeal{{}} }, "degraded [provisional seal]"},
 		{"missing bytes", func(c *chain, _ *report) { c.Members[0].MissingBytes = new(uint64(1)) }, "repairing [repairing]"},
