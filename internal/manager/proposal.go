@@ -21,7 +21,7 @@ const (
 	sealTimeout  = 2500 * time.Millisecond
 	adoptTimeout = time.Second
 	// registryRetryStagger applies per position in the proposed chain.
-	registryRetryStagger = 1500 * time.Millisecond
+	registryRetryStagger = 3 * time.Second
 )
 
 var errSuperseded = errors.New("another proposal was committed")

@@ -23,7 +23,7 @@ const (
 	groupDelay      = 1500 * time.Millisecond
 	// outsideStagger is added for servers that are not members. They propose after a
 	// restart of the whole fleet, when the registry is slow.
-	outsideStagger = time.Second
+	outsideStagger = 3 * time.Second
 
 	// Each recent epoch beyond undelayedEpochCount delays optional changes by epochBackoff.
 	undelayedEpochCount = 4
@@ -139,7 +139,7 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 		delay += groupDelay
 	}
 	if !m.isMember(m.name) {
-		delay += rank * outsideStagger
+		delay += min(rank, 2) * outsideStagger
 		if len(plan.Members) < min(len(state.Chain.UsableServers()), cluster.ReplicaCount) {
 			delay += groupDelay
 		}

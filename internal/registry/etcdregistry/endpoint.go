@@ -23,23 +23,26 @@ import (
 
 // endpoint is the connection to one etcd node. It is safe for concurrent use.
 type endpoint struct {
-	name, address string
-	tlsConfig     *tls.Config
+	name string
+	// dial returns a new, idle connection.
+	dial func() (*grpc.ClientConn, error)
 
 	mutex sync.Mutex
 	conn  *grpc.ClientConn
 }
 
-func openEndpoint(text string, tlsConfig *tls.Config) (*endpoint, error) {
+// openEndpoint returns an endpoint that calls onConnect before each handshake.
+func openEndpoint(text string, tlsConfig *tls.Config, onConnect func()) (*endpoint, error) {
 	name, address, hasName := strings.Cut(strings.TrimSpace(text), "=")
 	if !hasName {
 		name, address = "", name
 	}
-	conn, err := Dial(address, tlsConfig)
+	dial := func() (*grpc.ClientConn, error) { return dialWithCallback(address, tlsConfig, onConnect) }
+	conn, err := dial()
 	if err != nil {
 		return nil, err
 	}
-	return &endpoint{name: cmp.Or(name, strings.TrimPrefix(conn.Target(), targetScheme)), address: address, tlsConfig: tlsConfig, conn: conn}, nil
+	return &endpoint{name: cmp.Or(name, strings.TrimPrefix(conn.Target(), targetScheme)), dial: dial, conn: conn}, nil
 }
 
 // refreshConn returns the connection, after replacing a failed one with an idle one.
@@ -50,7 +53,7 @@ func (e *endpoint) refreshConn() *grpc.ClientConn {
 	defer e.mutex.Unlock()
 	if e.conn.GetState() == connectivity.TransientFailure {
 		_ = e.conn.Close()
-		e.conn, _ = Dial(e.address, e.tlsConfig) // It succeeded in openEndpoint.
+		e.conn, _ = e.dial() // It succeeded in openEndpoint.
 	}
 	return e.conn
 }
@@ -73,6 +76,10 @@ const targetScheme = "passthrough:///"
 
 // Dial returns a lazy connection to the etcd node at [http://|https://]HOST:PORT.
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
+	return dialWithCallback(address, tlsConfig, func() {})
+}
+
+func dialWithCallback(address string, tlsConfig *tls.Config, onConnect func()) (*grpc.ClientConn, error) {
 	hostPort, isPlain := strings.CutPrefix(strings.TrimSuffix(address, "/"), "http://")
 	hostPort, isEncrypted := strings.CutPrefix(hostPort, "https://")
 	host, port, _ := net.SplitHostPort(hostPort)
@@ -88,7 +95,11 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 		// Only the TCP connection has a short timeout. A node that a whole fleet dials at
 		// once needs seconds for the TLS handshakes, and would never finish repeated ones.
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
+			conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
+			if err == nil {
+				onConnect()
+			}
+			return conn, err
 		}),
 		// No call waits for the backoff, because refreshConn replaces a failed connection.
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: 10 * time.Second}),

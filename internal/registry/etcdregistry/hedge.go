@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 )
 
@@ -20,6 +21,9 @@ const (
 	maxRecentLatency             = maxHedgeDelay / latencyFactor
 	// retryDelay follows a failure once every endpoint has been tried.
 	retryDelay = 100 * time.Millisecond
+	// connectInterval separates a new connection from a hedge that opens another. When a
+	// fleet restarts, the registry is slow because of the handshakes, and hedges would triple them.
+	connectInterval = 3 * time.Second
 )
 
 // callHedged returns the first successful response of call, which must be safe
@@ -41,7 +45,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	results := make(chan result)
-	firstIndex := int(c.preferredIndex.Load())
+	nextIndex, pendingCount := int(c.preferredIndex.Load()), 0
 	hedgeDelay := max(minHedgeDelay, latencyFactor*time.Duration(c.recentLatency.Load()))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -49,7 +53,12 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	for {
 		select {
 		case <-timer.C:
-			index := (firstIndex + attemptCount) % len(c.endpoints)
+			timer.Reset(hedgeDelay)
+			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
+			index, isFound := c.selectEndpoint(nextIndex, pendingCount > 0)
+			if !isFound {
+				continue
+			}
 			go func() {
 				startTime := time.Now()
 				response, err := callEndpoint(ctx, c.endpoints[index], call)
@@ -58,10 +67,9 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 				case <-ctx.Done():
 				}
 			}()
-			attemptCount++
-			timer.Reset(hedgeDelay)
-			hedgeDelay = min(2*hedgeDelay, maxHedgeDelay)
+			nextIndex, attemptCount, pendingCount = index+1, attemptCount+1, pendingCount+1
 		case result := <-results:
+			pendingCount--
 			if result.err == nil {
 				c.preferredIndex.Store(int64(result.endpointIndex))
 				c.recordLatency(result.latency)
@@ -81,6 +89,19 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 			return response, attemptCount, fmt.Errorf("no answer from a quorum within %s: %w", timeout, cmp.Or(lastError, ctx.Err()))
 		}
 	}
+}
+
+// selectEndpoint returns the first endpoint from startIndex on that may take an attempt.
+func (c *Client) selectEndpoint(startIndex int, isHedge bool) (index int, isFound bool) {
+	lastConnect := c.lastConnect.Load()
+	mayConnect := !isHedge || lastConnect == nil || time.Since(*lastConnect) >= connectInterval
+	for distance := range c.endpoints {
+		index = (startIndex + distance) % len(c.endpoints)
+		if mayConnect || c.endpoints[index].refreshConn().GetState() == connectivity.Ready {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // recordLatency updates the moving average. Concurrent calls may lose a sample.

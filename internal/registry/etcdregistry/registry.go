@@ -51,6 +51,8 @@ type Client struct {
 	preferredIndex atomic.Int64
 	// recentLatency is a time.Duration: the moving average of recent attempts.
 	recentLatency atomic.Int64
+	// lastConnect is when a node last accepted a TCP connection, or nil.
+	lastConnect atomic.Pointer[time.Time]
 }
 
 var _ registry.Registry = (*Client)(nil)
@@ -62,7 +64,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{clusterID: config.ClusterID, keyPrefix: "/chainstore/v1/" + url.PathEscape(config.ClusterID)}
 	for _, text := range config.Endpoints {
-		endpoint, err := openEndpoint(text, config.TLS)
+		endpoint, err := openEndpoint(text, config.TLS, func() { c.lastConnect.Store(new(time.Now())) })
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
 		}

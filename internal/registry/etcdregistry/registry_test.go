@@ -218,6 +218,30 @@ func TestFailedConnectionsAreNotDialedInBackground(t *testing.T) {
 	group.Wait()
 }
 
+func TestSlowHandshakeIsNotHedged(t *testing.T) {
+	t.Parallel()
+	var addresses []string
+	var connectionCount atomic.Int64
+	for range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { listener.Close() })
+		addresses = append(addresses, listener.Addr().String())
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				connectionCount.Add(1)
+				context.AfterFunc(t.Context(), func() { conn.Close() })
+			}
+		}()
+	}
+	_, err := openClient(t, "a", addresses...).LatestNumber("stream", 2*time.Second)
+	if actual := connectionCount.Load(); err == nil || actual > 1 {
+		t.Errorf("a call to silent nodes opened %d connections and returned %v, expected at most 1 and an error", actual, err)
+	}
+}
+
 func TestInitializeIsIdempotent(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, "a", startNode(t))
