@@ -72,6 +72,8 @@ type faultRun struct {
 	errorProbability  float64
 	// The paths in unmounted are absent, and operations in hung block. Either may be empty.
 	unmounted, hung string
+	// latestSegment is the path of the latest write to a segment.
+	latestSegment string
 	// backup is an earlier state of the disks, or nil.
 	backup *memory.FileSystem
 }
@@ -109,7 +111,7 @@ func runFaults(seed uint64) error {
 		r.config.Directories = append(r.config.Directories, fmt.Sprintf("/disk%d", number))
 	}
 	for range 2 {
-		r.logs = append(r.logs, &trackedLog{modelLog: r.expected.addLog(8, 0), damagedAt: -settleTime})
+		r.logs = append(r.logs, &trackedLog{modelLog: r.expected.addLog(draw(r, 6, 16), 0), damagedAt: -settleTime})
 	}
 	r.NewProcess("test").Go(func() { r.Stop(r.runSteps()) })
 	return r.Run()
@@ -123,7 +125,7 @@ func (r *faultRun) runSteps() error {
 	// Each seed omits some kinds of step, so that the others combine more often.
 	faults := slices.DeleteFunc([]func(){
 		r.drawErrors, r.drawErrors, r.clearErrors, r.damageFile, r.damageFile, r.damageFile, r.crash,
-		r.toggleMount, r.toggleHang, r.toggleFullDisk, r.toggleBackup, r.failCatalog,
+		r.toggleMount, r.toggleHang, r.toggleFullDisk, r.toggleBackup, r.failCatalog, r.failLatestSegment,
 	}, func(func()) bool { return r.DrawBool(0.35) })
 	for range faultStepCount {
 		log := draw(r, r.logs...)
@@ -172,6 +174,9 @@ func (r *faultRun) simulateDisk(operation memory.Operation, path string) error {
 	for r.hung != "" && strings.HasPrefix(path, r.hung) {
 		r.Sleep(500 * time.Millisecond)
 	}
+	if operation == memory.OperationWrite && strings.HasSuffix(path, ".log") {
+		r.latestSegment = path
+	}
 	isOnOpenFile := slices.Contains([]memory.Operation{memory.OperationRead, memory.OperationWrite, memory.OperationSync, memory.OperationSize}, operation)
 	if r.unmounted != "" && strings.HasPrefix(path, r.unmounted) && !isOnOpenFile {
 		return syscall.ENOENT
@@ -198,6 +203,19 @@ func (r *faultRun) drawErrors() {
 	}, func(memory.Operation) bool { return r.DrawBool(0.65) })
 	r.failingPaths, r.errorProbability = draw(r, failingPathPatterns...), draw(r, 0.1, 0.6, 1)
 	r.logger.Info("FAULT errors", "operations", r.failingOperations, "paths", r.failingPaths, "probability", r.errorProbability)
+}
+
+// failLatestSegment fails the next write to a segment that is probably open, and may first damage it.
+func (r *faultRun) failLatestSegment() {
+	if r.latestSegment == "" {
+		return
+	}
+	if r.DrawBool(0.5) {
+		r.damagePath(r.latestSegment)
+	}
+	r.failingPaths, r.errorProbability = regexp.MustCompile(regexp.QuoteMeta(r.latestSegment)), 1
+	r.failingOperations = []memory.Operation{draw(r, memory.OperationSync, memory.OperationWrite)}
+	r.logger.Info("FAULT errors", "operations", r.failingOperations, "paths", r.failingPaths)
 }
 
 func (r *faultRun) clearErrors() {
@@ -277,10 +295,12 @@ func (r *faultRun) crash() {
 func (r *faultRun) damageFile() {
 	suffix := draw(r, ".log", ".log", ".idx", "/rows")
 	paths := slices.DeleteFunc(r.disks.ListFiles("/"), func(path string) bool { return !strings.HasSuffix(path, suffix) })
-	if len(paths) == 0 {
-		return
+	if len(paths) > 0 {
+		r.damagePath(draw(r, paths...))
 	}
-	path := draw(r, paths...)
+}
+
+func (r *faultRun) damagePath(path string) {
 	sizeBytes := int64(len(r.disks.Content(path)))
 	offset, kind := draw(r, r.Random.Int64N(sizeBytes+1), max(0, sizeBytes-1)), draw(r, "flip", "flip", "truncate", "truncate", "delete")
 	switch r.logger.Info("FAULT damage", "kind", kind, "path", path, "offset", offset, "size", sizeBytes); kind {
