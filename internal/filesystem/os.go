@@ -35,8 +35,11 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		return nil, err
 	}
 	if flags&Direct != 0 {
-		// A filesystem without direct I/O returns EINVAL, and the file stays buffered.
-		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
+		// A filesystem without direct I/O returns EINVAL, and the file stays buffered. Its
+		// cached pages are dropped, because a failed sync leaves pages that the device lacks.
+		if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT); err != nil {
+			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+		}
 	}
 	file := osFile{os.NewFile(uintptr(descriptor), path)}
 	if flags == 0 {

@@ -77,6 +77,8 @@ type extent struct {
 	damaged rangeset.Set
 	// builder is the index until the catalog has it.
 	builder *index.Builder
+	// latestAttempt is the file of a restore that has not replaced segment, or nil. It needs lockExtent.
+	latestAttempt *restoreAttempt
 	// isWholeFile is true if the segment has no other bytes that recovery must examine.
 	isWholeFile bool
 	isOpen      bool

@@ -1,13 +1,16 @@
 package storage_test
 
 import (
+	"math"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 )
 
 // waitForReclamation advances virtual time beyond the first pass after a start.
@@ -94,4 +97,25 @@ func TestReclamationKeepsAPossibleLastCopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoresThatCannotWriteAnIndexKeepOneFile(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		segmentCount, damaged := len(m.findFiles(`\.log$`)), log.batches[0].Range()
+		m.ReportDamage(log.id, damaged)
+		m.setFault(failMatching(`\.idx`, syscall.EIO, math.MaxInt, memory.OperationWrite))
+		for range 5 {
+			if m.Restore(log.id, damaged, newFetch(log.data)) == nil {
+				m.t.Fatal("Restore succeeded without an index")
+			}
+		}
+		if actual := m.findFiles(`\.log$`); len(actual) != segmentCount+1 {
+			m.t.Errorf("segments = %q, expected %d", actual, segmentCount+1)
+		}
+		m.clearFault()
+		m.repairLog(log)
+		m.checkNoUnusedFiles(log)
+		m.checkComplete(expected)
+	})
 }

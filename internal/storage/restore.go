@@ -96,6 +96,12 @@ func (s *Store) restoreFromBatches(batches []*batch.Batch, written rangeset.Rang
 	return nil
 }
 
+// restoreAttempt is a file that a restore wrote, and the ranges that are damaged in it.
+type restoreAttempt struct {
+	segment
+	damaged rangeset.Set
+}
+
 // restorer rewrites one locked extent.
 type restorer struct {
 	store   *Store
@@ -186,7 +192,9 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	}
 	replacement := s.newSegment(selected, old.log, e.Start, old.id>>generationShift+1)
 	err = r.writeSegment(replacement)
-	remaining = r.remaining
+	if remaining = r.remaining; err == nil {
+		r.removeSupersededAttempt(replacement)
+	}
 	var encodedIndex []byte
 	if builder := cmp.Or(r.builder, e.builder); builder != nil {
 		encodedIndex = builder.Encode()
@@ -206,7 +214,7 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 		e.segment, e.damaged, e.needsRestoredIndex, table.isDamageStale = replacement, remaining, encodedIndex == nil, true
 		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.
 		isShared = !e.isWholeFile
-		e.isWholeFile, isReadable = true, old.disk.isReadable()
+		e.isWholeFile, e.latestAttempt, isReadable = true, nil, old.disk.isReadable()
 	})
 	s.logger.Info("restored a segment", "log", old.log, "range", e.Range, "path", replacement.path(), "damaged_bytes", remaining.Length())
 	s.files.invalidate(fileKey{segment: old})
@@ -221,6 +229,19 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 		}
 	}
 	return remaining, nil
+}
+
+// removeSupersededAttempt keeps restores that cannot write an index from filling the
+// disk: it deletes the previous one's file if replacement has all of its intact batches.
+func (r *restorer) removeSupersededAttempt(replacement segment) {
+	e := r.view.extent
+	if previous := e.latestAttempt; previous != nil && len(r.remaining.Subtract(previous.damaged)) == 0 {
+		var isReadable bool
+		if r.store.withMutex(func() { isReadable = previous.disk.isReadable() }); isReadable {
+			_ = r.store.fileSystem.Remove(previous.path()) // A file that stays is left to reclamation.
+		}
+	}
+	e.latestAttempt = &restoreAttempt{replacement, r.remaining}
 }
 
 // writeSegment durably copies the extent to target.
