@@ -59,8 +59,9 @@ type Listener interface {
 // NonblockingWriter is a Conn that can write without waiting.
 type NonblockingWriter interface {
 	// TryWrite writes the prefix of buffers that the connection accepts at once, and
-	// returns its length. The next WriteBuffers reports any error.
-	TryWrite(buffers [][]byte) int
+	// returns its length. If needsFlush is true, some of that prefix is sent only by
+	// the next WriteBuffers, which also reports any error.
+	TryWrite(buffers [][]byte) (count int, needsFlush bool)
 }
 
 // Conn is an ordered byte stream with one reader and one writer. Close may be

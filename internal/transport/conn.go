@@ -163,14 +163,15 @@ func (c *Conn) Send(frame Frame) {
 	queued := queuedFrame{prefix: buffer.Get(headerBytes + len(frame.Prefix)), payload: frame.Payload, sent: frame.Sent}
 	queued.prefix.Bytes = append(header.append(queued.prefix.Bytes[:0]), frame.Prefix...)
 
+	needsFlush := false
 	c.mutex.Lock()
 	if frame.IsImmediate && c.nonblocking != nil && !c.isFlushing && header.BodyBytes <= immediateBytes {
 		c.extendWriteDeadline()
 		c.flushBuffers = queued.appendUnwritten(c.flushBuffers[:0])
-		queued.writtenBytes = c.nonblocking.TryWrite(c.flushBuffers)
+		queued.writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
 		clear(c.flushBuffers)
 	}
-	if c.isClosed || queued.writtenBytes == headerBytes+header.BodyBytes {
+	if c.isClosed || queued.writtenBytes == headerBytes+header.BodyBytes && !needsFlush {
 		c.mutex.Unlock()
 		queued.release()
 		return
