@@ -1,12 +1,11 @@
 package platform
 
 import (
-	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"net"
-	"sync"
 	"time"
 )
 
@@ -18,20 +17,29 @@ type TLS struct {
 
 // Listen implements Network. The handshake runs during a connection's first read.
 func (t TLS) Listen(address string) (Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return tlsListener{listener, t.Server()}, nil
+	config := t.Server()
+	return listenTCP(address, func(conn *tcpConn) Conn { return newTLSConn(conn, tls.Server, config) })
 }
 
 // Dial implements Network. The timeout includes the handshake.
 func (t TLS) Dial(address string, timeout time.Duration) (Conn, error) {
-	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: timeout}, "tcp", address, t.Client())
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tlsConn{conn}, nil
+	config := t.Client()
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has parsed it.
+	}
+	conn := newTLSConn(newTCPConn(socket), tls.Client, config)
+	if err := conn.completeHandshake(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // IsCertificateError reports whether a dial failed because the peer's certificate is not trusted.
@@ -42,42 +50,10 @@ func IsCertificateError(err error) bool {
 
 // PeerCertificate returns the verified certificate of conn's peer, or nil.
 func PeerCertificate(conn Conn) *x509.Certificate {
-	if encrypted, ok := conn.(tlsConn); ok {
+	if encrypted, ok := conn.(*tlsConn); ok {
 		if chains := encrypted.ConnectionState().VerifiedChains; len(chains) > 0 {
 			return chains[0][0]
 		}
 	}
 	return nil
 }
-
-type tlsListener struct {
-	net.Listener
-	config *tls.Config
-}
-
-func (l tlsListener) Accept() (Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return tlsConn{tls.Server(conn, l.config)}, nil
-}
-
-type tlsConn struct{ *tls.Conn }
-
-// recordWriters coalesce small buffers into one TLS record.
-var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
-
-func (c tlsConn) WriteBuffers(buffers [][]byte) error {
-	writer, _ := recordWriters.Get().(*bufio.Writer)
-	defer recordWriters.Put(writer)
-	writer.Reset(c.Conn)
-	for _, data := range buffers {
-		_, _ = writer.Write(data) // Flush returns the error.
-	}
-	return writer.Flush()
-}
-
-// Close skips the close_notify alert, whose write can block. Frames carry their
-// length, so a truncated stream is detected without it.
-func (c tlsConn) Close() error { return c.NetConn().Close() }
