@@ -40,8 +40,8 @@ func (v *View) NewWrongEpochError(format string, arguments ...any) error {
 
 // Keeper is safe for concurrent use.
 type Keeper struct {
-	node      *node.Node
-	fileBytes uint64
+	node  *node.Node
+	sizes replication.Sizes
 	// LogWrites times the writes of every replica.
 	LogWrites node.DiskTimer
 
@@ -65,7 +65,7 @@ type Keeper struct {
 }
 
 // Open loads the projection store and recovers the logs.
-func Open(n *node.Node, fileBytes uint64) (*Keeper, error) {
+func Open(n *node.Node, sizes replication.Sizes) (*Keeper, error) {
 	var projections []*cluster.Projection
 	for _, encoded := range n.Store.LoadProjections() {
 		projection, err := cluster.DecodeProjection(encoded)
@@ -81,7 +81,7 @@ func Open(n *node.Node, fileBytes uint64) (*Keeper, error) {
 	if err := n.Store.Recover(history.FinalLengths()); err != nil {
 		return nil, fmt.Errorf("recover the logs: %w", err)
 	}
-	k := &Keeper{node: n, fileBytes: fileBytes, catchUpSignal: n.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
+	k := &Keeper{node: n, sizes: sizes, catchUpSignal: n.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	k.view.Store(&View{History: history, Projection: history.Latest()})
 	return k, nil
 }
@@ -220,7 +220,7 @@ func (k *Keeper) publishView(history *cluster.History) *View {
 func (k *Keeper) startReplica(projection *cluster.Projection) *replication.Replica {
 	n := k.node
 	return replication.Start(replication.Config{
-		Projection: projection, Index: projection.FindMember(n.Name), FileBytes: k.fileBytes,
+		Projection: projection, Index: projection.FindMember(n.Name), Sizes: k.sizes,
 		Runtime: n.Runtime, Network: n.Network, Logger: n.Logger,
 		WriteBatches: func(batches []*batch.Batch) error {
 			return k.LogWrites.Measure(n.Runtime, func() error { return n.Store.Write(batches) })

@@ -6,6 +6,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +25,25 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-// groupBytes ends a group of batches that share one sync, so that a busy disk
-// still shows progress.
-const groupBytes = 4 << 20
+const (
+	// groupBytes ends a group of batches that share one sync, so that a busy disk
+	// still shows progress.
+	groupBytes        = 4 << 20
+	defaultFileBytes  = 1 << 30
+	defaultPieceBytes = 256 << 10
+)
 
 // ErrSealed reports that the epoch ended. A write that gets it may still become visible.
 var ErrSealed = errors.New("the epoch is sealed")
+
+// Sizes are the thresholds that tests lower. Zero selects the default.
+type Sizes struct {
+	// FileBytes is the size at which a prefix gets a new file.
+	FileBytes uint64
+	// PieceBytes is the unit in which a batch of more than two such pieces is
+	// forwarded while it arrives. See journal/large-batches.md.
+	PieceBytes int
+}
 
 // Config holds the dependencies of a Replica.
 type Config struct {
@@ -39,8 +53,7 @@ type Config struct {
 	Runtime platform.Runtime
 	Network platform.Network
 	Logger  *slog.Logger
-	// FileBytes is the size at which a prefix gets a new file.
-	FileBytes uint64
+	Sizes
 	// WriteBatches returns once batches are synced and indexed.
 	WriteBatches func(batches []*batch.Batch) error
 	// OnFailure must seal the replica. It is called when the log cannot continue.
@@ -89,6 +102,7 @@ type Replica struct {
 	progress             Progress
 	isWriting            bool
 	upstream, downstream *transport.Conn
+	relayed              partialBatch
 	// upstreamDurable is durable on every predecessor. announcedDurable was sent downstream.
 	upstreamDurable, announcedDurable uint64
 	smallWrites, largeWrites          writeQueue
@@ -97,6 +111,7 @@ type Replica struct {
 
 // Start returns a running replica.
 func Start(config Config) *Replica {
+	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
 	if !r.Projection.IsWritable() {
 		return r
@@ -179,14 +194,8 @@ func (r *Replica) acceptBatch(pending pendingBatch) {
 		r.progress.PendingSince = pending.acceptedAt
 	}
 	r.window, r.received = append(r.window, pending), pending.Range().End
-	r.forwardBatch(pending)
+	r.forwardBytes(pending.storage, len(pending.Bytes))
 	r.writerSignal.Notify()
-}
-
-func (r *Replica) forwardBatch(pending pendingBatch) {
-	if r.downstream != nil {
-		r.downstream.Send(transport.Frame{Type: protocol.TypeBatch, Payload: pending.storage.Retain(), IsImmediate: true})
-	}
 }
 
 // runWriter writes and syncs the received batches, several at a time.

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/replication"
 	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
@@ -38,6 +39,5 @@ type Config struct {
 	Descriptors *semaphore.Weighted
 	// ScrubBytesPerSecond paces background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
-	// FileBytes is the size at which a prefix gets a new file. Zero means 1 GiB.
-	FileBytes uint64
+	Sizes               replication.Sizes
 }

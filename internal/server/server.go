@@ -3,7 +3,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,8 +17,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/tail"
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
-
-const defaultFileBytes = 1 << 30
 
 // Server is one storage process. It has no shutdown: a crash is the only way it ends.
 type Server struct {
@@ -41,7 +38,7 @@ func New(config Config) (*Server, error) {
 		Runtime: config.Runtime, Network: config.Network, Store: config.Store, Logger: config.Logger,
 	}
 	n.Registry = n.Counters.CountRequests(config.Registry)
-	keeper, err := epoch.Open(n, cmp.Or(config.FileBytes, defaultFileBytes))
+	keeper, err := epoch.Open(n, config.Sizes)
 	if err != nil {
 		return nil, err
 	}

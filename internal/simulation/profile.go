@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/replication"
 	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 )
 
@@ -12,7 +13,8 @@ import (
 type profile struct {
 	chainCount, diskCount, clientCount int
 	hasSpare                           bool
-	segmentBytes, fileBytes            uint64
+	segmentBytes                       uint64
+	sizes                              replication.Sizes
 	cacheBytes                         int
 	scrubBytesPerSecond                uint64
 
@@ -46,7 +48,7 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		diskCount:           pick(s, 1, 2),
 		clientCount:         pick(s, 2, 3, 4),
 		segmentBytes:        pick[uint64](s, 16, 64, 256) * kibibyte,
-		fileBytes:           pick[uint64](s, 0, 16*kibibyte),
+		sizes:               replication.Sizes{FileBytes: pick[uint64](s, 0, 16*kibibyte), PieceBytes: pick(s, 0, 3*kibibyte, 32*kibibyte)},
 		cacheBytes:          pick(s, 4*kibibyte, 1024*kibibyte),
 		scrubBytesPerSecond: pick[uint64](s, 0, 256*kibibyte),
 

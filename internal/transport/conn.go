@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,19 +80,32 @@ type Frame struct {
 	Sent func()
 }
 
+// queuedFrame is a frame, or a piece of one.
 type queuedFrame struct {
 	prefix, payload *buffer.Buffer
 	sent            func()
-	writtenBytes    int
+	// The bytes [start, end) of prefix followed by payload remain to be written.
+	start, end int
+}
+
+func newQueuedFrame(frame Frame) queuedFrame {
+	header := Header{frame.Type, len(frame.Prefix), frame.CallID}
+	if frame.Payload != nil {
+		header.BodyBytes += len(frame.Payload.Bytes)
+	}
+	prefix := buffer.Get(headerBytes + len(frame.Prefix))
+	prefix.Bytes = append(header.append(prefix.Bytes[:0]), frame.Prefix...)
+	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, end: headerBytes + header.BodyBytes}
 }
 
 // appendUnwritten appends the parts of f that remain to be written.
 func (f queuedFrame) appendUnwritten(buffers [][]byte) [][]byte {
-	if f.writtenBytes < len(f.prefix.Bytes) {
-		buffers = append(buffers, f.prefix.Bytes[f.writtenBytes:])
+	prefixBytes := len(f.prefix.Bytes)
+	if f.start < prefixBytes {
+		buffers = append(buffers, f.prefix.Bytes[f.start:])
 	}
 	if f.payload != nil {
-		buffers = append(buffers, f.payload.Bytes[max(f.writtenBytes-len(f.prefix.Bytes), 0):])
+		buffers = append(buffers, f.payload.Bytes[max(f.start-prefixBytes, 0):f.end-prefixBytes])
 	}
 	return buffers
 }
@@ -101,6 +115,12 @@ func (f queuedFrame) release() {
 	f.payload.Release()
 	if f.sent != nil {
 		f.sent()
+	}
+}
+
+func releaseFrames(frames []queuedFrame) {
+	for _, frame := range frames {
+		frame.release()
 	}
 }
 
@@ -117,6 +137,9 @@ type Conn struct {
 	queue      []queuedFrame
 	isFlushing bool
 	isClosed   bool
+	// While hasPartialFrame is true, whole frames wait in deferred.
+	hasPartialFrame bool
+	deferred        []queuedFrame
 
 	// The flushing task owns these fields while isFlushing is true.
 	flushQueue    []queuedFrame
@@ -147,42 +170,72 @@ func (c *Conn) ReadFrame() (header Header, body *buffer.Buffer, err error) {
 		return header, nil, err
 	}
 	body = buffer.Get(header.BodyBytes)
-	if _, err := io.ReadFull(c.reader, body.Bytes); err != nil {
+	if err := c.ReadBody(body.Bytes); err != nil {
 		body.Release()
-		return header, nil, fmt.Errorf("read frame body of %d bytes: %w", header.BodyBytes, err)
+		return header, nil, err
 	}
 	return header, body, nil
 }
 
+// ReadBody fills destination with the next bytes of the current frame's body.
+func (c *Conn) ReadBody(destination []byte) error {
+	if _, err := io.ReadFull(c.reader, destination); err != nil {
+		return fmt.Errorf("read %d bytes of a frame body: %w", len(destination), err)
+	}
+	return nil
+}
+
 // Send queues frame. A write failure closes the connection, which the reader observes.
 func (c *Conn) Send(frame Frame) {
-	header := Header{frame.Type, len(frame.Prefix), frame.CallID}
-	if frame.Payload != nil {
-		header.BodyBytes += len(frame.Payload.Bytes)
-	}
-	queued := queuedFrame{prefix: buffer.Get(headerBytes + len(frame.Prefix)), payload: frame.Payload, sent: frame.Sent}
-	queued.prefix.Bytes = append(header.append(queued.prefix.Bytes[:0]), frame.Prefix...)
-
-	needsFlush := false
+	queued := newQueuedFrame(frame)
 	c.mutex.Lock()
-	if frame.IsImmediate && c.nonblocking != nil && !c.isFlushing && header.BodyBytes <= immediateBytes {
-		c.extendWriteDeadline()
-		c.flushBuffers = queued.appendUnwritten(c.flushBuffers[:0])
-		queued.writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
-		clear(c.flushBuffers)
-	}
-	if c.isClosed || queued.writtenBytes == headerBytes+header.BodyBytes && !needsFlush {
+	if c.hasPartialFrame && !c.isClosed {
+		c.deferred = append(c.deferred, queued)
 		c.mutex.Unlock()
-		queued.release()
 		return
 	}
-	c.queue = append(c.queue, queued)
-	wasFlushing := c.isFlushing
-	c.isFlushing = true
+	isQueued := c.enqueue(queued, frame.IsImmediate)
 	c.mutex.Unlock()
-	if !wasFlushing {
+	if !isQueued {
+		queued.release()
+	}
+}
+
+// SendPiece sends the bytes [start, end) of the body of a frame, and retains body for
+// that. The pieces of a frame must be consecutive, and those of two frames must not
+// interleave. Whole frames wait until the last piece is sent.
+func (c *Conn) SendPiece(frameType protocol.Type, body *buffer.Buffer, start, end int) {
+	piece := newQueuedFrame(Frame{Type: frameType, Payload: body.Retain()})
+	if piece.end = headerBytes + end; start > 0 {
+		piece.start = headerBytes + start
+	}
+	frames := []queuedFrame{piece}
+	c.mutex.Lock()
+	if c.hasPartialFrame = end < len(body.Bytes); !c.hasPartialFrame {
+		frames, c.deferred = append(frames, c.deferred...), nil
+	}
+	frames = slices.DeleteFunc(frames, func(frame queuedFrame) bool { return c.enqueue(frame, true) })
+	c.mutex.Unlock()
+	releaseFrames(frames)
+}
+
+// enqueue returns false if frame is already written or dropped. The caller holds mutex.
+func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
+	writtenBytes, needsFlush := 0, false
+	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
+		c.extendWriteDeadline()
+		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
+		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
+		clear(c.flushBuffers)
+	}
+	if frame.start += writtenBytes; c.isClosed || frame.start == frame.end && !needsFlush {
+		return false
+	}
+	if c.queue = append(c.queue, frame); !c.isFlushing {
+		c.isFlushing = true
 		c.runtime.Go(c.flushFrames)
 	}
+	return true
 }
 
 // flushFrames writes all queued frames with one system call, until none is left.
@@ -204,9 +257,7 @@ func (c *Conn) flushFrames() {
 		if c.stream.WriteBuffers(c.flushBuffers) != nil {
 			c.Close()
 		}
-		for _, frame := range c.flushQueue {
-			frame.release()
-		}
+		releaseFrames(c.flushQueue)
 		clear(c.flushQueue)
 		clear(c.flushBuffers)
 	}
@@ -223,9 +274,10 @@ func (c *Conn) extendWriteDeadline() {
 // Close drops the queued frames and interrupts the reader.
 func (c *Conn) Close() {
 	c.mutex.Lock()
-	wasClosed := c.isClosed
-	c.isClosed = true
+	wasClosed, deferred := c.isClosed, c.deferred
+	c.isClosed, c.deferred = true, nil
 	c.mutex.Unlock()
+	releaseFrames(deferred)
 	if !wasClosed {
 		_ = c.stream.Close() // A socket has nothing to report on close.
 	}

@@ -20,7 +20,7 @@ var mutants = []mutant{
 		{"head/head.go", "actual != w.Checksum", "false && actual != w.Checksum"},
 	}},
 	{"R1", "A successor does not verify the payloads", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
-		{"replication/link.go", "batch.Decode(", "batch.DecodeMetadata("},
+		{"replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
 	}},
 
 	{"R2", "A one-member epoch takes writes", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{

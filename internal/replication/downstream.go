@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -104,7 +103,7 @@ func (r *Replica) attachDownstream(conn *transport.Conn, resumeOffset uint64) er
 	replaceConn(&r.downstream, conn)
 	for _, pending := range r.window {
 		if pending.Offset >= resumeOffset {
-			r.forwardBatch(pending)
+			r.forwardBytes(pending.storage, len(pending.Bytes))
 		}
 	}
 	r.announcedDurable = 0
@@ -112,67 +111,24 @@ func (r *Replica) attachDownstream(conn *transport.Conn, resumeOffset uint64) er
 	return nil
 }
 
-// ServeUpstream receives the predecessor's stream until it ends, and closes conn.
-// The caller has checked the stream's epoch.
-func (r *Replica) ServeUpstream(conn *transport.Conn) {
-	defer conn.Close()
-	r.mutex.Lock()
-	if r.IsSealed() || r.IsHead() {
-		r.mutex.Unlock()
+// partialBatch is the start of the arriving batch, which was already sent on conn.
+type partialBatch struct {
+	conn      *transport.Conn
+	sentBytes int
+}
+
+// forwardBytes sends the successor what it lacks of the first end bytes of body, the
+// next batch of its stream. The caller holds mutex.
+func (r *Replica) forwardBytes(body *buffer.Buffer, end int) {
+	start := 0
+	if r.relayed.conn == r.downstream {
+		start = r.relayed.sentBytes
+	}
+	if r.relayed = (partialBatch{}); r.downstream == nil {
 		return
 	}
-	replaceConn(&r.upstream, conn)
-	offset := r.received
-	sendOffset(conn, protocol.TypeReply, offset)
-	sendOffset(conn, protocol.TypeWatermark, r.progress.Watermark)
-	r.mutex.Unlock()
-
-	for {
-		header, body, err := conn.ReadFrame()
-		switch {
-		case err != nil:
-		case header.Type == protocol.TypeBatch:
-			err = r.receiveBatch(conn, body, offset)
-			offset += uint64(header.BodyBytes)
-		case header.Type == protocol.TypeDurable:
-			err = r.receiveDurable(body.Bytes)
-		default:
-			err = fmt.Errorf("frame has unexpected type %d", header.Type)
-		}
-		body.Release()
-		if err != nil {
-			r.Logger.Debug("replication stream ended", "epoch", r.log.Number, "error", err)
-			r.OnDisconnect()
-			return
-		}
+	r.downstream.SendPiece(protocol.TypeBatch, body, start, end)
+	if end < len(body.Bytes) {
+		r.relayed = partialBatch{r.downstream, end}
 	}
-}
-
-func (r *Replica) receiveBatch(conn *transport.Conn, body *buffer.Buffer, offset uint64) error {
-	decoded, err := batch.Decode(body.Bytes, r.log, offset)
-	if err != nil {
-		return err
-	}
-	if len(decoded.Bytes) != len(body.Bytes) {
-		return fmt.Errorf("frame of %d bytes holds a batch of %d", len(body.Bytes), len(decoded.Bytes))
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.upstream != conn { // Seal clears upstream.
-		return errors.New("the stream was replaced or its epoch is sealed")
-	}
-	r.acceptBatch(pendingBatch{Batch: decoded, storage: body.Retain()})
-	return nil
-}
-
-func (r *Replica) receiveDurable(body []byte) error {
-	durable, err := protocol.DecodeOffset(body)
-	if err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.upstreamDurable = max(r.upstreamDurable, durable)
-	r.advanceDurable() // Only the head has writes to complete.
-	return nil
 }
