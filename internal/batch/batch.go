@@ -98,7 +98,7 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 		estimatedBytes += items[index].EstimateBytes()
 		payloadBytes += len(items[index].Payload)
 	}
-	storage = buffer.Get(alignLength(estimatedBytes))
+	storage = buffer.GetContiguous(alignLength(estimatedBytes))
 	data := storage.Bytes[:HeaderBytes]
 	for index := range items {
 		data = items[index].Record.Append(data)

@@ -22,12 +22,14 @@ const (
 var pools [64 << classBits]sync.Pool
 
 // Buffer is a byte slice that returns to its pool when the last reference is
-// released. A buffer that is never released is garbage collected.
+// released. A buffer from Get that is never released is garbage collected.
 type Buffer struct {
 	// Bytes may be resliced by the holder of the only reference.
 	Bytes []byte
 
+	// A buffer has either storage, which returns to a pool, or release.
 	storage        []byte
+	release        func()
 	referenceCount atomic.Int32
 }
 
@@ -62,6 +64,9 @@ func (b *Buffer) Release() {
 		return
 	}
 	switch count := b.referenceCount.Add(-1); {
+	case count == 0 && b.release != nil:
+		b.Bytes = nil
+		b.release()
 	case count == 0:
 		class, _ := classifySize(len(b.storage))
 		b.Bytes = nil
@@ -82,7 +87,11 @@ func allocateAligned(capacity int) []byte {
 	if capacity < Alignment {
 		return make([]byte, capacity)
 	}
-	storage := make([]byte, capacity+Alignment)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(storage))) % Alignment)
-	return storage[start : start+capacity : start+capacity]
+	return alignSlice(make([]byte, capacity+Alignment), Alignment, capacity)
+}
+
+// alignSlice returns the first length bytes of storage whose address alignment divides.
+func alignSlice(storage []byte, alignment uintptr, length int) []byte {
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(storage))) % alignment)
+	return storage[start : start+length : start+length]
 }

@@ -52,7 +52,7 @@ func (r *Replica) receiveFrames(conn *transport.Conn, offset uint64) error {
 		if err != nil {
 			return err
 		}
-		body := buffer.Get(header.BodyBytes)
+		body := buffer.GetContiguous(header.BodyBytes)
 		switch header.Type {
 		case protocol.TypeBatch:
 			err = r.receiveBatch(conn, body, offset)
