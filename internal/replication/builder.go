@@ -62,8 +62,8 @@ func (r *Replica) Submit(write Write) error {
 	queue.writes = append(queue.writes, write)
 	queue.queuedBytes += write.EstimateBytes()
 	queue.submittedCount++
-	r.census.addWriter(&write.Record.Request.Writer)
-	// The first write starts the builder's linger timer.
+	r.writers.addWriter(&write.Record.Request.Writer)
+	// The first write starts the builder's batch timer.
 	if r.isReady(queue, len(queue.writes) == 1) {
 		r.builderSignal.Notify()
 	}
@@ -85,16 +85,16 @@ func (r *Replica) WaitForSubmitted() error {
 }
 
 // isReady reports whether queue should become a batch now.
-func (r *Replica) isReady(queue *writeQueue, hasLingered bool) bool {
+func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	if len(queue.writes) == 0 || r.received-r.progress.Watermark >= windowBytes {
 		return false
 	}
-	return queue.queuedBytes >= targetBatchBytes || len(r.window) < pipelineDepth && (hasLingered || len(queue.writes) >= r.census.countQuorum())
+	return queue.queuedBytes >= targetBatchBytes || len(r.window) < pipelineDepth && (isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold())
 }
 
 // takeWrites removes the writes of one batch from queue, if it is ready.
-func (r *Replica) takeWrites(queue *writeQueue, hasLingered bool) []Write {
-	if !r.isReady(queue, hasLingered) {
+func (r *Replica) takeWrites(queue *writeQueue, isIntervalOver bool) []Write {
+	if !r.isReady(queue, isIntervalOver) {
 		return nil
 	}
 	count := 0
@@ -124,11 +124,11 @@ func (r *Replica) runBuilder() {
 	b := &builder{Replica: r, files: newFileTable(r.Projection, r.FileBytes)}
 	for builtAt := (time.Time{}); !r.IsSealed(); {
 		now := r.Runtime.Now()
-		lingerTimeout := lingerInterval - now.Sub(builtAt).Abs()
+		remainingInterval := batchInterval - now.Sub(builtAt).Abs()
 		r.mutex.Lock()
-		r.census.advance(now)
-		small, large := r.takeWrites(&r.smallWrites, lingerTimeout <= 0), r.takeWrites(&r.largeWrites, true)
-		isIdle, isLingering := len(r.window) == 0, r.isReady(&r.smallWrites, true)
+		r.writers.advance(now)
+		small, large := r.takeWrites(&r.smallWrites, remainingInterval <= 0), r.takeWrites(&r.largeWrites, true)
+		isIdle, isDelaying := len(r.window) == 0, r.isReady(&r.smallWrites, true)
 		r.mutex.Unlock()
 		if len(small) > 0 {
 			builtAt = now
@@ -139,8 +139,8 @@ func (r *Replica) runBuilder() {
 		}
 		switch {
 		case len(small)+len(large) > 0:
-		case isLingering:
-			r.builderSignal.Wait(context.Background(), lingerTimeout)
+		case isDelaying:
+			r.builderSignal.Wait(context.Background(), remainingInterval)
 		case !isIdle || b.loggedWatermark >= b.recordsEnd:
 			r.builderSignal.Wait(context.Background(), platform.NoTimeout)
 		case !r.builderSignal.Wait(context.Background(), watermarkDelay):

@@ -106,7 +106,7 @@ type Replica struct {
 	// upstreamDurable is durable on every predecessor. announcedDurable was sent downstream.
 	upstreamDurable, announcedDurable uint64
 	smallWrites, largeWrites          writeQueue
-	census                            writerCensus
+	writers                           writerCounter
 }
 
 // Start returns a running replica.
