@@ -19,6 +19,7 @@ import (
 // monitor holds what the invariants remember. They catch a broken rule at once,
 // whereas a client notices only if the right faults follow.
 type monitor struct {
+	writes, arrivals frameDecoder
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest
 	seals    map[callKey]sealRequest
@@ -32,6 +33,7 @@ type monitor struct {
 
 func newMonitor() monitor {
 	return monitor{
+		writes: frameDecoder{}, arrivals: frameDecoder{},
 		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
 		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{},
 	}
@@ -56,12 +58,21 @@ type frame struct {
 	body      []byte
 }
 
-// decodeFrames splits one write, which consists of whole frames.
-func decodeFrames(data []byte) iter.Seq[frame] {
+// frameDecoder holds the number of bytes that remain of each connection's current frame.
+type frameDecoder map[*network.Conn]int
+
+// decodeFrames splits one write. Only a batch may span writes, and its body is then cut short.
+func (d frameDecoder) decodeFrames(conn *network.Conn, data []byte) iter.Seq[frame] {
 	const headerBytes = 16
+	if remainingBytes := d[conn]; remainingBytes > 0 {
+		d[conn], data = max(remainingBytes-len(data), 0), data[min(remainingBytes, len(data)):]
+	}
 	return func(yield func(frame) bool) {
 		for len(data) > 0 {
-			end := headerBytes + binary.LittleEndian.Uint32(data[4:])
+			end := headerBytes + int(binary.LittleEndian.Uint32(data[4:]))
+			if end > len(data) && protocol.Type(data[3]) == protocol.TypeBatch {
+				d[conn], end = end-len(data), len(data)
+			}
 			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end]}) {
 				return
 			}
@@ -84,7 +95,7 @@ func (s *simulation) findOwner(conn *network.Conn) *machine {
 }
 
 func (s *simulation) observeArrival(conn *network.Conn, data []byte) {
-	for f := range decodeFrames(data) {
+	for f := range s.monitor.arrivals.decodeFrames(conn, data) {
 		var request dataRequest
 		switch f.frameType {
 		case protocol.TypeWrite:
@@ -118,7 +129,7 @@ func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
 	if sender == nil {
 		return
 	}
-	for f := range decodeFrames(data) {
+	for f := range s.monitor.writes.decodeFrames(conn, data) {
 		if e, exists := frameEvents[f.frameType]; exists {
 			s.notifyEvent(e, sender)
 		}
