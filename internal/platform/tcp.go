@@ -42,19 +42,3 @@ func (l tcpListener) Accept() (Conn, error) {
 	}
 	return l.wrapConn(newTCPConn(conn)), nil
 }
-
-type tcpConn struct {
-	net.Conn
-	writeAvailable func(buffers [][]byte) (count int)
-}
-
-func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{conn, newNonblockingWrite(conn)} }
-
-func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
-	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)
-	return err
-}
-
-func (c *tcpConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
-	return c.writeAvailable(buffers), false
-}

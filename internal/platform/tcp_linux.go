@@ -1,26 +1,128 @@
 package platform
 
 import (
+	"io"
 	"net"
+	"os"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// newNonblockingWrite returns a function that writes the prefix of buffers that conn
-// accepts at once. It ignores errors, which the next blocking write reports.
-func newNonblockingWrite(conn net.Conn) func(buffers [][]byte) (count int) {
+const (
+	// One system call moves at most maxTransferBytes from maxTransferBuffers
+	// buffers, because the runtime cannot preempt it.
+	maxTransferBytes   = 512 << 10
+	maxTransferBuffers = 1024
+)
+
+// tcpConn waits in the runtime's poller like a net.Conn, but makes its
+// nonblocking calls with RawSyscall. With Syscall, each call wakes the runtime's
+// monitor thread, which hands the processor to another thread if the call takes
+// more than 20 µs. See journal/system-calls.md.
+type tcpConn struct {
+	net.Conn
+	raw syscall.RawConn
+
+	// The callbacks are allocated once, and exchange their values through the fields.
+	readCallback, writeCallback, tryWriteCallback func(descriptor uintptr) bool
+	readBuffer                                    []byte
+	writeBuffers                                  [][]byte
+	vectors                                       []unix.Iovec
+	readCount, writeCount                         int
+	readErrno, writeErrno                         syscall.Errno
+}
+
+func newTCPConn(conn net.Conn) *tcpConn {
 	raw, _ := conn.(*net.TCPConn).SyscallConn() // Fails only for a nil connection.
-	// The callback is allocated once, and exchanges its values through these variables.
-	var pending [][]byte
-	var writtenBytes int
-	callback := func(descriptor uintptr) (isDone bool) {
-		writtenBytes, _ = unix.Writev(int(descriptor), pending)
+	c := &tcpConn{Conn: conn, raw: raw}
+	c.readCallback, c.writeCallback = c.readOnce, c.writeUntilBlocked
+	c.tryWriteCallback = func(descriptor uintptr) bool {
+		c.writeUntilBlocked(descriptor)
 		return true
 	}
-	return func(buffers [][]byte) int {
-		pending, writtenBytes = buffers, 0
-		_ = raw.Write(callback)
-		pending = nil
-		return max(writtenBytes, 0)
+	return c
+}
+
+func (c *tcpConn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
 	}
+	c.readBuffer = buffer[:min(len(buffer), maxTransferBytes)]
+	err := c.raw.Read(c.readCallback)
+	switch c.readBuffer = nil; {
+	case err != nil:
+		return 0, err
+	case c.readErrno != 0:
+		return 0, os.NewSyscallError("recvfrom", c.readErrno)
+	case c.readCount == 0:
+		return 0, io.EOF
+	}
+	return c.readCount, nil
+}
+
+func (c *tcpConn) readOnce(descriptor uintptr) (isDone bool) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
+	c.readCount, c.readErrno = int(count), errno
+	return errno != unix.EAGAIN
+}
+
+func (c *tcpConn) WriteBuffers(buffers [][]byte) error { return c.write(buffers, c.writeCallback) }
+
+// Write is for crypto/tls.
+func (c *tcpConn) Write(data []byte) (int, error) {
+	err := c.WriteBuffers([][]byte{data})
+	return c.writeCount, err
+}
+
+func (c *tcpConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
+	_ = c.write(buffers, c.tryWriteCallback) // The next WriteBuffers fails too.
+	return c.writeCount, false
+}
+
+func (c *tcpConn) write(buffers [][]byte, callback func(descriptor uintptr) bool) error {
+	c.writeBuffers, c.writeCount, c.writeErrno = buffers, 0, 0
+	err := c.raw.Write(callback)
+	if c.writeBuffers = nil; err == nil && c.writeErrno != 0 {
+		return os.NewSyscallError("sendmsg", c.writeErrno)
+	}
+	return err
+}
+
+func (c *tcpConn) writeUntilBlocked(descriptor uintptr) (isDone bool) {
+	for c.fillVectors() {
+		message := unix.Msghdr{Iov: &c.vectors[0]}
+		message.SetIovlen(len(c.vectors))
+		result, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		clear(c.vectors)
+		if c.writeErrno = errno; errno != 0 {
+			return errno != unix.EAGAIN
+		}
+		count := int(result)
+		for c.writeCount += count; len(c.writeBuffers) > 0 && count >= len(c.writeBuffers[0]); {
+			count, c.writeBuffers = count-len(c.writeBuffers[0]), c.writeBuffers[1:]
+		}
+		if count > 0 {
+			c.writeBuffers[0] = c.writeBuffers[0][count:]
+		}
+	}
+	return true
+}
+
+// fillVectors describes the next transfer, and returns false if nothing is left.
+func (c *tcpConn) fillVectors() bool {
+	c.vectors = c.vectors[:0]
+	remainingBytes := maxTransferBytes
+	for _, buffer := range c.writeBuffers {
+		if remainingBytes == 0 || len(c.vectors) == maxTransferBuffers {
+			break
+		}
+		if length := min(len(buffer), remainingBytes); length > 0 {
+			vector := unix.Iovec{Base: &buffer[0]}
+			vector.SetLen(length)
+			c.vectors, remainingBytes = append(c.vectors, vector), remainingBytes-length
+		}
+	}
+	return len(c.vectors) > 0
 }

@@ -4,7 +4,15 @@ package platform
 
 import "net"
 
-// newNonblockingWrite leaves every write to WriteBuffers. Only clients run on these systems.
-func newNonblockingWrite(net.Conn) func(buffers [][]byte) (count int) {
-	return func([][]byte) int { return 0 }
+// tcpConn uses only portable calls, because only clients run on these systems.
+type tcpConn struct{ net.Conn }
+
+func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{conn} }
+
+func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
+	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)
+	return err
 }
+
+// TryWrite leaves every byte to WriteBuffers.
+func (c *tcpConn) TryWrite([][]byte) (count int, needsFlush bool) { return 0, false }

@@ -155,7 +155,8 @@ func (c *recordConn) tryFlush() bool {
 		return true
 	}
 	c.vector[0] = c.pending.Bytes()
-	c.pending.Next(c.writeAvailable(c.vector[:]))
+	count, _ := c.TryWrite(c.vector[:])
+	c.pending.Next(count)
 	if c.vector[0] = nil; c.pending.Len() > 0 {
 		return false
 	}
