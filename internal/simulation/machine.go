@@ -55,6 +55,7 @@ type machine struct {
 	lostDuplicates map[batchKey]bool
 	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
 	// directory then failed to sync. Their server may never have held them, even if another sync made them durable.
+	// A segment leaves both once it is opened for reading, which precedes every other deletion.
 	newestSegments map[string]string
 	failedSegments map[string]bool
 	// backup is an earlier state of the disks, or nil.
@@ -188,6 +189,11 @@ func (s *simulation) interceptOperation(m *machine, operation memory.Operation, 
 	switch {
 	case operation == memory.OperationCreate && classifyFile(path) == "segment":
 		m.newestSegments[filepath.Dir(path)] = path
+	case operation == memory.OperationOpen && classifyFile(path) == "segment":
+		delete(m.failedSegments, path)
+		if m.newestSegments[filepath.Dir(path)] == path {
+			delete(m.newestSegments, filepath.Dir(path))
+		}
 	case operation == memory.OperationSyncDirectory && err != nil:
 		m.failedSegments[m.newestSegments[path]] = true
 	case operation == memory.OperationRemove && err == nil && classifyFile(path) == "segment" && !m.failedSegments[path]:
