@@ -192,6 +192,7 @@ func (s *simulation) restoreBackup(m *machine) {
 		for _, directory := range directories {
 			m.disks.Restore(directory, backup.Snapshot(directory))
 		}
+		m.needsFormat = m.needsFormat || m.hasUnformattedDisk()
 	}
 }
 

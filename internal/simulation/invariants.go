@@ -137,6 +137,10 @@ func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
 			log := s.monitor.streamLogs[conn]
 			watermark, _ := protocol.DecodeOffset(f.body) // Servers send only valid frames.
 			s.monitor.watermarks[log] = max(s.monitor.watermarks[log], watermark)
+			sender.replicatedLogs[log] = true
+		}
+		if f.frameType == protocol.TypeReplicate {
+			sender.replicatedLogs[protocol.ReadEpoch(codec.NewDecoder(f.body))] = true
 		}
 		key := callKey{conn, f.callID}
 		if request, exists := s.monitor.seals[key]; exists {

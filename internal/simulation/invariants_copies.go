@@ -31,9 +31,16 @@ func (s *simulation) observeSealRequest(receiver *machine, body []byte) sealRequ
 	_ = json.Unmarshal(body, &decoded) // Servers send only valid requests.
 	request := sealRequest{logs: decoded.Logs}
 	for _, log := range request.logs {
-		request.committed = append(request.committed, slices.DeleteFunc(scanLog(receiver, log), func(b storedBatch) bool { return !s.isCommitted(b) }))
+		request.committed = append(request.committed, slices.DeleteFunc(scanLog(receiver, log), func(b storedBatch) bool {
+			return !s.isCommitted(b) || s.isUnfinishedCopy(receiver, b)
+		}))
 	}
 	return request
+}
+
+// isUnfinishedCopy reports whether the process of m wrote b for a repair, and that write has not succeeded.
+func (s *simulation) isUnfinishedCopy(m *machine, b storedBatch) bool {
+	return !m.replicatedLogs[b.log] && !slices.Contains(m.initialBatches, b) && m.server != nil && !m.store.State(b.log).Indexed.Contains(b.logRange)
 }
 
 // checkSealReport verifies that a report which can make a seal final omits no

@@ -41,6 +41,8 @@ type machine struct {
 	// store belongs to server, and initialBatches were on the disks when process started.
 	store          *storage.Store
 	initialBatches []storedBatch
+	// replicatedLogs are those for which process has opened or accepted a replication stream.
+	replicatedLogs map[cluster.EpochID]bool
 	// isClaimed is true while a fault controls the process and the directories.
 	isClaimed bool
 	// isDestroyed machines never start again.
@@ -115,7 +117,7 @@ func (s *simulation) startServer(m *machine) {
 	}
 	s.tracef("%s starts", m.name)
 	process := s.NewProcess(m.name)
-	m.process, m.initialBatches = process, scanBatches(m.disks)
+	m.process, m.initialBatches, m.replicatedLogs = process, scanBatches(m.disks), map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
@@ -159,6 +161,10 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 		return err
 	}
 	return m.server.Run()
+}
+
+func (m *machine) hasUnformattedDisk() bool {
+	return slices.ContainsFunc(m.directories, func(directory string) bool { return m.disks.Content(directory+"/identity") == nil })
 }
 
 func hasMissingDisk(disks []protocol.DiskStatus) bool {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -95,10 +94,7 @@ func isHalted(m *machine) bool {
 // its server was started to format it: start that server with --format-empty again.
 func (s *simulation) formatEmptyDisks() {
 	for _, m := range s.machines {
-		isEmpty := func(directory string) bool {
-			return !slices.ContainsFunc(m.disks.ListFiles(directory), func(path string) bool { return filepath.Base(path) == "identity" })
-		}
-		if m.server != nil && m.needsFormat && slices.ContainsFunc(m.directories, isEmpty) {
+		if m.server != nil && m.needsFormat && m.hasUnformattedDisk() {
 			s.counters["recovery: restart to format a disk"]++
 			s.killServer(m)
 			s.startServer(m)
