@@ -58,15 +58,6 @@ type Load struct {
 	stopTime, endTime time.Time
 }
 
-// Run runs a whole load and verifies it.
-func Run(ctx context.Context, config Config) (Result, error) {
-	load, err := Start(ctx, config)
-	if err != nil {
-		return Result{}, err
-	}
-	return load.Finish(ctx)
-}
-
 // Start connects every client, writes the data set of a read-only load, and
 // begins the timed interval. The end of ctx aborts the load.
 func Start(ctx context.Context, config Config) (*Load, error) {

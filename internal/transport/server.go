@@ -50,7 +50,7 @@ type Session interface {
 	// Screen may refuse a request before its body is read. An urgent request with
 	// a small body never waits for memory.
 	Screen(header Header) (isUrgent bool, err error)
-	// Handle must eventually reply to request exactly once, or detach it.
+	// Handle must detach request or reply to it exactly once, possibly after it returns.
 	Handle(request *Request)
 }
 

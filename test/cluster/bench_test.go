@@ -101,9 +101,13 @@ func TestBenchFailsWhenAppendsFail(t *testing.T) {
 			f.kill(f.members...)
 			return nil
 		}
-		result, err := bench.Run(f.ctx, config)
+		load, err := bench.Start(f.ctx, config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		result, err := load.Finish(f.ctx)
 		if err != nil || result.Errors == 0 || result.Err() == nil {
-			t.Errorf("Run = %+v, %v; expected a result with errors", result, err)
+			t.Errorf("Finish = %+v, %v; expected a result with errors", result, err)
 		}
 	})
 }
