@@ -15,7 +15,7 @@ for the hole, which is valid padding, and the size was not durable (simulation s
 | Verification syncs a closed segment that is longer than its extent | Chosen. It has no state, so it also holds after a restart, and costs one `fstat` per step otherwise |
 
 Wrong guess: only the last batch can be affected, since later ones read as zeros and force a rewrite. Until that rewrite the earlier batch counts
-as verified. The combined fault test found this in 3 of 30,000 seeds.
+as verified. The combined fault test found this.
 
 The fix's extra `fstat` changes the simulation's schedule, so seed 607457 passed without reaching the fault. It was run again with that call exempt from
 simulated latency: the same truncation and failed sync occurred, and it passed.

@@ -46,8 +46,8 @@ const (
 	archiveEpochs = 1000
 	filesPerEpoch = 1000
 	tailIndex     = cluster.ReplicaCount - 1
-	// Each crash leaves openBlobs in a segment without an index, and the server then misses missedBlobs.
-	openBlobs, missedBlobs = 100_000, 20_000
+	// Each crash leaves openBlobs in a segment without an index.
+	openBlobs = 100_000
 )
 
 var tinyBlob = []byte("0123456789abcdef")
@@ -148,11 +148,11 @@ func appendTinyBlobs(t *testing.T, store *client.Client, blobCount int) {
 	})
 }
 
-// countFileReads returns the pread64 calls of process pid during action. They bound its
-// reads of file data from the disk, because they include hits in the page cache.
+// countFileReads returns the successful pread64 and preadv2 calls of process pid during
+// action. They bound its reads of file data from the disk, because they include hits in the page cache.
 func countFileReads(t *testing.T, pid int, action func()) int {
 	path := filepath.Join(t.TempDir(), "trace")
-	tracer := exec.Command("strace", "-f", "-e", "trace=pread64", "-o", path, "-p", fmt.Sprint(pid))
+	tracer := exec.Command("strace", "-f", "-e", "trace=pread64,preadv2", "-e", "status=successful", "-o", path, "-p", fmt.Sprint(pid))
 	diagnostics, err := tracer.StderrPipe()
 	testutil.RequireNoError(t, errors.Join(err, tracer.Start()))
 	_, err = diagnostics.Read(make([]byte, 1)) // strace reports that it has attached.
@@ -162,7 +162,7 @@ func countFileReads(t *testing.T, pid int, action func()) int {
 	_ = tracer.Wait() // It ends with the signal.
 	trace, err := os.ReadFile(path)
 	testutil.RequireNoError(t, err)
-	return bytes.Count(trace, []byte("pread64("))
+	return bytes.Count(trace, []byte("pread64(")) + bytes.Count(trace, []byte("preadv2("))
 }
 
 // waitForCompaction returns once the catalog's tables stop changing, so that a trace has only lookups.
@@ -203,14 +203,24 @@ func TestCapacity(t *testing.T) {
 		t.Logf("generated in %v", time.Since(start).Round(time.Second))
 	}
 	// The whole cluster restarts each time, because probation doubles with every crash.
-	for range 3 {
+	for _, missedBlobs := range []int{20_000, 20_000, 20_000, 500_000, 500_000, 500_000} {
 		processes := clustertest.Start(t, config)
-		measureRestart(t, processes)
+		measureRestart(t, processes, missedBlobs)
 		processes.Stop()
 	}
 }
 
-func measureRestart(t *testing.T, processes *localcluster.Cluster) {
+func readServerStatus(t *testing.T, store *client.Client, name string) client.ServerStatus {
+	status, err := store.Status(t.Context())
+	testutil.RequireNoError(t, err)
+	position := slices.IndexFunc(status.Servers, func(server client.ServerStatus) bool { return server.Name == name })
+	if position < 0 {
+		t.Fatalf("%s did not answer", name)
+	}
+	return status.Servers[position]
+}
+
+func measureRestart(t *testing.T, processes *localcluster.Cluster, missedBlobs int) {
 	store := newClient(t, processes)
 	defer store.Close()
 	history, err := store.Epochs(t.Context(), 0)
@@ -223,6 +233,7 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 	}
 	server := processes.Nodes()[tailIndex]
 	appendTinyBlobs(t, store, openBlobs)
+	storedBytes := readServerStatus(t, store, server.Name).StoredBytes
 	testutil.RequireNoError(t, processes.Kill(server.Name))
 	appendTinyBlobs(t, store, missedBlobs)
 	evictFiles(t, server.DataDirectories[0])
@@ -242,7 +253,9 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), testutil.WaitTimeout)
 	defer cancel()
 	testutil.RequireNoError(t, processes.WaitUntilHealthy(ctx))
-	report := fmt.Sprintf("answer=%v rejoin=%v", answerTime.Round(time.Millisecond), time.Since(start).Round(10*time.Millisecond))
+	rejoinTime, status := time.Since(start), readServerStatus(t, store, server.Name)
+	report := fmt.Sprintf("missed_blobs=%d missed_bytes=%d fetched_bytes=%d stored_bytes=%d answer=%v rejoin=%v", missedBlobs, status.StoredBytes-storedBytes,
+		status.Counters.RepairedBytes, status.StoredBytes, answerTime.Round(time.Millisecond), rejoinTime.Round(10*time.Millisecond))
 
 	history, err = store.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)

@@ -87,7 +87,7 @@ var mutants = []mutant{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { err = writer.file.Sync() }; if err != nil || !isNew {"},
 	}},
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
-		{"storage/write.go", "writer.isWriting = false\n\t\t\ts.closeWriter(writer)", "writer.isWriting = false"},
+		{"storage/write.go", "e.isWholeFile = false, false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false, false"},
 	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
 		{"replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
