@@ -24,7 +24,9 @@ func TestChainReopensDisksThatAreMountedLate(t *testing.T) {
 		testutil.RequireNoError(t, f.Kill(server.Name))
 		// The disk with the last segment has the end of the log.
 		segments := listFiles(t, server.DataDirectories[0], "../disk-*/logs/*/*.log")
-		last := slices.MaxFunc(segments, func(a, b string) int { return strings.Compare(a[strings.Index(a, "/logs/"):], b[strings.Index(b, "/logs/"):]) })
+		last := slices.MaxFunc(segments, func(a, b string) int {
+			return strings.Compare(a[strings.Index(a, "/logs/"):], b[strings.Index(b, "/logs/"):])
+		})
 		directories = append(directories, last[:strings.Index(last, "/logs/")])
 	}
 	for number, directory := range directories {

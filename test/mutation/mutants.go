@@ -302,6 +302,9 @@ var mutants = []mutant{
 	{"R12", "A disk that is read during the report counts", nameScript("TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount"), []edit{
 		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
+	{"R12", "A catalog rebuild within the report is ignored", nameScript("TestR12ReportThatOverlapsACatalogRebuildDoesNotCount"), []edit{
+		{"manager/report.go", " && health.RemovedExtentCount == initialHealth.RemovedExtentCount", " && true"},
+	}},
 	{"R12", "A seal forgets batches beyond a gap", nameScript("TestR12MembersWithDifferentBatchesThatNeverReportTogether"), []edit{
 		{"seal/seal.go", "if !isHeard || isBeyondGap {", "if !isHeard {"},
 	}},

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -66,6 +67,41 @@ func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
 			}
 			s.c.injectDiskError = nil
 			s.waitUntil("every disk was read", func() bool { return len(s.c.getStatus().Alarms) == 0 })
+			return nil
+		}
+		expectEqual(s, "has_all_disks of the first report", s.sealServer(s.c).HasAllDisks, false)
+		expectEqual(s, "has_all_disks of the second report", s.sealServer(s.c).HasAllDisks, true)
+	})
+}
+
+func TestR12ReportThatOverlapsACatalogRebuildDoesNotCount(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("first epoch")
+		s.reorderMembers(s.a, s.b, s.c)
+		s.sendWrite(s.newAppend("above the watermark")).expectReceipt()
+		s.killAll()
+		s.suspendEpochChanges()
+		s.c.start()
+		s.sleep(settleDuration)
+		for _, path := range s.c.disks.ListFiles(dataDirectory) {
+			if strings.HasSuffix(path, ".idx") {
+				s.c.disks.Delete(path)
+			}
+		}
+
+		// The report repairs an index, which fails the catalog. The rebuild drops and rescans
+		// the first epoch's extent, and ends while the report reads the last batch.
+		segmentPath, _ := s.c.findPayload("above the watermark")
+		hasCatalogFailed := false
+		s.c.injectDiskError = func(operation memory.Operation, path string) error {
+			if !hasCatalogFailed && operation == memory.OperationSync && strings.Contains(path, "/catalog-") {
+				hasCatalogFailed = true
+				return syscall.EIO
+			}
+			if hasCatalogFailed && operation == memory.OperationRead && path == segmentPath {
+				s.c.injectDiskError = nil
+				s.sleep(100 * time.Millisecond)
+			}
 			return nil
 		}
 		expectEqual(s, "has_all_disks of the first report", s.sealServer(s.c).HasAllDisks, false)
