@@ -66,15 +66,6 @@ func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, l
 	if err != nil {
 		return err
 	}
-	if whole.length <= minPieceBytes {
-		// A stream would only add two task switches.
-		piece, err := c.readPiece(ctx, whole)
-		if err != nil {
-			return err
-		}
-		defer piece.Release()
-		return writeAll(w, piece.Bytes)
-	}
 	stream := c.newReadStream(ctx, whole.length, options, func(data []byte) error { return writeAll(w, data) })
 	defer stream.close()
 	if whole.length > stream.pieceBytes {
