@@ -1,6 +1,7 @@
 package filesystem
 
 import (
+	"slices"
 	"sync"
 	"syscall"
 
@@ -9,8 +10,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// prefetchThreadLimit threads keep a device's queue full. More only contend for it.
-const prefetchThreadLimit = 2
+const (
+	// prefetchThreadLimit threads keep a device's queue full. More only contend for it.
+	prefetchThreadLimit = 2
+	// A probe of every range would slow cached reads by a tenth.
+	probeInterval = 8
+)
 
 // prefetchSlots maps a device number to a channel that has one element per thread
 // that submits reads to it. A hung device therefore blocks only its own readers.
@@ -19,10 +24,7 @@ var prefetchSlots sync.Map
 // Prefetch implements Prefetcher.
 func (f bufferedFile) Prefetch(ranges []rangeset.Range) {
 	// A caller whose ranges are cached does not wait behind the others.
-	for len(ranges) > 0 && !f.needsDeviceRead(int64(ranges[0].End-1)) {
-		ranges = ranges[1:]
-	}
-	if len(ranges) == 0 {
+	if f.isProbablyCached(ranges) {
 		return
 	}
 	slots, err := f.findPrefetchSlots()
@@ -38,11 +40,16 @@ func (f bufferedFile) Prefetch(ranges []rangeset.Range) {
 	}
 }
 
-// needsDeviceRead reports whether the byte at offset is known to be uncached.
-func (f bufferedFile) needsDeviceRead(offset int64) bool {
+// isProbablyCached probes the last byte of one in probeInterval ranges. It also returns true
+// if the filesystem cannot tell, like tmpfs.
+func (f bufferedFile) isProbablyCached(ranges []rangeset.Range) bool {
 	var probe [1]byte
-	count, err := f.readOrPrefetch(probe[:], offset)
-	return err == nil && count < len(probe)
+	for group := range slices.Chunk(ranges, probeInterval) {
+		if count, err := f.readOrPrefetch(probe[:], int64(group[len(group)-1].End-1)); err == nil && count < len(probe) {
+			return false
+		}
+	}
+	return true
 }
 
 func (f bufferedFile) findPrefetchSlots() (chan struct{}, error) {
