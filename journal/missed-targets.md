@@ -20,6 +20,36 @@ disk gave 94,900/s at a p99 of 19.6 ms. Mixed did not rise with 2,048 clients (5
 
 Syncing at most 1 MiB at a time lowered mixed from 42,100 to 37,700/s.
 
+### Where a 4 KiB append waits
+
+Timestamps on every batch (tag `experiment/append-timelines`), at 80,000/s and a latency of 6.2 ms:
+
+| Stage | ms |
+| --- | --- |
+| The client, its sockets and the head's reader | 0.9 |
+| Waiting for a batch to fill, and building it | 0.5 |
+| Two hops | 0.95 |
+| Waiting for the tail's previous write | 0.8 |
+| The tail's write, sync and index | 1.7 |
+| Waiting for the slowest member's durable offset | 0.5 |
+| The watermark's two hops back | 0.3 |
+| Sending the receipts | 0.5 |
+
+No stage is over 30%, and each hand-over between threads costs 50 to 100 µs in this VM. Further attempts, as medians and ranges of 3
+alternating runs, in thousands/s (that tag, `experiment/append-changes` and `experiment/urgent-offsets`):
+
+| Attempt | 4 KiB on disk | Mixed on tmpfs |
+| --- | --- | --- |
+| Reno on the chain's links. The guess was that the default, BBR, paces the bursts | 86.4 (80.8–93.1) against 86.3 (75.2–91.9) | 74.3 (60.6–74.8) against 70.5 (64.0–71.4) |
+| The default, for the next five rows | 81.5 (75.1–87.4) | 69.4 (67.3–74.2) |
+| Durable offsets pass the queued batches, behind which they wait about 0.7 ms on tmpfs | 84.5 (78.5–89.9) | 69.4 (67.2–70.6) |
+| 12 processors (on tmpfs, with the previous row's change) | 79.7 (78.0–92.6) | 67.0 (66.2–69.0) |
+| Both, and 12 receipts per task | 75.7 (72.4–93.2) | |
+| Batches of 160 KiB | 80.9 (78.4–92.3) | |
+| `fallocate` ahead of the writes | 83.5 (82.5–94.8) | |
+
+All are within the noise, and none was kept. Not built: a separate connection for offsets, and `vmsplice` for the links, which TLS could not use.
+
 ## CPU per append
 
 Profile at 4 KiB, taken on a shared machine. The head has two thirds of the samples: receipts 31%, reading requests 14%, the
@@ -44,12 +74,10 @@ which is what both chainstore and the reference get at best. Polling the links f
 probably because the polling goroutine keeps the processor on which it has just made the writer runnable. Two processors changed
 nothing. Halving it needs fewer hops than a chain has.
 
-## Small appends behind large blobs
-
-An 8 MiB batch takes 30 ms: two transfers, and 24 MiB of writes to one device, which alone take 16 ms. At one per second, 3% of the
-small appends are behind one, so it sets their p99. Without such blobs the p99 is 12 ms. With two per second, against 31 ms: forwarding in
-pieces 26, syncs of at most 1 MiB 30, no wait for fuller batches 33, three connections 33. The fix is to split a blob over several batches
-with small ones between them, which changes the log's format and the atomicity of a batch.
+Of 1.15 ms, the three concurrent writes and syncs take 0.55, the hops down 0.2, the offsets 0.2, and the client's round trip 0.2. A bare loop takes
+530 µs for such a write, 430 after `fallocate` and 281 on blocks that were written before. In the product `fallocate` gave 1.06 against 1.12 ms,
+within the noise. Writing zeros ahead would give about 0.9 ms at best. It was not built: it doubles the bytes written, and recovery relies on
+a segment's size.
 
 ## 20 chains
 

@@ -24,11 +24,9 @@ Guess: the runtime's monitor takes the processor away from a thread whose `sendm
 and that hand-over is most of the scheduler's share. In single runs on different VMs one client on
 tmpfs went from 0.73 to 0.59 ms, and 512 connections showed no gain.
 
-## Huge pages for batch buffers: no gain
-
-Guess: direct I/O from 4 KiB pages makes long scatter lists. With `MADV_HUGEPAGE` against without:
-62,000 against 60,000/s (4 KiB), 40,000 against 47,000/s (mixed), 961 against 917 MB/s (1 MiB). The
-device takes 254 segments per request, so the guess was wrong. The code is in the tag `experiment/huge-pages`.
+A later comparison found no gain under load either, so the calls were replaced with the standard library's. That made one client's p50
+1.2 ms instead of 1.0, at 1,712 instead of 1,434 µs of CPU (medians of 3 alternating runs), with 82,700 against 83,200/s at 512
+connections. The raw calls are back on Linux; other systems use the portable ones, so the client builds there.
 
 ## Busy polling: rejected
 

@@ -13,3 +13,18 @@ tests. CPU is the three servers' total per append.
 In series 1 the other load changed more than TLS did, and twice TLS looks faster. Series 2 had steady load and is the
 one that docs/security.md first had. It is consistent with itself: the client's extra 5.7 ms per 8 MiB for one encryption and the
 servers' extra 28 ms for three decryptions and two encryptions are both 1.5 GB/s. docs/performance.md has later figures from an idle machine.
+
+## One system call for many records
+
+`crypto/tls` writes each 16 KiB record with its own blocking call. So a batch took 17 calls, and since a write could block, each receipt
+needed its own goroutine. The connection now encrypts into memory and flushes 128 KiB at a time, or tries the write without blocking.
+Medians of 3 alternating runs, one chain on tmpfs, on an idle VM (tag `experiment/append-changes`):
+
+| | Before | After |
+| --- | --- | --- |
+| 4 KiB, 256 connections, thousands/s | 57.2 (54.1–58.3) | 65.3 (62.6–66.5) |
+| Its CPU per append | 99 µs | 89 µs |
+| 8 MiB, 8 connections, p50 | 93.4 ms | 84.9 ms |
+| Its CPU per append | 68 ms | 60 ms |
+
+Reads still take a call per record or two. A larger read buffer for each connection would not fit the memory bound at 20,000 connections.

@@ -24,14 +24,11 @@ ranges of 3 alternating runs of 1 to 2 s, for one chain on disk, on an idle 32-c
 - **The event loop** saves 12% of the CPU and loses 8% of the throughput, and a handler that waits would stop every connection.
   With 20 chains it gave 214,000 against 251,000/s (one run each).
 - **`RawSyscall`** gains nothing under load. One client has a p50 of 1.14 ms (1.12–1.20) with it and 1.17 (1.17–1.27) without,
-  at 9% less CPU. It was kept on an earlier single pair, 1.20 against 1.45 ms, which overstated the gain. Removing it would be reasonable.
+  at 9% less CPU. It was kept on an earlier single pair, 1.20 against 1.45 ms, which overstated the gain. It was later removed and put back: [system-calls.md](system-calls.md).
 
 ## A large blob, whole or in pieces
 
-With `PIECE=256` the middle member forwards 256 KiB at a time while the batch arrives. A lone 8 MiB append takes 25.5 ms
-(24.8–25.9) instead of 30.8 (30.5–32.5). In single runs, the open loop's small p99 was 26 against 31 ms, and mixed throughput was
-equal. **Pieces win, but are not in the product**: they forward bytes before verifying them, and resuming a broken stream in
-mid-batch was not built. They would not reach the 20 ms target alone.
+Pieces win: see [large-batches.md](large-batches.md).
 
 ## Stall timeout against duplicate copies
 
