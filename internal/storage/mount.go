@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 )
 
 // reopenInterval is the time between attempts to open the directory of a missing disk.
@@ -75,6 +77,14 @@ func (s *Store) watchDirectory(path string) {
 func (s *Store) reopenDirectory(path string) error {
 	opened := s.newDisk(knownDisk{Path: path})
 	found, err := s.openDisk(opened, false)
+	if errors.Is(err, filesystem.ErrLocked) {
+		// This process keeps the lock of a lost disk.
+		s.withMutex(func() {
+			if position := slices.IndexFunc(s.disks, func(d *disk) bool { return d.Path == path && d.IsLost && d.isPresent() }); position >= 0 {
+				err = fmt.Errorf("it has disk %s, which was declared lost: mount that disk's replacement", s.disks[position].ID)
+			}
+		})
+	}
 	if found == nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"io/fs"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
@@ -243,5 +244,29 @@ func TestRestoreKeepsTheSegmentOfADiskThatWasBrieflyUnmounted(t *testing.T) {
 		m.setFault(failMatching(`\.log$`, syscall.ENOENT, 1, memory.OperationOpen))
 		m.check(m.Restore(log.id, log.batches[0].Range(), log.newPeer(func(b *batch.Batch) bool { return b.Offset > 0 })))
 		m.checkComplete(expected)
+	})
+}
+
+func TestLostDiskInPlaceOfItsReplacementIsNamed(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		m.kill()
+		mountLostDisk := m.unmount(secondDirectory)
+		m.config.FormatEmpty = true
+		m.restart()
+		m.kill()
+		mountReplacement := m.unmount(secondDirectory)
+		mountLostDisk()
+		var output strings.Builder
+		m.config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+		m.start()
+		waitForBackgroundTasks()
+		m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
+		mountReplacement()
+		waitForBackgroundTasks()
+		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+		if m.kill(); !strings.Contains(output.String(), "which was declared lost") {
+			m.t.Errorf("log = %q, expected it to name the lost disk", output.String())
+		}
 	})
 }
