@@ -65,6 +65,8 @@ type mockChain struct {
 }
 
 type mockServer struct {
+	// ownMap, if not nil, replaces the cluster's map.
+	ownMap    *cluster.Map
 	mock      *mockCluster
 	chain     *mockChain
 	server    cluster.Server
@@ -198,7 +200,7 @@ func (s *mockServer) Handle(request *transport.Request) {
 }
 
 func (s *mockServer) serve(request *transport.Request) (err error) {
-	chain, m := s.chain, s.mock.clusterMap
+	chain, m := s.chain, cmp.Or(s.ownMap, s.mock.clusterMap)
 	var write protocol.WriteRequest
 	var payload []byte
 	if request.Type == protocol.TypeWrite {

@@ -16,3 +16,17 @@ func TestLossCommandsOmitWhatIsDeclaredLost(t *testing.T) {
 		t.Errorf("commands = %q, expected %q", actual, expected)
 	}
 }
+
+func TestStatusUsesMapThatOnlyOneServerHas(t *testing.T) {
+	runMock(t, 10, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "frame")
+		expected := m.clusterMap
+		for _, chain := range m.chains {
+			expected = expected.Next()
+			chain.servers[1].ownMap = expected
+			if status, err := c.Status(t.Context()); err != nil || status.MapVersion != expected.Version {
+				t.Errorf("map version = %d, %v; expected %d", status.MapVersion, err, expected.Version)
+			}
+		}
+	})
+}

@@ -147,12 +147,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // collectReports returns the reports of the servers that respond, by name, and calls
 // onResponse as each arrives. If one has a newer map, it also asks the added servers.
 func (o *operation) collectReports(m *cluster.Map, onResponse func(address string)) (map[string]*ServerStatus, error) {
-	reports, latestVersion := map[string]*ServerStatus{}, m.Version
+	reports, latestVersion, latestAddress := map[string]*ServerStatus{}, m.Version, ""
 	survey := func(addresses []string) []surveyResult[ServerStatus] {
 		results := surveyServers[ServerStatus](o, addresses, protocol.TypeStatus, nil, func(index int) { onResponse(addresses[index]) })
 		for index := range results {
 			if report := &results[index].response; results[index].err == nil && report.ClusterID == m.ClusterID {
-				reports[report.Name], latestVersion = report, max(latestVersion, report.MapVersion)
+				reports[report.Name] = report
+				if report.MapVersion > latestVersion {
+					latestVersion, latestAddress = report.MapVersion, addresses[index]
+				}
 			}
 		}
 		return results
@@ -164,7 +167,11 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 	followUp := *o
 	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(surveyTimeout/2))
 	o = &followUp
-	if next, err := o.waitForMap(latestVersion); err == nil && next != m {
+	// Just after a change only one server has the new map, so that one is asked.
+	if latestVersion > o.client.topology.clusterMap.Load().Version {
+		o.surveyTopology([]string{latestAddress})
+	}
+	if next := o.client.topology.clusterMap.Load(); next != m {
 		survey(slices.DeleteFunc(listAddresses(listServers(next)), func(address string) bool { return slices.Contains(asked, address) }))
 	}
 	return reports, nil
