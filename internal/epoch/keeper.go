@@ -1,4 +1,4 @@
-// Package epoch keeps a server's place in its chain's history: it adopts
+// Package epoch tracks a server's position in its chain's history: it adopts
 // projections, seals, fences requests and confirms that an epoch is current
 // (R6, R7, R9, R10, R16).
 package epoch

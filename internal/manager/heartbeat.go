@@ -150,7 +150,7 @@ func (m *Manager) exchangeHeartbeats(peer *node.Peer) (*protocol.Heartbeat, erro
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
 	if err != nil {
-		// If the peer's machine restarted, the idle connections are dead too, and would fail their next call.
+		// If the peer's machine restarted, the idle connections are broken too, and would fail their next call.
 		peer.Disconnect()
 	}
 	if errors.Is(err, transport.ErrTimeout) {

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// Each tick wakes the process, so a settled chain ticks less often.
-	tickInterval        = 100 * time.Millisecond
-	settledTickInterval = 500 * time.Millisecond
+	// Each tick wakes the process, so a stable chain ticks less often.
+	tickInterval       = 100 * time.Millisecond
+	stableTickInterval = 500 * time.Millisecond
 	// proposalRetryDelay follows a proposal that did not end in a new epoch.
 	proposalRetryDelay = 250 * time.Millisecond
 )
@@ -61,13 +61,13 @@ func (m *Manager) Run() {
 	for {
 		interval := tickInterval
 		if topology := m.node.Topology(); topology.Chain != nil && m.tick(topology) {
-			interval = settledTickInterval
+			interval = stableTickInterval
 		}
 		m.tickSignal.Wait(context.Background(), interval)
 	}
 }
 
-func (m *Manager) tick(topology *node.Topology) (isSettled bool) {
+func (m *Manager) tick(topology *node.Topology) (isStable bool) {
 	n, view := m.node, m.keeper.View()
 	if topology.Chain.IsLost(n.Name) {
 		m.keeper.Halt(errors.New("this server was declared lost; power it off"))
@@ -106,7 +106,7 @@ func (m *Manager) tick(topology *node.Topology) (isSettled bool) {
 			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
 		}
 	}
-	return m.monitor.IsSettled()
+	return m.monitor.IsStable()
 }
 
 func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {

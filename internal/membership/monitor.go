@@ -81,9 +81,9 @@ func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 	return min(max(m.now.Sub(start), 0), m.now.Sub(m.resumedAt))
 }
 
-// IsSettled reports whether every member answers and no change is pending, so
+// IsStable reports whether every member answers and no change is pending, so
 // that no timer of Decide is about to expire.
-func (m *Monitor) IsSettled() bool {
+func (m *Monitor) IsStable() bool {
 	return m.dueSince.IsZero() && m.isMember(m.name) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
 		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency

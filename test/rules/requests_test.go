@@ -14,7 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-// responseTimeout exceeds the time after which a server gives up on its peers.
+// responseTimeout exceeds the timeouts of a server's calls to its peers.
 const responseTimeout = 8 * time.Second
 
 // call is one request on its own connection. It is never retried.
