@@ -88,3 +88,19 @@ func TestDialVerifiesTheHostName(t *testing.T) {
 		t.Errorf("Dial error = %v, expected a certificate error", err)
 	}
 }
+
+func TestTryWriteLeavesAnEncryptionErrorToWriteBuffers(t *testing.T) {
+	network := newTLSNetwork()
+	conn, err := network.Dial(listen(t, network, "127.0.0.1", func(conn Conn) { _, _ = io.ReadAll(conn) }), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	encrypted, buffers := conn.(*tlsConn), [][]byte{[]byte("ACGT")}
+	if err := encrypted.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := encrypted.TryWrite(buffers); actual != 0 || conn.WriteBuffers(buffers) == nil {
+		t.Errorf("TryWrite = %d, expected 0 and then an error from WriteBuffers", actual)
+	}
+}

@@ -76,7 +76,10 @@ func (c *tlsConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
 		return 0, false
 	}
 	count, err := c.encryptBuffers(buffers, func() error { return nil })
-	return count, err != nil || !c.records.tryFlush()
+	if err != nil {
+		return 0, false // The error is permanent, so WriteBuffers gets it too.
+	}
+	return count, !c.records.tryFlush()
 }
 
 // encryptBuffers appends buffers to the pending records, and calls afterRecord as they grow.
