@@ -40,7 +40,7 @@ Three restarts per build under 22,200 appends/s, on the same machines, with outa
 | Proposers 3 s apart; no second connection within 3 s (e0bb195) | 3.1, 3.0, 2.7 s | 7.0, 7.9, 8.0 s |
 
 **The local run had hidden the remaining fault.** There the first proposers finished within the 1 s stagger. On the small machines they
-did not, so the other proposers joined and every call hedged to all nodes, which restored most of the 3,000 handshakes: 560 to 1,050
+did not, so the other proposers joined and every call hedged to all nodes, which presumably restored most of the 3,000 handshakes: 560 to 1,050
 proposals per restart failed on a timeout. After the second step 15 or fewer did. Its two changes were not measured apart.
 
 What remains is process start (up to 3.6 s with 9 servers on 2 cores) and the backlog of 150,000 to 250,000 appends.

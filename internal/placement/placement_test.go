@@ -101,7 +101,8 @@ func TestStallTimerFollowsPeakLatency(t *testing.T) {
 			t.Errorf("timeout after %d receipts in %v = %v, expected %v", receiptCount, latency, actual, expected)
 		}
 	}
-	expectAfterReceipts(warmUpCount-1, time.Millisecond, 100*time.Millisecond)
+	expectAfterReceipts(1, 40*time.Millisecond, 100*time.Millisecond)
+	expectAfterReceipts(warmUpCount-2, time.Millisecond, 100*time.Millisecond)
 	expectAfterReceipts(1, time.Millisecond, 25*time.Millisecond)
 	expectAfterReceipts(1, 20*time.Millisecond, 40*time.Millisecond)
 	timer.ObserveFalseAlarm()

@@ -73,9 +73,11 @@ func (t *StallTimer) ObserveDiscovery(latency time.Duration) { t.updateAverage(0
 func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
 	t.updateAverage(sizeBytes, latency)
 	if sizeBytes < LargeBlobBytes {
-		t.receiptCount++
 		t.peakLatency -= t.peakLatency / peakLifetime
-		t.raisePeak(latency)
+		// Clients often start together, so their first receipts are not typical.
+		if t.receiptCount++; t.receiptCount > warmUpCount/2 {
+			t.raisePeak(latency)
+		}
 	}
 }
 
