@@ -23,7 +23,7 @@ const (
 	// The rate falls while the mean commit latency exceeds latencyFactor times its
 	// baseline plus latencyMargin, and rises otherwise.
 	adjustmentInterval = 100 * time.Millisecond
-	latencyFactor      = 1.6
+	latencyFactor      = 2.0
 	latencyMargin      = 300 * time.Microsecond
 	// Repair pauses for adjustmentInterval once per baselineInterval to measure the baseline.
 	baselineInterval = 3 * time.Second
