@@ -49,3 +49,10 @@ and 49,611 (after) appends/s. That is still below the driver, and the rest of th
 The slower polling costs little. At 5,000 appends/s on one chain the longest append after a SIGKILL was 192 ms (head),
 48 ms (middle) and 265 ms (tail). With a head stopped for 7 s it was 5.3 s on one chain, and 371 ms on four
 (p99.9 128 ms). One run each.
+
+## A writer that starts during an outage
+
+The first discovery failed after 2 s if every endpoint refused connections, to report a wrong address quickly. P5 permits that, since the
+failure has not stopped, but an instrument that boots before the servers after a power cut lost an append that had 30 s left. Writes now
+wait until their timeout while some endpoint is not listening. Reads, `status` and a server that closes connections, as after a TLS mismatch,
+still fail after 2 s. The cost is that `chainstore append` with a wrong port takes 30 s to say so.
