@@ -57,3 +57,7 @@ connection and skips two copies.
 4 KiB requests reach about half of the Go client, which pipelines on shared connections. In a profile of the gateway 30% is
 system calls, and the handler with the client calls under it is 35%. The one avoidable cost seen is the second `write` of a
 response just above `net/http`'s 4 KiB buffer, about 9%. Removing it needs a wrapper around every connection, and was not tried.
+
+With one caller the limit is the extra round trip: a read through the client is two in sequence (the request and the epoch's confirmation), and through HTTP three,
+so at most two thirds. The guess that the task of `ReadTo`'s stream explained the rest was wrong. Reading a small range on the caller's task gave 52, 56 and 51% of the
+client against 50, 52 and 53% in alternating runs, and was reverted.

@@ -88,4 +88,4 @@ and reads 10, and no function has more than 5.4%. Against 258,000/s: a wait of 1
 
 ## Cold reads
 
-See [cold-reads.md](cold-reads.md). Interleaved ranges read 2.5 device bytes per payload byte, for the same reason, and cost 15 ms of CPU per MiB.
+See [cold-reads.md](cold-reads.md).

@@ -2,8 +2,8 @@
 
 ## Problem
 
-A returning server should use 70% of the spare disk bandwidth and keep the live p99 within twice its normal value. Neither is met
-when all replicas share one disk. docs/failures.md has the current figures.
+A returning server should use 70% of the spare disk bandwidth and keep the live p99 within twice its normal value. When all replicas
+share one disk, the first is never met and the second only in some runs. docs/failures.md has the current figures.
 
 ## The transfer
 
@@ -16,13 +16,38 @@ machine gave 834 MB/s beside 100 MB/s of live load, with a p99 ratio of 1.15.
 
 ## The controller
 
-The rate rises 15% per 100 ms until the mean commit latency exceeds 1.6 times a baseline, then falls 15%. A fixed rate was not built.
-Factors of 1.5 and 1.8 could not be told apart on the busy machine.
+The rate rises 15% per 100 ms until the mean commit latency exceeds a factor times its baseline, then falls 15%. A fixed rate was not built.
+The first factor was 1.6. A commit is only about a third of an append's latency under this load, so that left most of the p99 allowance unused,
+and the disk was idle a third of the time. Alternating runs with a deficit of 4 GB on one disk:
 
-On one shared disk the p99 ratio was 8 and 14 on an idle machine (60 beside other disk load), while repair took only 9 to 15% of the spare
-bandwidth. In a run that printed each second, p99 was 12 to 43 ms against 9 to 23 ms before, so the ratio comes from a few stalls and not from
-the steady rate. A controller on the mean cannot see those. Their cause was not found. Candidates, none tested:
+| Factor | MB/s | Live p99 / without repair |
+| --- | --- | --- |
+| 1.6 | 200, 392, 378 | 25, 1.09, 1.19 |
+| 2.0: **chosen** | 501, 487, 523 | 1.34, 21, 1.26 |
 
-- the measured interval includes the epoch changes that admit and promote the server;
-- the receiver sits at its 400 MiB memory limit, since each chunk size has its own buffer pool;
-- the virtual disk stalls after the burst that writes the deficit.
+A higher factor was not tried. For a few writers the commit is nearly the whole latency, so it would break the target of 2 by design.
+
+## Why the bandwidth target is missed
+
+The spare bandwidth is that of a copy with four requests of 8 MiB in flight. A timeline shows that this copy itself raises the live p99 from 9 to about 100 ms,
+since the device serves requests in order. So that reference breaks the latency target tenfold, and the controller gives up bandwidth to keep it.
+
+## Why the p99 is sometimes 8 to 25 times normal
+
+The tag `experiment/cold-reads` prints the live latency, the repair rate and the device's counters every 100 ms (`XTIMELINE=1`). There were three guesses.
+
+| Guess | Finding |
+| --- | --- |
+| The epoch change that admits the server | It stalls appends once, for a p99 of 50 to 85 ms in one interval. That decides the whole p99 only if repair takes under about 5 s |
+| The receiver's garbage collector, at its memory limit | No: one slow period began before the server was admitted, when it was not on the appends' path |
+| The virtual disk | The likely cause, see below |
+
+Of 13 runs on idle VMs, 7 had a slow period. In the 4 with a timeline it began 2 to 17 s after the deficit was written, and lasted from 14 to over 30 s. The p99 was 40 to 130 ms
+throughout, although repair mostly ran near its floor, and between such periods it was 7 to 20 ms at up to 640 MB/s. One had the scrubber off. In another run the device was 93% busy with
+490 MB/s, where it otherwise moved 1,200 MB/s at 65%, with requests of the same size. So the device is slower in those periods, and pacing cannot help.
+
+What slows it is not known. One `fio` writer at 840 MB/s for 30 s saw no such period, so sustained writes alone do not explain it; the host's other tenants, or the discards of
+deleted files, may. No slow period occurred in 3 timelines with a deficit of 2 GB on a shared VM. A physical disk has not been measured.
+
+The timelines also showed 120 MB/s more device reads than repair needed. Each 1 MiB step of the scrubber read 4 MiB ahead and discarded the rest. It now reads each byte once.
+That did not remove the slow periods.
