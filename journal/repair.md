@@ -17,7 +17,7 @@ machine gave 834 MB/s beside 100 MB/s of live load, with a p99 ratio of 1.15.
 ## The controller
 
 The rate rises 15% per 100 ms until the mean commit latency exceeds a factor times its baseline, then falls 15%. A fixed rate was not built.
-The first factor was 1.6. A commit is only about a third of an append's latency under this load, so that left most of the p99 allowance unused,
+The first factor was 1.6. The commit latency excludes the head's wait of up to 3 ms for a fuller batch, so that left most of the p99 allowance unused,
 and the disk was idle a third of the time. Alternating runs with a deficit of 4 GB on one disk:
 
 | Factor | MB/s | Live p99 / without repair |
@@ -42,8 +42,8 @@ The tag `experiment/cold-reads` prints the live latency, the repair rate and the
 | The receiver's garbage collector, at its memory limit | No: one slow period began before the server was admitted, when it was not on the appends' path |
 | The virtual disk | The likely cause, see below |
 
-Of 13 runs on idle VMs, 7 had a slow period. In the 4 with a timeline it began 2 to 17 s after the deficit was written, and lasted from 14 to over 30 s. The p99 was 40 to 130 ms
-throughout, although repair mostly ran near its floor, and between such periods it was 7 to 20 ms at up to 640 MB/s. One had the scrubber off. In another run the device was 93% busy with
+Of 13 runs on idle VMs, 7 had a slow period. In the 4 with a timeline it began 2 to 17 s after the deficit was written, and lasted 14 s, 35 s or until the run was stopped. The p99 was mostly 40 to 130 ms,
+with peaks of 500, although repair mostly ran near its floor, and between such periods it was 7 to 20 ms at up to 640 MB/s. One had the scrubber off. In another run the device was 93% busy with
 490 MB/s, where it otherwise moved 1,200 MB/s at 65%, with requests of the same size. So the device is slower in those periods, and pacing cannot help.
 
 What slows it is not known. One `fio` writer at 840 MB/s for 30 s saw no such period, so sustained writes alone do not explain it; the host's other tenants, or the discards of
