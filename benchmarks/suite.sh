@@ -49,7 +49,7 @@ run_reads() {
   run_case cached-4k "$disk" 1 2 4k 256 --read-fraction 1 --data-set-bytes 16MB
   run_case cold-4k "$disk" 1 1 4k 256 --read-fraction 1 --data-set-bytes 1500MB
   run_case cold-1m "$disk" 1 1 1m 16 --read-fraction 1 --data-set-bytes 5GB
-  run_case cold-interleaved "$disk" 1 1 4k 64 --in-flight 1 --prefixes 256 --read-fraction 1 --data-set-bytes 1GB --read-bytes 1MiB
+  run_case cold-interleaved "$disk" 1 1 4k 64 --in-flight 1 --prefixes 256 --read-fraction 1 --data-set-bytes 3GB --read-bytes 1MiB
 }
 
 run_tls() {
