@@ -241,6 +241,11 @@ func (s *Store) recatalogExtent(handle *catalogHandle, e *extent) error {
 		return nil
 	}
 	defer s.unlockExtent(e)
+	// A restore may have inserted e. Its rows cannot be deleted, so its range must stay.
+	var isCataloged bool
+	if s.withMutex(func() { isCataloged = e.catalogGeneration == handle.generation }); isCataloged {
+		return nil
+	}
 	if _, summary, err := s.readIndex(view); err == nil {
 		return s.insertExtentRows(handle, e, summary)
 	}

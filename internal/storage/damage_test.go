@@ -449,3 +449,28 @@ func TestDamageIsNotProvenWhileAnotherFileHasTheBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestCatalogRebuildKeepsAnExtentThatARestoreHasInserted(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, log := m.startWithLog()
+		firstIndex, lastBatch, release := m.findFiles(`\.idx$`)[0], log.batches[len(log.batches)-1].Range(), make(chan struct{})
+		failCatalog := failMatching("/rows", syscall.EIO, 1, memory.OperationSync)
+		m.setFault(func(operation memory.Operation, path string) error {
+			if operation == memory.OperationRead && path == firstIndex {
+				<-release
+			}
+			return failCatalog(operation, path)
+		})
+		m.ReportDamage(log.id, lastBatch)
+		waitForBackgroundTasks() // The rebuild waits at the first extent.
+		m.check(m.Restore(log.id, lastBatch, newFetch(log.data)))
+		indexes, segments := m.findFiles(`\.idx$`), m.findFiles(`\.log$`)
+		m.disks.Delete(indexes[len(indexes)-1])
+		m.disks.FlipBit(segments[len(segments)-1], 0)
+		close(release)
+		waitForBackgroundTasks()
+		m.verifyLog(log)
+		m.repairLog(log)
+		m.checkComplete(expected)
+	})
+}
