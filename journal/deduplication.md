@@ -29,3 +29,18 @@ that receipt with a small redirect record. The first binding wins, so each key h
 
 The price: a keyed append to a full owner takes three round trips, each key is one catalog row forever, and
 an added chain gets keyed appends only by redirect. None of this was measured against the moving design, which was not built.
+
+## Open: a redirect is two steps
+
+The independent check filled a chain completely, freed the space, and found 5 of 55,620 keys stored twice. The blob had reached the other
+chain, the owner had refused even the redirect record, and the caller's retry found an owner with space and no trace of the key. A client that
+crashes between the two steps leaves the same state. Each key had one receipt.
+
+| Idea | Why not |
+| --- | --- |
+| Do not redirect while the owner refuses small records too | It closes the observed case, but not the crash or a chain that fills between the steps |
+| A chain that has once redirected never stores a keyed blob again | A short shortage on every chain would end keyed appends for good |
+| Reserve on the other chain, bind the key to the reservation, then write | A released client takes the binding for a receipt, although the bytes may be unwritten |
+
+What should work, and is not built: the owner first logs which chain will take the key's blob. A retry finds that record and goes to that chain,
+which deduplicates it. It needs a new record kind, and so a new format version, and a rule for when the named chain is full too.
