@@ -1,6 +1,7 @@
 # The independent check
 
-The review and the checker share no author with the code under test.
+The review and the checker share no author with the code under test. The first round ran on one machine. The
+[second round](#second-round) added separate machines and power loss, and covers the latest code.
 
 ## Method
 
@@ -49,7 +50,7 @@ The review and the checker share no author with the code under test.
 | No crash, halt or data race | Process liveness and logs | None seen |
 | Names, flags, JSON, error words, status codes, limits | About 300 assertions; `demo` once | **Bug 3** |
 
-Not exercised: partitions, power loss, full disks, token scopes, most admin commands, memory bounds and speed.
+Not exercised in this round: partitions, power loss, full disks, token scopes, most admin commands, memory bounds and speed.
 
 ## Bugs
 
@@ -90,3 +91,94 @@ restarted in a loop, or etcd panicked. Raft's assumptions are broken there, insi
 some of the cases. R16 promises correct answers and a rebuild for that fault, not self-repair, and nothing tested that.
 `TestRegistryIsRebuiltAfterAMajorityRollback` now does, under load, and the registry's page lists the case. It changes no
 epoch while the nodes may disagree, and nothing alarms on the disagreement itself.
+
+## Second round
+
+The checker now also runs against a deployed cluster. For P5 it sends pinned appends to every chain throughout, from one
+long-lived client and from a new client per append. I also read the server and client diffs from cf6c063 to c676ba5, but only
+parts of the command-line, deployment and simulation code, and not `internal/bench`.
+
+### Separate machines
+
+Every run had TLS, tokens and two data directories per server, and was deployed from `docs/` alone, without systemd.
+
+| Commit | Faults | Separate checker | `record` and `check` |
+| --- | --- | --- | --- |
+| cf6c063 | The runbook under load, power loss, partitions, clock jumps, destroyed machines | 380,999 operations. 79 receipts had 4 copies (finding 2); nothing else | 666,732 operations, 9 recoveries, no violation |
+| cf6c063 | One-way partitions, slow, lost and full disks, packet loss | Void for P1 to P3: my plan left a seal provisional, so the final listing was rightly `unavailable` | 246,617 operations, 6 recoveries, no violation |
+| 5b63577 | The 20 faults of [docs/scale.md](../docs/scale.md#faults-on-real-machines) | 397,784 operations; below | 728,976 operations, 20 recoveries, no violation |
+
+c676ba5 adds five lines to the catalog rebuild. **It was checked on one machine only.**
+
+| Promise | Assertions on 5b63577, separate machines | Assertions on c676ba5, one machine (seed 23) | Result |
+| --- | --- | --- | --- |
+| P1 | 173,901 receipts, 78,002 reads | 143,538 receipts, 75,131 reads | Held |
+| P2 | 160,844 stored chunks, 15,968 `written` | 129,996 stored chunks, 14,795 `written` | Held |
+| P3 | 23,507 `unwritten`, 1,054 `not_found`, 7.1 million entries of listings and `cat` | 22,303, 698, 8.3 million | Held, apart from the first checker error below |
+| P4 | 56,547 requests in superseded epochs | 18,444 | Held |
+| P5 | 90 recoveries of a probe after 15 faults, the slowest in 4.5 s | 104, the slowest in 4.9 s | Held |
+| R4 | 55,620 keys and pinned appends | 29,486, without a full disk | **Finding 1** |
+
+The checker's verdict on 5b63577 was FAIL, because of finding 1 and two errors of its own:
+
+- It did not know the CLI's exit code for `no_space`, and recorded two refused puts as successes. It then reported one missing
+  object, 8 false `not_found` answers and 270 incomplete listings. All 9 reports that it printed name those two objects, and 270
+  fits the number of listings after that time. I did not fetch the record, so I could not check it again with the corrected checker.
+- It took the probe that opens a client per append for one writer, and reported that `cat` reordered it twice across a clock jump.
+
+It also used the planned times of the last five faults, which came about 5 s later, so its 30 recovery times for them prove
+nothing. `check` had the actual times, and no pinned append around those faults took over 3.7 s.
+
+### One machine
+
+New kinds of episode: a directory that is mounted late and then has the only copy; directories unmounted while in use; kills during
+repair; a restart beside a paused server and a paused registry node; a registry that returns last; a full disk.
+
+| Seed | Commit | Variant | Operations | Episodes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 11 | f6ec3f1 | TLS | 241,243 | 27 | Pass |
+| 12 | b71d38d | TLS; each node runs cf6c063 until its first restart | 178,467 | 14 | Pass |
+| 13 | 166c3d9 | Unmounts | 198,328 | 22 | Pass |
+| 14 | b43d6a8 | Late mounts | 92,463 | | Void: the harness put back a disk that had been replaced, which needs an operator |
+| 14 | c022002 | The same, with that corrected | 95,033 | 29 | Pass |
+| 15, 16 | f2998c7 | TLS; registry returns last, paused registry node | 233,196 | 36 | Pass; slowest recovery 5.2 s |
+| 17 | c022002 | TLS, `-race` | 151,803 | 15 | Pass |
+| 18 | fb3c2c7 | TLS | 237,102 | 28 | Pass |
+| 19 | 17137c5 | TLS | 179,310 | 21 | Pass |
+| 21 | 5b63577 | TLS | 302,745 | 32 | Pass |
+| 22, 24 | c676ba5 | TLS, a full disk | 386,371 | 10 | **Finding 1** for 61 and 17 keys; P1 to P5 held |
+| 23 | c676ba5 | TLS | 320,866 | 34 | Pass |
+
+On 5b63577 and c676ba5 I flipped one bit of an 8 MiB blob, and read 1 byte, 4 KiB and all of it through the Go client, the CLI and
+HTTP. With the tail damaged, all 9 reads were right. With every replica damaged, all 9 failed: with `data_lost`, or, for the whole
+blob over HTTP, with an aborted connection. The CLI and HTTP had by then sent a correct prefix.
+
+### Findings
+
+1. **A keyed append can be stored twice although absence is provable.** When the key's chain is full, the client stores the blob on
+   another chain. If the full chain refuses even the redirect record, the call is `unavailable`, and a retry after space returns
+   stores the blob again. No key had two receipts (9,224 keys, seed 24), and `cat` returns the blob once. Not fixed in c676ba5.
+2. Receipts have 4 copies while a running server is replaced. The documents said 3 or 2.
+3. Recovery retried a failed sync, and without direct I/O could then read pages that the device lacks. Found by review; fixed.
+4. A restore that could not write its index kept one more segment per attempt. Found by review; fixed.
+5. A failed TLS write could drop a frame without closing the connection. Found by review; fixed.
+6. The time budget of P5 omitted the new proposer delays, and the 3 s that a hedge waits behind a paused registry node.
+7. Seven points in the runbook and the `admin` commands, such as a repeated `add-chain` that failed.
+
+I guessed that a repeated `declare-lost disk` would hit the new disk at the same path. It refuses a healthy disk.
+
+### Changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The registry's client port is checked with gRPC, and must not answer HTTP (two tests) | Yes |
+| "No process listens" fails early for a read; a new test requires a write to outlast the outage | Yes. The old expectation for writes contradicted P5 |
+| Simulation: the operator's loops for a replacement and a new chain; formatting after an old backup | Yes; they change no check |
+| Simulation: scans only the logs that an invariant concerns; the wire monitor follows a batch across writes | Yes |
+| Simulation: no restart for a missing disk | Stricter |
+| Simulation: a deletion that races with damage to the new copy fails with an I/O error | Yes; the run must still recover everything |
+| New removal invariant: exempts a segment whose directory sync failed | Too wide at first; it now ends when the segment is read |
+| New seal report invariant: exempts unfinished repair copies | Narrows only that new invariant. It trusts the store's own index to say what is unfinished |
+
+Not exercised on separate machines: rotation of the authority, `declare-lost range`, moving the registry to other addresses, and the
+systemd units.
