@@ -51,3 +51,10 @@ deleted files, may. No slow period occurred in 3 timelines with a deficit of 2 G
 
 The timelines also showed 120 MB/s more device reads than repair needed. Each 1 MiB step of the scrubber read 4 MiB ahead and discarded the rest. It now reads each byte once.
 That did not remove the slow periods.
+
+## The final runs
+
+With the factor of 2.0, single runs on the disk gave ratios of 7.8 and 35, without a timeline. On tmpfs a deficit of 10 GB gave 545 MB/s and a ratio of 3.2, where the
+earlier release had 834 MB/s and 1.15 on another VM. That may be a regression, or the cost of memory that the VM touched for the first time: 36 GiB had been touched beforehand, and the run needs about 40.
+Alternating with that release on a busy machine, with a deficit of 3 GB on tmpfs, showed no difference in speed: 564, 518 and 526 MB/s against 493, 512 and 531. The live p99 was 20, 16 and 16 ms
+against 16 ms each time. The comparison was not repeated on an idle machine.
