@@ -12,11 +12,24 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A member with batches beyond a gap counted as heard, so a final seal could cut them (P1). A flaw in R12 as first stated | It stays unheard until it reports with the last member | Listing R12's clauses for mutants |
 | A member that could not read its last batch during a seal counted as heard (P1) | Not heard until the batch is read or proven damaged | Independent check, by review; later 2 of 35,000 seeds |
 | A disk that failed during start-up was skipped by recovery, then counted as present (P1) | It is read first | Simulation, 1 of 50,000 seeds |
-| The same kind: a disk whose reread ended in mid-report made that report count. No test: the window is one disk read | Disks must be accounted for before and after | Looking for the kind |
+| The same kind: a disk whose reread ended in mid-report made that report count | Disks must be accounted for before and after | Looking for the kind |
 | A restore deleted an old segment file whose other bytes were a last copy (P1) | Such a file is left to reclamation | Simulation, 1 of 100,000 |
 | A seal counted a batch as damaged although another local file had it | Every local file is read | Simulation, 1 of 100,000 |
 | `data_lost` during a read error, or for a copy outside the catalog. The simulation had been relaxed to accept both | Every file is searched; an error gives `unavailable` | Independent check |
 | `data_lost` while repair moved the last copy to a server that had already answered | Two searches must agree | Simulation, 1 of 25,000 |
+| A restore whose index write failed deleted its finished file, whose fetched batches could be the last copy by then (P1) | The file stays | The simulation's deletion invariant, 39 of 3,000 seeds |
+| `data_lost` for a batch that a failed write had stored after all: the catalog called the file fully indexed | Recovery examines the file of a failed write | Simulation, 1 of 25,000 |
+| Verification counted padding that only the page cache had, after a truncation and a failed sync | It syncs a closed file that is longer than its extent; [storage-faults.md](storage-faults.md) | Simulation, 1 of 100,000 |
+| After a lazy unmount under a running server, `ENOENT` proved absence, a restore could replace the last copy with zeros (P1), and segments went into the mount point | Absence is confirmed against the identity files | Review; the store's combined fault test |
+| A catalog rebuild dropped a range that another local file had, so the server was heard without it (P1) | A rebuild ends with recovery of all disks | Review, twice independently |
+| A catalog rebuild that began and ended within one seal report could hide a range (P1) | The count of removed extents must be unchanged | Review |
+| Damage counted as proven if a restore moved the intact copy during the scan (P1) | The files are listed before and after | Review |
+| A disk with a projection that start-up could not read counted as complete for a registry rebuild | It does not count | Review |
+| Damage that was found while a disk had failed was forgotten when it recovered | It is kept | The store's combined fault test |
+| `server --format-only` formatted a server whose disks were all unmounted, which could make a seal final without the last copy | It asks the registry and the chain | Rereading the docs' warnings |
+| An empty `--scope` gave a token for every name; an empty idempotency key meant none, in the CLI and HTTP | Refused | Rereading the safety options; a new-user walk |
+| HTTP ignored `?offset=N` on a `GET`, and stored the multipart envelope of `curl -F` | 400 | A new-user walk |
+| `status` could show an old cluster map, advised declaring a lost server lost, and called a chain that served no reads `read-only` | It asks the server with the newest map; one classification of health | A test; the runbook walk; merging two classifications |
 | Recovery adopted a torn copy of a batch before its valid one | Intact batches first | Storage fault matrix |
 | Recovery accepted a batch without its last padding, and `verify` did too | Sizes round down | Storage model test; the simulation's disk comparison |
 | The CLI replaced invalid UTF-8, so different names and keys became equal | Refused | Independent check |
@@ -25,8 +38,9 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A client without TLS sent its token; DNS rebinding could read a loopback cluster | Refused | Review of defaults |
 | rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
 
-Four of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
-The first 16,000 clean seeds were followed by five more data-loss bugs, of which seeds found three.
+Most of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
+The first 16,000 clean seeds were followed by five more data-loss bugs, of which seeds found three. The simulation now checks such
+statements against the disks ([simulation.md](simulation.md)). Review still found more of the later ones than seeds did.
 
 ## Availability
 
@@ -42,17 +56,28 @@ The first 16,000 clean seeds were followed by five more data-loss bugs, of which
 | A rejoining registry node took 6 s to vote; hedged requests overloaded a starved registry | Local read; adaptive delay | Timing restarts |
 | Seals stayed provisional: after one read error in recovery; for a retired member; after a format while the other disks were unreadable | Reread; [membership.md](membership.md); the identity records the format's path | Simulation |
 | A retired server's removal raced with a 2-member epoch, whose seal then waited for it | It is put back into the map | Simulation, 1 of 100,000 |
-| Repair, and later a timed wait, slept for the length of a backward clock jump, which Go's monotonic clock cannot make (no test) | One clock reading; the timer decides | Simulation, 3 of 200,000 |
+| Repair, and later a timed wait, slept for the length of a backward clock jump, which Go's monotonic clock cannot make | One clock reading; the timer decides | Simulation, 3 of 200,000 |
 | One unrecoverable batch blocked the repair of later segments | Repair goes on | Simulation, 1 of 50,000 |
 | A restore could not use a peer with a gap, and went on with an inverted range | Zero-filled reads | Simulation traces |
-| `verify` left damage over a link that had just healed, or (no test) a dead idle connection, and (no test) counted damage beyond a seal | Retry; reconnect; clamp | Simulation |
-| Another program took the freed ballast, so no epoch could be stored | 16 reserve files | Real full ext4 and XFS |
+| `verify` left damage over a link that had just healed, or a broken idle connection, and counted damage beyond a seal | Retry; reconnect; clamp | Simulation |
+| Another program took the freed main reserve, so no epoch could be stored | 16 reserve files | Real full ext4 and XFS |
 | Pebble write errors ended the process; two start-up crash loops | The catalog moves to another disk | Reading Pebble's source |
 | Clients at the descriptor limit could keep peers from linking, and HTTP was not counted | A shared limit and a reserve | Review |
+| A directory that was unreadable at start-up stayed missing until a restart (P5) | It is reopened every second | Simulation, 1 of 100,000 |
+| A disk on which `statfs` also hangs was never declared failed | Space is measured in its own task | Review |
+| Restores whose index write failed kept one more segment per attempt. The fix that keeps that file caused it | One file is kept | Independent check |
+| After a restart of 1,000 servers with the registry on shared 2-core hosts, appends waited 18.6 s (P5) | One proposer per chain, a later first poll, no background dials; [registry-restart.md](registry-restart.md) | Separate machines |
+| A client's first write failed after 2 s of a full restart, although its timeout was 30 s | Writes wait for servers that are not listening | Separate machines |
+| All clients of a saturated chain left and returned together; with every chain marked, appends went to a stalled one | [load-spreading.md](load-spreading.md) | Separate machines; review |
+| A catalog rebuild replaced an extent that a concurrent restore had inserted, whose stale rows then failed that server's lookups | The rebuild skips it | The store's combined fault test, seed 2017017 |
+| The scrubber read 4 times its configured rate | Read-ahead ends with the range | A timeline of `scenario repair` |
 
 ## Still open
 
-docs/testing.md lists the failing seeds. Each new range of 100,000 seeds has so far found 3 to 5 new failures, so the rate has not yet fallen.
+No seed is known to fail. Two limits are by design; [simulation.md](simulation.md) has the reasons:
+
+- A batch that is damaged on every member before any of them recorded its commit looks like a torn write, and the log ends before it.
+- A registry rollback that the servers repair is logged, and raises no alarm.
 
 ## Tests that were wrong
 
@@ -61,6 +86,9 @@ Each replacement was checked by someone who did not write it.
 | Test | Change |
 | --- | --- |
 | The simulation's loss guard | It three times allowed a loss outside P1. It now refuses those |
+| The simulation's loss guard, again | It counted a file microseconds before the restore that had replaced it deleted it. That deletion now fails, and the run must still recover everything |
+| The simulation's operator | It repeated a replacement whose new server had already left the map, and did not format a disk that an old backup left empty |
+| The simulation's checks of reports and deletions | As first written, they counted repair copies whose write had failed or was in progress |
 | The simulation's `data_lost` exemptions | They hid a bug and were removed |
 | A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |
 | Certificate renewal | It dialed a registry node that had not started; it now waits for 3 voters |

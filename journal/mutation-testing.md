@@ -2,7 +2,7 @@
 
 The problem: a passing test suite says little about a rule unless breaking the rule makes it fail.
 `go run ./test/mutation` breaks one clause at a time and requires a named test of `go test ./...` to fail.
-At commit c223944 it killed all 132 mutants, in 117 s on 6 cores.
+At commit c223944 it killed all 132 mutants, in 117 s on 6 cores, and at c676ba5 all 137.
 
 ## Random seeds or scripts
 
@@ -52,7 +52,7 @@ mutants of a registry node's start are killed by a unit test of that decision, n
 
 ## Results
 
-A test without a directory is in `test/rules`. An empty last column was not measured.
+A test without a directory is in `test/rules`. The last column is from 60476c3, before the concentrated fault mixes; an empty one was not measured.
 
 | Rule | Mutant | Failing test | 400 seeds also fail |
 | --- | --- | --- | --- |
@@ -150,6 +150,9 @@ A test without a directory is in `test/rules`. An empty last column was not meas
 | R12 | A witness does not make the seal final | `TestR12SurvivingProcessMakesTheSealFinal` | no |
 | R12 | A member with a missing disk is heard | `TestR12MemberWithAMissingDiskIsNotHeard` | no |
 | R12 | A member does not report its missing disk | `TestR12MemberWithAMissingDiskIsNotHeard` | no |
+| R12 | A disk that is read during the report counts | `TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount` |  |
+| R12 | A catalog rebuild within the report is ignored | `TestR12ReportThatOverlapsACatalogRebuildDoesNotCount` |  |
+| R12 | A seal forgets batches beyond a gap | `TestR12MembersWithDifferentBatchesThatNeverReportTogether` |  |
 | R12 | A member that cannot read a batch is heard | `TestR12MemberThatCannotReadItsLastBatchIsNotHeard` |  |
 | R12 | A provisional seal is never extended | `TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard` | yes |
 | R12 | A member that was declared lost stays unheard | `TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost` | yes |
@@ -168,6 +171,8 @@ A test without a directory is in `test/rules`. An empty last column was not meas
 | R14 | A log range is `data_lost` without all answers | `TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor` | yes |
 | R14 | A log range is `data_lost` although a disk is missing | `TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor` | no |
 | R14 | Declaring a range lost also waives its proof | `TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor` | no |
+| R14 | Verify counts damage beyond the seal | `TestVerifyIgnoresDamageBeyondTheSeal` |  |
+| R14 | Repair uses a connection to a machine that restarted | `TestRepairDoesNotUseConnectionsToAMachineThatRestarted` |  |
 | R15 | Recovery stops at a damaged batch | internal/storage `TestRecoveryScansPastDamage` |  |
 | R15 | A report ignores the recorded watermark | `TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog` | no |
 | R15 | An idle chain does not record its watermark | `TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog` | no |

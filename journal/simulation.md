@@ -52,3 +52,61 @@ left out of the catalog. The exclusion was removed, and a restore now reads thos
 
 Wrong guess: that the first fault mix was harsh enough. It passed 1,498 of 1,500 seeds. The retired member and the data loss
 appeared only with up to 5 concurrent faults, and with seeds whose faults last under 1 s, which leave no time for repair.
+
+## More bugs per seed
+
+Each fresh range of 100,000 seeds found 3 to 5 failures, so either seeds had to become much cheaper, or each had to find more.
+
+**Cheaper seeds failed.** The profile is flat: JSON decoding is 21%, allocation 17%, and the invariants' disk scans 12%.
+
+| Attempt | CPU time, single runs of 60 to 100 seeds on a busy machine |
+| --- | --- |
+| `GOEXPERIMENT=jsonv2` | 8.9 s to 9.0 s |
+| The same with profile-guided optimization | 7.5 s. Not kept: it is not the build that ships |
+| Scan only the logs concerned; copy backups and growing files less | 14.1 s to 12.9 s. Kept, and about used up by the new invariants |
+
+**Checking every copy worked.** A past data-loss bug needed two coincidences: a server ignores or deletes its copy, and faults have destroyed
+the others. The new invariants drop the second. They compare seal reports, deletions and indexes with the disks, for batches that a
+watermark on the wire has passed. Six seeds in ten also concentrate their faults, and new faults aim at last copies and at recovery.
+
+| Bug put back | Of 2,000 seeds before | After |
+| --- | ---: | ---: |
+| A member that cannot read its last batch is heard | 1 | 50 |
+| Recovery ignores the file of a failed write | not run | 1 |
+
+The invariants and the mixes were not measured separately. Together they found two product bugs, both within the first 25,000 seeds ([bugs.md](bugs.md)).
+Wrong guess: that every intact batch on a disk is a copy that its server must know of. Eight seeds failed on repair writes that had failed or were in progress.
+
+| Seeds from | Commit | Run | Failures |
+| --- | --- | --- | --- |
+| 1,000,000 | cf6c063, old mix | about 30,000 | none |
+| 1,100,000 | before febb3b8 | 3,000, then about 25,000 after the first fix | 39 of the first product bug; 1 of the second; 6 errors of the simulation |
+| 1,200,000 to 1,400,000 | up to 46b6a29 | three runs, stopped for newer code | none |
+| 1,500,000 | before c757bac | about 29,000 | 5 errors of the simulation |
+| 1,600,000 and 1,700,000 | c757bac, fb3c2c7 | about 35,000 each | none |
+| 1,800,000 | c5a8aa1 | 100,000 | none |
+| 2,000,000 | 5b63577 | 100,000 | none |
+| 2,100,000 | c676ba5 | 160,000 | none |
+
+The approximate counts are from CPU time or the last failing seed. Clean seeds are no proof: 5b63577 still had a bug in the catalog rebuild, which
+the store's combined fault test found.
+
+The loss guard still counts one kind of copy that no server holds: the bytes of a failed write, once verification has synced that file. Only a restart
+indexes them. No seed has made them a last copy. The check of reports asks the store whether a repair copy is finished, so it misses one that the store
+finished and then dropped from its index.
+
+## Members that lose different batches
+
+Can a seal become final too short if the members never report together? Not if each batch is intact on one member. A test enumerates which of 4
+batches each of 3 members holds, with every sequence of reporting groups, and a script restarts real servers in pairs.
+
+It can if one batch is damaged on all members, and all crashed before a later batch recorded its commit. Power loss on all members often tears the same
+unacknowledged batch on each, and the two cases look the same. Waiting for an operator would stop proofs of absence after ordinary power losses.
+Merging the copies during the seal would save only those damaged in different blocks; not built. docs/guarantees.md states the limit.
+
+## No alarm for a registry rollback
+
+If a registry majority is rolled back beside a running node, servers cannot see that the nodes disagree. They can see only an entry that is missing, and
+the same happens after a rollback of all nodes, which they repair and which needs no operator. An alarm on that would have no condition to clear it.
+So a server logs each epoch or cluster map that it restores. The harmful outcome, two histories, halts the chain with an alarm.
+Comparing the nodes' hashes would detect the disagreement itself; not built.
