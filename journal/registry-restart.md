@@ -38,6 +38,7 @@ Three restarts per build under 22,200 appends/s, on the same machines, with outa
 | Before, on other machines of the type | | 12.6, 15.3, 18.6 s |
 | The last row above (e093cd5) | 7.1, 5.9, 5.0 s | 10.1, 10.2, 11.2 s |
 | Proposers 3 s apart; no second connection within 3 s (e0bb195) | 3.1, 3.0, 2.7 s | 7.0, 7.9, 8.0 s |
+| The same registry code on other machines (c676ba5) | 5.2, 3.7, 3.1 s | 10.1, 8.4, 10.7 s |
 
 **The local run had hidden the remaining fault.** There the first proposers finished within the 1 s stagger. On the small machines they
 did not, so the other proposers joined and every call hedged to all nodes, which presumably restored most of the 3,000 handshakes: 560 to 1,050

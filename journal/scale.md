@@ -63,6 +63,19 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
     In the second run the registry's machines were at about 95% CPU while the median server machine was at 40%.
 11. 72df16a: 153,287 appends/s, the pauses and the loss of 11 hosts, this time at the full 22,200 appends/s. The smaller clusters and the
     idle figures were not repeated.
+12. e093cd5 and e0bb195, three restarts each with the registry on shared hosts: 10.1 to 11.2 s, then 7.0 to 8.0 s (journal/registry-restart.md).
+13. c676ba5, new machines, the figures in the docs. **The restarts took 10.1, 8.4 and 10.7 s, above the aim of 8 s** that attempt 12 had just
+    met with the same registry code. In the first two, half and a tenth of the servers needed over 5 s, which suggests that their first
+    proposal failed; the logs were not examined. In the third, nine tenths had an epoch after 3.4 s and the backlog took the rest.
+    333 chains reached 156,818 appends/s, more than before, but **78% of linear instead of 84%**, because the 9-chain clusters gained more.
+    The first idle measurement overlapped the start, read only 184 of 1,000 servers and was repeated. The sum of epochs was 483 before and
+    after the pauses; its value before the closed loop was lost.
+14. c676ba5 on 333 machines with 3 servers each, to compare 3 and 333 chains at one density: **72% and 73% of linear**, with no epoch change.
+    The first run's seconds were 126, 484, 746 and then 820 to 868 thousand appends. Guesses, none tested: a network of this size delays the
+    first packets to a peer; 450 clients per load machine reach 333 heads instead of 3, so its tunnel batches less; and clients change chains
+    during the slow start, which costs handshakes. Larger load machines and a longer run would separate them.
+15. 5b63577 on one machine. The first run that killed 100 servers had 33 failed read-backs: the script had killed exactly the 100 endpoints
+    that it gave to `bench`. It was repeated with other victims. The first run's longest append, on a reopened cluster, was 6.2 s.
 
 ## 20 chains at 150,000 appends/s
 
@@ -82,8 +95,14 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
 7. 72df16a, mixed, three alternating pairs: 1,070, 1,046 and 962 MB/s against 944, 926 and 927.
 8. 543dc51, 34 chains: 1,911 and 1,859 MB/s against 1,653 and 1,645, **below 2 GB/s** on these machines. With 3 servers on each of the
    same 102 machines: 3,270 MB/s, in one run and without the reference pipeline.
+9. e0bb195 with clients that leave at random (journal/load-spreading.md), 90 s: no failed append, p99.9 158 ms. A closed loop gave 338,884
+   appends/s of 4 KiB, and 1,739 MB/s mixed against 1,381.
+10. c676ba5, 210 s: p99.9 204 ms, and the mixed figures in the docs. One chain was full at the end. **The machines of 9 and 10 were 35 to 50%
+    faster than those of attempt 6** by the reference pipeline, and the data path had changed too, so the gain from 608 ms is not the client's
+    alone. Chains ended between 51 and 99% full, so clients did leave some of them. The script's server side waited for the reference
+    processes until its timeout; the load had finished by then.
 
-Not measured: the detector's effect on one machine whose latency exceeds 150 ms everywhere. All runs together used about 700 core-hours.
+Attempts 1 to 8 here, 1 to 11 above and the first fault runs used about 700 core-hours, and the later attempts about 420.
 
 ## Deployment
 
@@ -93,7 +112,7 @@ servers. Awkward:
 - Servers learn the first map at different times, so up to half of the chains start with 2 members and need a second epoch.
 - `declare-lost server` advises `admin replace` although a spare takes over by itself.
 - The runbook says that a replacement machine gets a new host name. The old name with `--format-only` also works.
-- A client gives up after 2 s if every endpoint refuses connections, so a load that starts with the servers fails.
+- A client gave up after 2 s if every endpoint refused connections, so a load that started with the servers failed. Writes now wait.
 - `status` still advises `declare-lost` for a second or so after that command has returned.
 - The systemd units were not used: the last runs started their commands as the user `chainstore` with `setpriv`.
 - `status` shows a full chain as `read-only`, like one with a single member.
