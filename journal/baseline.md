@@ -39,3 +39,27 @@ Mixed and 1 MiB appends on disk, and 8 MiB appends, did not improve.
 The early tmpfs figures rose from run to run, for the peers too. The guess was that the host backs a guest's page on its
 first use. Writing and deleting 75 GB in `/dev/shm` beforehand removed the trend: five mixed runs in a row, with small
 variations of the settings, gave 69, 70, 68, 59 and 66 thousand appends/s, against 30 to 51 on VMs without that step.
+
+## After huge pages, pieces and prefetching
+
+The same method, with `c676ba5` against `baseline`, on faster VMs. The interleaved case now uses a 3 GB data set.
+
+| Case | `baseline` | `c676ba5` | Others |
+| --- | --- | --- | --- |
+| 4 KiB, thousands/s | 69.8, 70.4, 68.2 | 84.8, 79.2, 86.2 | NATS 34.1, 36.2, 36.0; SeaweedFS 17.2, 19.3, 19.6; reference 82.3, 85.7, 83.5 |
+| Its p99, ms | 14.9, 12.4, 14.1 | 10.8, 11.7, 10.7 | NATS 42, 40, 34 |
+| Its CPU, µs | 71, 70, 72 | 62, 67, 61 | NATS 164, 160, 162; reference 74, 70, 71 |
+| 4 KiB pipelined, thousands/s | 74.0, 72.6, 74.2 | 94.8, 83.1, 91.7 | |
+| Mixed, thousands/s | 46.3, 42.9, 45.9 | 55.5, 48.6, 50.6 | NATS 15.2, 15.3, 15.9; reference 39.4, 42.3, 40.1 |
+| Its CPU, µs | 102, 100, 97 | 94, 101, 92 | NATS 326, 328, 296; reference 104, 98, 101 |
+| Mixed, MB/s | 625, 566, 625 | 740, 628, 671 | A third of `fio`: 552, 706, 586 |
+| 1 MiB, MB/s | 932, 937, 888 | 1,013, 807, 976 | The same |
+| Mixed on tmpfs, thousands/s | 61.9, 63.0, 62.4 | 70.1, 60.9, 72.3 | NATS 61.0, 59.2, 62.6 |
+| One client, p50, ms | 1.31, 1.31, 1.37 | 1.01, 1.13, 1.07 | SeaweedFS 1.21, 1.32, 1.22; etcd 1.48, 1.57, 1.45 |
+| Open loop, small p99, ms | 114, 28, 26 | 12, 16, 11 | |
+| Open loop, small p99.9, ms | 147, 42, 39 | 22, 29, 24 | |
+| 450 connections, MiB | 246, 242, 258 | 200, 196, 198 | |
+
+Within round 2 the mixed bandwidth was 89% of a third of `fio`. An hour earlier, on another VM, `5b63577` (which differs only in the catalog's
+rebuild) gave 91.5, 74.9 and 83.6 thousand 4 KiB appends/s against NATS's 32.8, 33.3 and 34.5, 58.1 to 69.6 thousand on tmpfs, and a
+one-client p50 of 1.19 to 1.24 ms against SeaweedFS's 1.18 to 1.35. Its small p99 was 16 ms in all three runs.

@@ -2,7 +2,8 @@
 
 [baseline.md](baseline.md) has the figures, and [trade-offs.md](trade-offs.md) the larger attempts. The attempts here are single
 2 to 5 s runs with the switches of the tag `experiment/trade-offs`; equal settings differ by about 5% on one VM. The bare
-reference chain, which has no index or epochs, misses the same append targets, and chainstore is within about 15% of it.
+reference chain, which has no index or epochs, misses the same one-chain targets. The rooflines and profiles predate
+[huge pages](huge-pages.md), which took the mixed profile past its target.
 
 ## 4 KiB at 3 times the peer, and mixed at 90% of the device
 
