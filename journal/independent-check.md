@@ -107,8 +107,9 @@ Every run had TLS, tokens and two data directories per server, and was deployed 
 | cf6c063 | The runbook under load, power loss, partitions, clock jumps, destroyed machines | 380,999 operations. 79 receipts had 4 copies (finding 2); nothing else | 666,732 operations, 9 recoveries, no violation |
 | cf6c063 | One-way partitions, slow, lost and full disks, packet loss | Void for P1 to P3: my plan left a seal provisional, so the final listing was rightly `unavailable` | 246,617 operations, 6 recoveries, no violation |
 | 5b63577 | The 20 faults of [docs/scale.md](../docs/scale.md#faults-on-real-machines) | 397,784 operations; below | 728,976 operations, 20 recoveries, no violation |
+| c676ba5 | The same 20 faults | 390,628 operations; [finding 1 only](#the-repeat-on-c676ba5) | 736,173 operations, 20 recoveries, no violation |
 
-c676ba5 adds five lines to the catalog rebuild. **It was checked on one machine only.**
+c676ba5 adds five lines to the catalog rebuild. It was checked on one machine first.
 
 | Promise | Assertions on 5b63577, separate machines | Assertions on c676ba5, one machine (seed 23) | Result |
 | --- | --- | --- | --- |
@@ -128,6 +129,37 @@ The checker's verdict on 5b63577 was FAIL, because of finding 1 and two errors o
 
 It also used the planned times of the last five faults, which came about 5 s later, so its 30 recovery times for them prove
 nothing. `check` had the actual times, and no pinned append around those faults took over 3.7 s.
+
+### The repeat on c676ba5
+
+A second model, which wrote neither the product nor the checker, repeated the run once with the corrected checker, the same fault
+plan and seed 302, for 615 s. Both checkers got the actual fault times, to 0.1 s. [docs/scale.md](../docs/scale.md#faults-on-real-machines)
+has this run's figures. `check` passed and `verify` found 9 replicas intact. **The separate checker's verdict was FAIL, for finding 1.**
+
+| Promise | Assertions | Violations |
+| --- | --- | --- |
+| P1 | 169,074 receipts, 76,143 reads | 0 |
+| P2 | 156,513 stored chunks, 15,296 `written` | 0 |
+| P3 | 23,190 `unwritten`, 1,216 `not_found`, 6.3 million entries of listings and `cat` | 0 |
+| P4 | 58,754 requests in superseded epochs: 51,131 got `wrong epoch`, and none was served | 0 |
+| P5 | 120 recoveries of a probe after 20 faults, the slowest in 5.0 s; 10,793 later appends | 0 |
+| R4 | 53,866 keys and pinned appends | **6** |
+
+Six is a lower bound. The record has 8 keys that were `unavailable` while their chain was full and later got a receipt from that chain.
+Two of those retries came within 15 s of a power loss on the whole chain, where the checker accepts a second copy (R8), so those
+two are probably duplicates as well. None of the 12,550 keys had two receipts.
+
+The checker's corrections were reviewed in the source. The old source was not kept, so the function sizes of the two binaries were
+compared: they differ only where these changes and the new full-disk episode explain it.
+
+| Correction | As strict? |
+| --- | --- |
+| Exit codes 13 and 14 are `no_space` and `data_lost`; an unknown code is no success | Yes. `no_space` is accepted only around a full disk, and the other two never |
+| The probe with a new client per append is exempt from `cat`'s writer order | Yes. Each client is one writer, and writers are interleaved by the heads' clocks. The long-lived probe is still checked |
+| A duplicate beside a full chain is reported under its own name | Yes; it still fails the run |
+
+The review of c676ba5 had no finding: the rebuild skips only a locked extent whose rows are already in the new catalog. The
+regression test fails without the five lines and passes with them.
 
 ### One machine
 
