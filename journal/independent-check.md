@@ -146,8 +146,10 @@ has this run's figures. `check` passed and `verify` found 9 replicas intact. **T
 | R4 | 53,866 keys and pinned appends | **6** |
 
 Six is a lower bound. The record has 8 keys that were `unavailable` while their chain was full and later got a receipt from that chain.
-Two of those retries came within 15 s of a power loss on the whole chain, where the checker accepts a second copy (R8), so those
-two are probably duplicates as well. None of the 12,550 keys had two receipts.
+Two of those retries came within 15 s after a fault that can leave a seal provisional, when the checker accepts a second copy (R8)
+on any chain, so those two are probably duplicates as well. None of the 12,550 keys had two receipts.
+
+The power loss that was meant to interrupt the spare's repair came before the spare had joined, so it tested less than planned.
 
 The checker's corrections were reviewed in the source. The old source was not kept, so the function sizes of the two binaries were
 compared: they differ only where these changes and the new full-disk episode explain it.
