@@ -59,7 +59,19 @@ The same method, with `c676ba5` against `baseline`, on faster VMs. The interleav
 | Open loop, small p99, ms | 114, 28, 26 | 12, 16, 11 | |
 | Open loop, small p99.9, ms | 147, 42, 39 | 22, 29, 24 | |
 | 450 connections, MiB | 246, 242, 258 | 200, 196, 198 | |
+| 20 chains, 4 KiB, thousands/s | 123, 125, 134 | 234, 254, 254 | |
+| 20 chains, mixed, thousands/s | 90, 96, 92 | 137, 135, 142 | |
+| 8 MiB over 4 chains, MB/s | 1,998, 2,079, 2,064 | 2,150, 2,319, 2,266 | |
+| Cached reads, thousands/s | 106, 120, 100 | 153, 163, 172 | |
+| Cold reads, thousands/s | 29, 28, 25 | 71, 79, 81 | `fio` 134, 131, 135 |
+| Cold 1 MiB reads, MB/s | 2,502, 2,473, 2,592 | 2,238, 2,933, 2,585 | `fio` 2,043, 2,134, 2,412 |
+| Cold interleaved ranges, MB/s | 304, 216, 160 | 630, 514, 679 | `fio` 547, 537, 552 |
+| 19,000 connections, MiB | 552, 550, 523 | 803, 839, 797 | |
+| 19,000 connections, thousands/s | 2.2, 2.3, 1.8 | 40.0, 38.4, 54.5 | |
+| Their failed appends, thousands | 18.9, 18.5, 19.0 | 0, 0, 0 | |
+| Overload, MiB | 279, 304, 287 | 264, 279, 250 | |
 
 Within round 2 the mixed bandwidth was 89% of a third of `fio`. An hour earlier, on another VM, `5b63577` (which differs only in the catalog's
 rebuild) gave 91.5, 74.9 and 83.6 thousand 4 KiB appends/s against NATS's 32.8, 33.3 and 34.5, 58.1 to 69.6 thousand on tmpfs, and a
-one-client p50 of 1.19 to 1.24 ms against SeaweedFS's 1.18 to 1.35. Its small p99 was 16 ms in all three runs.
+one-client p50 of 1.19 to 1.24 ms against SeaweedFS's 1.18 to 1.35. Its small p99 was 16 ms in all three runs. Its cold interleaved ranges
+gave 403, 581 and 562 MB/s against 628, 546 and 584 for `fio`, and its cold 4 KiB reads half of `fio`.

@@ -74,6 +74,9 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 
 ## Still open
 
+The independent check fails on one defect: beside a full chain, a retried keyed append can be stored twice, with one receipt
+([deduplication.md](deduplication.md)).
+
 No seed is known to fail. Two limits are by design; [simulation.md](simulation.md) has the reasons:
 
 - A batch that is damaged on every member before any of them recorded its commit looks like a torn write, and the log ends before it.
