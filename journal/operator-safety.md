@@ -35,6 +35,20 @@ separate step, and no generated file or unit can format.
 case with none. It now asks the chain and applies the last-copy rule above. Refusing for every server that was ever a
 member would be simpler, but reinstalling one of three servers is safe, and a flag that is always needed protects nothing.
 
+That check was skipped when the registry did not answer, because a first deployment formats before its registry runs.
+But a site-wide power failure gives exactly that combination: no registry and unmounted disks.
+
+| Option | Why not |
+| --- | --- |
+| Refuse without the registry | Breaks the documented first deployment |
+| Ask the chain's servers instead | Their addresses are in the registry, and in the dangerous case they are down too |
+| A one-time permit that `init` puts in the node's directory | A cluster configured with flags has none, and that directory may be read-only |
+
+The check is deferred instead. Formatting an empty mount point destroys nothing; the loss happens when the server tells
+its chain that it has all of its disks. So the format leaves a marker, and the server runs the same check before it
+listens. It polls instead of exiting, since the check fails briefly while the other two servers form their first epoch.
+One gap remains: a registry that was emptied for a rebuild looks like a new one.
+
 ## Certificate and key in one file
 
 With two files there is a moment at which a new certificate meets the old key. Our own loader can keep the previous

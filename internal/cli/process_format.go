@@ -1,32 +1,94 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/admin"
 	"github.com/rivenmoor/chainstore/internal/daemon"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
-// formatRegistryTimeout is short because a new cluster is formatted before its registry runs.
-const formatRegistryTimeout = 2 * time.Second
+const (
+	// formatRegistryTimeout is short because a new cluster is formatted before its registry runs.
+	formatRegistryTimeout = 2 * time.Second
+	formatCheckInterval   = 500 * time.Millisecond
+	// uncheckedMarkerName is an empty file in each data directory that was formatted
+	// while the registry did not answer. The server does not start while one exists.
+	uncheckedMarkerName = "format-unchecked"
+)
+
+var errRegistryUnavailable = errors.New("the registry does not answer")
 
 // formatDisks implements `server --format-only`. The disks that are present reveal an
-// unmounted one to daemon.Format. If there is none, only the cluster can.
-func formatDisks(env *environment, config daemon.Config) error {
-	if err := config.Validate(); err != nil {
-		return err
-	}
-	if !config.FormatEmpty && !slices.ContainsFunc(config.Directories, hasContent) {
-		if err := checkServerIsReplaceable(env, config); err != nil {
+// unmounted one to daemon.Format. If there is none, only the cluster can, and without
+// the registry that check is deferred to waitForFormatCheck.
+func formatDisks(ctx context.Context, config daemon.Config) error {
+	if config.FormatEmpty {
+		if err := daemon.Format(config); err != nil {
 			return err
 		}
+		return removeUncheckedMarkers(config)
 	}
-	return daemon.Format(config)
+	if slices.ContainsFunc(config.Directories, hasContent) {
+		return daemon.Format(config)
+	}
+	store, err := config.OpenRegistry()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	switch err := checkServerIsReplaceable(ctx, config, store); {
+	case err == nil:
+		return daemon.Format(config)
+	case !errors.Is(err, errRegistryUnavailable):
+		return err
+	}
+	// A format that fails may have completed some directories.
+	err = daemon.Format(config)
+	for _, directory := range config.Directories {
+		if hasContent(directory) {
+			err = errors.Join(err, filesystem.WriteFileAtomically(filesystem.OS{}, filepath.Join(directory, uncheckedMarkerName), nil))
+		}
+	}
+	return err
+}
+
+// waitForFormatCheck returns once no data directory has a deferred check, or ctx ends.
+// Until the server answers, its chain cannot count its previous disks as lost (R15).
+func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
+	if config.FormatEmpty || !slices.ContainsFunc(config.Directories, hasUncheckedMarker) {
+		return removeUncheckedMarkers(config)
+	}
+	store, err := config.OpenRegistry()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	for loggedMessage := ""; slices.ContainsFunc(config.Directories, hasUncheckedMarker); {
+		err := checkServerIsReplaceable(ctx, config, store)
+		if err == nil {
+			return removeUncheckedMarkers(config)
+		}
+		if err.Error() != loggedMessage {
+			loggedMessage = err.Error()
+			config.Logger.Warn("the data directories were formatted without the registry, so the server starts once the last-copy check passes", "error", err)
+		}
+		if wait.Sleep(ctx, formatCheckInterval) != nil {
+			break
+		}
+	}
+	return nil
 }
 
 func hasContent(directory string) bool {
@@ -34,17 +96,32 @@ func hasContent(directory string) bool {
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" })
 }
 
-func checkServerIsReplaceable(env *environment, config daemon.Config) error {
-	store, err := config.OpenRegistry()
-	if err != nil {
-		return err
+func hasUncheckedMarker(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, uncheckedMarkerName))
+	return err == nil
+}
+
+func removeUncheckedMarkers(config daemon.Config) (err error) {
+	for _, directory := range config.Directories {
+		if hasUncheckedMarker(directory) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, uncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
+		}
 	}
-	defer store.Close()
+	return err
+}
+
+// checkServerIsReplaceable fails if the server's previous disks may hold the last copy of something.
+func checkServerIsReplaceable(ctx context.Context, config daemon.Config, store *etcdregistry.Client) error {
 	clusterMap, err := store.ReadClusterMap(formatRegistryTimeout)
-	if err != nil || clusterMap.FindChain(config.Name) == nil {
+	if errors.Is(err, etcdregistry.ErrNotInitialized) {
 		return nil
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errRegistryUnavailable, err)
 	}
 	chain := clusterMap.FindChain(config.Name)
+	if chain == nil {
+		return nil
+	}
 	if epoch, err := store.LatestNumber(registry.ChainStream(chain.ID), formatRegistryTimeout); err == nil && epoch == 0 {
 		return nil
 	}
@@ -57,5 +134,5 @@ func checkServerIsReplaceable(env *environment, config daemon.Config) error {
 		return err
 	}
 	defer session.Close()
-	return session.CheckFormat(env.ctx, clusterMap, config.Name)
+	return session.CheckFormat(ctx, clusterMap, config.Name)
 }

@@ -41,8 +41,14 @@ func (c *serverCommand) Run(env *environment) (err error) {
 	if config.RegistryTLS, err = c.loadRegistryTLS(); err != nil {
 		return err
 	}
+	if err := config.Validate(); err != nil {
+		return err
+	}
 	if c.FormatOnly {
-		return formatDisks(env, config)
+		return formatDisks(env.ctx, config)
+	}
+	if err := waitForFormatCheck(env.ctx, config); err != nil || env.ctx.Err() != nil {
+		return err
 	}
 	return daemon.Run(env.ctx, config)
 }

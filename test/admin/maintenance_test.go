@@ -5,10 +5,13 @@
 package admin_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -155,6 +158,48 @@ func TestServerKeepsItsNameWithNewDisks(t *testing.T) {
 		t.Errorf("%s exists, expected the refused command to create nothing", directory)
 	}
 	c.Run(append(format, "--format-empty")...)
+}
+
+func TestFormatWithoutRegistryIsCheckedAtStart(t *testing.T) {
+	t.Parallel()
+	const name = "h1-s0"
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	directory := c.FindNode(name).ListDataDirectories()[0]
+	markerPath := filepath.Join(directory, "format-unchecked")
+	waitForLog := func(expected string) {
+		c.WaitUntil(func() error {
+			if actual, err := os.ReadFile(c.JoinPath("logs", name+".log")); !strings.Contains(string(actual), expected) {
+				return errors.Join(err, fmt.Errorf("the log of %s does not contain %q", name, expected))
+			}
+			return nil
+		})
+	}
+
+	// With the other servers intact, a new disk joins once the registry answers.
+	c.Kill(name)
+	c.Kill("registry-0")
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	c.FormatAndRestart(name)
+	waitForLog("the registry does not answer")
+	c.Restart("registry-0")
+	c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	c.WaitUntilHealthy()
+	if _, err := os.Stat(markerPath); err == nil {
+		t.Errorf("%s exists, expected the server to remove it", markerPath)
+	}
+
+	// With its chain down, an unmounted disk may hold the last copy.
+	c.Kill(append(slices.Clone(firstServers), "registry-0")...)
+	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	c.FormatAndRestart(name)
+	c.Restart("registry-0")
+	waitForLog("may hold the last copy")
+	if conn, err := net.Dial("tcp", c.FindNode(name).FormatAddress()); err == nil {
+		conn.Close()
+		t.Errorf("%s listens, expected it to wait for the check", name)
+	}
+	c.Run(append(c.BuildNodeArguments(name), "--format-only", "--format-empty")...)
+	c.WaitForStatus(name, "an answer", func(protocol.ServerStatus) bool { return true })
 }
 
 func TestServerIsReplaced(t *testing.T) {
