@@ -124,7 +124,9 @@ func (t *topology) encodeRequest() []byte {
 	if m := t.clusterMap.Load(); m != nil {
 		request.KnownMapVersion = m.Version
 	}
-	return transport.EncodeJSON(request)
+	// The newline makes an HTTP server on a mistaken port refuse the request, instead of
+	// waiting for the end of a request line.
+	return append(transport.EncodeJSON(request), '\n')
 }
 
 // acceptResponse is observeResponse for an encoded response, which it releases.

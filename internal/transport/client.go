@@ -172,7 +172,7 @@ func (c *Client) runSession(s *session) error {
 	for {
 		header, body, err := conn.ReadFrame()
 		if err != nil {
-			return errors.New(err.Error()) // A malformed response is not a refusal by the server.
+			return errors.New(protocol.AsError(err).Message) // A malformed response is not a refusal by the server.
 		}
 		if err = DecodeResponse(header, body); err != nil {
 			body = nil

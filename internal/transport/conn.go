@@ -55,8 +55,8 @@ func (h Header) append(data []byte) []byte {
 
 func decodeHeader(data []byte) (Header, error) {
 	if string(data[:len(magicAndVersion)]) != magicAndVersion {
-		return Header{}, protocol.Errorf(protocol.InvalidArgument, "frame starts with %q, expected %q (protocol version 1); check the port and the TLS settings",
-			data[:len(magicAndVersion)], magicAndVersion)
+		return Header{}, protocol.Errorf(protocol.InvalidArgument, "the peer speaks another protocol: it sent %q, expected a frame that starts with %q (version 1)",
+			data, magicAndVersion)
 	}
 	header := Header{protocol.Type(data[3]), int(binary.LittleEndian.Uint32(data[4:])), binary.LittleEndian.Uint64(data[8:])}
 	if header.BodyBytes > MaxBodyBytes {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -41,4 +43,14 @@ func TestStatusAndEpochsFollowFailures(t *testing.T) {
 
 	s.cluster.Stop()
 	s.newCommand("status", "--timeout", "1s").requireFailure("unavailable")
+}
+
+func TestAppendToHTTPPortReportsWrongProtocol(t *testing.T) {
+	t.Parallel()
+	// Like a server's HTTP port, it sends nothing until it has a whole request line.
+	httpServer := httptest.NewServer(http.NotFoundHandler())
+	defer httpServer.Close()
+	// The timeout exceeds commandTimeout, so only an early failure passes.
+	newShell(t, nil).newCommand("append", "camera", "--endpoints", httpServer.Listener.Addr().String(), "--timeout", "1h").
+		withInput("A").requireFailure("unavailable", "check the port")
 }
