@@ -70,7 +70,10 @@ func (c *recordCommand) recordWorkload(env *environment, recorder *history.Recor
 		return err
 	}
 	fmt.Fprintln(env.stderr, "Reading everything back.")
-	return workload.ReadBack(env.ctx, recorder.Wrap(c.Prefix+":reader", reader))
+	if err := workload.ReadBack(env.ctx, recorder.Wrap(c.Prefix+":reader", reader)); err != nil {
+		return fmt.Errorf("%w\n%s has every operation, but `chainstore check` cannot detect the loss of data that was not read back", err, c.Path)
+	}
+	return nil
 }
 
 // writeHistory creates the file at path and lets record fill it.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -19,17 +21,30 @@ const (
 
 // ReadBack lists and reads every file and object under the workload's prefix, so
 // that Check finds anything that was lost. It returns an error if any of that
-// fails. Call it after every Run has returned and the cluster has recovered.
+// fails, and starts no further file or object after an operation was unavailable,
+// since each would take a timeout. Call it after every Run has returned and the
+// cluster has recovered.
 func (w *Workload) ReadBack(ctx context.Context, c *Client) error {
 	files := c.ListFiles(ctx, w.config.Prefix+"/files")
+	if files.Error == protocol.Unavailable {
+		return fmt.Errorf("the read-back failed: %w", describeFailure(files))
+	}
 	objects := c.ListObjects(ctx, w.config.Prefix+"/objects/")
 	names := slices.Sorted(maps.Keys(w.objectNames))
 	errs := make([]error, len(files.Entries)+len(names))
+	var isUnavailable atomic.Bool
+	isUnavailable.Store(objects.Error == protocol.Unavailable)
 	platform.RunParallel(w.config.Runtime, len(errs), readBackConcurrency, func(index int) {
+		if isUnavailable.Load() {
+			return
+		}
 		if index < len(files.Entries) {
 			errs[index] = readFile(ctx, c, files.Entries[index].Name)
 		} else if o := c.GetObject(ctx, names[index-len(files.Entries)]); o.Error != protocol.NotFound {
 			errs[index] = describeFailure(o)
+		}
+		if errors.Is(errs[index], protocol.Unavailable) {
+			isUnavailable.Store(true)
 		}
 	})
 	errs = slices.DeleteFunc(append(errs, describeFailure(files), describeFailure(objects)), func(err error) bool { return err == nil })
@@ -57,5 +72,6 @@ func describeFailure(o Operation) error {
 	if o.Error == "" {
 		return nil
 	}
-	return fmt.Errorf("%s of %q offset=%d length=%d: %s", o.Kind, o.Name, o.Offset, o.Length, o.Message)
+	cause := &protocol.Error{Code: o.Error, Message: strings.TrimPrefix(o.Message, o.Error.Error()+": ")}
+	return fmt.Errorf("%s of %q offset=%d length=%d: %w", o.Kind, o.Name, o.Offset, o.Length, cause)
 }
