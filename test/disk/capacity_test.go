@@ -188,6 +188,9 @@ func TestCapacity(t *testing.T) {
 	if *capacityBlobs == 0 {
 		t.Skip("set -capacity-blobs to run this measurement")
 	}
+	if fileCount := archiveEpochs * filesPerEpoch; *capacityBlobs < 0 || *capacityBlobs%fileCount != 0 {
+		t.Fatalf("-capacity-blobs = %d, expected a positive multiple of %d, the number of files", *capacityBlobs, fileCount)
+	}
 	testutil.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4096, Max: 4096}))
 	config := localcluster.Config{
 		Executable: clustertest.BuildExecutable(t), Directory: cmp.Or(*capacityDirectory, t.TempDir()), Chains: 1, RegistryNodes: 1,
