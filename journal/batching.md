@@ -10,8 +10,8 @@ A lone append showed why: one batch costs the three servers 800 µs of CPU on tm
 disk, almost all of it system calls and thread wake-ups. With arrivals spread evenly, each chain
 built batches of 2 or 3 records, and the servers took the cores that the clients needed.
 
-All figures are single 2 to 3 s runs on a quiet 32-core VM; repeats differ by up to 30%. The knobs
-are in the tags `experiment/ingest-knobs` and `experiment/huge-pages`.
+All figures are single 2 to 3 s runs on a quiet 32-core VM; repeats differ by up to 30%. The prototypes
+that had these settings as switches were not kept.
 
 ## What was tried
 

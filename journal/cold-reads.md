@@ -8,7 +8,7 @@ runtime's monitor takes it away, so few reads reach the device at a time, whatev
 
 ## Options
 
-Single 1 s runs with 256 connections, on three VMs. The switches are in the tag `experiment/trade-offs`.
+Single 1 s runs with 256 connections, on three VMs. The variants in this file were switches of prototypes that were not kept.
 
 | Variant | Cold reads/s | CPU per read |
 | --- | --- | --- |
@@ -42,7 +42,7 @@ A 1 MiB range of 4 KiB blobs cost 15 ms of CPU and 2.5 device bytes per payload 
 of the device's queue, and 21% spinning on locks, since 64 requests had 32 tasks each. The kernel's read-ahead also loaded other files' blobs
 whenever a page beside the missing one was cached. The index was not visible in the profile: it is one scan per range.
 
-The table has single 1 s runs on a 1 GB data set, in MB/s, with the switches of the tag `experiment/cold-reads`.
+The table has single 1 s runs on a 1 GB data set, in MB/s.
 
 | Variant | MB/s | CPU per MiB |
 | --- | --- | --- |

@@ -14,8 +14,7 @@ heap buffer's are not.
 
 ## Attempts
 
-Medians and ranges of 3 alternating 2 s runs on an idle VM, one chain on disk, 512 connections. The code is in the tags
-`experiment/huge-pages`, `experiment/append-timelines` and `experiment/append-changes`.
+Medians and ranges of 3 alternating 2 s runs on an idle VM, one chain on disk, 512 connections. The prototypes were not kept.
 
 1. `MADV_HUGEPAGE` around each large heap buffer showed no gain in single runs, and the idea was dropped. **That conclusion was wrong.**
    Probably the advice did nothing, because the heap reuses pages that are already mapped as small ones.

@@ -12,7 +12,7 @@ verified and accepted the batch, so the tail never holds a batch that its predec
 frame, so the wire format is unchanged. If the stream from the head ends in mid-batch, the stream to the tail is closed too, and both
 resume at a batch boundary. Two thirds of the simulation's seeds use pieces of 3 or 32 KiB.
 
-Medians of 3 alternating runs on an idle VM (tags `experiment/append-timelines` and `experiment/append-changes`):
+Medians of 3 alternating runs on an idle VM. The prototypes in this file were not kept.
 
 | | Whole | In pieces |
 | --- | --- | --- |
@@ -24,5 +24,5 @@ Medians of 3 alternating runs on an idle VM (tags `experiment/append-timelines` 
 
 - **Pieces for ordinary batches** (96 KiB, above 128 KiB): 4 KiB fell from 77,000 to 72,900/s, and mixed on tmpfs from 70,300 to
   57,000/s. Each piece costs a wake-up, which takes about as long as sending it.
-- An earlier prototype (`PIECE` in `experiment/trade-offs`) showed the same gain, 25.5 against 30.8 ms, and was set aside with the guess
+- An earlier prototype (the switch `PIECE`) showed the same gain, 25.5 against 30.8 ms, and was set aside with the guess
   that only splitting a blob over several batches could reach 20 ms. Pieces and [huge pages](huge-pages.md) reach 12 ms without a format change.

@@ -14,7 +14,7 @@ timed out. No test had that many active writers on one head. There were three ca
 
 | Step, cumulative | Idle VM, appends/s | Shared machine, appends/s |
 | --- | --- | --- |
-| Before | Timeouts; `baseline` gives 1,200 to 6,500 | Stalled |
+| Before | Timeouts; the baseline, `9971dc6`, gives 1,200 to 6,500 | Stalled |
 | The memory limit grows by 22 KiB per connection | 4,000, no timeouts | 10,400 |
 | A request waits up to 1 s while its queue advances | 47,000, 36,500, 32,800 | 20,000, 14,900, 23,100 |
 
@@ -29,6 +29,6 @@ one, whose queue does not advance, still says so after 50 ms.
 
 ## Not adopted: slower polling
 
-The tag `experiment/slower-polling` pauses for 8 round trips between polls (`RTT=8`). It gave 7,700 against 4,000/s before the
+A prototype, which was not kept, paused for 8 round trips between polls (`RTT=8`). It gave 7,700 against 4,000/s before the
 second step, and 21,000 and 26,700 against 14,900 and 23,100/s after it. It is the next change to make. It was left out because
 it can delay a failover by up to 1 s, and there was no time to measure that.

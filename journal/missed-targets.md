@@ -1,7 +1,7 @@
 # The speed targets that were missed
 
 [baseline.md](baseline.md) has the figures, and [trade-offs.md](trade-offs.md) the larger attempts. The attempts here are single
-2 to 5 s runs with the switches of the tag `experiment/trade-offs`; equal settings differ by about 5% on one VM. The bare
+2 to 5 s runs with the switches of prototypes that were not kept; equal settings differ by about 5% on one VM. The bare
 reference chain, which has no index or epochs, misses the same one-chain targets. The rooflines and profiles predate
 [huge pages](huge-pages.md), which took the mixed profile past its target.
 
@@ -23,7 +23,7 @@ Syncing at most 1 MiB at a time lowered mixed from 42,100 to 37,700/s.
 
 ### Where a 4 KiB append waits
 
-Timestamps on every batch (tag `experiment/append-timelines`), at 80,000/s and a latency of 6.2 ms:
+Timestamps on every batch, at 80,000/s and a latency of 6.2 ms:
 
 | Stage | ms |
 | --- | --- |
@@ -37,7 +37,7 @@ Timestamps on every batch (tag `experiment/append-timelines`), at 80,000/s and a
 | Sending the receipts | 0.5 |
 
 No stage is over 30%, and each hand-over between threads costs 50 to 100 µs in this VM. Further attempts, as medians and ranges of 3
-alternating runs, in thousands/s (that tag, `experiment/append-changes` and `experiment/urgent-offsets`):
+alternating runs, in thousands/s:
 
 | Attempt | 4 KiB on disk | Mixed on tmpfs |
 | --- | --- | --- |

@@ -18,7 +18,7 @@ servers' extra 28 ms for three decryptions and two encryptions are both 1.5 GB/s
 
 `crypto/tls` writes each 16 KiB record with its own blocking call. So a batch took 17 calls, and since a write could block, each receipt
 needed its own goroutine. The connection now encrypts into memory and flushes 128 KiB at a time, or tries the write without blocking.
-Medians of 3 alternating runs, one chain on tmpfs, on an idle VM (tag `experiment/append-changes`):
+Medians of 3 alternating runs, one chain on tmpfs, on an idle VM, with a prototype that was not kept:
 
 | | Before | After |
 | --- | --- | --- |

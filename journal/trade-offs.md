@@ -1,7 +1,7 @@
 # Trade-offs of the data path, built both ways
 
-The alternatives are prototypes in the tag `experiment/trade-offs`, selected by the environment variables below;
-`experiment/run.sh` there runs them. They sync and verify like the product but do not handle failures. Figures are medians and
+The alternatives were prototypes, selected by the environment variables below. Their code was not kept.
+They synced and verified like the product but did not handle failures. Figures are medians and
 ranges of 3 alternating runs of 1 to 2 s, for one chain on disk, on an idle 32-core VM. CPU is the 3 servers' per operation.
 
 ## Writes, 512 connections
