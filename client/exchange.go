@@ -23,7 +23,7 @@ const (
 	maxBackoff = 500 * time.Millisecond
 )
 
-// request is a message for the head (TypeWrite) or the tail (any other type) of a chain.
+// request is a message for the head or the tail of a chain.
 type request interface {
 	// describe returns the frame type, the payload or nil, and the number of data
 	// bytes in the request or its response.
@@ -70,7 +70,7 @@ type exchange struct {
 func (o *operation) newExchange(chain *chainView, r request) exchange {
 	requestType, _, sizeBytes := r.describe()
 	breaker := &chain.tailBreaker
-	if requestType == protocol.TypeWrite {
+	if requestType.IsForHead() {
 		breaker = &chain.headBreaker
 	}
 	pollDelay := max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))
@@ -218,7 +218,7 @@ func (e *exchange) requestProjection() {
 	c := e.operation.client
 	servers := c.topology.clusterMap.Load().Chains[e.chain.id].UsableServers()
 	target := servers[len(servers)-1]
-	if requestType, _, _ := e.request.describe(); requestType == protocol.TypeWrite {
+	if requestType, _, _ := e.request.describe(); requestType.IsForHead() {
 		target = servers[0]
 	}
 	e.call = c.pool.start(target.Address, protocol.TypeTopology, c.topology.encodeRequest(), nil, e.operation.signal)
@@ -227,7 +227,7 @@ func (e *exchange) requestProjection() {
 func (e *exchange) startAttempt(projection *cluster.Projection) {
 	requestType, payload, _ := e.request.describe()
 	target := projection.Tail()
-	if requestType == protocol.TypeWrite {
+	if requestType.IsForHead() {
 		target = projection.Head()
 	}
 	if payload != nil {

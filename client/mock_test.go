@@ -224,6 +224,10 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response = transport.EncodeJSON([]RegistryNode{{Name: "registry-0", Role: "voter"}})
 	case protocol.TypeWrite:
 		response, err = s.serveWrite(&write, payload)
+	case protocol.TypeSpace:
+		if response = transport.EncodeJSON(chain.projection.Chain); chain.isFull {
+			err = protocol.Errorf(ErrNoSpace, "the chain is full")
+		}
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)
 	case protocol.TypeList:
@@ -252,9 +256,16 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		return nil, err
 	}
 	index := slices.IndexFunc(chain.entries, func(e protocol.Entry) bool {
-		return write.IsRetry && (e.Request == write.Request || write.Key != protocol.Digest{} && e.Key == write.Key)
+		return write.IsRetry && e.Key == write.Key && (e.Request == write.Request || write.Key != protocol.Digest{})
 	})
 	entry := protocol.Entry{Record: write.Record, UnixNanos: s.process.Now().UnixNano()}
+	forwardKey := protocol.ComputeForwardKey(write.Key, write.Hop)
+	if index < 0 && !write.NamesFile() {
+		index = slices.IndexFunc(chain.entries, func(e protocol.Entry) bool { return e.Key == forwardKey })
+	}
+	if write.IsForward {
+		entry.Key = forwardKey
+	}
 	switch {
 	case index >= 0:
 		entry = chain.entries[index]
@@ -274,6 +285,9 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 			}
 		}
 		chain.entries, chain.payloads = append(chain.entries, entry), append(chain.payloads, bytes.Clone(payload))
+	}
+	if entry.Key == forwardKey {
+		return nil, &Error{Code: ErrNoSpace, NextChain: new(uint32(entry.Offset))}
 	}
 	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(projection.Members)}
 	return receipt.Append(nil), nil

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
@@ -358,26 +357,6 @@ func TestDamagedResponsesAreRetried(t *testing.T) {
 		if err != nil || string(actual) != "frame" || receipt.Checksum != ComputeChecksum(actual) || len(m.chains[0].entries) != 1 {
 			t.Errorf("read %q, %v with receipt %+v and %d records; expected the blob once", actual, err, receipt, len(m.chains[0].entries))
 		}
-	})
-}
-
-func TestKeyedAppendOnFullOwnerIsRedirected(t *testing.T) {
-	runMock(t, 3, func(m *mockCluster, c *Client) {
-		key := protocol.ComputeKey("camera", "frame-1")
-		owner := m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]
-		owner.isFull = true
-		expected, err := c.Append(t.Context(), "camera", []byte("frame"), WithIdempotencyKey("frame-1"))
-		m.requireSuccess(err)
-		if len(owner.entries) != 1 || owner.entries[0].Kind != protocol.KindRedirect || owner.entries[0].Name != expected.File {
-			t.Errorf("owner has %+v, expected one redirect to %q", owner.entries, expected.File)
-		}
-		owner.isFull = false
-		actual, err := m.newClient().Append(t.Context(), "camera", []byte("frame"), WithIdempotencyKey("frame-1"))
-		if err != nil || actual != expected {
-			t.Errorf("second receipt = %+v, %v; expected %+v", actual, err, expected)
-		}
-		_, err = c.ReadReceipt(t.Context(), actual)
-		m.requireSuccess(err)
 	})
 }
 

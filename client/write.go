@@ -3,12 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/placement"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
@@ -145,34 +143,6 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	return o.callRanking(ranking, r)
 }
 
-// appendKeyed appends on the chain that owns r.Key. If that is full, the blob goes
-// to the key's next chain with space, and the owner binds the key to that receipt.
-func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bool, err error) {
-	call := func(chainID uint32, r *writeRequest) {
-		var mayBeStored bool
-		mayBeStored, err = o.callChain(chainID, r)
-		isAmbiguous = isAmbiguous || mayBeStored
-	}
-	owner := m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
-	if call(owner, r); !errors.Is(err, ErrNoSpace) {
-		return isAmbiguous, err
-	}
-	r.IsRedirected = true
-	for _, chainID := range placement.Rank(m.Chains, r.Key[:]) {
-		if chainID != owner && errors.Is(err, ErrNoSpace) {
-			call(chainID, r)
-		}
-	}
-	if err != nil {
-		return isAmbiguous, err
-	}
-	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
-	redirect.Kind, redirect.Name, redirect.Offset = protocol.KindRedirect, r.receipt.File, r.receipt.Offset
-	call(owner, redirect)
-	r.receipt = redirect.receipt
-	return true, err // The blob is visible even if the owner refused the redirect.
-}
-
 // writeRequest is a request that logs one record.
 type writeRequest struct {
 	protocol.WriteRequest
@@ -210,10 +180,10 @@ func (r *writeRequest) matchesReceipt() bool {
 		return false
 	}
 	prefix, _ := protocol.SplitFileName(receipt.File)
-	switch r.Kind {
-	case protocol.KindAppend, protocol.KindReserve:
+	switch {
+	case r.Kind == protocol.KindAppend || r.Kind == protocol.KindReserve || r.IsForward:
 		return prefix == r.Name
-	case protocol.KindRedirect:
+	case r.Kind == protocol.KindRedirect:
 		// The owner returns the first receipt that was bound to the key.
 		expectedPrefix, _ := protocol.SplitFileName(r.Name)
 		return prefix == expectedPrefix

@@ -68,21 +68,3 @@ func (t *claimTable) release(c *claim) {
 	c.isReleased = true
 	c.released.Broadcast()
 }
-
-// retryGenerationSize is the least number of recent retries that a retrySet remembers.
-const retryGenerationSize = 64 << 10
-
-// retrySet holds the request IDs of recent retries, so that a first attempt that
-// its retry overtook is not stored as well. It is not safe for concurrent use.
-type retrySet struct {
-	current, previous map[protocol.RequestID]bool
-}
-
-func (s *retrySet) add(id protocol.RequestID) {
-	if s.current == nil || len(s.current) >= retryGenerationSize {
-		s.previous, s.current = s.current, map[protocol.RequestID]bool{}
-	}
-	s.current[id] = true
-}
-
-func (s *retrySet) contains(id protocol.RequestID) bool { return s.current[id] || s.previous[id] }

@@ -20,7 +20,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	case w.Kind == protocol.KindObject:
 		key, findOriginal = claimKey{object: w.Name}, h.findOriginalObject
 	case w.hasKey():
-		key = claimKey{key: w.Key}
+		key, findOriginal = claimKey{key: w.Key}, h.findOriginalOfKey
 	}
 	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
 		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
@@ -36,7 +36,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if err != nil {
 		return err
 	}
-	if original.Length != w.Length || original.Checksum != w.Checksum {
+	if !w.isForwardedBy(original) && (original.Length != w.Length || original.Checksum != w.Checksum) {
 		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
 			original.Length, original.Checksum, w.Length, w.Checksum)
 	}
@@ -52,28 +52,53 @@ func (h *Head) admitAfterLookup(w *Write) error {
 }
 
 // findOriginalAppend returns the visible record of an earlier attempt of an
-// append, a reservation or a redirect, or nil.
+// append or a reservation without a key, or nil.
 func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
-	if !w.hasKey() {
-		// The first attempt takes no claim. If it has been admitted, it is committed
-		// after the wait. If it arrives later, it is refused.
-		h.mutex.Lock()
-		h.retried.add(w.Record.Request)
-		h.mutex.Unlock()
-		if err := w.view.Replica.WaitForSubmitted(); err != nil {
-			return nil, err
-		}
+	// The first attempt takes no claim. If it has been admitted, it is committed
+	// after the wait. If it arrives later, it is refused.
+	h.mutex.Lock()
+	h.attempts.retried.set(w.Record.Request, true)
+	h.mutex.Unlock()
+	if err := w.view.Replica.WaitForSubmitted(); err != nil {
+		return nil, err
 	}
+	original := h.findRequest(w, protocol.Digest{}, func(entry protocol.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if original == nil && h.attempts.isAcknowledged(w.Record.Request) {
+		return nil, protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived after its writer had acknowledged it", w.Record.Request.Sequence)
+	}
+	return original, nil
+}
+
+// findOriginalOfKey returns the blob or the redirect of w's key, or else the forward of
+// w's hop, or nil. A chain thus decides once per hop whether it stores the blob, so
+// that every attempt follows the same path, on which only the last chain stores it.
+func (h *Head) findOriginalOfKey(w *Write) (*protocol.Entry, error) {
 	prefix := w.Name
-	if w.Kind == protocol.KindRedirect {
+	if w.NamesFile() {
 		prefix, _ = protocol.SplitFileName(w.Name)
 	}
-	isOriginal := func(entry protocol.Entry) bool {
-		entryPrefix, _ := protocol.SplitFileName(entry.Name)
-		return entryPrefix == prefix && entry.Key == w.Key && (w.hasKey() || entry.Kind == w.Kind)
+	original := h.findRequest(w, w.Key, func(entry protocol.Entry) bool { return isInPrefix(entry, prefix) })
+	if original != nil || w.NamesFile() {
+		return original, nil
 	}
+	return h.findRequest(w, protocol.ComputeForwardKey(w.Key, w.Hop), func(entry protocol.Entry) bool {
+		return entry.Kind == protocol.KindRedirect && entry.Name == prefix
+	}), nil
+}
+
+func isInPrefix(entry protocol.Entry, prefix string) bool {
+	entryPrefix, _ := protocol.SplitFileName(entry.Name)
+	return entryPrefix == prefix
+}
+
+// findRequest returns the first visible record that matches and has key, or w's request ID
+// if key is zero. It returns nil if there is none, or if that is unprovable.
+func (h *Head) findRequest(w *Write, key protocol.Digest, matches func(protocol.Entry) bool) *protocol.Entry {
+	isOriginal := func(entry protocol.Entry) bool { return entry.Key == key && matches(entry) }
 	entries, err := h.finder.Find(w.view, lookup.Search{
-		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: w.Key, Limit: protocol.MaxQueryLimit},
+		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
 		FromEpoch:    1,
 		IsSufficient: func(entries []protocol.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
 	})
@@ -82,9 +107,9 @@ func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
 		h.Node.Logger.Debug("deduplication miss is unproven", "error", err)
 	}
 	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
-		return &entries[index], nil
+		return &entries[index]
 	}
-	return nil, nil
+	return nil
 }
 
 // findOriginalWrite returns the visible record of an earlier attempt of a write,

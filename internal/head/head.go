@@ -3,6 +3,7 @@
 package head
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -37,8 +38,8 @@ type Head struct {
 	claims claimTable
 
 	// mutex orders each first attempt against the retries of the same request.
-	mutex   sync.Mutex
-	retried retrySet
+	mutex    sync.Mutex
+	attempts attemptHistory
 }
 
 // New returns the write path of a server.
@@ -70,6 +71,8 @@ func (h *Head) Handle(w *Write) {
 			return
 		}
 		w.item.BlockChecksums = blockChecksums
+	} else if w.IsForward {
+		w.item.Record.Key = protocol.ComputeForwardKey(w.Key, w.Hop)
 	}
 	if w.view = h.Keeper.TryAdmit(w.Epoch); w.view != nil && !w.needsLookup() {
 		w.failOnError(h.admitWrite(w))
@@ -86,6 +89,9 @@ func (h *Head) Handle(w *Write) {
 
 func (w *Write) hasKey() bool { return w.Key != protocol.Digest{} }
 
+// isForwardedBy reports whether entry, which answers w, is a forward instead of a receipt.
+func (w *Write) isForwardedBy(entry *protocol.Entry) bool { return entry.Key != w.Key }
+
 // needsLookup is false for the first attempt of a plain append or reservation,
 // which can conflict with nothing in the log.
 func (w *Write) needsLookup() bool {
@@ -95,25 +101,34 @@ func (w *Write) needsLookup() bool {
 // admitWrite submits w or answers it as a duplicate, unless it returns an error.
 // It blocks only if w needs a lookup.
 func (h *Head) admitWrite(w *Write) error {
-	projection := w.view.Projection
-	if !projection.IsWritable() {
-		return protocol.Errorf(protocol.Unavailable, "epoch %d of chain %d has one member and is read-only", projection.Epoch, projection.Chain)
-	}
-	if !w.view.Replica.IsHead() {
-		return w.view.NewWrongEpochError("%s is not the head", h.Node.Name)
+	if err := h.checkRole(w.view); err != nil {
+		return err
 	}
 	if err := checkSlot(w); err != nil {
 		return err
 	}
+	h.mutex.Lock()
+	h.attempts.recordAcknowledgment(&w.Record)
 	if w.needsLookup() {
+		h.mutex.Unlock()
 		return h.admitAfterLookup(w)
 	}
-	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.retried.contains(w.Record.Request) {
+	if h.attempts.retried.get(w.Record.Request) {
 		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
 	}
 	return h.submitWrite(w)
+}
+
+func (h *Head) checkRole(view *epoch.View) error {
+	projection := view.Projection
+	if !projection.IsWritable() {
+		return protocol.Errorf(protocol.Unavailable, "epoch %d of chain %d has one member and is read-only", projection.Epoch, projection.Chain)
+	}
+	if !view.Replica.IsHead() {
+		return view.NewWrongEpochError("%s is not the head", h.Node.Name)
+	}
+	return nil
 }
 
 func checkSlot(w *Write) error {
@@ -121,7 +136,7 @@ func checkSlot(w *Write) error {
 	switch {
 	case w.Kind == protocol.KindObject:
 		slot = cluster.ComputeSlot([]byte(w.Name))
-	case w.hasKey() && (w.Kind != protocol.KindAppend || !w.IsRedirected):
+	case w.hasKey() && (w.Hop == 0 || w.NamesFile()):
 		slot = cluster.ComputeSlot(w.Key[:])
 	default:
 		return nil
@@ -134,10 +149,30 @@ func checkSlot(w *Write) error {
 
 func (h *Head) submitWrite(w *Write) error {
 	isSmallMetadata := w.Kind == protocol.KindRedirect || w.Kind == protocol.KindObject && w.Length <= fullChainManifestBytes
-	if level := h.SpaceLevel(); level == protocol.SpaceExhausted || level == protocol.SpaceFull && !isSmallMetadata {
-		return protocol.Errorf(protocol.NoSpace, "a member of chain %d has no disk space", w.view.Projection.Chain)
+	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
+		return err
 	}
 	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w})
+}
+
+func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
+	if level := h.SpaceLevel(); level == protocol.SpaceExhausted || level == protocol.SpaceFull && !isSmallMetadata {
+		return protocol.Errorf(protocol.NoSpace, "a member of chain %d has no disk space", view.Projection.Chain)
+	}
+	return nil
+}
+
+// CheckSpace returns the chain's ID if it would take a blob in epoch id. Clients
+// choose the target of a forward with it.
+func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
+	view, err := h.Keeper.Admit(id)
+	if err == nil {
+		err = cmp.Or(h.checkRole(view), h.checkSpaceLevel(view, false))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return view.Projection.Chain, h.Keeper.Confirm(view)
 }
 
 // ReleasePayload implements replication.Waiter.
@@ -155,6 +190,10 @@ func (w *Write) Complete(entry *protocol.Entry, err error) {
 		w.Request.Fail(w.head.Keeper.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
 	case err != nil:
 		w.Request.Fail(err)
+	case w.isForwardedBy(entry):
+		refusal := protocol.Errorf(protocol.NoSpace, "chain %d was full, and has forwarded the idempotency key to chain %d", w.view.Projection.Chain, entry.Offset)
+		refusal.NextChain = new(uint32(entry.Offset))
+		w.Request.Fail(refusal)
 	default:
 		receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(w.view.Projection.Members)}
 		n.Counters.Appends.Record(entry.PayloadBytes(), n.Runtime.Now().Sub(w.arrival))

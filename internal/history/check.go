@@ -72,8 +72,9 @@ func Check(operations []Operation, clockSkew time.Duration) *Report {
 	}
 	slices.SortStableFunc(c.operations, compareEnds)
 	c.checkResults()
-	c.checkFiles()
-	c.checkKeys()
+	files := c.collectEvidence()
+	c.checkFiles(files)
+	c.checkDuplicates(files)
 	c.checkCats()
 	c.checkObjects()
 	c.checkFencing()
@@ -121,30 +122,6 @@ func (c *checker) checkReceipt(o *Operation) {
 	}
 	if err != nil || !isAtTarget || o.Result.Length != o.Length || o.Kind != KindReserve && o.Result.Checksum != o.Checksum {
 		c.addViolation("P1", "receipt does not match the request", o)
-	}
-}
-
-// checkKeys verifies that an idempotency key has one receipt, unless a fault hid
-// the first record from the append that stored another one.
-func (c *checker) checkKeys() {
-	faults := slices.DeleteFunc(c.selectOperations(KindFault), func(fault *Operation) bool { return !fault.HidesRecords })
-	firstAppends := map[[2]string]*Operation{}
-	hasHiddenRecord := map[[2]string]bool{}
-	appends := slices.DeleteFunc(c.selectOperations(KindAppend), func(o *Operation) bool { return o.Key == "" })
-	for _, o := range appends {
-		key := [2]string{o.Name, o.Key}
-		hasHiddenRecord[key] = hasHiddenRecord[key] || slices.ContainsFunc(faults, func(fault *Operation) bool {
-			return !c.precedes(o, fault) && !c.precedes(fault, o)
-		})
-	}
-	for _, o := range appends {
-		switch key := [2]string{o.Name, o.Key}; {
-		case o.Error != "" || hasHiddenRecord[key]:
-		case firstAppends[key] == nil:
-			firstAppends[key] = o
-		case firstAppends[key].Result != o.Result:
-			c.addViolation("R4", fmt.Sprintf("idempotency key %q has two receipts", o.Key), o, firstAppends[key])
-		}
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 const maxUnattributedBytes = 16 * cellBytes
 
 // checkFiles verifies P1 to P3 for every file.
-func (c *checker) checkFiles() {
-	for _, file := range c.collectEvidence() {
+func (c *checker) checkFiles(files []*fileEvidence) {
+	for _, file := range files {
 		slices.SortStableFunc(file.observations, func(a, b observation) int { return cmp.Compare(a.Start, b.Start) })
 		c.checkContent(file)
 		written := c.checkBlobs(file)

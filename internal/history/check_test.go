@@ -190,6 +190,12 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"cat omits a blob", "P3: cat", []Operation{newAppend(1, 0), newCat()}},
 		{"cat repeats a blob", "R4: cat", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(1, blobBytes))}},
 		{"cat returns other bytes", "P2: no write", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(2, blobBytes))}},
+		{"two blobs for a key", "R4", []Operation{
+			withError(withKey(newAppend(1, 0)), protocol.Unavailable), withKey(newAppend(1, blobBytes)), newChunkListing(newChunk(1, 0), newChunk(1, blobBytes)),
+		}},
+		{"two blobs for a pinned append", "R4", []Operation{
+			modifyOperation(newAppend(1, 0), func(o *Operation) { o.IsPinned = true }), newChunkListing(newChunk(1, 0), newChunk(1, blobBytes)),
+		}},
 		{"two receipts for a key", "R4", []Operation{withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), fault}},
 		{"two winners of a name", "P2: object", []Operation{withTimes(newPut(1), 0, 9), newPut(2)}},
 		{"no winner of a name", "P2: object", []Operation{withError(newPut(1), protocol.Written)}},

@@ -79,7 +79,7 @@ type Operation struct {
 	Chain  uint32 `json:"chain,omitempty"`
 	Epoch  uint64 `json:"epoch,omitempty"`
 	// HidesRecords marks a fault during which a chain may be unable to prove that a
-	// record is absent (R8), so that an idempotency key may get a second receipt.
+	// record is absent (R8), so that a keyed or pinned append may be stored twice.
 	HidesRecords bool `json:"hides_records,omitempty"`
 
 	// Error is empty if the operation succeeded.
@@ -108,8 +108,8 @@ func (o *Operation) String() string {
 	return string(encoded)
 }
 
-// mayTakeEffect reports whether the bytes of a write may ever be visible. A keyed
-// append can be stored on a second chain before the key's owner refuses it.
+// mayTakeEffect reports whether the bytes of a write may ever be visible. A keyed append
+// can be stored on a second chain after an unproven miss, before the key's owner refuses it.
 func (o *Operation) mayTakeEffect() bool {
 	return o.Error == "" || o.Error == protocol.Unavailable || o.Error == protocol.WrongEpoch || o.Key != ""
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/codec"
@@ -30,22 +32,35 @@ type WriteRequest struct {
 	Epoch cluster.EpochID
 	// IsRetry must be set if this request ID was sent to this chain before.
 	IsRetry bool
-	// IsRedirected lets a chain take a keyed append whose slot it does not own,
-	// after the owner answered NoSpace. See KindRedirect.
-	IsRedirected bool
+	// Hop counts the forwards that a keyed append has followed. At hop 0 the chain must
+	// own the key's slot.
+	Hop uint64
+	// IsForward marks a KindRedirect that sends the key's appends at Hop to another chain,
+	// unless this chain already has the key's blob or a forward for Hop.
+	IsForward bool
 	Record
 }
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *WriteRequest) Append(data []byte) []byte {
-	return r.Record.Append(codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.IsRedirected))
+	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1, r.Hop > 1, r.IsForward)
+	if r.Hop > 1 {
+		data = codec.AppendVarint(data, r.Hop)
+	}
+	return r.Record.Append(data)
 }
 
 // Decode reads and validates a request, and returns the part of body that is its payload.
 func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch = ReadEpoch(decoder)
-	decoder.ReadFlags(&r.IsRetry, &r.IsRedirected)
+	var isFirstHop, hasHop bool
+	decoder.ReadFlags(&r.IsRetry, &isFirstHop, &hasHop, &r.IsForward)
+	if r.Hop = 0; hasHop {
+		r.Hop = decoder.ReadVarint()
+	} else if isFirstHop {
+		r.Hop = 1
+	}
 	r.Record.Decode(decoder)
 	if decoder.Err() == nil {
 		if err := r.Validate(); err != nil {
@@ -73,7 +88,11 @@ func (r *WriteRequest) Validate() error {
 		return Errorf(InvalidArgument, "sequence %d is not above the acknowledged sequence %d", r.Request.Sequence, r.Acknowledged)
 	case hasKey && r.Kind != KindAppend && r.Kind != KindRedirect, !hasKey && r.Kind == KindRedirect:
 		return Errorf(InvalidArgument, "record of kind %d has has_key=%t", r.Kind, hasKey)
-	case r.Kind == KindWrite || r.Kind == KindRedirect:
+	case r.IsForward:
+		if r.Kind != KindRedirect || r.Offset > math.MaxUint32 {
+			return Errorf(InvalidArgument, "a forward cannot have kind=%d chain=%d", r.Kind, r.Offset)
+		}
+	case r.NamesFile():
 		if _, err := ParseFileName(r.Name); err != nil {
 			return err
 		}
@@ -82,6 +101,11 @@ func (r *WriteRequest) Validate() error {
 		return Errorf(InvalidArgument, "record of kind %d has offset %d, expected 0", r.Kind, r.Offset)
 	}
 	return ValidateName(r.Name)
+}
+
+// NamesFile reports whether Name is a file, not a prefix or an object.
+func (r *WriteRequest) NamesFile() bool {
+	return r.Kind == KindWrite || r.Kind == KindRedirect && !r.IsForward
 }
 
 // Receipt proves that a record is durable on Copies servers.

@@ -34,7 +34,13 @@ var writeRequestCases = []struct {
 	expected error
 }{
 	{"append", func(*WriteRequest) {}, nil},
-	{"keyed append", func(r *WriteRequest) { r.Key, r.IsRedirected = Digest{9}, true }, nil},
+	{"keyed append", func(r *WriteRequest) { r.Key = Digest{9} }, nil},
+	{"keyed append at hop 1", func(r *WriteRequest) { r.Key, r.Hop = Digest{9}, 1 }, nil},
+	{"forward", func(r *WriteRequest) {
+		r.Kind, r.IsForward, r.Key, r.Hop, r.Offset = KindRedirect, true, Digest{9}, 300, 7
+	}, nil},
+	{"forward of another kind", func(r *WriteRequest) { r.IsForward, r.Key = true, Digest{9} }, InvalidArgument},
+	{"forward to an impossible chain", func(r *WriteRequest) { r.Kind, r.IsForward, r.Key, r.Offset = KindRedirect, true, Digest{9}, 1<<32 }, InvalidArgument},
 	{"largest reservation", func(r *WriteRequest) { r.Kind, r.Length = KindReserve, MaxReservationBytes }, nil},
 	{"write", func(r *WriteRequest) { r.Kind, r.Name, r.Offset = KindWrite, sampleFile.String(), 5 }, nil},
 	{"object", func(r *WriteRequest) { r.Kind, r.Attributes = KindObject, make([]byte, MaxAttributeBytes) }, nil},

@@ -44,6 +44,8 @@ type Error struct {
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map.
 	MapVersion uint64 `json:"map_version,omitempty"`
+	// NextChain is set, with NoSpace, if a keyed append must go to that chain as its next hop.
+	NextChain *uint32 `json:"next_chain,omitempty"`
 }
 
 // Errorf returns an Error with a formatted message.

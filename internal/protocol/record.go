@@ -27,6 +27,9 @@ const (
 	// KindRedirect binds Key to a blob that another chain stores because the key's
 	// owner is full. Name is that blob's file; Offset, Length and Checksum are its
 	// receipt's. It has no payload and is found only by Key.
+	//
+	// A forward is a redirect to a chain instead of a blob: Name is the prefix, Offset
+	// is the chain's ID, and in the log Key is the result of ComputeForwardKey.
 	KindRedirect
 )
 
@@ -40,6 +43,12 @@ type Digest [16]byte
 func ComputeKey(prefix, key string) Digest {
 	digest := sha256.Sum256(codec.AppendString(codec.AppendString(nil, prefix), key))
 	return Digest(digest[:len(Digest{})])
+}
+
+// ComputeForwardKey returns the digest under which a chain logs that it passed key on
+// at hop. It differs from every idempotency key's, since no prefix is empty.
+func ComputeForwardKey(key Digest, hop uint64) Digest {
+	return ComputeKey("", string(codec.AppendVarint(key[:], hop)))
 }
 
 // RequestID identifies one write of one client instance. Sequence starts at 1.

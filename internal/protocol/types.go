@@ -19,7 +19,11 @@ const (
 	TypeStatus         Type = 15 // empty, ServerStatus
 	TypeRegistryStatus Type = 16 // empty, []RegistryNode
 	TypeHistory        Type = 17 // HistoryRequest, HistoryResponse
+	TypeSpace          Type = 18 // cluster.EpochID, the chain's ID; NoSpace if the chain takes no blob
 )
+
+// IsForHead reports whether a chain's head, not its tail, answers a request of type t.
+func (t Type) IsForHead() bool { return t == TypeWrite || t == TypeSpace }
 
 // Requests from operators.
 const (

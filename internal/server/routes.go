@@ -34,6 +34,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeHello:          {"", smallRequestBytes, true, (*session).handleHello},
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, answerJSON(s.describeTopology)},
 		protocol.TypeWrite:          {access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
+		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONLater(s.head.CheckSpace)},
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
 		protocol.TypeStatus:         {access.Monitor, smallRequestBytes, true, s.handleStatus},
@@ -86,7 +87,7 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 		return err
 	}
 	name := write.Name
-	if write.Kind == protocol.KindWrite || write.Kind == protocol.KindRedirect {
+	if write.NamesFile() {
 		name, _ = protocol.SplitFileName(name)
 	}
 	if err := session.principal.AuthorizeName(name); err != nil {

@@ -24,13 +24,15 @@ var (
 	fileClasses = []string{"segment", "segment", "segment", "index", "catalog", "projection"}
 )
 
+var fullDiskFault = fault{name: "full disk", probability: 0.15, areas: areaDevice, inject: (*simulation).fillDisks}
+
 var diskFaults = []*fault{
 	{name: "slow disk", probability: 0.2, areas: areaDevice, inject: func(s *simulation, target *machine) {
 		s.degradeDisk(target, diskFault{extraLatency: s.DrawDuration(50*time.Millisecond, 1500*time.Millisecond)})
 	}},
 	{name: "hung disk", probability: 0.2, areas: areaDevice, inject: func(s *simulation, target *machine) { s.degradeDisk(target, diskFault{isHung: true}) }},
 	{name: "disk errors", probability: 0.3, areas: areaStorage | areaDevice, inject: (*simulation).failOperations},
-	{name: "full disk", probability: 0.15, areas: areaDevice, inject: (*simulation).fillDisks},
+	&fullDiskFault,
 	{name: "damaged files", probability: 0.45, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
 		for _, m := range s.pickGroup(target, 1+s.Random.IntN(3)) {
 			s.damageFiles(m)

@@ -108,6 +108,10 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte) {
 			var list protocol.ListRequest
 			_ = json.Unmarshal(f.body, &list)
 			request.epoch = list.Epoch.Number
+		case protocol.TypeSpace:
+			var id cluster.EpochID
+			_ = json.Unmarshal(f.body, &id)
+			request.epoch = id.Number
 		case protocol.TypeReplicate:
 			s.monitor.streamLogs[conn] = protocol.ReadEpoch(codec.NewDecoder(f.body))
 			continue
@@ -160,11 +164,16 @@ func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
 
 func (s *simulation) checkResponse(sender *machine, request dataRequest, response frame) error {
 	isServed := response.frameType == protocol.TypeReply
+	var refusal protocol.Error
+	if !isServed {
+		_ = json.Unmarshal(response.body, &refusal) // Servers send only valid frames.
+	}
+	if refusal.NextChain != nil {
+		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
+	}
 	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
 		s.counters["protocol: request in an old epoch"]++
-		var refusal protocol.Error
-		_ = json.Unmarshal(response.body, &refusal) // A reply has no code.
-		if isServed || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {
+		if isServed || refusal.NextChain != nil || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {
 			return fmt.Errorf("P4: it was served, although it arrived after epoch %d was committed", request.committedEpoch)
 		}
 	}

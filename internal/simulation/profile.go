@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/replication"
@@ -82,5 +83,11 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
 	p.hasRollback = !p.isLossy && !p.hasSpare && s.DrawBool(0.3)
 	p.faults = drawFaults(s, &p)
+	if p.focus == 0 && s.DrawBool(0.2) {
+		// Keyed appends move only between full chains, and the workload issues few of them.
+		p.chainCount, p.diskCount, p.operationInterval, p.maxBlobBytes = pick(s, 2, 3), 1, 40*time.Millisecond, 2*kibibyte
+		p.meanFaultGap, p.injectorCount, p.maxHoldDuration = 200*time.Millisecond, pick(s, 2, 3), 3*time.Second
+		p.faults = append(p.faults, slices.Repeat([]*fault{&fullDiskFault}, 3*len(p.faults))...)
+	}
 	return p
 }

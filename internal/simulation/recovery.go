@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
@@ -51,6 +52,9 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.verifyReplicas(auditor); err != nil {
 		return err
 	}
+	if err := s.retryKeys(auditor); err != nil {
+		return err
+	}
 	if err := s.workload.ReadBack(context.Background(), auditor.recorded); err != nil {
 		return err
 	}
@@ -77,6 +81,26 @@ func (s *simulation) probeChains() error {
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// retryKeys repeats each keyed append that failed. No state that one left may block its key.
+func (s *simulation) retryKeys(c *clientHost) error {
+	for _, failed := range s.operations {
+		if failed.Key == "" || failed.Error == "" {
+			continue
+		}
+		err := s.waitUntil(history.RecoveryTimeout, func() error {
+			o := c.recorded.Append(context.Background(), failed.Name, failed.Seed, failed.Length, false, failed.Key)
+			if o.Error != "" && o.Error != protocol.InvalidArgument {
+				return fmt.Errorf("key %q takes no append after the faults: %s", o.Key, o.Message)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *simulation) checkWorkersEnded() error {

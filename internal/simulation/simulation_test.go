@@ -50,6 +50,7 @@ var rarePaths = []string{
 	"operation: write written",
 	"projection: 1 members",
 	"projection: repairing member",
+	"protocol: key forwarded at hop 0",
 	"protocol: request in an old epoch",
 	"registry: compare-and-swap lost",
 	"registry: projection restored",

@@ -68,13 +68,28 @@ var mutants = []mutant{
 		{"head/conflicts.go", " || original.Checksum != w.Checksum", ""},
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
-		{"head/conflicts.go", "entryPrefix == prefix &&", "(true || entryPrefix == prefix) &&"},
+		{"head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"head/head.go", "h.retried.contains(w.Record.Request)", "false && h.retried.contains(w.Record.Request)"},
+		{"head/head.go", "h.attempts.retried.get(w.Record.Request)", "false && h.attempts.retried.get(w.Record.Request)"},
+	}},
+	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
+		{"head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
+	}},
+	{"R4", "A forwarded key is stored once the chain has space", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
+		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
+	}},
+	{"R4", "A forward applies to every hop", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
+		{"protocol/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
+	}},
+	{"R4", "A stored key is forwarded", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
+		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},
+	}},
+	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
+		{"head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
 	}},
 	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
 		{"head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
@@ -184,7 +199,7 @@ var mutants = []mutant{
 		{"storage/read.go", "s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {\n\t\treturn nil, err\n\t}\n\treturn search.Finish()", "s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {\n\t\treturn nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"head/conflicts.go", `h.Node.Logger.Debug("deduplication miss is unproven", "error", err)`, "return nil, err"},
+		{"head/conflicts.go", `h.Node.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &protocol.Entry{}"},
 	}},
 	{"R8", "A listing may name a stale map", nameScript("TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt"), []edit{
 		{"tail/tail.go", "list.MapVersion < required", "false && list.MapVersion < required"},

@@ -84,8 +84,7 @@ func TestR3WriteMustLieInsideOneReservation(t *testing.T) {
 
 func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
 	runScript(t, func(s *script) {
-		keyed := s.newAppend("keyed")
-		keyed.Key = protocol.ComputeKey("prefix", "key")
+		keyed := s.newKeyedAppend("key", "keyed")
 		writes := []write{
 			s.newAppend("plain"), keyed,
 			s.newWrite(protocol.KindWrite, s.reserveRange(100).File, 0, "write"), s.newWrite(protocol.KindObject, "name", 0, "object"),
@@ -94,11 +93,7 @@ func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
 		for _, w := range writes {
 			expected = append(expected, s.sendWrite(w).expectReceipt())
 		}
-		s.killAll()
-		for _, m := range s.machines {
-			m.start()
-		}
-		s.waitForMembers(s.a, s.b, s.c)
+		s.restartAll()
 		for index, w := range writes {
 			expectEqual(s, "receipt of the retry", s.sendWrite(w.asRetry()).expectReceipt(), expected[index])
 		}
@@ -132,6 +127,50 @@ func TestR4ConcurrentAttemptsStoreOneRecord(t *testing.T) {
 		overtaken := s.newAppend("second")
 		s.sendWrite(overtaken.asRetry()).expectReceipt()
 		s.sendWrite(overtaken).expectError(protocol.Unavailable)
+	})
+}
+
+func TestR4RetryAfterItsAcknowledgmentIsNotStored(t *testing.T) {
+	runScript(t, func(s *script) {
+		abandoned := s.newAppend("abandoned")
+		s.sendWrite(abandoned).expectReceipt()
+		for range 4 {
+			later := s.newAppend("later")
+			later.Acknowledged = later.Request.Sequence - 1
+			s.sendWrite(later).expectReceipt()
+		}
+		s.sendWrite(abandoned.asRetry()).expectError(protocol.Unavailable)
+	})
+}
+
+func TestR4ChainDecidesOncePerHopWhetherItStoresAKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		keyed := s.newKeyedAppend("key", "blob")
+		s.sendWrite(keyed.asForward(7)).expectNextChain(7)
+		s.restartAll()
+		s.sendWrite(keyed).expectNextChain(7)
+		s.sendWrite(keyed.asForward(8)).expectNextChain(7)
+		s.sendWrite(s.newKeyedAppend("key", "other bytes")).expectNextChain(7)
+
+		returned := keyed
+		returned.Hop = 2
+		expected := s.sendWrite(returned).expectReceipt()
+		expectEqual(s, "receipt at hop 0", s.sendWrite(keyed).expectReceipt(), expected)
+	})
+}
+
+func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
+	runScript(t, func(s *script) {
+		stored, forwarded := s.newKeyedAppend("stored", "blob"), s.newKeyedAppend("forwarded", "blob")
+		s.c.isSyncBlocked = true
+		var calls []*call
+		for _, w := range []write{stored, stored.asForward(0), forwarded.asForward(0), forwarded} {
+			calls = append(calls, s.sendWrite(w).expectPending())
+		}
+		s.c.isSyncBlocked = false
+		expectEqual(s, "answer to the forward", calls[1].expectReceipt(), calls[0].expectReceipt())
+		calls[2].expectNextChain(0)
+		calls[3].expectNextChain(0)
 	})
 }
 

@@ -116,6 +116,15 @@ func (s *script) killAll() {
 	}
 }
 
+func (s *script) restartAll() {
+	s.Helper()
+	s.killAll()
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.waitForMembers(s.machines...)
+}
+
 // getStatus returns the zero status while the server is down.
 func (m *machine) getStatus() protocol.ServerStatus {
 	if m.server == nil {

@@ -76,6 +76,13 @@ func (c *call) expectReceipt() (receipt protocol.Receipt) {
 	return receipt
 }
 
+func (c *call) expectNextChain(expected uint32) {
+	c.script.Helper()
+	if refusal := c.expectError(protocol.NoSpace); refusal.NextChain == nil || *refusal.NextChain != expected {
+		c.script.Fatalf("refusal = %+v, expected a forward to chain %d", refusal, expected)
+	}
+}
+
 func (c *call) expectData(expected string) {
 	c.script.Helper()
 	expectEqual(c.script, "data", string(c.expectReply()[protocol.ReadChecksumBytes:]), expected)
@@ -104,6 +111,17 @@ func (s *script) newWrite(kind protocol.RecordKind, name string, offset uint64, 
 
 func (s *script) newAppend(payload string) write {
 	return s.newWrite(protocol.KindAppend, "prefix", 0, payload)
+}
+
+func (s *script) newKeyedAppend(key, payload string) write {
+	w := s.newAppend(payload)
+	w.Key = protocol.ComputeKey(w.Name, key)
+	return w
+}
+
+func (w write) asForward(chain uint64) write {
+	w.Kind, w.IsForward, w.Offset, w.payload = protocol.KindRedirect, true, chain, ""
+	return w
 }
 
 func (w write) asRetry() write {

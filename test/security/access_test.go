@@ -148,6 +148,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 	empty := []byte("{}")
 	requests := []frameRequest{
 		{protocol.TypeTopology, classDiscover, empty, false},
+		{protocol.TypeSpace, classWrite, encodeJSON(epoch), false},
 		{protocol.TypeStatus, classMonitor, nil, false},
 		{protocol.TypeRegistryStatus, classMonitor, nil, false},
 		{protocol.TypeHistory, classMonitor, empty, false},
@@ -180,9 +181,10 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			{Kind: protocol.KindWrite, Name: file},
 			{Kind: protocol.KindObject, Name: prefix + "/object"},
 			{Kind: protocol.KindRedirect, Name: file, Key: protocol.ComputeKey(prefix, "key")},
+			{Kind: protocol.KindRedirect, Name: prefix, Key: protocol.ComputeKey(prefix, "forwarded")},
 		} {
 			record.Length, record.Checksum, record.Request.Sequence = 1, checksum.Compute([]byte{0}), uint64(len(requests))
-			body := (&protocol.WriteRequest{Epoch: epoch, Record: record}).Append(nil)
+			body := (&protocol.WriteRequest{Epoch: epoch, Record: record, IsForward: record.Kind == protocol.KindRedirect && record.Name == prefix}).Append(nil)
 			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, record.PayloadBytes())...), isOutsideScope})
 		}
 		for readClass, reads := range map[class][]protocol.ReadRequest{

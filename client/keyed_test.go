@@ -1,0 +1,120 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+// keyedAppend repeats one keyed append on a mock cluster.
+type keyedAppend struct {
+	*mockCluster
+	// others are the chains apart from owner, in the key's order of preference.
+	owner  *mockChain
+	others []*mockChain
+}
+
+func runKeyedAppend(t *testing.T, steps func(k keyedAppend)) {
+	runMock(t, 3, func(m *mockCluster, _ *Client) {
+		key := protocol.ComputeKey("camera", "frame-1")
+		k := keyedAppend{mockCluster: m, owner: m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]}
+		for _, id := range placement.Rank(m.clusterMap.Chains, key[:]) {
+			if m.chains[id] != k.owner {
+				k.others = append(k.others, m.chains[id])
+			}
+		}
+		steps(k)
+	})
+}
+
+// appendBlob appends from a new client, while exactly fullChains are full.
+func (k keyedAppend) appendBlob(fullChains ...*mockChain) (Receipt, error) {
+	for _, chain := range k.chains {
+		chain.isFull = slices.Contains(fullChains, chain)
+	}
+	return k.newClient().Append(k.t.Context(), "camera", []byte("frame"), WithIdempotencyKey("frame-1"))
+}
+
+// refuseWrite makes chain answer its write with this number, counted from 1, with code.
+func (c *mockChain) refuseWrite(number int, code Code) {
+	c.intercept = func(requestType protocol.Type) error {
+		if requestType == protocol.TypeWrite && len(c.writes) == number {
+			return protocol.Errorf(code, "write %d is refused", number)
+		}
+		return nil
+	}
+}
+
+// expectOneBlob checks that retries under any shortage get one receipt, for the only blob.
+func (k keyedAppend) expectOneBlob(expected *mockChain, fullChains ...*mockChain) {
+	k.t.Helper()
+	receipt, err := k.appendBlob(fullChains...)
+	k.requireSuccess(err)
+	for _, fullChains := range [][]*mockChain{nil, k.chains} {
+		if actual, err := k.appendBlob(fullChains...); err != nil || actual != receipt {
+			k.t.Errorf("receipt of a retry = %+v, %v; expected %+v", actual, err, receipt)
+		}
+	}
+	var holders []*mockChain
+	for _, chain := range k.chains {
+		for _, entry := range chain.entries {
+			if entry.Kind == protocol.KindAppend {
+				holders = append(holders, chain)
+			}
+		}
+	}
+	if !slices.Equal(holders, []*mockChain{expected}) {
+		k.t.Errorf("%d blobs are stored, expected one on chain %d", len(holders), expected.projection.Chain)
+	}
+	_, err = k.newClient().ReadReceipt(k.t.Context(), receipt)
+	k.requireSuccess(err)
+}
+
+func TestKeyedAppendSkipsFullChains(t *testing.T) {
+	runKeyedAppend(t, func(k keyedAppend) {
+		k.expectOneBlob(k.others[1], k.owner, k.others[0])
+		if actual := k.others[0].entries; len(actual) != 0 {
+			t.Errorf("skipped chain has %+v, expected no record", actual)
+		}
+	})
+}
+
+func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {
+	runKeyedAppend(t, func(k keyedAppend) {
+		_, err := k.appendBlob(k.chains...)
+		ExpectCode(t, err, ErrNoSpace)
+		k.expectOneBlob(k.owner)
+	})
+}
+
+func TestUnboundKeyIsNotStoredAgainWhenSpaceReturns(t *testing.T) {
+	runKeyedAppend(t, func(k keyedAppend) {
+		k.owner.refuseWrite(3, ErrNoSpace) // After the append and the forward.
+		_, err := k.appendBlob(k.owner, k.others[0])
+		ExpectCode(t, err, ErrUnavailable)
+		k.expectOneBlob(k.others[1])
+	})
+}
+
+func TestKeyedAppendStoresNothingWithoutAForward(t *testing.T) {
+	for _, code := range []Code{ErrNoSpace, ErrInvalidArgument} {
+		runKeyedAppend(t, func(k keyedAppend) {
+			k.owner.refuseWrite(2, code)
+			_, err := k.appendBlob(k.owner)
+			ExpectCode(t, err, ErrNoSpace)
+			k.expectOneBlob(k.owner)
+		})
+	}
+}
+
+func TestForwardedKeyReturnsToItsOwner(t *testing.T) {
+	runKeyedAppend(t, func(k keyedAppend) {
+		k.others[0].refuseWrite(1, ErrPermissionDenied)
+		_, err := k.appendBlob(k.owner)
+		ExpectCode(t, err, ErrPermissionDenied)
+		k.expectOneBlob(k.owner, k.others...)
+	})
+}
