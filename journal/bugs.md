@@ -36,6 +36,9 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A cluster map could give one slot to two chains | Validation | Unit tests |
 | `--format-only` declared an unmounted disk lost | Refused | Review of defaults |
 | A client without TLS sent its token; DNS rebinding could read a loopback cluster | Refused | Review of defaults |
+| A keyed append was stored twice beside a full chain | The chain logs a forward first ([deduplication.md](deduplication.md#a-redirect-is-two-steps)) | Independent check |
+| A pinned append was stored twice by a retry that was still waiting in the head when its call timed out | The head refuses an acknowledged ID ([deduplication.md](deduplication.md#a-retry-that-outlives-its-call)) | Simulation, 1 of 5,000, once the checker counted stored copies |
+| `--format-only` skipped its last-copy check when the registry did not answer | The server runs it before it listens ([operator-safety.md](operator-safety.md#formatting)) | Rereading the docs' warnings |
 | rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
 
 Most of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
@@ -73,9 +76,6 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 | The scrubber read 4 times its configured rate | Read-ahead ends with the range | A timeline of `scenario repair` |
 
 ## Still open
-
-The independent check fails on one defect: beside a full chain, a retried keyed append can be stored twice, with one receipt
-([deduplication.md](deduplication.md)).
 
 No seed is known to fail. Two limits are by design; [simulation.md](simulation.md) has the reasons:
 

@@ -27,10 +27,10 @@ Instead keys use the slots of object names, which never move. A full owner answe
 checked for a duplicate. The client then stores the blob on another chain and asks the owner to bind the key to
 that receipt with a small redirect record. The first binding wins, so each key has one receipt for good.
 
-The price: a keyed append to a full owner takes three round trips, each key is one catalog row forever, and
+The price: a keyed append to a full owner takes five round trips (three before the forward below), each key is at least one catalog row forever, and
 an added chain gets keyed appends only by redirect. None of this was measured against the moving design, which was not built.
 
-## Open: a redirect is two steps
+## A redirect is two steps
 
 The independent check filled a chain completely, freed the space, and found 5 of 55,620 keys stored twice. The blob had reached the other
 chain, the owner had refused even the redirect record, and the caller's retry found an owner with space and no trace of the key. A client that
@@ -41,6 +41,28 @@ crashes between the two steps leaves the same state. Each key had one receipt.
 | Do not redirect while the owner refuses small records too | It closes the observed case, but not the crash or a chain that fills between the steps |
 | A chain that has once redirected never stores a keyed blob again | A short shortage on every chain would end keyed appends for good |
 | Reserve on the other chain, bind the key to the reservation, then write | A released client takes the binding for a receipt, although the bytes may be unwritten |
+| The owner alone logs which chain takes the blob | If that chain fills up, the key cannot move on: a delayed attempt may still reach it after space returns |
+| Log a forward on every full chain along the ranking | In an old cluster most chains are full, and one without room for the record would block the key |
 
-What should work, and is not built: the owner first logs which chain will take the key's blob. A retry finds that record and goes to that chain,
-which deduplicates it. It needs a new record kind, and so a new format version, and a rule for when the named chain is full too.
+Chosen: every chain decides once per (key, hop), under the key's claim, whether it stores the blob or forwards it. The decisions form one
+path from the owner, and only its last chain can store. The hop number lets the path return to a chain that has space again. The client
+first asks which chain has space, so a path normally has one forward, and a cluster that is full everywhere logs nothing.
+
+I first expected this to need a new record kind and format version, which old members would refuse in the middle of a rolling upgrade.
+It does not: a forward is a redirect record under a digest derived from the key and the hop, which an old server stores and never looks up.
+
+The final redirect is redundant among new clients, since a retry could walk the path. It stays because it keeps one receipt per key
+against an old client or an old head, and lets a retry end at the owner.
+
+The simulation had missed the bug because the history checker compared receipts, not stored copies. With that check, and seeds that mostly fill
+disks, the old code failed in 17 of 400 seeds.
+
+## A retry that outlives its call
+
+The same check found a second bug in seed 3838. Connection resets stalled a chain, and a pinned append's retry waited in the head for its first
+attempt to commit. The call timed out, the writer's next record acknowledged the sequence, the index dropped the ID, and the retry then missed.
+My assumption had been that a writer retries nothing at or below its acknowledged sequence. That is true of the client, but not of requests in flight.
+
+The acknowledging record is sent after the retry, so either it passes the same head process or the retry's epoch is over. The head therefore
+remembers each recent writer's acknowledged sequence, and refuses a retry that misses at or below it. It checks after the lookup, since the ID can be dropped
+during it. Asking the index for a later record of the writer would need no bound, but a range query in the open index and the catalog.

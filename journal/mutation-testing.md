@@ -79,6 +79,11 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R4 | An ID is not scoped to its prefix | `TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix` | no |
 | R4 | A retry does not wait for its first attempt | `TestR4ConcurrentAttemptsStoreOneRecord` | no |
 | R4 | A first attempt is stored after its retry | `TestR4ConcurrentAttemptsStoreOneRecord` | no |
+| R4 | A retry is stored after the index forgot its ID | `TestR4RetryAfterItsAcknowledgmentIsNotStored` | not run |
+| R4 | A forwarded key is stored once the chain has space | `TestR4ChainDecidesOncePerHopWhetherItStoresAKey` | not run |
+| R4 | A forward applies to every hop | `TestR4ChainDecidesOncePerHopWhetherItStoresAKey` | not run |
+| R4 | A stored key is forwarded | `TestR4ForwardAndBlobOfAKeyExcludeEachOther` | not run |
+| R4 | A forward does not claim its key | `TestR4ForwardAndBlobOfAKeyExcludeEachOther` | not run |
 | R4 | A duplicate is answered without a confirmation | `TestR4StaleHeadDoesNotAnswerFromItsIndex` | yes |
 | R4 | A duplicate is answered without filling the members | `TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal` | yes |
 | R5 | A failed sync is retried | internal/storage `TestFailedSegmentIsNeverWrittenAgain` |  |
