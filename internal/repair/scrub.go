@@ -69,7 +69,8 @@ func (r *Repairer) RunScrubber(bytesPerSecond uint64) {
 		default:
 			sizeBytes := rangeset.Set{checked.Range}.Intersect(n.Store.State(checked.Log).Indexed).Length()
 			n.Counters.ScrubbedBytes.Add(sizeBytes)
-			rate := max(float64(bytesPerSecond), float64(r.FindDeficit(r.keeper.View()).VisibleBytes)/maximumPassDuration.Seconds())
+			// selectScrubStart has stored a deficit, and Run keeps it current.
+			rate := max(float64(bytesPerSecond), float64(r.deficit.Load().VisibleBytes)/maximumPassDuration.Seconds())
 			platform.Sleep(n.Runtime, time.Duration(float64(sizeBytes)/rate*float64(time.Second)))
 		}
 	}
