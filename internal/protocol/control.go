@@ -122,7 +122,8 @@ type Counters struct {
 	ReadBytes     uint64 `json:"read_bytes"`
 	Overloads     uint64 `json:"overloads"`
 	Wedges        uint64 `json:"wedges"`
-	// RepairedBytes were fetched from peers for repair and for seals.
+	// RepairedBytes were fetched from peers for repair and for seals. A batch
+	// counts once it is stored or discarded.
 	RepairedBytes uint64 `json:"repaired_bytes"`
 	ScrubbedBytes uint64 `json:"scrubbed_bytes"`
 	// ChecksumErrors counts damage that reads, transfers and scrubbing found.

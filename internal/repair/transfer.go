@@ -42,29 +42,48 @@ type pendingFetch struct {
 	length uint64
 }
 
+// copyRange skips the batches that another task stores in the meantime.
 func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer) error {
-	t := &transfer{node: r.node, peer: peer, pacer: pacer, unwritten: target, unrequested: target.Range}
+	for {
+		if target.Range.Start = r.node.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start); target.Range.IsEmpty() {
+			return nil
+		}
+		t := &transfer{node: r.node, peer: peer, pacer: pacer, unwritten: target, unrequested: target.Range}
+		if err := t.run(); err != nil {
+			return err
+		}
+		target = t.unwritten
+	}
+}
+
+// run copies until the end of the range, or until a batch that is stored already.
+func (t *transfer) run() error {
 	defer t.abandonFetches()
 	for t.startFetches(); len(t.fetches) > 0; t.startFetches() {
 		chunk, err := t.receiveChunk()
 		if err != nil {
-			return fmt.Errorf("%w: fetch range %v of log %v: %w", errSourceFailed, t.unwritten.Range, target.Log, err)
+			return fmt.Errorf("%w: fetch range %v of log %v: %w", errSourceFailed, t.unwritten.Range, t.unwritten.Log, err)
 		}
-		sizeBytes := uint64(len(chunk.Bytes))
-		t.node.Counters.RepairedBytes.Add(sizeBytes)
+		sizeBytes, joinedBytes := len(chunk.Bytes), t.partialBytes
 		err = t.writeChunk(chunk.Bytes)
 		chunk.Release()
+		// The bytes of partial are counted when they are stored or discarded.
+		t.node.Counters.RepairedBytes.Add(uint64(joinedBytes + sizeBytes - t.partialBytes))
 		if err != nil {
 			return err
 		}
-		pacer.waitAfter(sizeBytes)
+		t.pacer.waitAfter(uint64(sizeBytes))
 	}
 	return nil
 }
 
 func (t *transfer) startFetches() {
-	for len(t.fetches) < fetchDepth && !t.unrequested.IsEmpty() {
-		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), t.unrequested.End)}
+	gaps := t.node.Store.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
+	if len(gaps) == 0 || gaps[0].Start != t.unrequested.Start {
+		return
+	}
+	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), gaps[0].End)}
 		request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: t.unwritten.Log, Range: chunk}, Mode: protocol.FetchRaw}
 		done := t.node.Runtime.NewSignal()
 		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
@@ -89,6 +108,7 @@ func (t *transfer) abandonFetches() {
 		chunk, _ := fetch.call.Finish()
 		chunk.Release()
 	}
+	t.node.Counters.RepairedBytes.Add(uint64(t.partialBytes))
 	t.partial.Release()
 }
 
@@ -105,7 +125,7 @@ func (t *transfer) writeChunk(data []byte) error {
 	if joined := t.partial; joined != nil {
 		count := copy(joined.Bytes[t.partialBytes:], data)
 		if data, t.partialBytes = data[count:], t.partialBytes+count; t.partialBytes == len(joined.Bytes) {
-			t.partial = nil
+			t.partial, t.partialBytes = nil, 0
 			defer joined.Release()
 			decodeBatch(joined.Bytes)
 		}
