@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
@@ -26,6 +28,23 @@ func (c caller) openDownload(path string) io.Reader {
 	}
 	c.t.Cleanup(func() { download.Body.Close() })
 	return download.Body
+}
+
+// findChain returns the chain of the file of prefix that contains data.
+func (c caller) findChain(prefix string, data []byte) int {
+	c.t.Helper()
+	for file, err := range c.Client.ListFiles(c.t.Context(), prefix) {
+		testutil.RequireNoError(c.t, err)
+		content, err := c.Client.Read(c.t.Context(), file.Name, 0, file.Size)
+		testutil.RequireNoError(c.t, err)
+		if bytes.Contains(content, data) {
+			name, err := protocol.ParseFileName(file.Name)
+			testutil.RequireNoError(c.t, err)
+			return int(name.Chain)
+		}
+	}
+	c.t.Fatalf("no file of prefix %q contains the data", prefix)
+	return 0
 }
 
 func TestRequestsWaitOutFailOver(t *testing.T) {
@@ -61,10 +80,15 @@ func TestLostChainIsNeverAbsence(t *testing.T) {
 	}
 	expected := gateway.GenerateContent(largeObjectBytes)
 	c.PutObject(t, "run/large", expected)
+	// Placement follows the load, so only the chain of the last blob is sure to be needed after the read-ahead.
+	lostChain := c.findChain("run/large", expected[len(expected)-64:])
+	nodes := c.Nodes()
+	survivor := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Chain == 1-lostChain })]
+	c.ServerName, c.URL = survivor.Name, "http://"+survivor.HTTPAddress
 	download := c.openDownload("/v1/objects/run/large")
 
-	for _, node := range c.Nodes() {
-		if node.Chain == 1 {
+	for _, node := range nodes {
+		if node.Chain == lostChain {
 			if err := c.Kill(node.Name); err != nil {
 				t.Fatal(err)
 			}
