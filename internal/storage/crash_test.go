@@ -222,7 +222,13 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 		for _, directory := range config.Directories {
 			paths, _ := filepath.Glob(filepath.Join(directory, "catalog-*", damagedFiles))
 			for _, path := range paths {
-				data, _ := os.ReadFile(path)
+				data, err := os.ReadFile(path)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if len(data) == 0 {
+					continue // Close interrupted the compaction that created it.
+				}
 				data[len(data)/3] ^= 1
 				if err := os.WriteFile(path, data, 0o600); err != nil {
 					t.Fatal(err)
