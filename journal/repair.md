@@ -34,7 +34,7 @@ since the device serves requests in order. So that reference breaks the latency 
 
 ## Why the p99 is sometimes 8 to 25 times normal
 
-The tag `experiment/cold-reads` prints the live latency, the repair rate and the device's counters every 100 ms (`XTIMELINE=1`). There were three guesses.
+A prototype, which was not kept, printed the live latency, the repair rate and the device's counters every 100 ms. There were three guesses.
 
 | Guess | Finding |
 | --- | --- |
@@ -58,3 +58,27 @@ With the factor of 2.0, single runs on the disk gave ratios of 7.8 and 35, witho
 earlier release had 834 MB/s and 1.15 on another VM. That may be a regression, or the cost of memory that the VM touched for the first time: 36 GiB had been touched beforehand, and the run needs about 40.
 Alternating with that release on a busy machine, with a deficit of 3 GB on tmpfs, showed no difference in speed: 564, 518 and 526 MB/s against 493, 512 and 531. The live p99 was 20, 16 and 16 ms
 against 16 ms each time. The comparison was not repeated on an idle machine.
+
+## What a kill makes repair fetch twice
+
+The test's short `repair interrupted` (150 MB missing, two kills) once reported 1.023 copied bytes per missing byte, against a limit of 1.02. With every chunk logged, 38 runs on a busy machine gave 0.985 to 1.026, and 3 exceeded the limit.
+The guesses were a resumption from a stale offset, the tail of an epoch in which the killed server was a member, and seals. None of them explains it.
+
+| Bytes beyond the missing ones | Largest in one run |
+| --- | --- |
+| The part of the unfinished batch that had arrived, and the chunk that was being written, at a kill | 5.5 MiB |
+| Epochs in which the server was a member, which it does lack but the figure's divisor omits | 308 KiB |
+| A batch that `Fill` stored while a transfer of its range was running | 8 KiB |
+
+A batch is verified and stored whole, and one with a 2 MiB blob spans up to six chunks. So a kill costs a constant: one batch and the chunks in flight. That is invisible in 3 GB, but twice that
+constant exceeds 2% of 150 MB. The counter included the unfinished batch and omitted the chunks in flight, so the figure depended on the moment of the kills.
+
+| Option | Result |
+| --- | --- |
+| Store unfinished batches and resume within one | Not built. It needs unverified bytes in the disk format and in recovery, to save a few MiB per crash |
+| A larger deficit or limit in the test | Rejected: either would also admit more real duplicates |
+| Count a batch once it is stored or discarded: **chosen** | It fetches no less. "Copied" now means verified and synced, as in the rules, and a stored batch that is fetched again still counts twice. 120 runs gave 0.971 to 1.001 |
+
+A figure below 1 lacks what a process stored between its last status and the kill. The scenario no longer sees the constant, so `internal/repair/transfer_test.go` counts it at the source, in virtual
+time, with a kill every 2 ms: at most one batch and four chunks are lost, and the next process fetches each byte that it lacks exactly once. The third row of the first table was a real duplicate, of up to a batch for
+each retried write. A transfer now skips batches that were stored in the meantime.
