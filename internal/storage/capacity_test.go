@@ -127,6 +127,8 @@ func TestCapacity(t *testing.T) {
 	switch {
 	case *capacityBlobs == 0:
 		t.Skip("set -capacity-blobs to run this measurement")
+	case *capacityBlobs < capacityEpochs*filesPerEpoch:
+		t.Fatalf("-capacity-blobs = %d, expected at least one for each of the %d files", *capacityBlobs, capacityEpochs*filesPerEpoch)
 	case *capacityPhase == "fill":
 		fillStore(t)
 	case *capacityPhase != "":
