@@ -9,18 +9,18 @@ import (
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
-// keyedAppend repeats one keyed append on a mock cluster.
-type keyedAppend struct {
+// keyedFixture repeats one keyed append on a mock cluster.
+type keyedFixture struct {
 	*mockCluster
 	// others are the chains apart from owner, in the key's order of preference.
 	owner  *mockChain
 	others []*mockChain
 }
 
-func runKeyedAppend(t *testing.T, steps func(k keyedAppend)) {
+func runKeyedFixture(t *testing.T, steps func(k keyedFixture)) {
 	runMock(t, 3, func(m *mockCluster, _ *Client) {
 		key := protocol.ComputeKey("camera", "frame-1")
-		k := keyedAppend{mockCluster: m, owner: m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]}
+		k := keyedFixture{mockCluster: m, owner: m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]}
 		for _, id := range placement.Rank(m.clusterMap.Chains, key[:]) {
 			if m.chains[id] != k.owner {
 				k.others = append(k.others, m.chains[id])
@@ -31,7 +31,7 @@ func runKeyedAppend(t *testing.T, steps func(k keyedAppend)) {
 }
 
 // appendBlob appends from a new client, while exactly fullChains are full.
-func (k keyedAppend) appendBlob(fullChains ...*mockChain) (Receipt, error) {
+func (k keyedFixture) appendBlob(fullChains ...*mockChain) (Receipt, error) {
 	for _, chain := range k.chains {
 		chain.isFull = slices.Contains(fullChains, chain)
 	}
@@ -49,7 +49,7 @@ func (c *mockChain) refuseWrite(number int, code Code) {
 }
 
 // expectOneBlob checks that retries under any shortage get one receipt, for the only blob.
-func (k keyedAppend) expectOneBlob(expected *mockChain, fullChains ...*mockChain) {
+func (k keyedFixture) expectOneBlob(expected *mockChain, fullChains ...*mockChain) {
 	k.t.Helper()
 	receipt, err := k.appendBlob(fullChains...)
 	k.requireSuccess(err)
@@ -57,6 +57,9 @@ func (k keyedAppend) expectOneBlob(expected *mockChain, fullChains ...*mockChain
 		if actual, err := k.appendBlob(fullChains...); err != nil || actual != receipt {
 			k.t.Errorf("receipt of a retry = %+v, %v; expected %+v", actual, err, receipt)
 		}
+	}
+	if bound := k.owner.entries[len(k.owner.entries)-1]; bound.Name != receipt.File || receipt.Copies != cluster.ReplicaCount {
+		k.t.Errorf("owner's last record = %+v and receipt = %+v, expected one file with %d copies", bound, receipt, cluster.ReplicaCount)
 	}
 	var holders []*mockChain
 	for _, chain := range k.chains {
@@ -74,7 +77,7 @@ func (k keyedAppend) expectOneBlob(expected *mockChain, fullChains ...*mockChain
 }
 
 func TestKeyedAppendSkipsFullChains(t *testing.T) {
-	runKeyedAppend(t, func(k keyedAppend) {
+	runKeyedFixture(t, func(k keyedFixture) {
 		k.expectOneBlob(k.others[1], k.owner, k.others[0])
 		if actual := k.others[0].entries; len(actual) != 0 {
 			t.Errorf("skipped chain has %+v, expected no record", actual)
@@ -83,7 +86,7 @@ func TestKeyedAppendSkipsFullChains(t *testing.T) {
 }
 
 func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {
-	runKeyedAppend(t, func(k keyedAppend) {
+	runKeyedFixture(t, func(k keyedFixture) {
 		_, err := k.appendBlob(k.chains...)
 		ExpectCode(t, err, ErrNoSpace)
 		k.expectOneBlob(k.owner)
@@ -91,7 +94,7 @@ func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {
 }
 
 func TestUnboundKeyIsNotStoredAgainWhenSpaceReturns(t *testing.T) {
-	runKeyedAppend(t, func(k keyedAppend) {
+	runKeyedFixture(t, func(k keyedFixture) {
 		k.owner.refuseWrite(3, ErrNoSpace) // After the append and the forward.
 		_, err := k.appendBlob(k.owner, k.others[0])
 		ExpectCode(t, err, ErrUnavailable)
@@ -99,19 +102,37 @@ func TestUnboundKeyIsNotStoredAgainWhenSpaceReturns(t *testing.T) {
 	})
 }
 
-func TestKeyedAppendStoresNothingWithoutAForward(t *testing.T) {
-	for _, code := range []Code{ErrNoSpace, ErrInvalidArgument} {
-		runKeyedAppend(t, func(k keyedAppend) {
-			k.owner.refuseWrite(2, code)
-			_, err := k.appendBlob(k.owner)
-			ExpectCode(t, err, ErrNoSpace)
-			k.expectOneBlob(k.owner)
-		})
-	}
+func TestKeyedAppendStoresNothingIfTheForwardIsRefused(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.owner.refuseWrite(2, ErrNoSpace)
+		_, err := k.appendBlob(k.owner)
+		ExpectCode(t, err, ErrNoSpace)
+		k.expectOneBlob(k.owner)
+	})
+}
+
+func TestKeyedAppendPassesAHeadThatKnowsNoForwards(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.owner.refuseWrite(2, ErrInvalidArgument)
+		k.expectOneBlob(k.others[0], k.owner)
+	})
+}
+
+func TestKeyTakenBeforeItsForwardIsInvalid(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.owner.intercept = func(protocol.Type) error {
+			if len(k.owner.writes) >= 2 {
+				return protocol.Errorf(ErrInvalidArgument, "the key was used for other bytes")
+			}
+			return nil
+		}
+		_, err := k.appendBlob(k.owner)
+		ExpectCode(t, err, ErrInvalidArgument)
+	})
 }
 
 func TestForwardedKeyReturnsToItsOwner(t *testing.T) {
-	runKeyedAppend(t, func(k keyedAppend) {
+	runKeyedFixture(t, func(k keyedFixture) {
 		k.others[0].refuseWrite(1, ErrPermissionDenied)
 		_, err := k.appendBlob(k.owner)
 		ExpectCode(t, err, ErrPermissionDenied)

@@ -290,6 +290,9 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		return nil, &Error{Code: ErrNoSpace, NextChain: new(uint32(entry.Offset))}
 	}
 	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(projection.Members)}
+	if entry.Kind == protocol.KindRedirect {
+		receipt.Copies = 2
+	}
 	return receipt.Append(nil), nil
 }
 

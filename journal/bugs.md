@@ -38,6 +38,7 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A client without TLS sent its token; DNS rebinding could read a loopback cluster | Refused | Review of defaults |
 | A keyed append was stored twice beside a full chain | The chain logs a forward first ([deduplication.md](deduplication.md#a-redirect-is-two-steps)) | Independent check |
 | A pinned append was stored twice by a retry that was still waiting in the head when its call timed out | The head refuses an acknowledged ID ([deduplication.md](deduplication.md#a-retry-that-outlives-its-call)) | Simulation, 1 of 5,000, once the checker counted stored copies |
+| A redirected key's receipt counted the owner's members, so it could claim 3 copies of 2 | The owner states 2, and the client asks the blob's chain | Independent check |
 | `--format-only` skipped its last-copy check when the registry did not answer | The server runs it before it listens ([operator-safety.md](operator-safety.md#formatting)) | Rereading the docs' warnings |
 | rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
 
@@ -73,6 +74,8 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 | A client's first write failed after 2 s of a full restart, although its timeout was 30 s | Writes wait for servers that are not listening | Separate machines |
 | All clients of a saturated chain left and returned together; with every chain marked, appends went to a stalled one | [load-spreading.md](load-spreading.md) | Separate machines; review |
 | A catalog rebuild replaced an extent that a concurrent restore had inserted, whose stale rows then failed that server's lookups | The rebuild skips it | The store's combined fault test, seed 2017017 |
+| Two full members could not store a seal's extension, which left a read-only lone survivor | That copy may use the free-space margin | Independent check |
+| A transfer fetched a batch that a seal or a retry had stored meanwhile | It skips stored batches ([repair.md](repair.md)) | Tracing a failed scenario |
 | The scrubber read 4 times its configured rate | Read-ahead ends with the range | A timeline of `scenario repair` |
 
 ## Still open
@@ -96,4 +99,7 @@ Each replacement was checked by someone who did not write it.
 | A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |
 | Certificate renewal | It dialed a registry node that had not started; it now waits for 3 voters |
 | Filling a disk | The append in flight when the disk fills has an unknown outcome; the next must get `no_space` |
+| Interrupted repair, 1.023 against a limit of 1.02 | The counter included the unverified part of the batch that a kill interrupts. It now counts a batch once it is stored or discarded, and a deterministic test bounds the cost of a kill at the source ([repair.md](repair.md)). The limit and the cost are unchanged |
+| A lost chain over HTTP | It assumed which chain held the end of the object, and now looks that up |
+| Damage to every catalog file | It flipped a byte in the empty table of an interrupted compaction, and panicked |
 | A chain fills up | A pinned append that was refused for space may have the code `unavailable`, if an earlier attempt crossed an epoch change |

@@ -64,6 +64,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R1 | A successor does not verify the payloads | `TestR1EveryMemberVerifiesWhatItReceives` | no |
 | R2 | A one-member epoch takes writes | `TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite` | yes |
 | R2 | A receipt always counts 3 copies | `TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite` | yes |
+| R2 | A redirect counts the owner's members | `TestR2RedirectDoesNotCountTheOwnersMembers` | not run |
 | R3 | The claim is released before the commit | `TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits` | yes |
 | R3 | Only equal ranges exclude each other | `TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits` | yes |
 | R3 | An object name is not claimed | `TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits` | yes |
@@ -135,6 +136,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R10 | A member that was declared lost is not fenced | `TestR10EpochIsNotReplacedUntilAMemberIsFenced` | no |
 | R10 | A sealed member never proposes | `TestR10SealedMemberProposesIfNoEpochFollows` | yes |
 | R10 | A server that does not answer the seal blocks the proposal | `TestR10ServerThatDoesNotAnswerTheSealIsOmitted` | no |
+| R11 | A full member refuses the extension | `TestR11FullMembersTakeTheExtensionOfASeal` | not run |
 | R11 | The seal takes the shortest log | `TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted` | yes |
 | R11 | The seal ignores the watermarks | `TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog` | no |
 | R11 | The seal forgets its provisional length | internal/seal `TestResolve` |  |

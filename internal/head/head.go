@@ -21,6 +21,9 @@ import (
 // fullChainManifestBytes bounds the manifests that a full chain still takes.
 const fullChainManifestBytes = 4 << 10
 
+// minimumCopies is what every receipt guarantees (R2).
+const minimumCopies = 2
+
 // Config holds the dependencies of a Head.
 type Config struct {
 	Node   *node.Node
@@ -196,6 +199,9 @@ func (w *Write) Complete(entry *protocol.Entry, err error) {
 		w.Request.Fail(refusal)
 	default:
 		receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(w.view.Projection.Members)}
+		if entry.Kind == protocol.KindRedirect {
+			receipt.Copies = minimumCopies // Only the blob's chain knows the number.
+		}
 		n.Counters.Appends.Record(entry.PayloadBytes(), n.Runtime.Now().Sub(w.arrival))
 		var storage [256]byte
 		w.Request.Reply(receipt.Append(storage[:0]), nil)

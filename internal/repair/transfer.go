@@ -144,7 +144,11 @@ func (t *transfer) writeChunk(data []byte) error {
 			data = data[length:]
 		}
 	}
-	if err := t.node.Store.Write(batches); err != nil || corruption == nil {
+	write := t.node.Store.Write
+	if t.pacer == nil {
+		write = t.node.Store.WriteIntoMargin // A full member must be able to take a seal's extension (R11).
+	}
+	if err := write(batches); err != nil || corruption == nil {
 		return err
 	}
 	// The source stops offering the batch once it has seen the damage itself.

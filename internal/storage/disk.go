@@ -66,9 +66,8 @@ func (s *Store) hasAllDisks() bool {
 
 func (s *Store) isFull(d *disk) bool { return d.space.AvailableBytes < 2*s.config.ReserveBytes }
 
-func (s *Store) hasSpace(d *disk, sizeBytes uint64) bool {
-	return d.space.AvailableBytes >= sizeBytes+s.config.ReserveBytes/2
-}
+// computeMarginBytes returns the free space that ordinary writes leave on a disk.
+func (s *Store) computeMarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 
 // Health is a summary of the disks and the catalog.
 type Health struct {

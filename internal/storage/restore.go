@@ -186,7 +186,9 @@ func (r *restorer) canRepairAny(damage rangeset.Set) bool {
 func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	s, e, old := r.store, r.view.extent, r.view.segment
 	var selected *disk
-	s.withMutex(func() { selected = s.selectDisk(func(d *disk) bool { return s.hasSpace(d, e.Length()) }) })
+	s.withMutex(func() {
+		selected = s.selectDisk(func(d *disk) bool { return d.space.AvailableBytes >= e.Length()+s.computeMarginBytes() })
+	})
 	if selected == nil {
 		return nil, ErrNoSpace
 	}

@@ -30,12 +30,18 @@ type segmentWriter struct {
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
 // are not retained. When it succeeds they are held and Lookup finds them. Batches
 // that are already held are skipped.
-func (s *Store) Write(batches []*batch.Batch) error {
+func (s *Store) Write(batches []*batch.Batch) error { return s.write(batches, s.computeMarginBytes()) }
+
+// WriteIntoMargin is Write that may use the free space that Write leaves. It is for the
+// bounded copies that an epoch change needs.
+func (s *Store) WriteIntoMargin(batches []*batch.Batch) error { return s.write(batches, 0) }
+
+func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 	if len(batches) == 0 {
 		return nil
 	}
 	log, written := batches[0].Log, rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
-	err := s.appendMissing(batches)
+	err := s.appendMissing(batches, marginBytes)
 	if err == nil {
 		err = s.restoreFromBatches(batches, written)
 	}
@@ -51,12 +57,12 @@ func (s *Store) Write(batches []*batch.Batch) error {
 
 // appendMissing stores the batches that are not Indexed. After an error it tries
 // again in a new segment, never in the same one (R5).
-func (s *Store) appendMissing(batches []*batch.Batch) error {
+func (s *Store) appendMissing(batches []*batch.Batch, marginBytes uint64) error {
 	s.waitForIndexing()
 	table := s.lockLog(batches[0].Log)
 	defer table.writeLock.Release()
 	for failureCount := 0; len(batches) > 0; {
-		count, err := s.appendToSegment(table, batches)
+		count, err := s.appendToSegment(table, batches, marginBytes)
 		if err != nil {
 			if failureCount++; failureCount == attemptCount || errors.Is(err, ErrNoSpace) {
 				return err
@@ -68,9 +74,9 @@ func (s *Store) appendMissing(batches []*batch.Batch) error {
 }
 
 // appendToSegment stores or skips the first count batches with one write and one sync.
-func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch) (count int, err error) {
+func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch, marginBytes uint64) (count int, err error) {
 	var writer *segmentWriter
-	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches) })
+	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches, marginBytes) })
 	if writer == nil {
 		return count, err
 	}
@@ -118,7 +124,7 @@ func (s *Store) isSegmentFull(sizeBytes uint64, recordCount int) bool {
 
 // reserveWriter returns the segment for the first count batches, or nil if those are
 // Indexed already. It needs the mutex.
-func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch) (writer *segmentWriter, count int, err error) {
+func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginBytes uint64) (writer *segmentWriter, count int, err error) {
 	if s.isClosed {
 		return nil, 0, errClosed
 	}
@@ -127,7 +133,7 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch) (writer *
 		return nil, 1, nil
 	}
 	sizeBytes := batches[len(batches)-1].Range().End - first.Offset
-	hasSpace := func(d *disk) bool { return s.hasSpace(d, sizeBytes) }
+	hasSpace := func(d *disk) bool { return d.space.AvailableBytes >= sizeBytes+marginBytes }
 	for _, open := range s.writers {
 		if open.extent.segment.log == first.Log && open.extent.End == first.Offset {
 			writer = open

@@ -29,6 +29,9 @@ var mutants = []mutant{
 	{"R2", "A receipt always counts 3 copies", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{
 		{"head/head.go", "Copies: len(w.view.Projection.Members)", "Copies: 3"},
 	}},
+	{"R2", "A redirect counts the owner's members", nameScript("TestR2RedirectDoesNotCountTheOwnersMembers"), []edit{
+		{"head/head.go", "entry.Kind == protocol.KindRedirect", "false"},
+	}},
 
 	{"R3", "The claim is released before the commit", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
 		{"head/conflicts.go", "return h.submitWrite(w)", "defer h.claims.release(w.claim); return h.submitWrite(w)"},
@@ -252,6 +255,9 @@ var mutants = []mutant{
 		{"manager/proposal.go", "errors.Is(errs[index], protocol.WrongEpoch)", "errs[index] != nil"},
 	}},
 
+	{"R11", "A full member refuses the extension", nameScript("TestR11FullMembersTakeTheExtensionOfASeal"), []edit{
+		{"repair/transfer.go", "t.pacer == nil", "false"},
+	}},
 	{"R11", "The seal takes the shortest log", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "extension.End = held.ContiguousEnd(seal.Length); for _, report := range reports { extension.End = min(extension.End, report.Logs[index].Held.ContiguousEnd(seal.Length)) }"},
 	}},

@@ -55,6 +55,15 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 	})
 }
 
+func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
+	runScript(t, func(s *script) {
+		redirect := s.newKeyedAppend("key", "blob")
+		redirect.Kind, redirect.Name, redirect.payload = protocol.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
+		expectEqual(s, "copies of a retry", s.sendWrite(s.newKeyedAppend("key", "blob")).expectReceipt().Copies, 2)
+	})
+}
+
 func TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits(t *testing.T) {
 	runScript(t, func(s *script) {
 		file := s.reserveRange(100).File

@@ -22,6 +22,7 @@ import (
 const (
 	dataDirectory    = "/data"
 	frameHeaderBytes = 16
+	reserveBytes     = 64 << 10
 )
 
 var diskDirectories = []string{dataDirectory + "/0", dataDirectory + "/1"}
@@ -86,7 +87,7 @@ func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
 		return err
 	}
 	store, err := storage.Open(storage.Config{
-		ClusterID: clusterID, ServerName: m.name, Directories: diskDirectories, FormatEmpty: formatEmpty, ReserveBytes: 64 << 10,
+		ClusterID: clusterID, ServerName: m.name, Directories: diskDirectories, FormatEmpty: formatEmpty, ReserveBytes: reserveBytes,
 		Runtime: m.process, FileSystem: m.disks, Logger: logger, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
 	})
 	if err != nil {
