@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
@@ -11,8 +12,11 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-// lookupHop is a hop that no append reaches, so a forward at it only looks for the key's blob.
-const lookupHop = math.MaxUint64
+const (
+	// lookupHop is a hop that no append reaches, so a forward at it only looks for the key's blob.
+	lookupHop     = math.MaxUint64
+	lookupTimeout = time.Second
+)
 
 // keyedAppend delivers an append with an idempotency key. The blob leaves a full chain only
 // after that chain has logged where it goes, so every attempt of every client ends on the
@@ -42,6 +46,7 @@ func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bo
 	}
 	// A redirect states only the least number of copies, which stands if the blob's chain does not answer.
 	if file, _ := protocol.ParseFileName(r.receipt.File); file.Chain != k.chainID {
+		o.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(lookupTimeout))
 		if stored, err := k.sendForward(file.Chain, lookupHop, file.Chain); err == nil && isSameBlob(stored, r.receipt) {
 			r.receipt = stored
 		}

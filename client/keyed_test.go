@@ -85,6 +85,21 @@ func TestKeyedAppendSkipsFullChains(t *testing.T) {
 	})
 }
 
+func TestRepeatedKeyDoesNotWaitForTheChainOfItsBlob(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		expected, err := k.appendBlob(k.owner)
+		k.requireSuccess(err)
+		for _, server := range k.others[0].servers {
+			server.kill()
+		}
+		expected.Copies = 2
+		start := k.scheduler.Now()
+		if actual, err := k.appendBlob(); err != nil || actual != expected || k.scheduler.Now()-start > 2*lookupTimeout {
+			t.Errorf("receipt = %+v, %v after %v; expected %+v within %v", actual, err, k.scheduler.Now()-start, expected, 2*lookupTimeout)
+		}
+	})
+}
+
 func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {
 	runKeyedFixture(t, func(k keyedFixture) {
 		_, err := k.appendBlob(k.chains...)

@@ -76,6 +76,7 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 | A catalog rebuild replaced an extent that a concurrent restore had inserted, whose stale rows then failed that server's lookups | The rebuild skips it | The store's combined fault test, seed 2017017 |
 | Two full members could not store a seal's extension, which left a read-only lone survivor | That copy may use the free-space margin | Independent check |
 | A transfer fetched a batch that a seal or a retry had stored meanwhile | It skips stored batches ([repair.md](repair.md)) | Tracing a failed scenario |
+| Three faults in those fixes: `verify` could use the margin too; a damaged length made a transfer repeat forever; a repeated key waited its whole timeout for the blob's chain | Only `Fill` uses it; a transfer without progress leaves its source; a limit of 1 s | Independent check, by review |
 | The scrubber read 4 times its configured rate | Read-ahead ends with the range | A timeline of `scenario repair` |
 
 ## Still open

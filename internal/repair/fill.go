@@ -22,10 +22,10 @@ const (
 )
 
 // Fill makes this server hold a range of whole batches, without pacing. It moves
-// no watermark and is allowed while sealed (R11). DataLost means that the peers
-// did not supply the range; any other error is local.
+// no watermark and is allowed while sealed or full (R11). DataLost means that the
+// peers did not supply the range; any other error is local.
 func (r *Repairer) Fill(target protocol.LogRange) error {
-	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil); err != nil {
+	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil, r.node.Store.WriteIntoMargin); err != nil {
 		return err
 	}
 	if gaps := r.Held(target.Log).Gaps(target.Range); len(gaps) > 0 {
@@ -47,7 +47,7 @@ func (r *Repairer) FillServer(name string, target protocol.LogRange) error {
 }
 
 // fillRanges copies what it can of ranges, and returns only local failures. pacer may be nil.
-func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *pacer) error {
+func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *pacer, write batchWriter) error {
 	n := r.node
 	if len(ranges.Subtract(r.Held(log))) == 0 {
 		return nil
@@ -60,7 +60,7 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *p
 			continue
 		}
 		for _, part := range missing.Intersect(available) {
-			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, pacer)
+			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, pacer, write)
 			if errors.Is(err, errSourceFailed) {
 				n.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
 				break

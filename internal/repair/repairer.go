@@ -119,7 +119,7 @@ func (r *Repairer) repairDeficit(view *epoch.View, deficit *Deficit) (hasProgres
 	n := r.node
 	for _, missing := range deficit.Missing {
 		log := view.History.Find(missing.Epoch).ID()
-		err := r.fillRanges(log, missing.Ranges, r.pacer)
+		err := r.fillRanges(log, missing.Ranges, r.pacer, r.node.Store.Write)
 		if missing.Ranges.Subtract(r.Held(log)).Length() < missing.Ranges.Length() {
 			hasProgress = true
 			if missing.Epoch < r.keeper.View().History.Length() {

@@ -112,9 +112,9 @@ func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyRespon
 			return response, err
 		}
 		damaged := r.Held(checked.Log).Gaps(checked.Range)
-		if err = r.fillRanges(checked.Log, damaged, nil); err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
+		if err = r.fillRanges(checked.Log, damaged, nil, r.node.Store.Write); err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
 			platform.Sleep(n.Runtime, reconnectionDelay)
-			err = r.fillRanges(checked.Log, damaged, nil)
+			err = r.fillRanges(checked.Log, damaged, nil, r.node.Store.Write)
 		}
 		if err != nil {
 			return response, err

@@ -27,6 +27,7 @@ type transfer struct {
 	node  *node.Node
 	peer  *node.Peer
 	pacer *pacer
+	write batchWriter
 	// unwritten starts at a batch boundary. unrequested is a suffix of it.
 	unwritten   protocol.LogRange
 	unrequested rangeset.Range
@@ -36,6 +37,9 @@ type transfer struct {
 	partialBytes int
 }
 
+// batchWriter is Store.Write or Store.WriteIntoMargin.
+type batchWriter func([]*batch.Batch) error
+
 type pendingFetch struct {
 	call   *transport.Call
 	done   platform.Signal
@@ -43,12 +47,16 @@ type pendingFetch struct {
 }
 
 // copyRange skips the batches that another task stores in the meantime.
-func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer) error {
-	for {
+func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer, write batchWriter) error {
+	for previous := (rangeset.Range{}); ; {
 		if target.Range.Start = r.node.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start); target.Range.IsEmpty() {
 			return nil
 		}
-		t := &transfer{node: r.node, peer: peer, pacer: pacer, unwritten: target, unrequested: target.Range}
+		if target.Range == previous {
+			return fmt.Errorf("%w: the first batch in range %v of log %v overlaps a stored one", errSourceFailed, target.Range, target.Log)
+		}
+		previous = target.Range
+		t := &transfer{node: r.node, peer: peer, pacer: pacer, write: write, unwritten: target, unrequested: target.Range}
 		if err := t.run(); err != nil {
 			return err
 		}
@@ -144,11 +152,7 @@ func (t *transfer) writeChunk(data []byte) error {
 			data = data[length:]
 		}
 	}
-	write := t.node.Store.Write
-	if t.pacer == nil {
-		write = t.node.Store.WriteIntoMargin // A full member must be able to take a seal's extension (R11).
-	}
-	if err := write(batches); err != nil || corruption == nil {
+	if err := t.write(batches); err != nil || corruption == nil {
 		return err
 	}
 	// The source stops offering the batch once it has seen the damage itself.

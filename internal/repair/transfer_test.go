@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -141,7 +143,7 @@ func (m *target) kill() {
 }
 
 func (m *target) repairLog() {
-	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), m.pacer))
+	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), m.pacer, m.node.Store.Write))
 }
 
 // expectRepair repairs the log, which must fetch each offset of expected once and no other.
@@ -217,6 +219,25 @@ func TestTransferContinuesWhenAnotherTaskStoresItsUnfinishedBatch(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestTransferLeavesASourceWhoseBatchOverlapsAStoredOne(t *testing.T) {
+	s := newSource(4)
+	const lengthOffset = 60
+	binary.LittleEndian.PutUint32(s.data[lengthOffset:], uint32(s.batches[1].Range().End))
+	runTarget(t, s, func(m *target) {
+		testutil.RequireNoError(t, m.node.Store.Write(s.batches[1:2]))
+		s.beforeReply = func(rangeset.Range) error {
+			if len(s.fetched) > 100 {
+				return protocol.Errorf(protocol.Unavailable, "too many fetches")
+			}
+			return nil
+		}
+		err := m.copyRange(m.node.Topology().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, nil, m.node.Store.Write)
+		if _, sentBytes := s.takeFetched(); !errors.Is(err, errSourceFailed) || sentBytes != s.batches[0].Range().Length() {
+			t.Errorf("error = %v after %d bytes, expected a failed source after one copy of the first batch", err, sentBytes)
+		}
+	})
 }
 
 func TestRepairedBytesIncludeABatchThatAFailedSourceLeftUnfinished(t *testing.T) {

@@ -256,7 +256,7 @@ var mutants = []mutant{
 	}},
 
 	{"R11", "A full member refuses the extension", nameScript("TestR11FullMembersTakeTheExtensionOfASeal"), []edit{
-		{"repair/transfer.go", "t.pacer == nil", "false"},
+		{"repair/fill.go", "Store.WriteIntoMargin", "Store.Write"},
 	}},
 	{"R11", "The seal takes the shortest log", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "extension.End = held.ContiguousEnd(seal.Length); for _, report := range reports { extension.End = min(extension.End, report.Logs[index].Held.ContiguousEnd(seal.Length)) }"},
