@@ -21,17 +21,12 @@ func (emptyReplySession) Screen(Header) (bool, error) { return false, nil }
 func (emptyReplySession) Handle(request *Request)     { request.Reply(nil, nil) }
 
 func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := probe.Addr().String()
-	probe.Close()
-	listener, err := platform.TCP{}.Listen(address)
+	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
+	address := listener.(interface{ Addr() net.Addr }).Addr().String()
 	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
 	go func() {
 		_ = server.Serve(listener, semaphore.NewWeighted(1), func(platform.Conn) Session { return emptyReplySession{} })
