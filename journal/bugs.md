@@ -94,6 +94,7 @@ Each replacement was checked by someone who did not write it.
 | --- | --- |
 | The simulation's loss guard | It three times allowed a loss outside P1. It now refuses those |
 | The simulation's loss guard, again | It counted a file microseconds before the restore that had replaced it deleted it. That deletion now fails, and the run must still recover everything |
+| The simulation's loss guard, a third time | Seed 2525058 flipped a bit in a restored copy between its rename and its directory's sync. The guard did not see that file yet, so the deletion of the old copy did not fail as above. No server can detect damage that follows its last check |
 | The simulation's operator | It repeated a replacement whose new server had already left the map, and did not format a disk that an old backup left empty |
 | The simulation's checks of reports and deletions | As first written, they counted repair copies whose write had failed or was in progress |
 | The simulation's `data_lost` exemptions | They hid a bug and were removed |

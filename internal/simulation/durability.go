@@ -145,12 +145,23 @@ func (s *simulation) admitSegmentDamage(target *machine, path string, damaged ra
 	if chain == nil {
 		return false
 	}
-	target.disks.VisitDurable(path, func(_ string, data []byte) { syncedBytes = uint64(len(data)) })
-	log, _ := parseSegmentPath(path)
+	var hasDurableName bool
+	target.disks.VisitDurable(path, func(_ string, data []byte) { hasDurableName, syncedBytes = true, uint64(len(data)) })
+	log, start := parseSegmentPath(path)
 	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
 	mayBeOpen := target.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())
 	if mayBeOpen && damaged.End > syncedBytes && log.Number <= s.injection.lossEpochs[chain.ID] {
 		return false
 	}
-	return s.admitDamage(target, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) })
+	if !s.admitDamage(target, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) }) {
+		return false
+	}
+	// admitLoss does not see a restored copy between its rename and the sync of its directory.
+	for _, b := range scanLog(target, log) {
+		if !hasDurableName && b.logRange.Overlaps(rangeset.Range{Start: start + damaged.Start, End: start + damaged.End}) {
+			s.counters["loss: copy without a durable name"]++
+			target.lostDuplicates[b.batchKey] = true
+		}
+	}
+	return true
 }
