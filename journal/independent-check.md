@@ -1,7 +1,7 @@
 # The independent check
 
 The review and the checker share no author with the code under test. The first round ran on one machine. The
-[second round](#second-round) added separate machines and power loss, and covers the latest code.
+[second round](#second-round) added separate machines and power loss. The [third round](#third-round) covers the latest code.
 
 ## Method
 
@@ -106,7 +106,7 @@ Every run had TLS, tokens and two data directories per server, and was deployed 
 | --- | --- | --- | --- |
 | cf6c063 | The runbook under load, power loss, partitions, clock jumps, destroyed machines | 380,999 operations. 79 receipts had 4 copies (finding 2); nothing else | 666,732 operations, 9 recoveries, no violation |
 | cf6c063 | One-way partitions, slow, lost and full disks, packet loss | Void for P1 to P3: my plan left a seal provisional, so the final listing was rightly `unavailable` | 246,617 operations, 6 recoveries, no violation |
-| 5b63577 | The 20 faults of [docs/scale.md](../docs/scale.md#faults-on-real-machines) | 397,784 operations; below | 728,976 operations, 20 recoveries, no violation |
+| 5b63577 | 20 faults, most of them as in the third round | 397,784 operations; below | 728,976 operations, 20 recoveries, no violation |
 | c676ba5 | The same 20 faults | 390,628 operations; [finding 1 only](#the-repeat-on-c676ba5) | 736,173 operations, 20 recoveries, no violation |
 
 c676ba5 adds five lines to the catalog rebuild. It was checked on one machine first.
@@ -133,8 +133,8 @@ nothing. `check` had the actual times, and no pinned append around those faults 
 ### The repeat on c676ba5
 
 A second model, which wrote neither the product nor the checker, repeated the run once with the corrected checker, the same fault
-plan and seed 302, for 615 s. Both checkers got the actual fault times, to 0.1 s. [docs/scale.md](../docs/scale.md#faults-on-real-machines)
-has this run's figures. `check` passed and `verify` found 9 replicas intact. **The separate checker's verdict was FAIL, for finding 1.**
+plan and seed 302, for 615 s. Both checkers got the actual fault times, to 0.1 s.
+`check` passed and `verify` found 9 replicas intact. **The separate checker's verdict was FAIL, for finding 1.**
 
 | Promise | Assertions | Violations |
 | --- | --- | --- |
@@ -216,3 +216,84 @@ I guessed that a repeated `declare-lost disk` would hit the new disk at the same
 
 Not exercised on separate machines: rotation of the authority, `declare-lost range`, moving the registry to other addresses, and the
 systemd units.
+
+## Third round
+
+The earlier checker's source was lost, so a model that wrote none of the product wrote another, again outside the repository. It uses only
+the public client, the CLI and HTTP, has its own CRC-64, and keeps its record. What is new:
+
+- 1 to 4 clients race on one key, a few with other bytes. Many time out within 30 ms, are closed, or get SIGKILL. At the end 7 in 8 keys are
+  repeated; the rest show whether a refusal stored anything.
+- Stored copies are counted by reading every file of every chain. A second one needs a reason in the chain's history, such as a copy in an epoch with a
+  provisional seal. My first rule, any provisional epoch near an attempt, excused 3 of 16 real duplicates.
+- `copies` is compared with the projections, and each `no_space` with the chains that were full.
+- It falsifies 16 answers per run. At first three of them could leave the record valid; with that corrected, it detects all 16 in each run on a5cb7d7 and 32c85a8.
+
+**On 32c85a8 it passes on separate machines and on one machine.** It fails on a5cb7d7, as it must.
+
+### Separate machines
+
+One run on 32c85a8, with the 21 faults of [docs/scale.md](../docs/scale.md#faults-on-real-machines) and their actual times. `check` passed
+without any `hides_records` exemption, and the separate checker used none of its own.
+
+| Promise | Assertions in 694,266 operations | Violations |
+| --- | --- | --- |
+| P1 | 311,813 receipts, 74,040 reads, 13,335 answers about objects | 0 |
+| P2 | 229,477 stored chunks, 20,860 `written` | 0 |
+| P3 | 31,159 `unwritten`, 4,760 `not_found`, 889,338 entries of listings and `cat` | 0 |
+| P4 | 73,192 requests in superseded epochs: 67,863 got `wrong epoch`, the rest `unavailable` | 0 |
+| P5 | 126 recoveries of a probe, the slowest in 5.2 s; 91,526 appends 15 s or more after a crash or network fault | 0 |
+| R2, R3 | 319,421 values of `copies`, 7,608 reservations | 0 |
+| R4 | 64,056 keys with one receipt and one copy at most, 5,519 of them with a full owner; 62,897 pinned appends; 57,356 keys answered at the end | 0 |
+
+The spare had copied for 7 s, and lacked 1.6 GB, when it and the head lost power. Another interrupted repair did not happen: I omitted the runbook's
+`--wait` and stopped the server 4.5 s after `declare-lost disk`, so `--format-only` refused, and the server was down at the next power loss.
+
+### One machine
+
+Each server had its own tmpfs. Mixed episodes are kills, pauses, registry outages, empty, old and corrupt disks, and full chains.
+
+| Commit | Seed | Episodes | Operations | Result |
+| --- | --- | --- | --- | --- |
+| a5cb7d7 | 3 | 10 with full chains | 239,580 | **489 of 9,914 keys with a full owner stored twice**; finding 1 |
+| A draft of 23409ee | 3 | The same | 239,377 | No second copy; findings 1, 2 and 4 |
+| 1690fb5 | 5 | 20 mixed | 463,639 | Findings 1 and 2. Also a checker error: a reservation was rightly `unavailable` after an unknown outcome and `no_space` |
+| cf6c063 upgraded to that draft, and to e690801 | 4 | 8 each | | Finding 3; then as in the last row |
+| e690801 | 3, 6 | 19 with full chains | 426,744 | Pass |
+| 32c85a8 | 3 | 10 with full chains | 349,616 | Pass; 14,967 keys with a full owner |
+| 32c85a8 | 11, 12 | 40 mixed | 869,194 | Pass; 1 key with two receipts under a provisional seal (R8) |
+| 32c85a8, `-race` | 13 | 9 mixed | 208,491 | Pass; 1 pinned append stored twice under a provisional seal |
+| cf6c063 upgraded to 32c85a8 | 4 | 9, beside full chains | 605,719 | **Fails for the released version's defects**; below |
+
+One more run is void: `dev` did not become ready, and the harness had discarded its output. It then started 20 times out of 20.
+
+In the upgrade, half of the load used the Go client of cf6c063. While an old server ran, 129 of 11,239 keys with a full owner were stored twice, and 377 receipts
+overstated `copies`. Afterwards 36 of 2,065 such keys that an old client sent were stored twice, and none of the 2,001 in the new client's own record. With competing bytes, the same defect
+refused the eventual winner 40 times, and once left a refused blob stored. Every other assertion held, and no `no_space` was false.
+
+On 32c85a8 I repeated the 18 reads of a damaged 8 MiB blob, with a new blob for each. The results were those of the second round.
+
+### Findings
+
+All were fixed before 32c85a8, except the last. The runs found 1 to 4, and review the rest.
+
+1. The receipt of a redirected key counted the owner's members: 459 of 7,760 said 3 copies of a blob that had 2. The released version does that too.
+2. A key that a competing append had just used for other bytes got `no_space` instead of `invalid_argument`.
+3. During a rolling upgrade, 4,350 keyed appends got `no_space` although two chains had space.
+4. With two members below 32 MiB, a seal's extension could not be copied, and the chain became read-only. That now needs another program to take their reserves too.
+5. The fix for 4 let `verify` use the reserve without a bound.
+6. A repair transfer could loop without progress on a damaged batch length.
+7. A repeated key waited its whole timeout for the number of copies if its blob's chain was down.
+8. A crash between a format and its `format-unchecked` marker skips the last-copy check.
+
+### Changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The history checker counts stored copies; the simulation repeats failed keys and has seeds for full chains | Stricter. Those seeds replace 8% of the others |
+| The client's tests of redirects | Yes, once the assertion on the owner's redirect was restored |
+| `repaired_bytes` omits an unfinished batch, so `repair interrupted` no longer sees what a kill wastes | Not alone. A new test bounds that at the source and requires each stored batch to be fetched once. Accepted |
+| A lost chain over HTTP; damage to an empty catalog table; a listener's port; the edited mutants | Yes |
+| Simulation: damage to a restored copy before its directory is synced also makes the old copy's deletion fail | The harness was wrong: the bit flipped after the server had verified the copy. Slightly narrower: those batches are exempt from the deletion invariant until the process restarts. The run must still recover them. Accepted |
+
+Not exercised in this round: `cat --follow`, token scopes, adding a chain, replacing a running server, and XFS.
