@@ -119,7 +119,8 @@ func TestCheckAcceptsRecordedHistoriesAndFindsAnOverlap(t *testing.T) {
 		record := []string{"record", recorded, f.formatEndpoints(), "--duration=1s", "--clients=4", "--prefix=recorded"}
 		f.runCommand(0, record...)
 		f.runCommand(2, record...) // The prefix is no longer unused.
-		f.runBench("--profile 4k --connections 1 --duration 1m --max-bytes 40KiB --history " + benched)
+		// --pin keeps the receipts adjacent, which the edit below relies on.
+		f.runBench("--profile 4k --connections 1 --duration 1m --max-bytes 40KiB --pin --history " + benched)
 
 		var report history.Report
 		f.check(json.Unmarshal(f.runCommand(0, "check", "--json", recorded, benched), &report))

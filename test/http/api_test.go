@@ -121,7 +121,8 @@ func testReserveAndWrite(_ *testing.T, c caller) {
 func testFileListing(t *testing.T, c caller) {
 	var expected, actual []client.File
 	for index := range 6 {
-		receipt := c.expectReceipt("POST", fmt.Sprintf("/v1/append/listed/%d", index), []byte("abc"))
+		// Without a key, a slow append is also stored on the other chain, in a second file.
+		receipt := c.expectReceipt("POST", fmt.Sprintf("/v1/append/listed/%d", index), []byte("abc"), "Idempotency-Key", "listed")
 		expected = append(expected, client.File{Name: receipt.File, Size: 3})
 	}
 	c.expectReceipt("POST", "/v1/append/listed2", []byte("abc"))

@@ -30,21 +30,30 @@ func (c caller) openDownload(path string) io.Reader {
 	return download.Body
 }
 
-// findChain returns the chain of the file of prefix that contains data.
-func (c caller) findChain(prefix string, data []byte) int {
+// putLargeObject returns the name of a new object with content, and the chain of its last blob.
+func (c caller) putLargeObject(content []byte) (name string, lastChain int) {
 	c.t.Helper()
-	for file, err := range c.Client.ListFiles(c.t.Context(), prefix) {
-		testutil.RequireNoError(c.t, err)
-		content, err := c.Client.Read(c.t.Context(), file.Name, 0, file.Size)
-		testutil.RequireNoError(c.t, err)
-		if bytes.Contains(content, data) {
-			name, err := protocol.ParseFileName(file.Name)
+	// A slow blob is stored on both chains, and its files do not show which copy the object uses.
+	for attempt := 0; ; attempt++ {
+		name = fmt.Sprint("run/large-", attempt)
+		c.PutObject(c.t, name, content)
+		var chains []int
+		for file, err := range c.Client.ListFiles(c.t.Context(), name) {
 			testutil.RequireNoError(c.t, err)
-			return int(name.Chain)
+			data, err := c.Client.Read(c.t.Context(), file.Name, 0, file.Size)
+			testutil.RequireNoError(c.t, err)
+			fileName, err := protocol.ParseFileName(file.Name)
+			testutil.RequireNoError(c.t, err)
+			if bytes.Contains(data, content[len(content)-64:]) {
+				chains = append(chains, int(fileName.Chain))
+			}
+		}
+		if len(chains) == 1 {
+			return name, chains[0]
+		} else if attempt == 10 {
+			c.t.Fatalf("the last blob of %s is on chains %v, expected one", name, chains)
 		}
 	}
-	c.t.Fatalf("no file of prefix %q contains the data", prefix)
-	return 0
 }
 
 func TestRequestsWaitOutFailOver(t *testing.T) {
@@ -79,13 +88,12 @@ func TestLostChainIsNeverAbsence(t *testing.T) {
 		c.PutObject(t, fmt.Sprintf("run/%d", index), []byte("abc"))
 	}
 	expected := gateway.GenerateContent(largeObjectBytes)
-	c.PutObject(t, "run/large", expected)
 	// Placement follows the load, so only the chain of the last blob is sure to be needed after the read-ahead.
-	lostChain := c.findChain("run/large", expected[len(expected)-64:])
+	name, lostChain := c.putLargeObject(expected)
 	nodes := c.Nodes()
 	survivor := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Chain == 1-lostChain })]
 	c.ServerName, c.URL = survivor.Name, "http://"+survivor.HTTPAddress
-	download := c.openDownload("/v1/objects/run/large")
+	download := c.openDownload("/v1/objects/" + name)
 
 	for _, node := range nodes {
 		if node.Chain == lostChain {
