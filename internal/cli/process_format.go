@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
@@ -23,9 +24,6 @@ const (
 	// formatRegistryTimeout is short because a new cluster is formatted before its registry runs.
 	formatRegistryTimeout = 2 * time.Second
 	formatCheckInterval   = 500 * time.Millisecond
-	// uncheckedMarkerName is an empty file in each data directory that was formatted
-	// while the registry did not answer. The server does not start while one exists.
-	uncheckedMarkerName = "format-unchecked"
 )
 
 var errRegistryUnavailable = errors.New("the registry does not answer")
@@ -48,20 +46,11 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 		return err
 	}
 	defer store.Close()
-	switch err := checkServerIsReplaceable(ctx, config, store); {
-	case err == nil:
-		return daemon.Format(config)
-	case !errors.Is(err, errRegistryUnavailable):
+	err = checkServerIsReplaceable(ctx, config, store)
+	if config.IsFormatUnchecked = errors.Is(err, errRegistryUnavailable); err != nil && !config.IsFormatUnchecked {
 		return err
 	}
-	// A format that fails may have completed some directories.
-	err = daemon.Format(config)
-	for _, directory := range config.Directories {
-		if hasContent(directory) {
-			err = errors.Join(err, filesystem.WriteFileAtomically(filesystem.OS{}, filepath.Join(directory, uncheckedMarkerName), nil))
-		}
-	}
-	return err
+	return daemon.Format(config)
 }
 
 // waitForFormatCheck returns once no data directory has a deferred check, or ctx ends.
@@ -97,14 +86,14 @@ func hasContent(directory string) bool {
 }
 
 func hasUncheckedMarker(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, uncheckedMarkerName))
+	_, err := os.Stat(filepath.Join(directory, storage.UncheckedMarkerName))
 	return err == nil
 }
 
 func removeUncheckedMarkers(config daemon.Config) (err error) {
 	for _, directory := range config.Directories {
 		if hasUncheckedMarker(directory) {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, uncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
+			err = errors.Join(err, os.Remove(filepath.Join(directory, storage.UncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
 		}
 	}
 	return err

@@ -32,7 +32,8 @@ type Config struct {
 	HTTPAddress, ProfileAddress string
 
 	Directories []string
-	FormatEmpty bool
+	// FormatEmpty and IsFormatUnchecked are those of storage.Config.
+	FormatEmpty, IsFormatUnchecked bool
 	// ReserveBytes and SegmentBytes are as in storage.Config.
 	ReserveBytes, SegmentBytes uint64
 	ScrubBytesPerSecond        uint64
@@ -169,7 +170,8 @@ func openServer(config Config, descriptors *semaphore.Weighted) (*server.Server,
 
 func openStore(config Config) (*storage.Store, error) {
 	return storage.Open(storage.Config{
-		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, FormatEmpty: config.FormatEmpty,
+		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories,
+		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked,
 		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
 		SegmentBytes: config.SegmentBytes, ReserveBytes: config.ReserveBytes,
 	})

@@ -77,15 +77,10 @@ func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
 		report.Watermark = max(report.Watermark, replica.Watermark())
 	}
 	// The seal rests on the bytes above the watermark, so they are read back from the disk.
-	for _, unverified := range state.Indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: report.Watermark})) {
-		for !unverified.IsEmpty() {
-			var err error
-			if unverified.Start, err = store.Verify(log, unverified); err != nil {
-				return report, err
-			}
-		}
+	var err error
+	if report.Held, err = store.VerifyFrom(log, report.Watermark); err != nil {
+		return report, err
 	}
-	report.Held = m.repairer.Held(log).Intersect(state.Indexed)
 	if replica != nil {
 		progress := replica.Progress()
 		report.IsWitness = report.Held.Contains(rangeset.Range{Start: progress.Watermark, End: progress.Durable})

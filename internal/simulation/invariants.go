@@ -56,6 +56,8 @@ type frame struct {
 	frameType protocol.Type
 	callID    uint64
 	body      []byte
+	// followingBytes is the length of the rest of the write.
+	followingBytes int
 }
 
 // frameDecoder holds the number of bytes that remain of each connection's current frame.
@@ -73,7 +75,7 @@ func (d frameDecoder) decodeFrames(conn *network.Conn, data []byte) iter.Seq[fra
 			if end > len(data) && protocol.Type(data[3]) == protocol.TypeBatch {
 				d[conn], end = end-len(data), len(data)
 			}
-			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end]}) {
+			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end], len(data) - end}) {
 				return
 			}
 			data = data[end:]
@@ -94,8 +96,16 @@ func (s *simulation) findOwner(conn *network.Conn) *machine {
 	return nil
 }
 
-func (s *simulation) observeArrival(conn *network.Conn, data []byte) {
-	for f := range s.monitor.arrivals.decodeFrames(conn, data) {
+// observeArrival notes the requests that end in data[start:end].
+func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end int) {
+	decoder := s.monitor.arrivals
+	if end < len(data) {
+		decoder = frameDecoder{conn: decoder[conn]} // The next part decodes the same write again.
+	}
+	for f := range decoder.decodeFrames(conn, data) {
+		if frameEnd := len(data) - f.followingBytes; frameEnd <= start || frameEnd > end {
+			continue
+		}
 		var request dataRequest
 		switch f.frameType {
 		case protocol.TypeWrite:

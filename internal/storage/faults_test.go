@@ -42,6 +42,14 @@ func TestCombinedFaults(t *testing.T) {
 	})
 }
 
+// In this seed a catalog rebuild replaces a damaged extent, which a report has just passed,
+// with an older file whose damage is unknown.
+func TestReportVerifiesACopyThatARebuildAdopts(t *testing.T) {
+	if err := runFaults(3028021); err != nil {
+		t.Error(err)
+	}
+}
+
 const (
 	faultStepCount = 60
 	// No operation that verifies a copy and then deletes another takes settleTime.
@@ -413,16 +421,14 @@ func listHeld(store *storage.Store, log *modelLog) rangeset.Set {
 
 // checkReport does what a server does for a seal. What it verifies must be on the
 // device, and if it would count as heard it must not omit a protected batch (R12).
-func (r *faultRun) checkReport(store *storage.Store, log *trackedLog) (err error) {
-	initial, protected, damageCount, held := store.Health(), log.protected, log.damageCount, listHeld(store, log.modelLog)
-	for offset := uint64(0); offset < log.length() && err == nil; {
-		offset, err = store.Verify(log.id, rangeset.Range{Start: offset, End: log.length()})
-	}
+func (r *faultRun) checkReport(store *storage.Store, log *trackedLog) error {
+	initial, protected, damageCount := store.Health(), log.protected, log.damageCount
+	verified, err := store.VerifyFrom(log.id, 0)
 	if err != nil {
 		return nil
 	}
 	current := listHeld(store, log.modelLog)
-	if absent := held.Intersect(current).Subtract(r.scanDevice(log)); len(absent) > 0 && damageCount == log.damageCount {
+	if absent := verified.Subtract(r.scanDevice(log)); len(absent) > 0 && damageCount == log.damageCount {
 		return fmt.Errorf("ranges %v were verified, but the device lacks them", absent)
 	}
 	for _, omitted := range store.State(log.id).Indexed.Subtract(current) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -98,7 +99,7 @@ func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == "lost+found" || name == identityNames[0]+filesystem.TemporarySuffix
+		return name == "lost+found" || name == UncheckedMarkerName || name == identityNames[0]+filesystem.TemporarySuffix
 	})
 	if len(names) == 0 {
 		if !formatEmpty {
@@ -106,6 +107,11 @@ func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 		}
 		if err := s.createDataDirectory(d.Path); err != nil {
 			return nil, err
+		}
+		if s.config.IsFormatUnchecked {
+			if err := s.createUncheckedMarker(d.Path); err != nil {
+				return nil, err
+			}
 		}
 	}
 	lock, err := s.fileSystem.Lock(d.Path)
@@ -152,6 +158,21 @@ func (s *Store) createDataDirectory(path string) error {
 		root, elements = filepath.Dir(root), slices.Insert(elements, 0, filepath.Base(root))
 	}
 	return s.makeDurableDirectory(root, elements...)
+}
+
+// UncheckedMarkerName is an empty file that marks a data directory whose previous disk may
+// have had a last copy. The store only creates it; the caller checks and removes it.
+const UncheckedMarkerName = "format-unchecked"
+
+func (s *Store) createUncheckedMarker(directory string) error {
+	file, err := s.fileSystem.Open(filepath.Join(directory, UncheckedMarkerName), filesystem.Create)
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return s.fileSystem.SyncDirectory(directory)
 }
 
 func (s *Store) readIdentity(d *disk) (found *identity, err error) {

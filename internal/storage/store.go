@@ -50,6 +50,8 @@ type Config struct {
 	// FormatEmpty formats empty or absent directories, and declares the disks that
 	// were at those paths lost (R15).
 	FormatEmpty bool
+	// IsFormatUnchecked creates the file UncheckedMarkerName in a directory before it is formatted.
+	IsFormatUnchecked bool
 
 	Runtime    platform.Runtime
 	FileSystem filesystem.FileSystem

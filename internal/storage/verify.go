@@ -29,6 +29,25 @@ func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err 
 	return next, nil
 }
 
+// VerifyFrom verifies log from the batch boundary start on. It returns the ranges that
+// were Indexed before that and are held after it, including those below start.
+func (s *Store) VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error) {
+	for {
+		removedCount, indexed := s.Health().RemovedExtentCount, s.State(log).Indexed
+		for _, unverified := range indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: start})) {
+			for !unverified.IsEmpty() {
+				if unverified.Start, err = s.Verify(log, unverified); err != nil {
+					return nil, err
+				}
+			}
+		}
+		// A catalog rebuild may have replaced a verified extent with another file's copy.
+		if state := s.State(log); s.Health().RemovedExtentCount == removedCount {
+			return state.Indexed.Subtract(state.Damaged).Intersect(indexed), nil
+		}
+	}
+}
+
 func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64) {
 	if r.Start == view.Start && view.isReadable && !view.hasBuilder {
 		if _, _, err := s.readIndex(view); err != nil {

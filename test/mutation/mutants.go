@@ -302,7 +302,10 @@ var mutants = []mutant{
 		{"manager/report.go", "report.IsWitness = ", "report.IsWitness = true || "},
 	}},
 	{"R12", "A witness does not read its log back", nameScript("TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional"), []edit{
-		{"manager/report.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
+		{"storage/verify.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
+	}},
+	{"R12", "A report includes a copy that a rebuild adopted unverified", testID{"internal/storage", "TestReportVerifiesACopyThatARebuildAdopts"}, []edit{
+		{"storage/verify.go", "s.Health().RemovedExtentCount == removedCount", "true || s.Health().RemovedExtentCount == removedCount"},
 	}},
 	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
 		{"seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},

@@ -22,8 +22,9 @@ const (
 // packet is part of a stream, or its end if err is set.
 type packet struct {
 	data []byte
-	// whole is set in the last packet of a write, to all of its data.
+	// data is the part of the write whole that starts at offset.
 	whole   []byte
+	offset  int
 	err     error
 	arrival time.Duration
 }
@@ -91,9 +92,9 @@ func (c *Conn) WriteBuffers(buffers [][]byte) error {
 	split := 0
 	if len(data) > 1 && c.network.scheduler.Random.IntN(16) == 0 {
 		split = 1 + c.network.scheduler.Random.IntN(len(data)-1)
-		c.sendPacket(packet{data: data[:split]})
+		c.sendPacket(packet{data: data[:split], whole: data})
 	}
-	c.sendPacket(packet{data: data[split:], whole: data})
+	c.sendPacket(packet{data: data[split:], whole: data, offset: split})
 	if c.network.OnWrite != nil {
 		c.network.OnWrite(c, data)
 	}
@@ -206,7 +207,7 @@ func (c *Conn) receivePacket(p packet) {
 	case c.receiveErr == nil:
 		c.received = append(c.received, p.data)
 		if p.whole != nil && c.network.OnArrival != nil {
-			c.network.OnArrival(c, p.whole)
+			c.network.OnArrival(c, p.whole, p.offset, p.offset+len(p.data))
 		}
 	}
 	c.readable.Notify()

@@ -27,8 +27,9 @@ type Network struct {
 	// WindowBytes is the number of unread bytes at which a writer blocks.
 	WindowBytes int
 	// OnWrite and OnArrival, unless nil, observe the data of each write: first at the
-	// writing end, then at the other end once all of it has arrived.
-	OnWrite, OnArrival func(conn *Conn, data []byte)
+	// writing end, then at the other end whenever a part data[start:end] arrives.
+	OnWrite   func(conn *Conn, data []byte)
+	OnArrival func(conn *Conn, data []byte, start, end int)
 
 	scheduler *scheduler.Scheduler
 	hosts     map[string]*Host
