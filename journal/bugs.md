@@ -40,6 +40,8 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | A pinned append was stored twice by a retry that was still waiting in the head when its call timed out | The head refuses an acknowledged ID ([deduplication.md](deduplication.md#a-retry-that-outlives-its-call)) | Simulation, 1 of 5,000, once the checker counted stored copies |
 | A redirected key's receipt counted the owner's members, so it could claim 3 copies of 2 | The owner states 2, and the client asks the blob's chain | Independent check |
 | `--format-only` skipped its last-copy check when the registry did not answer | The server runs it before it listens ([operator-safety.md](operator-safety.md#formatting)) | Rereading the docs' warnings |
+| A crash between such a format and its marker skipped the check for good | The marker comes first | Independent check, by review |
+| A seal report could claim a damaged batch, if a catalog rebuild adopted an older file just after the read-back | The read-back is repeated | The store's combined fault test, seed 3028021 |
 | rclone skipped directories with a colon in their name | Links that it resolves | Tool tests |
 
 Most of the P1 bugs are one kind: a server said "I have nothing more" when it had not managed to look. Seed counts hid them well.
@@ -96,6 +98,8 @@ Each replacement was checked by someone who did not write it.
 | The simulation's loss guard, again | It counted a file microseconds before the restore that had replaced it deleted it. That deletion now fails, and the run must still recover everything |
 | The simulation's loss guard, a third time | Seed 2525058 flipped a bit in a restored copy between its rename and its directory's sync. The guard did not see that file yet, so the deletion of the old copy did not fail as above. No server can detect damage that follows its last check |
 | The simulation's operator | It repeated a replacement whose new server had already left the map, and did not format a disk that an old backup left empty |
+| The simulation's operator, again | In seed 2618780 a disk missed the other's format, and knew the lost disk under an earlier ID. The operator declared the ID from before the loss, so a seal stayed provisional. It now declares the disk that is missing at that path, as the command does |
+| The simulation's P4 monitor | It dated a request by the last byte of the write that contained it. In seed 2555301 the server had the request 5 ms before the epoch changed. Each request now has the time of its own last byte |
 | The simulation's checks of reports and deletions | As first written, they counted repair copies whose write had failed or was in progress |
 | The simulation's `data_lost` exemptions | They hid a bug and were removed |
 | A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
 // maxMachineCount bounds the CPU time of a run.
@@ -93,6 +94,14 @@ func (s *simulation) loseDisk(target *machine) {
 			target.backup = nil
 			s.startServer(target)
 			s.hold()
+			// An operator names the path. The remaining disk may know it under an earlier ID, if it missed a format.
+			if target.server != nil {
+				for _, disk := range target.server.Status().Disks {
+					if disk.Path == lost.Path && disk.State == protocol.DiskMissing && disk.ID != "" {
+						lost = disk
+					}
+				}
+			}
 			s.changeMap(
 				func(next *cluster.Map) {
 					next.FindChain(target.name).FindServer(target.name).LostDisks = []string{lost.ID}
