@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Runs the cases of docs/performance.md once, each on a fresh cluster, and prints a line for each.
 # Usage: suite.sh BINARY GROUP...
-# A GROUP is appends, scale, memory, reads, tls, latency or device (which needs fio).
-# Environment: DISK_DIRECTORY (/var/tmp) and TMPFS_DIRECTORY (/dev/shm), each with 25 GB free.
+# A GROUP is appends, scale, memory, reads, tls, latency, device or sustained; the last two need fio.
+# Environment: DISK_DIRECTORY (/var/tmp) and TMPFS_DIRECTORY (/dev/shm), each with 25 GB free; sustained needs 50 GB.
 set -euo pipefail
 binary=${1:?BINARY is required} disk=${DISK_DIRECTORY:-/var/tmp} tmpfs=${TMPFS_DIRECTORY:-/dev/shm}
+synced_append_flags=(--rw=write --numjobs=3 --fallocate=none --create_on_open=1 --fdatasync=1)
 shift
 
 # Usage: run_case NAME PARENT_DIRECTORY CHAIN_COUNT SECONDS PROFILE CONNECTIONS [BENCH_FLAGS...]
@@ -67,7 +68,7 @@ run_latency() {
 }
 
 run_device() {
-  local append=(--rw=write --numjobs=3 --size=3g --fallocate=none --create_on_open=1 --fdatasync=1)
+  local append=("${synced_append_flags[@]}" --size=3g)
   local read=(--rw=randread --size=2g --direct=1 --ioengine=io_uring --time_based)
   run_fio synced-4k "$disk" "${append[@]}" --direct=1 --bs=4k
   run_fio synced-512k "$disk" "${append[@]}" --direct=1 --bs=512k
@@ -75,6 +76,12 @@ run_device() {
   run_fio tmpfs-1m "$tmpfs" "${append[@]}" --bs=1m
   run_fio random-4k "$disk" "${read[@]}" --bs=4k --iodepth=256
   run_fio random-1m "$disk" "${read[@]}" --bs=1m --iodepth=16
+}
+
+# A virtual disk may be much slower after its first seconds of writes.
+run_sustained() {
+  run_fio sustained-fio "$disk" "${synced_append_flags[@]}" --direct=1 --bs=4m --size=14g --runtime=40
+  run_case sustained-mixed "$disk" 1 40 mixed 512 --zipf 1 --max-bytes 15GB
 }
 
 exit_code=0
