@@ -5,7 +5,7 @@ set title "One chain on disk, 512 connections, open loop"
 set xlabel "Thousands of appends per second"
 set ylabel "Latency (ms)"
 set xrange [0:72]
-set yrange [0:50]
+set yrange [0:30]
 set grid
 set key top right
 data = "benchmarks/latency.txt"

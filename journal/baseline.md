@@ -1,13 +1,13 @@
 # The baseline
 
-The tag `baseline` is commit `9971dc6ee23429394da5aea1c0fbb85c36aa361d`, the version before any speed work. It was measured
+The baseline is commit `9971dc6ee23429394da5aea1c0fbb85c36aa361d`, the version before any speed work. It was measured
 with `benchmarks/suite.sh` against `51ffbfe`, alternately, in 3 rounds on one otherwise idle VM (docs/performance.md has the
 hardware). The cells list rounds 1, 2 and 3. The VM became slower after round 1, and during the baseline's and the peers'
 second round the host took CPU time away from it, so compare within a round and distrust round 2.
 
 "Reference" is a bare chain that receives, checksums, forwards, writes, syncs and acknowledges, with no index or epochs.
 
-| Case | `baseline` | `51ffbfe` | Others |
+| Case | `9971dc6` | `51ffbfe` | Others |
 | --- | --- | --- | --- |
 | 4 KiB, thousands/s | 56.2, 52.8, 56.7 | 75.0, 56.6, 64.7 | NATS 33.1, 13.6, 30.8; SeaweedFS 20.2, 17.1, 17.2; reference 84.9, 63.7, 68.6 |
 | Its p99, ms | 17.9, 17.5, 16.9 | 12.5, 15.5, 14.8 | NATS 44, 107, 55; SeaweedFS 46, 55, 56 |
@@ -42,9 +42,9 @@ variations of the settings, gave 69, 70, 68, 59 and 66 thousand appends/s, again
 
 ## After huge pages, pieces and prefetching
 
-The same method, with `c676ba5` against `baseline`, on faster VMs. The interleaved case now uses a 3 GB data set.
+The same method, with `c676ba5` against `9971dc6`, on faster VMs. The interleaved case now uses a 3 GB data set.
 
-| Case | `baseline` | `c676ba5` | Others |
+| Case | `9971dc6` | `c676ba5` | Others |
 | --- | --- | --- | --- |
 | 4 KiB, thousands/s | 69.8, 70.4, 68.2 | 84.8, 79.2, 86.2 | NATS 34.1, 36.2, 36.0; SeaweedFS 17.2, 19.3, 19.6; reference 82.3, 85.7, 83.5 |
 | Its p99, ms | 14.9, 12.4, 14.1 | 10.8, 11.7, 10.7 | NATS 42, 40, 34 |
@@ -75,3 +75,37 @@ Within round 2 the mixed bandwidth was 89% of a third of `fio`. An hour earlier,
 rebuild) gave 91.5, 74.9 and 83.6 thousand 4 KiB appends/s against NATS's 32.8, 33.3 and 34.5, 58.1 to 69.6 thousand on tmpfs, and a
 one-client p50 of 1.19 to 1.24 ms against SeaweedFS's 1.18 to 1.35. Its small p99 was 16 ms in all three runs. Its cold interleaved ranges
 gave 403, 581 and 562 MB/s against 628, 546 and 584 for `fio`, and its cold 4 KiB reads half of `fio`.
+
+## After the fixes to keyed appends
+
+The same method, with `32c85a8` against `9971dc6`, on one VM that became slower from round to round.
+
+| Case | `9971dc6` | `32c85a8` | Others |
+| --- | --- | --- | --- |
+| 4 KiB, thousands/s | 71.5, 72.7, 62.7 | 94.2, 86.5, 75.1 | NATS 35.3, 34.5, 35.4; SeaweedFS 20.4, 17.3, 21.8; etcd 18.4, 18.1, 17.6 |
+| Its p99, ms | 12.5, 11.7, 14.2 | 9.5, 10.7, 12.1 | NATS 41, 43, 42 |
+| Its CPU, µs | 73, 71, 79 | 60, 65, 67 | NATS 166, 169, 161 |
+| 4 KiB pipelined, thousands/s | 75.2, 70.3, 66.7 | 100.4, 95.2, 87.6 | |
+| Mixed, thousands/s | 45.7, 42.2, 42.0 | 58.3, 55.6, 53.0 | NATS 15.2, 14.5, 15.1 |
+| Its CPU, µs | 101, 103, 107 | 94, 94, 97 | NATS 319, 335, 316 |
+| Mixed, MB/s | 613, 565, 558 | 766, 751, 710 | A third of `fio`: 612, 641, 602 |
+| 1 MiB, MB/s | 910, 783, 741 | 1,018, 1,089, 904 | The same |
+| Device bytes per byte and replica, mixed | 1.01, 1.01, 1.01 | 1.02, 1.02, 1.02 | |
+| Mixed on tmpfs, thousands/s | 63.7, 64.6, 59.1 | 72.9, 72.5, 69.7 | NATS 61.0, 61.4, 63.8 |
+| One client, p50, ms | 1.33, 1.25, 1.29 | 1.00, 1.13, 1.19 | SeaweedFS 1.21, 1.14, 1.20; etcd 1.32, 1.36, 1.39; NATS 1.52, 1.63, 1.65 |
+| Open loop, small p99, ms | 22, 24, 28 | 12, 15, 14 | |
+| Open loop, small p99.9, ms | 37, 41, 40 | 17, 28, 21 | |
+| 450 connections, MiB | 250, 227, 237 | 203, 196, 193 | |
+| 20 chains, 4 KiB, thousands/s | 143, 139, 123 | 261, 246, 222 | |
+| 20 chains, mixed, thousands/s | 101, 95, 81 | 148, 136, 123 | |
+| 8 MiB over 4 chains, MB/s | 2,038, 2,008, 1,752 | 2,268, 2,136, 2,057 | |
+| Cached reads, thousands/s | 118, 107, 101 | 173, 163, 160 | |
+| Cold reads, thousands/s | 30, 27, 27 | 79, 71, 74 | `fio` 135, 154, 111 |
+| Cold 1 MiB reads, MB/s | 2,554, 2,308, 2,152 | 2,589, 2,057, 2,111 | `fio` 2,010, 1,826, 2,417 |
+| Cold interleaved ranges, MB/s | 307, 279, 169 | 576, 573, 554 | `fio` 555, 630, 454 |
+| 19,000 connections, MiB | 531, 545, 557 | 819, 783, 813 | |
+| 19,000 connections, thousands/s | 10.0, 7.7, 6.4 | 44.6, 38.6, 36.3 | |
+| Overload, MiB | 270, 286, 294 | 255, 264, 247 | |
+
+Cold 1 MiB reads did not improve. Nor did 40 s of mixed appends, which [the disk limits](missed-targets.md#the-disks-sustained-rate): single runs on another VM gave 355 MB/s for
+`9971dc6` and 350 for `c2857cc`.

@@ -90,3 +90,42 @@ and reads 10, and no function has more than 5.4%. Against 258,000/s: a wait of 1
 ## Cold reads
 
 See [cold-reads.md](cold-reads.md).
+
+## The disk's sustained rate
+
+Every earlier disk figure came from a run of a few seconds, which was a mistake. `fio` alone (2 direct writers of 1 MiB with 4 requests in flight each, 30 GB) wrote 1.7 to 2.5 GB/s
+for 13 to 16 GB, and then about 490 MB/s for 25 to 38 s. That happened in 4 of 4 runs, on new and on overwritten blocks, so the cause is outside the VM. An earlier
+test with one writer at 840 MB/s had missed it.
+
+In a slow period the roofline is 163 MB/s of payload. 40 s of mixed appends gave 268, 210 and 259 MB/s, against a third of `fio`'s 260, 335 and 349. Both means depend on how much of the run
+is slow, and the host took CPU time from that VM. Nothing was tried.
+
+## Repair
+
+[repair.md](repair.md) has the design. All runs here are `repair steady --deficit 10GB` on idle VMs, with the live p99 and the repair rate printed every second.
+
+### The miss on tmpfs was not a regression
+
+| Alternating runs | MB/s | Live p99, ms | Live p99 / without repair |
+| --- | --- | --- | --- |
+| `cf6c063`, the first run in a new VM | 146 | 29 | 0.98 |
+| `cf6c063` | 832, 843, 811 | 9.6, 9.5, 10.0 | 1.09, 1.04, 1.08 |
+| `a5cb7d7` | 831, 805, 807, 839 | 9.6, 9.7, 9.5, 9.1 | 1.30, 1.20, 1.23, 1.15 |
+| `a5cb7d7` without the pacer's latency limit, on another VM | 856 | 8.9 | 1.19 |
+
+The first row shows the cost of memory that the VM touches for the first time, which probably explains the earlier 545 MB/s. The ratio rose because the p99 without repair fell from 9 to 8 ms.
+
+The pacer is not the limit on tmpfs. After 3 s of probation at 256 MiB/s, the one task that verifies and writes runs at 1.0 GB/s. The reference copy reaches 5.5 GB/s with 4 threads,
+into pages that it allocates before timing. Parallel writers were not built.
+
+### On disk, the slow periods decide the p99
+
+Three runs gave ratios of 18, 78 and 6.2. Each had a slow period, in which the device wrote about 370 MB/s beside the reads, 330 of them for the live load. Before and after it, repair mostly ran at
+470 to 870 MB/s with a p99 of 8 to 16 ms. During it, repair was near its floor and the p99 was 26 to 690 ms. With the restart delayed by 12 s, one run had a p99 of 17 to 42 ms for 8 s before any repair.
+The spare bandwidth is measured with 1 GiB, so it is the disk's burst rate.
+
+### Copied bytes under saturation
+
+One `repair saturated` run copied 1.03 times the missing bytes, against a limit of 1.02. Six runs with every transfer logged gave 1.000 four times, 1.001 and 1.012. In the last,
+concurrent calls of `Repairer.Fill` fetched the same batch up to 22 times just after the admission, and those 18.5 MB were the whole excess. Each retried append requests its own fill,
+and nothing merges them. That costs a batch per retried append and epoch change, whatever the deficit. Merging the calls was not built.

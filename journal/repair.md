@@ -46,8 +46,8 @@ Of 13 runs on idle VMs, 7 had a slow period. In the 4 with a timeline it began 2
 with peaks of 500, although repair mostly ran near its floor, and between such periods it was 7 to 20 ms at up to 640 MB/s. One had the scrubber off. In another run the device was 93% busy with
 490 MB/s, where it otherwise moved 1,200 MB/s at 65%, with requests of the same size. So the device is slower in those periods, and pacing cannot help.
 
-What slows it is not known. One `fio` writer at 840 MB/s for 30 s saw no such period, so sustained writes alone do not explain it; the host's other tenants, or the discards of
-deleted files, may. No slow period occurred in 3 timelines with a deficit of 2 GB on a shared VM. A physical disk has not been measured.
+A first test with one `fio` writer at 840 MB/s for 30 s saw no such period. A faster one [reproduces it without chainstore](missed-targets.md#the-disks-sustained-rate): the disk
+falls to 490 MB/s after about 13 GB. No slow period occurred in 3 timelines with a deficit of 2 GB on a shared VM. A physical disk has not been measured.
 
 The timelines also showed 120 MB/s more device reads than repair needed. Each 1 MiB step of the scrubber read 4 MiB ahead and discarded the rest. It now reads each byte once.
 That did not remove the slow periods.
@@ -55,9 +55,7 @@ That did not remove the slow periods.
 ## The final runs
 
 With the factor of 2.0, single runs on the disk gave ratios of 7.8 and 35, without a timeline. On tmpfs a deficit of 10 GB gave 545 MB/s and a ratio of 3.2, where the
-earlier release had 834 MB/s and 1.15 on another VM. That may be a regression, or the cost of memory that the VM touched for the first time: 36 GiB had been touched beforehand, and the run needs about 40.
-Alternating with that release on a busy machine, with a deficit of 3 GB on tmpfs, showed no difference in speed: 564, 518 and 526 MB/s against 493, 512 and 531. The live p99 was 20, 16 and 16 ms
-against 16 ms each time. The comparison was not repeated on an idle machine.
+earlier release had 834 MB/s and 1.15 on another VM. Alternating runs on an idle VM showed [no regression](missed-targets.md#repair). The likely cause is memory that the VM touched for the first time: 36 GiB had been touched beforehand, and the run needs about 40.
 
 ## What a kill makes repair fetch twice
 
