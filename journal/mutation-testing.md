@@ -2,7 +2,7 @@
 
 The problem: a passing test suite says little about a rule unless breaking the rule makes it fail.
 `go run ./test/mutation` breaks one clause at a time and requires a named test of `go test ./...` to fail.
-At commit c223944 it killed all 132 mutants, in 117 s on 6 cores, and at c676ba5 all 137.
+At commit c223944 it killed all 132 mutants, in 117 s on 6 cores, at c676ba5 all 137, and at 42947ba all 145.
 
 ## Random seeds or scripts
 
@@ -148,6 +148,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R11 | The registry overwrites an entry | internal/registry/etcdregistry `TestExactlyOneRacingAppendWins` |  |
 | R11 | A projection is used although it was not stored | `TestR11ProjectionIsStoredBeforeItIsUsed` | no |
 | R11 | The parent checksum is not checked | `TestR11ProjectionWithAnotherParentIsRefused` | no |
+| R12 | A report includes a copy that a rebuild adopted unverified | `TestReportVerifiesACopyThatARebuildAdopts` | not run |
 | R12 | Two reports make a seal final | `TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard` | yes |
 | R12 | A restarted process is a witness | `TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard` | yes |
 | R12 | A damaged process is a witness | `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | no |

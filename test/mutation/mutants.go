@@ -400,7 +400,7 @@ var mutants = []mutant{
 		{"storage/recover.go", "if found.batch == nil {\n\t\t\tcontinue", "if !found.isIntact {\n\t\t\tbreak"},
 	}},
 	{"R15", "A report ignores the recorded watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0"},
+		{"manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
 	}},
 	{"R15", "An idle chain does not record its watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
 		{"replication/builder.go", "b.buildBatch(nil, nil)", ""},
