@@ -64,18 +64,31 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
 11. 72df16a: 153,287 appends/s, the pauses and the loss of 11 hosts, this time at the full 22,200 appends/s. The smaller clusters and the
     idle figures were not repeated.
 12. e093cd5 and e0bb195, three restarts each with the registry on shared hosts: 10.1 to 11.2 s, then 7.0 to 8.0 s (journal/registry-restart.md).
-13. c676ba5, new machines, the figures in the docs. **The restarts took 10.1, 8.4 and 10.7 s, above the aim of 8 s** that attempt 12 had just
+13. c676ba5, new machines. **The restarts took 10.1, 8.4 and 10.7 s, above the aim of 8 s** that attempt 12 had just
     met with the same registry code. In the first two, half and a tenth of the servers needed over 5 s, which suggests that their first
     proposal failed; the logs were not examined. In the third, nine tenths had an epoch after 3.4 s and the backlog took the rest.
     333 chains reached 156,818 appends/s, more than before, but **78% of linear instead of 84%**, because the 9-chain clusters gained more.
     The first idle measurement overlapped the start, read only 184 of 1,000 servers and was repeated. The sum of epochs was 483 before and
     after the pauses; its value before the closed loop was lost.
 14. c676ba5 on 333 machines with 3 servers each, to compare 3 and 333 chains at one density: **72% and 73% of linear**, with no epoch change.
-    The first run's seconds were 126, 484, 746 and then 820 to 868 thousand appends. Guesses, none tested: a network of this size delays the
+    Per machine, 3, 33, 111 and 333 chains took 3,179, 3,144, 2,594 and 2,275 or 2,309 appends/s. The load machines were busier than
+    the servers (a median of 91% against 73%). The first run's seconds were 126, 484, 746 and then 820 to 868 thousand appends. Guesses, none tested: a network of this size delays the
     first packets to a peer; 450 clients per load machine reach 333 heads instead of 3, so its tunnel batches less; and clients change chains
     during the slow start, which costs handshakes. Larger load machines and a longer run would separate them.
 15. 5b63577 on one machine. The first run that killed 100 servers had 33 failed read-backs: the script had killed exactly the 100 endpoints
     that it gave to `bench`. It was repeated with other victims. The first run's longest append, on a reopened cluster, was 6.2 s.
+    Ready in 8 s, and in 9 s after a restart; 13,500 appends/s in a closed loop, and 32,900 when the machine was nearly idle. At 10,000
+    appends/s, the longest append took 4.9 s under pauses, without an epoch change, and 2.4 s after the kill.
+16. 32c85a8, the figures in the docs: **93% of linear**, where attempt 13 had 78%. The method changed in three ways, not measured apart,
+    so the gain cannot be credited to the code. The load machines had 4 cores instead of 2, and 333 chains kept them 50% busy, which is all of
+    2 cores; the small clusters kept them 34% busy. Runs lasted 20 s instead of 15 s, and the first second has about 60% of the final rate. The small
+    clusters covered all 111 machines instead of 18. Attempt 14 was not repeated, for lack of budget.
+    `init` puts all 9 chains of a host on the same three hosts, so hosts were lost twice: every tenth, and 11 adjacent ones.
+    **The first restart took 10.2 s**, the others 4.7 and 6.3 s. In its first 17 s, 408 proposals were abandoned; those sampled had timed
+    out on the registry after 1.5 s or lost to another proposal. The longest append, 14.7 s, includes an outage. At the first start,
+    333 chains needed 420 to 449 epochs. When idle, one registry node held 1,016 of the three nodes' 1,104 sockets.
+17. 32c85a8 on one machine with a load average of 168 from other jobs, the figures in the docs. The longest append took 6.1 s. **The script
+    reached its timeout of 235 s** before the load with pauses had a result, so the pauses, the kill and the restart were not measured.
 
 ## 20 chains at 150,000 appends/s
 
@@ -97,12 +110,29 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
    same 102 machines: 3,270 MB/s, in one run and without the reference pipeline.
 9. e0bb195 with clients that leave at random (journal/load-spreading.md), 90 s: no failed append, p99.9 158 ms. A closed loop gave 338,884
    appends/s of 4 KiB, and 1,739 MB/s mixed against 1,381.
-10. c676ba5, 210 s: p99.9 204 ms, and the mixed figures in the docs. One chain was full at the end. **The machines of 9 and 10 were 35 to 50%
+10. c676ba5, 210 s: p99.9 204 ms. Mixed: 1,529, 1,511 and 1,523 MB/s against 1,241, 1,282 and 1,312, and 2,098 and 2,090 with 40 chains.
+    One chain was full at the end. **The machines of 9 and 10 were 35 to 50%
     faster than those of attempt 6** by the reference pipeline, and the data path had changed too, so the gain from 608 ms is not the client's
     alone. Chains ended between 51 and 99% full, so clients did leave some of them. The script's server side waited for the reference
     processes until its timeout; the load had finished by then.
+11. 32c85a8, the same 210 s on machines that were 21% slower by the reference pipeline (1,014 MB/s): **p99.9 9.1 s, and all 40 histories
+    violated P5**. No append failed. Heads took between about 4,000 and 13,000 appends/s, so the fast chains filled their 8 GiB disks first: at about
+    175, 183, 189, 193 and 197 s, and 7 by the end. From about 193 s the rest could not take 150,000 appends/s, and the queue took until
+    218 s to drain. Only the start of each report was kept; it shows appends that were waiting 15 s after the last pause. Pooled over the 39 histories
+    whose latencies were collected, p99.9 was 231 ms up to 180 s, 229 ms up to 190 s and 360 ms up to 195 s.
+    The mixed figures in the docs are from these machines. 40 chains no longer reached 2 GB/s, so 60 were run; only the rates of those three
+    runs were collected, not their error counts.
+12. 42947ba, new machines, once. Attempt 11 left the median disk 85% full, which is no room for the unequal shares of
+    unequal machines. So the data moved to the root file system, with 24 GiB free and without the data disk's loop device; duration, rate, clients
+    and faults stayed. All histories passed, but **p99.9 was 561 ms** (485 ms in the best process, 542 ms in the median one). Chains ended with
+    3.5 to 13.0 GB. 10 of the 20 heads had 8 to 24% steal time, against 2 in attempt 11. The repair took 33 s instead of 0.6 s. Of the 34 seconds in
+    which the median process had an append above 450 ms, 15 followed a pause and 9 the start of the repair. The reference pipeline was not run on
+    these machines. Five runs of this load without several full chains have now given 158 (over 90 s), 204, 259, 561 and 608 ms, on different builds: the result
+    depends on the machines, and the target is not met reliably on this network. A slower build cannot be excluded, though the mixed profile's ratio
+    to the reference pipeline is unchanged.
 
-Attempts 1 to 8 here, 1 to 11 above and the first fault runs used about 700 core-hours, and the later attempts about 420.
+Attempts 1 to 8 here, 1 to 11 above and the first fault runs used about 700 core-hours, the attempts up to 10 here and 14 above
+about 420, and the later ones 258.
 
 ## Deployment
 
