@@ -87,8 +87,13 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
     **The first restart took 10.2 s**, the others 4.7 and 6.3 s. In its first 17 s, 408 proposals were abandoned; those sampled had timed
     out on the registry after 1.5 s or lost to another proposal. The longest append, 14.7 s, includes an outage. At the first start,
     333 chains needed 420 to 449 epochs. When idle, one registry node held 1,016 of the three nodes' 1,104 sockets.
-17. 32c85a8 on one machine with a load average of 168 from other jobs, the figures in the docs. The longest append took 6.1 s. **The script
+17. 32c85a8 on one machine with a load average of 168 from other jobs: ready in 37 s, 2,422 appends/s, the longest 6.1 s. **The script
     reached its timeout of 235 s** before the load with pauses had a result, so the pauses, the kill and the restart were not measured.
+18. 42947ba on one machine with a load average of 28, the figures in the docs. **After the kill of 100 servers, 6 appends failed and the median
+    took 32 s**, against a longest append of 2.4 s in attempt 15. The victims differed; 90 chains lost members, and 10 of them became unwritable. The
+    load average reached 962. Latencies count from the scheduled time and exceeded the 30 s timeout by up to 18 s, so the generator itself ran late.
+    The guess is that fail-over on saturated processors started a backlog that fed itself; a regression is not excluded. The history passed `check`, but
+    had no fault record, so P5 was not checked. Not repeated. The next step is to alternate this build with 5b63577 on an idle machine, with profiles.
 
 ## 20 chains at 150,000 appends/s
 
