@@ -1,0 +1,50 @@
+package main
+
+// Mutants of retries and idempotency keys.
+var _ = registerMutants([]mutant{
+	{"R4", "A retry is not looked up", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
+		{"head/head.go", "w.IsRetry || w.hasKey()", "w.hasKey()"},
+	}},
+	{"R4", "An idempotency key is not looked up", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
+		{"head/head.go", "w.IsRetry || w.hasKey()", "w.IsRetry"},
+	}},
+	{"R4", "A retry of a `Write` is `written`", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
+		{"head/conflicts.go", "chunks[0].Request == w.Record.Request", "false && chunks[0].Request == w.Record.Request"},
+	}},
+	{"R4", "A retry of an object is `written`", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
+		{"head/conflicts.go", "objects[0].Request == w.Record.Request", "false && objects[0].Request == w.Record.Request"},
+	}},
+	{"R4", "An ID is accepted with other bytes", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
+		{"head/conflicts.go", " || original.Checksum != w.Checksum", ""},
+	}},
+	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
+		{"head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
+	}},
+	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
+		{"head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
+	}},
+	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
+		{"head/head.go", "h.attempts.retried.get(w.Record.Request)", "false && h.attempts.retried.get(w.Record.Request)"},
+	}},
+	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
+		{"head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
+	}},
+	{"R4", "A forwarded key is stored once the chain has space", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
+		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
+	}},
+	{"R4", "A forward applies to every hop", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
+		{"protocol/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
+	}},
+	{"R4", "A stored key is forwarded", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
+		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},
+	}},
+	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
+		{"head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
+	}},
+	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
+		{"head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
+	}},
+	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
+		{"head/conflicts.go", "location.Log == w.view.Projection.ID()", "true"},
+	}},
+})

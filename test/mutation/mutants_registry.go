@@ -1,0 +1,41 @@
+package main
+
+// Mutants of registry recovery.
+var _ = registerMutants([]mutant{
+	{"R16", "A restarted registry node votes without catching up", testID{"internal/registry/embedded", "TestSelectMode"}, []edit{
+		{"registry/embedded/mode.go", "quorum != nil {", "quorum != nil && !o.hasData {"},
+	}},
+	{"R16", "An empty registry node starts a new registry", testID{"internal/registry/embedded", "TestSelectMode"}, []edit{
+		{"registry/embedded/mode.go", "emptyCount < len(o.peers)", "false && emptyCount < len(o.peers)"},
+	}},
+	{"R16", "A server with a newer stored epoch acts as the second server", nameScript("TestR16RestartedServerStopsAStaleTailAfterARollback"), []edit{
+		{"epoch/admission.go", " || view.History.Length() > id.Number", ""},
+	}},
+	{"R16", "Servers use an emptied registry", nameScript("TestR16EmptyRegistryIsNotUsed"), []edit{
+		{"node/node.go", "version == 0", "false && version == 0"},
+	}},
+	{"R16", "Epochs are not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
+		{"epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
+	}},
+	{"R16", "The map is not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
+		{"node/node.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
+	}},
+	{"R16", "A conflict with the registry does not halt the chain", nameScript("TestR16ConflictWithTheRegistryHaltsTheChain"), []edit{
+		{"epoch/keeper.go", "k.Halt(err)", ""},
+	}},
+	{"R16", "A conflict with a peer does not halt the chain", nameScript("TestR16ConflictWithAPeerHaltsTheChain"), []edit{
+		{"manager/heartbeat.go", "view.History.Contradicts(heartbeat.Epoch)", "false && view.History.Contradicts(heartbeat.Epoch)"},
+	}},
+	{"R16", "A frozen server keeps serving", nameScript("TestR16FrozenServerStopsServing"), []edit{
+		{"manager/report.go", "m.keeper.SealThrough(view.History.Length())", ""},
+	}},
+	{"R16", "A rebuild does not seal the servers", testID{"test/admin", "TestRebuildSealsEveryServerBeforeItStoresAnEpoch"}, []edit{
+		{"admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},
+	}},
+	{"R16", "A rebuild does not hear every server", testID{"test/admin", "TestRegistryIsRebuilt"}, []edit{
+		{"admin/rebuild.go", "return listUsableServers(m)[len(m.Spares):] }", "return listUsableServers(m)[len(m.Spares):][:1] }"},
+	}},
+	{"R16", "A rebuild merges conflicting histories", testID{"internal/admin", "TestMergeHistories"}, []edit{
+		{"admin/rebuild.go", "known[index].ID() != projection.ID()", "false && known[index].ID() != projection.ID()"},
+	}},
+})
