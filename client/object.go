@@ -3,24 +3,35 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
+// SHA256 is a SHA-256 digest. Its text form is 64 hex digits.
+type SHA256 = checksum.SHA256
+
 // Object describes a named, immutable sequence of bytes.
 type Object struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
-	// Checksum covers the whole content.
+	// Checksum covers the whole content. It detects damage, but different contents can
+	// have the same one: compare with MatchObject.
 	Checksum Checksum `json:"checksum"`
+	// SHA256 is what the uploader computed for the whole content. It is zero for an
+	// object that the first release stored.
+	SHA256 SHA256 `json:"sha256,omitzero"`
 	// Time is when the upload ended, by the uploader's clock.
 	Time time.Time `json:"time,omitzero"`
 }
@@ -30,7 +41,21 @@ type Object struct {
 func (o Object) IsDirectory() bool { return strings.HasSuffix(o.Name, "/") }
 
 func newObject(name string, summary manifest.Summary) Object {
-	return Object{name, int64(summary.Size), summary.Checksum, time.Unix(0, summary.UnixNanos).UTC()}
+	return Object{name, int64(summary.Size), summary.Checksum, summary.SHA256, time.Unix(0, summary.UnixNanos).UTC()}
+}
+
+func (o Object) describeContent() string {
+	if o.SHA256.IsZero() {
+		return fmt.Sprintf("size=%d checksum=%v", o.Size, o.Checksum)
+	}
+	return fmt.Sprintf("size=%d checksum=%v sha256=%v", o.Size, o.Checksum, o.SHA256)
+}
+
+func newManifestError(name string, cause error) error {
+	if errors.Is(cause, manifest.ErrNewerVersion) {
+		return protocol.Errorf(ErrUnavailable, "manifest of object %q needs a newer release of this program: %v", name, cause)
+	}
+	return protocol.Errorf(ErrDataLost, "manifest of object %q is malformed: %v", name, cause)
 }
 
 // StatObject describes the object called name. ErrNotFound proves that there is none.
@@ -56,7 +81,7 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 			}
 			summary, err := manifest.DecodeSummary(entry.Attributes)
 			if err != nil {
-				return protocol.Errorf(ErrDataLost, "attributes of object %q are malformed: %v", entry.Name, err)
+				return newManifestError(entry.Name, err)
 			}
 			return emit(newObject(entry.Name, summary))
 		})
@@ -67,8 +92,9 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 // concurrent use.
 type ObjectReader struct {
 	Object
-	client   *Client
-	manifest *manifest.Manifest
+	client          *Client
+	manifest        *manifest.Manifest
+	isSHA256Skipped bool
 	// lastIndex saves nearby reads the request for their index blob.
 	lastIndex atomic.Pointer[indexBlob]
 }
@@ -96,28 +122,43 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	defer r.data.Release()
 	decoded, err := manifest.Decode(bytes.Clone(r.data.Bytes))
 	if err != nil {
-		return nil, protocol.Errorf(ErrDataLost, "manifest of object %q is malformed: %v", name, err)
+		return nil, newManifestError(name, err)
 	}
 	return &ObjectReader{Object: newObject(name, decoded.Summary), client: c, manifest: decoded}, nil
 }
 
+// WithoutSHA256Check returns a reader that checks a whole object only against its
+// Checksum, and so is not limited to the hash rate of one core. It is for a caller that
+// passes the SHA256 on to the final recipient.
+func (r *ObjectReader) WithoutSHA256Check() *ObjectReader {
+	return &ObjectReader{Object: r.Object, client: r.client, manifest: r.manifest, isSHA256Skipped: true}
+}
+
 // WriteRange writes length bytes at offset to w, with parallel requests and bounded
 // memory. The range must lie within the object and may be empty. If it is
-// the whole object, the last bytes are written only after its checksum has matched.
+// the whole object, the last bytes are written only after its checksum and its
+// SHA-256 have matched.
 func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, length int64, options ...TransferOption) error {
 	size := int64(r.manifest.Size)
 	if offset < 0 || length < 0 || offset > size || length > size-offset {
 		return protocol.Errorf(ErrInvalidArgument, "range with offset=%d length=%d is outside object %q of %d bytes", offset, length, r.Name, size)
 	}
-	if length == 0 {
-		return nil
+	deliver := func(piece *buffer.Buffer) error {
+		if len(piece.Bytes) == 0 {
+			return nil
+		}
+		return writeAll(w, piece.Bytes)
 	}
-	deliver := func(data []byte) error { return writeAll(w, data) }
 	if length == size {
 		deliver = r.verifyContent(deliver)
 	}
 	if r.manifest.Root.Height == 0 {
-		return deliver(r.manifest.Inline[offset : offset+length])
+		piece := buffer.Copy(r.manifest.Inline[offset : offset+length])
+		defer piece.Release()
+		return deliver(piece)
+	}
+	if length == 0 {
+		return nil
 	}
 	stream := r.client.newReadStream(ctx, uint64(length), options, deliver)
 	defer stream.close()
@@ -133,14 +174,23 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 }
 
 // verifyContent wraps the destination of the whole content.
-func (r *ObjectReader) verifyContent(deliver func([]byte) error) func([]byte) error {
+func (r *ObjectReader) verifyContent(deliver func(*buffer.Buffer) error) func(*buffer.Buffer) error {
 	var actual manifest.Summary
-	return func(data []byte) error {
-		extendSummary(&actual, data)
-		if actual.Size == r.manifest.Size && actual.Checksum != r.manifest.Checksum {
-			return protocol.Errorf(ErrChecksumMismatch, "object %q has checksum %v, expected %v", r.Name, actual.Checksum, r.manifest.Checksum)
+	expected, hasher := r.manifest.Summary, newContentHasher(r.client.runtime)
+	needsHash := !expected.SHA256.IsZero() && !r.isSHA256Skipped
+	return func(piece *buffer.Buffer) error {
+		if needsHash {
+			hasher.add(piece)
 		}
-		return deliver(data)
+		extendSummary(&actual, piece.Bytes)
+		switch {
+		case actual.Size < expected.Size:
+		case actual.Checksum != expected.Checksum:
+			return protocol.Errorf(ErrChecksumMismatch, "object %q has checksum %v, expected %v", r.Name, actual.Checksum, expected.Checksum)
+		case needsHash && hasher.computeSum() != expected.SHA256:
+			return protocol.Errorf(ErrChecksumMismatch, "object %q has SHA-256 %v, but its uploader stated %v", r.Name, hasher.computeSum(), expected.SHA256)
+		}
+		return deliver(piece)
 	}
 }
 
@@ -161,6 +211,6 @@ func (r *ObjectReader) loadIndex(ctx context.Context, extent manifest.Extent) ([
 }
 
 func (r *ObjectReader) formatFileName(extent manifest.Extent) string {
-	extent.File.Prefix = r.Name
+	extent.File.Prefix = r.manifest.SelectBlobPrefix(r.Name)
 	return extent.File.String()
 }

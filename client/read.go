@@ -66,7 +66,7 @@ func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, l
 	if err != nil {
 		return err
 	}
-	stream := c.newReadStream(ctx, whole.length, options, func(data []byte) error { return writeAll(w, data) })
+	stream := c.newReadStream(ctx, whole.length, options, func(piece *buffer.Buffer) error { return writeAll(w, piece.Bytes) })
 	defer stream.close()
 	if whole.length > stream.pieceBytes {
 		if err := c.checkRange(ctx, whole); err != nil {

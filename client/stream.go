@@ -42,8 +42,8 @@ type readStream struct {
 	pieceBytes, pieceLimit uint64
 }
 
-// newReadStream returns a stream of totalBytes. deliver must not retain data.
-func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options []TransferOption, deliver func(data []byte) error) *readStream {
+// newReadStream returns a stream of totalBytes. deliver must not change a piece.
+func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options []TransferOption, deliver func(piece *buffer.Buffer) error) *readStream {
 	bufferBytes := selectBufferBytes(options)
 	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, maxPieceBytes)
 	depthLimit := min(bufferBytes/pieceLimit, maxReadDepth)
@@ -54,7 +54,7 @@ func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options [
 	s.pipeline = newPipeline(ctx, c.runtime, 3, func(piece *buffer.Buffer) error {
 		defer piece.Release()
 		s.depth = min(s.depth+1, depthLimit)
-		return deliver(piece.Bytes)
+		return deliver(piece)
 	})
 	return s
 }

@@ -38,17 +38,17 @@ func ExpectChecksum(expected Checksum) PutOption { return checksumOption{expecte
 // to all chains in parallel, with bounded memory.
 //
 // Of several calls with one name, exactly one creates the object. The others succeed
-// if their content has the same size and checksum, and otherwise fail with ErrWritten.
+// if their content is the same, and otherwise fail with ErrWritten.
 // Content whose name already exists is only compared, not uploaded.
 func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, options ...PutOption) (Object, error) {
 	if err := protocol.ValidateName(name); err != nil {
 		return Object{}, err
 	}
-	u := &upload{client: c, name: name, source: r, bufferBytes: defaultBufferBytes}
+	u := c.newUpload(name, r)
 	for _, option := range options {
 		option.applyToUpload(u)
 	}
-	defer func() { u.pending.Release() }()
+	defer u.close()
 	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
 		return Object{}, err
 	}
@@ -59,9 +59,9 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 			return object, err
 		}
 	}
-	switch existing, err := c.StatObject(ctx, name); {
+	switch existing, err := c.OpenObject(ctx, name); {
 	case err == nil:
-		return u.compareRemainder(ctx, existing)
+		return u.confirmExisting(ctx, existing)
 	case !errors.Is(err, ErrNotFound):
 		return Object{}, err
 	}
@@ -80,11 +80,27 @@ type upload struct {
 	expectedChecksum *Checksum
 	bufferBytes      int
 
-	// summary covers the bytes read from source so far.
+	// summary has the size and checksum of the bytes read from source so far.
 	summary     manifest.Summary
 	isExhausted bool
 	// pending holds the bytes that were read and are not stored yet. It may be nil.
 	pending *buffer.Buffer
+	// hasher covers the bytes before pending, and pending too once that is final.
+	hasher *contentHasher
+}
+
+// newUpload returns an upload, which the caller closes.
+func (c *Client) newUpload(name string, source io.Reader) *upload {
+	return &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, hasher: newContentHasher(c.runtime)}
+}
+
+func (u *upload) close() { u.pending.Release() }
+
+// hashPending adds u.pending, which must not grow afterwards, to the hash once.
+func (u *upload) hashPending() {
+	if u.hasher.sizeBytes < u.summary.Size {
+		u.hasher.add(u.pending)
+	}
 }
 
 // fillPending reads until u.pending has sizeBytes or the source ends.
@@ -135,6 +151,7 @@ func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
 	if blob == nil || len(blob.Bytes) == 0 {
 		return nil, nil
 	}
+	u.hashPending()
 	u.pending = nil
 	return blob, nil
 }
@@ -184,7 +201,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 // object too and later reads use every chain.
 func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.Extent, error) {
 	settings := appendOptions{placementName: u.name + "/" + strconv.Itoa(blobIndex)}
-	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: u.name}, blob, settings)
+	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
 	if err != nil {
 		return manifest.Extent{}, err
 	}
@@ -195,50 +212,34 @@ func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex 
 
 // commit creates the object from m, which lacks its Summary.
 func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, error) {
-	if err := u.checkExpectedChecksum(); err != nil {
+	summary, err := u.finishSummary()
+	if err != nil {
 		return Object{}, err
 	}
-	m.Summary = u.summary
+	m.Summary = summary
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
 	record := protocol.Record{Kind: protocol.KindObject, Name: u.name, Attributes: m.Append(nil)}
-	_, err := u.client.writeBytes(ctx, record, m.Encode(), appendOptions{})
+	_, err = u.client.writeBytes(ctx, record, m.Encode(), appendOptions{})
 	if err == nil {
 		return newObject(u.name, m.Summary), nil
 	}
 	if !errors.Is(err, ErrWritten) {
 		return Object{}, err
 	}
-	existing, err := u.client.StatObject(ctx, u.name)
+	existing, err := u.client.OpenObject(ctx, u.name)
 	if err != nil {
 		return Object{}, err
 	}
-	return u.compareRemainder(ctx, existing)
+	return u.confirmExisting(ctx, existing)
 }
 
-// compareRemainder hashes the rest of the source, and returns existing if that has
-// the same content.
-func (u *upload) compareRemainder(ctx context.Context, existing Object) (Object, error) {
-	for !u.isExhausted && u.summary.Size <= uint64(existing.Size) {
-		blob, err := u.readBlob(ctx)
-		if err != nil {
-			return Object{}, err
-		}
-		blob.Release()
-	}
-	if u.isExhausted {
-		if err := u.checkExpectedChecksum(); err != nil {
-			return Object{}, err
-		}
-	}
-	if u.summary.Size != uint64(existing.Size) || u.summary.Checksum != existing.Checksum {
-		return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other content (size=%d checksum=%v)", u.name, existing.Size, existing.Checksum)
-	}
-	return existing, nil
-}
-
-func (u *upload) checkExpectedChecksum() error {
+// finishSummary describes the content of the exhausted source, and checks it against
+// the expected checksum.
+func (u *upload) finishSummary() (manifest.Summary, error) {
 	if u.expectedChecksum != nil && *u.expectedChecksum != u.summary.Checksum {
-		return protocol.Errorf(ErrChecksumMismatch, "content of object %q has checksum %v, expected %v", u.name, u.summary.Checksum, *u.expectedChecksum)
+		return manifest.Summary{}, protocol.Errorf(ErrChecksumMismatch, "content of object %q has checksum %v, expected %v", u.name, u.summary.Checksum, *u.expectedChecksum)
 	}
-	return nil
+	u.hashPending()
+	u.summary.SHA256 = u.hasher.computeSum()
+	return u.summary, nil
 }

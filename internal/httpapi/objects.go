@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,8 @@ func (h *handler) getObject(x *exchange) error {
 	if err != nil {
 		return h.handleLookupError(x, err)
 	}
+	// The caller gets the SHA-256 in Repr-Digest. Hashing here would cost more than serving.
+	reader = reader.WithoutSHA256Check()
 	return x.sendObject(reader.Object, func(destination io.Writer, part byteRange, windowBytes int) error {
 		return reader.WriteRange(x.ctx, destination, part.offset, part.length, client.BufferBytes(windowBytes))
 	})
@@ -75,13 +78,17 @@ func (x *exchange) sendObject(object client.Object, copyRange rangeCopier) error
 		x.header.Set("Content-Range", fmt.Sprintf("bytes */%d", object.Size))
 		return protocol.Errorf(rangeNotSatisfiable, "range %.100q selects none of the %d bytes of object %q", x.request.Header.Get("Range"), object.Size, x.name)
 	}
+	// Repr-Digest describes the body's representation, so no response with a JSON body has it.
+	if !object.SHA256.IsZero() {
+		x.header.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(object.SHA256[:])+":")
+	}
 	return x.sendContent(object.Size, parts, copyRange)
 }
 
 // describeObject sets the response headers that identify object.
 func (x *exchange) describeObject(object client.Object) validators {
 	current := validators{
-		etag:     fmt.Sprintf(`"%016x-%x"`, uint64(object.Checksum), object.Size),
+		etag:     formatEntityTag(object),
 		modified: object.Time.UTC().Truncate(time.Second),
 	}
 	x.header.Set("Etag", current.etag)
@@ -90,6 +97,15 @@ func (x *exchange) describeObject(object client.Object) validators {
 		x.header.Set("Last-Modified", current.modified.Format(http.TimeFormat))
 	}
 	return current
+}
+
+// formatEntityTag returns a tag that objects with different content do not share. Size and
+// checksum cannot ensure that, so an object without a SHA-256 adds its creation time.
+func formatEntityTag(object client.Object) string {
+	if object.SHA256.IsZero() {
+		return fmt.Sprintf(`"%016x-%x-%x"`, uint64(object.Checksum), object.Size, uint64(object.Time.UnixNano()))
+	}
+	return fmt.Sprintf(`"%v"`, object.SHA256)
 }
 
 func (h *handler) putObject(x *exchange) error {

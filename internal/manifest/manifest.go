@@ -2,14 +2,19 @@
 //
 // The content of a small object is inline. A larger one is a tree of extents: those
 // of height 1 point to content blobs, and higher ones to index blobs, each of which
-// is an encoded Node of the height below. All blobs have the object's name as their
-// prefix. Integers are little-endian or LEB128 varints.
+// is an encoded Node of the height below. All blobs have the prefix NAME/.object-blobs.
+// Integers are little-endian or LEB128 varints, and a string follows its length (varint).
 //
-//	Summary   version (1 byte, value 1), size (varint), checksum (8), Unix nanoseconds (8)
-//	Manifest  Summary, then a zero byte and the content, or the root Node
+//	Manifest  Summary, Metadata, then a zero byte and the content, or the root Node
+//	Summary   version (1 byte, value 2), size (varint), checksum (8), Unix nanoseconds (8),
+//	          SHA-256 (32), flags (1 byte), with bit 0 the source's Unix nanoseconds (8)
+//	Metadata  pair count (varint), key and value (strings) of each pair in key order
 //	Node      height (1 byte), extent count (varint), extents
 //	Extent    chain (varint), epoch (varint), epoch checksum (8), file counter (varint),
 //	          offset (varint), length (varint), checksum (8), span (varint)
+//
+// In version 1 the Summary ends before the SHA-256, there is no Metadata, and the blobs
+// have the object's name as their prefix.
 package manifest
 
 import (
@@ -24,10 +29,13 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// minExtentBytes is the size of an extent whose varints have one byte each.
 	minExtentBytes = 22
 )
+
+// ErrNewerVersion reports a manifest that only a later release can decode.
+var ErrNewerVersion = errors.New("format version is too new")
 
 // Summary describes an object's content. It is also stored as the attributes of
 // the object's record, so that a listing reads no manifest.
@@ -35,12 +43,33 @@ type Summary struct {
 	Size      uint64
 	Checksum  checksum.Sum
 	UnixNanos int64
+	// SHA256 is what the writer computed; no server checks it. It is zero exactly
+	// in version 1, which also lacks the fields below.
+	SHA256 checksum.SHA256
+	// SourceUnixNanos is the modification time of the source file, if HasSourceTime.
+	// It takes no part in the equality of content.
+	HasSourceTime   bool
+	SourceUnixNanos int64
 }
+
+func (s Summary) isVersion1() bool { return s.SHA256.IsZero() }
 
 // Append appends the binary form of s to data.
 func (s Summary) Append(data []byte) []byte {
-	data = codec.AppendVarint(append(data, formatVersion), s.Size)
-	return codec.AppendUint64(codec.AppendUint64(data, uint64(s.Checksum)), uint64(s.UnixNanos))
+	version := byte(formatVersion)
+	if s.isVersion1() {
+		version = 1
+	}
+	data = codec.AppendVarint(append(data, version), s.Size)
+	data = codec.AppendUint64(codec.AppendUint64(data, uint64(s.Checksum)), uint64(s.UnixNanos))
+	if s.isVersion1() {
+		return data
+	}
+	data = codec.AppendFlags(append(data, s.SHA256[:]...), s.HasSourceTime)
+	if s.HasSourceTime {
+		data = codec.AppendUint64(data, uint64(s.SourceUnixNanos))
+	}
+	return data
 }
 
 // DecodeSummary decodes the result of Summary.Append.
@@ -50,10 +79,23 @@ func DecodeSummary(encoded []byte) (Summary, error) {
 }
 
 func readSummary(decoder *codec.Decoder) Summary {
-	if version := decoder.ReadUint8(); version != formatVersion {
-		decoder.Fail(fmt.Errorf("format version is %d, expected %d", version, formatVersion))
+	version := decoder.ReadUint8()
+	if version > formatVersion {
+		decoder.Fail(fmt.Errorf("%w: it is %d, expected at most %d", ErrNewerVersion, version, formatVersion))
+	} else if version == 0 {
+		decoder.Fail(errors.New("format version is 0"))
 	}
-	s := Summary{decoder.ReadVarint(), checksum.Sum(decoder.ReadUint64()), int64(decoder.ReadUint64())}
+	s := Summary{Size: decoder.ReadVarint(), Checksum: checksum.Sum(decoder.ReadUint64()), UnixNanos: int64(decoder.ReadUint64())}
+	if version > 1 {
+		copy(s.SHA256[:], decoder.ReadBytes(uint64(len(s.SHA256))))
+		if s.SHA256.IsZero() {
+			decoder.Fail(errors.New("SHA-256 is zero"))
+		}
+		decoder.ReadFlags(&s.HasSourceTime)
+	}
+	if s.HasSourceTime {
+		s.SourceUnixNanos = int64(decoder.ReadUint64())
+	}
 	if s.Size > protocol.MaxOffset {
 		decoder.Fail(fmt.Errorf("size %d exceeds %d", s.Size, uint64(protocol.MaxOffset)))
 	}
@@ -62,7 +104,7 @@ func readSummary(decoder *codec.Decoder) Summary {
 
 // Extent points to one blob.
 type Extent struct {
-	// File has no Prefix, since that is the object's name.
+	// File has no Prefix, since that follows from the object's name.
 	File           protocol.FileName
 	Offset, Length uint64
 	Checksum       checksum.Sum
@@ -128,6 +170,8 @@ func DecodeNode(encoded []byte) (Node, error) {
 // Manifest is the payload of an object's record.
 type Manifest struct {
 	Summary
+	// Metadata must be valid. Version 1 has none.
+	Metadata Metadata
 	// Inline is the content if Root.Height is zero.
 	Inline []byte
 	Root   Node
@@ -135,7 +179,10 @@ type Manifest struct {
 
 // Encode returns the binary form of m.
 func (m *Manifest) Encode() []byte {
-	encoded := m.Append(make([]byte, 0, 32+len(m.Inline)))
+	encoded := m.Append(make([]byte, 0, 80+len(m.Inline)))
+	if !m.isVersion1() {
+		encoded = m.Metadata.appendTo(encoded)
+	}
 	if m.Root.Height == 0 {
 		return append(append(encoded, 0), m.Inline...)
 	}
@@ -146,6 +193,9 @@ func (m *Manifest) Encode() []byte {
 func Decode(encoded []byte) (*Manifest, error) {
 	decoder := codec.NewDecoder(encoded)
 	m := &Manifest{Summary: readSummary(decoder)}
+	if !m.isVersion1() {
+		m.Metadata = readMetadata(decoder)
+	}
 	body, err := decoder.Remaining(), decoder.Err()
 	var span uint64
 	switch {

@@ -103,7 +103,7 @@ func TestWalkRejectsIndexBlobOfAnotherSpan(t *testing.T) {
 func listExamples(t testing.TB) []*Manifest {
 	return []*Manifest{
 		{Inline: []byte{}},
-		{Summary: Summary{4, 5, -6}, Inline: []byte("ACGT")},
+		{Summary: Summary{Size: 4, Checksum: 5, UnixNanos: -6}, Inline: []byte("ACGT")},
 		{Summary: Summary{Size: 8 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 8).root},
 		{Summary: Summary{Size: 65 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 65).root},
 	}

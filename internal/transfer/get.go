@@ -119,8 +119,10 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 		return Result{}, err
 	}
 	defer existing.Close()
-	if isEqual, err := c.matchContent(ctx, existing, info.Size(), object); err != nil || isEqual {
-		return Result{Object: object, IsSkipped: true}, err
+	if info.Size() == object.Size {
+		if isEqual, err := c.Client.MatchObject(ctx, object, c.trackProgress(ctx, existing)); err != nil || isEqual {
+			return Result{Object: object, IsSkipped: true}, err
+		}
 	}
 	// Replacing an empty file, such as one from mktemp, loses nothing.
 	if !c.Overwrite && info.Size() > 0 {

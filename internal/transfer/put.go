@@ -17,7 +17,7 @@ import (
 
 // PutStream stores everything that content returns as the object name.
 func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string) (Result, error) {
-	object, err := c.Client.PutObject(ctx, name, io.TeeReader(content, progressWriter{ctx, c.Progress}))
+	object, err := c.Client.PutObject(ctx, name, c.trackProgress(ctx, content))
 	return Result{Object: object}, err
 }
 
@@ -120,11 +120,13 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 	if err != nil {
 		return Result{}, err
 	}
-	isEqual, err := c.matchContent(ctx, content, content.version.sizeBytes, stored)
-	if err == nil && !isEqual {
-		err = protocol.Errorf(protocol.Written, "object %q exists with other bytes (size %d, %v)", name, stored.Size, stored.Checksum)
+	if content.version.sizeBytes != stored.Size {
+		return Result{}, protocol.Errorf(protocol.Written, "object %q exists with other bytes (size %d, the file has %d)", name, stored.Size, content.version.sizeBytes)
 	}
-	return Result{Object: stored, IsSkipped: true}, err
+	// The client compares the content of an existing name instead of uploading it.
+	result, err := c.PutStream(ctx, content, name)
+	result.IsSkipped = true
+	return result, err
 }
 
 func annotateError(operation, subject string, err error) error {

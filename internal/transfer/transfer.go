@@ -160,19 +160,7 @@ func (m progressWriter) Write(data []byte) (int, error) {
 	return len(data), m.ctx.Err()
 }
 
-type checksumWriter struct{ sum client.Checksum }
-
-func (w *checksumWriter) Write(data []byte) (int, error) {
-	w.sum = w.sum.Extend(data)
-	return len(data), nil
-}
-
-// matchContent reports whether content, which has sizeBytes, has the checksum of object.
-func (c *Copier) matchContent(ctx context.Context, content io.Reader, sizeBytes int64, object client.Object) (bool, error) {
-	if sizeBytes != object.Size {
-		return false, nil
-	}
-	var actual checksumWriter
-	_, err := io.Copy(&actual, io.TeeReader(content, progressWriter{ctx, c.Progress}))
-	return actual.sum == object.Checksum, err
+// trackProgress returns a reader of content that reports progress, and fails once ctx ends.
+func (c *Copier) trackProgress(ctx context.Context, content io.Reader) io.Reader {
+	return io.TeeReader(content, progressWriter{ctx, c.Progress})
 }
