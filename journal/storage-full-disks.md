@@ -23,6 +23,23 @@ A test injects `EIO` and `ENOSPC` from each of the first 70 writes on, cuts the 
   next projection could not be stored, and the chain stopped serving reads. Sixteen reserve files are now freed one at a time, on demand.
 - Recovery treated `ENOSPC` from the catalog as a reason to rebuild it, which deletes a valid catalog on a disk without space for another.
 
+## A disk that stays full
+
+A lack of space used to stop writes for 5 s. The head then took the next manifest, the write failed, and the epoch ended. With a program that kept
+the disks of one chain full, and a `put` every 0.1 s, the chain had 7 epoch changes in 45 s with one full server and 10 with three. There were three causes.
+
+| Cause | Change |
+|---|---|
+| The stop ended on a timer, whatever the disk held | It ends after 5 s of measured room and a test allocation. The measurement alone was the first attempt; it does not see a quota |
+| A readmitted server's space level reached the head only at the manager's next tick | The head computes the level from the current members for each write |
+| A server that could not store the seal's extension was left out, and was due again at once | Such an attempt doubles its probation. An exhausted server does not join a chain that takes blobs |
+
+## Transient errors
+
+Any error of a lookup used to delete the catalog, also `EMFILE`. Three such errors on writes also failed the disk, which deleted its catalog too.
+Waiting for a descriptor inside the filesystem layer would have hidden the error everywhere, but the wait would look like a hung disk and have the same result.
+The errors are now classified, and a read error must recur. A write error still replaces the catalog: its unflushed rows are gone, and the disk is in doubt.
+
 ## Not covered
 
 A compaction on a nearly full disk can briefly take the remaining space at each attempt. XFS was tested on loop devices, without power loss.

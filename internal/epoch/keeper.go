@@ -51,7 +51,8 @@ type Keeper struct {
 	confirmer     confirmer
 	catchUpSignal platform.Signal
 	// The server is wedged while clearedWedges is below node.Counters.Wedges.
-	clearedWedges atomic.Uint64
+	clearedWedges     atomic.Uint64
+	isAdoptionFailing atomic.Bool
 
 	mutex   sync.Mutex
 	adopted platform.Condition
@@ -151,6 +152,10 @@ func (k *Keeper) HaltCause() error {
 	return k.haltCause
 }
 
+// IsAdoptionFailing reports whether the last attempt to store a projection failed. Such a
+// server cannot serve in the epochs that name it.
+func (k *Keeper) IsAdoptionFailing() bool { return k.isAdoptionFailing.Load() }
+
 // Adopt extends the history with committed projections, in epoch order. It
 // stores them before it uses them, and halts the server on a conflict.
 func (k *Keeper) Adopt(projections []*cluster.Projection) error {
@@ -180,7 +185,9 @@ func (k *Keeper) storeAndPublish(projections []*cluster.Projection) error {
 		return err
 	}
 	for _, projection := range history.Page(previous.History.Length()+1, len(projections)) {
-		if err := k.node.Store.PutProjection(projection.Epoch, projection.Encoded()); err != nil {
+		err := k.node.Store.PutProjection(projection.Epoch, projection.Encoded())
+		k.isAdoptionFailing.Store(err != nil)
+		if err != nil {
 			return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)
 		}
 	}

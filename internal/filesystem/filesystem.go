@@ -30,6 +30,12 @@ func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// IsResourceShortage reports whether err means that the process or the kernel lacked
+// descriptors or memory. Such an error says nothing about a disk or its files.
+func IsResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
 // Space is the capacity of the disk that holds a directory.
 type Space struct {
 	TotalBytes, AvailableBytes uint64

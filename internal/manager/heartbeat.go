@@ -22,12 +22,10 @@ const (
 	// minimumHeartbeatInterval bounds the heartbeats that events trigger.
 	minimumHeartbeatInterval = 5 * time.Millisecond
 	probeInterval            = 500 * time.Millisecond
-	// A finished write describes the disk for latencyLifetime, a write error keeps
-	// the server out of new epochs for failureLifetime, and ENOSPC stops all writes
-	// for exhaustionLifetime.
-	latencyLifetime    = 2 * time.Second
-	failureLifetime    = 2 * time.Second
-	exhaustionLifetime = 5 * time.Second
+	// A finished write describes the disk for latencyLifetime, and a write error keeps
+	// the server out of new epochs for failureLifetime.
+	latencyLifetime = 2 * time.Second
+	failureLifetime = 2 * time.Second
 )
 
 // buildHeartbeat returns this server's state. The caller holds mutex.
@@ -48,7 +46,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		ClusterID: n.ClusterID, Chain: topology.Chain.ID, Name: n.Name, Incarnation: n.Incarnation,
 		MapVersion: topology.Map.Version, Epoch: view.Projection.ID(), IsServing: view.IsServing(),
 		DiskLatency:  measureLatency(probes),
-		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.keeper.HaltCause() != nil,
+		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.keeper.IsAdoptionFailing() || m.keeper.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
 		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
 		MissingBytes: new(m.repairer.FindDeficit(view).MissingBytes),
@@ -59,7 +57,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
-	if isWithin(writes.ExhaustedAt, exhaustionLifetime) {
+	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
 	} else if health.IsFull {
 		heartbeat.Space = protocol.SpaceFull

@@ -33,9 +33,9 @@ type Manager struct {
 	keeper   *epoch.Keeper
 	repairer *repair.Repairer
 	// tickSignal makes Run decide at once.
-	tickSignal platform.Signal
-	probes     node.DiskTimer
-	spaceLevel atomic.Uint32
+	tickSignal    platform.Signal
+	probes        node.DiskTimer
+	ownSpaceLevel atomic.Uint32
 	// At most one task of each kind runs.
 	isProposing, isProbing, isChangingMap, isRereading atomic.Bool
 
@@ -54,7 +54,16 @@ func New(n *node.Node, keeper *epoch.Keeper, repairer *repair.Repairer) *Manager
 }
 
 // SpaceLevel returns the level of the member with the least space.
-func (m *Manager) SpaceLevel() protocol.SpaceLevel { return protocol.SpaceLevel(m.spaceLevel.Load()) }
+// It follows the membership at once, because a write that a new member cannot store ends the epoch.
+func (m *Manager) SpaceLevel() protocol.SpaceLevel {
+	level, projection := protocol.SpaceLevel(m.ownSpaceLevel.Load()), m.keeper.View().Projection
+	for _, peer := range m.node.Topology().Peers {
+		if peerLevel := peer.LastHeartbeat().Space; peerLevel > level && projection.FindMember(peer.Name) >= 0 {
+			level = peerLevel
+		}
+	}
+	return level
+}
 
 // Run watches the chain. It never returns.
 func (m *Manager) Run() {
@@ -81,18 +90,14 @@ func (m *Manager) tick(topology *node.Topology) (isStable bool) {
 	defer m.mutex.Unlock()
 	own := m.buildHeartbeat(view)
 	m.monitor.RecordReply(own)
-	level := own.Space
+	m.ownSpaceLevel.Store(uint32(own.Space))
 	for _, peer := range topology.Peers {
 		if m.heartbeatSignals[peer] == nil {
 			signal := m.keeper.Subscribe()
 			m.heartbeatSignals[peer] = signal
 			n.Runtime.Go(func() { m.runHeartbeats(peer, signal) })
 		}
-		if view.Projection.FindMember(peer.Name) >= 0 {
-			level = max(level, peer.LastHeartbeat().Space)
-		}
 	}
-	m.spaceLevel.Store(uint32(level))
 
 	// Test writes of a server on probation are compared with those of the members.
 	if !view.IsServing() || len(view.Projection.Members) <= len(topology.ListAnsweringPeers()) {

@@ -158,6 +158,14 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 			o.removalCount++
 		}
 	}
+	for _, server := range chain.Servers {
+		// A server that was due for admission and is absent could not store the seal's extension.
+		if m.hasPassedProbation(server.Name) && next.FindMember(server.Name) < 0 {
+			o := m.findObservation(server.Name)
+			o.removalCount++
+			o.probationSince = time.Time{}
+		}
+	}
 	for _, member := range next.Members {
 		if m.projection.FindMember(member.Name) < 0 {
 			m.findObservation(member.Name).admittedAt = m.now
@@ -170,16 +178,19 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 // updateTimers starts and stops a server's slowness and probation timers.
 func (m *Monitor) updateTimers(name string) {
 	o, isSlow, isLinked := m.findObservation(name), false, true
-	latencyLimit := slowLatency
+	latencyLimit, chainSpace := slowLatency, protocol.SpaceAvailable
 	for _, member := range m.listMembers() {
 		if member.Name != name {
 			latencyLimit = max(latencyLimit, slowFactor*m.findObservation(member.Name).heartbeat.DiskLatency)
+			chainSpace = max(chainSpace, m.findObservation(member.Name).heartbeat.Space)
 			isLinked = isLinked && m.areLinked(name, member.Name)
 			isSlow = o.heartbeat.DiskLatency > latencyLimit
 		}
 	}
 	m.runTimer(&o.slowSince, isSlow)
-	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && isLinked && !isSlow && o.heartbeat.IsProbeValid)
+	// A server that can store no batch would add no copy, and would stop a chain that takes blobs.
+	canKeepUp := o.heartbeat.Space != protocol.SpaceExhausted || chainSpace != protocol.SpaceAvailable
+	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && isLinked && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
 }
 
 func (m *Monitor) runTimer(since *time.Time, isRunning bool) {

@@ -170,3 +170,21 @@ func TestWriteThatStartsAfterTickHasNoLatency(t *testing.T) {
 		t.Errorf("MeasureSince = %v, expected 0", actual)
 	}
 }
+
+func TestProbationDoublesWithEachFailedAdmission(t *testing.T) {
+	f := newFixture(t, "a", "a", "b", "c")
+	f.expectNoPlan(2 * time.Second)
+	for _, seconds := range []time.Duration{2, 4, 8, 16} {
+		f.commitEpoch("a", "b")
+		f.expectPlan(seconds*time.Second, seconds*time.Second+time.Second, "a", "b", "c")
+	}
+}
+
+func TestExhaustedServerJoinsOnlyAChainThatTakesNoBlobs(t *testing.T) {
+	f := newFixture(t, "a", "a", "b")
+	levels := map[string]protocol.SpaceLevel{"c": protocol.SpaceExhausted}
+	f.adjust = func(heartbeat *protocol.Heartbeat) { heartbeat.Space = levels[heartbeat.Name] }
+	f.expectNoPlan(2 * time.Minute)
+	levels["b"] = protocol.SpaceFull
+	f.expectPlan(minimumProbation, minimumProbation+2*step, "a", "b", "c")
+}

@@ -16,7 +16,8 @@ type DiskActivity struct {
 	RunningSince time.Time
 	// The last successful write ran from StartedAt to SucceededAt.
 	StartedAt, SucceededAt time.Time
-	FailedAt, ExhaustedAt  time.Time
+	// A write that lacks space has not failed.
+	FailedAt time.Time
 }
 
 // DiskTimer records DiskActivity. The zero value is ready and safe for concurrent use.
@@ -42,9 +43,7 @@ func (t *DiskTimer) Measure(runtime platform.Runtime, write func() error) error 
 	switch {
 	case err == nil:
 		t.activity.StartedAt, t.activity.SucceededAt = start, end
-	case errors.Is(err, storage.ErrNoSpace):
-		t.activity.ExhaustedAt = end
-	default:
+	case !errors.Is(err, storage.ErrNoSpace):
 		t.activity.FailedAt = end
 	}
 	return err

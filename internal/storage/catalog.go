@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem"
@@ -28,7 +29,13 @@ type Catalog interface {
 	Close() error
 }
 
-const catalogNamePrefix = "catalog-"
+const (
+	catalogNamePrefix = "catalog-"
+	// A rebuild takes hours on a full server, so a read of the catalog must fail
+	// catalogReadAttemptCount times, catalogReadRetryDelay apart, to start one.
+	catalogReadAttemptCount = 5
+	catalogReadRetryDelay   = 250 * time.Millisecond
+)
 
 var errCatalogNotReady = errors.New("catalog is being rebuilt")
 
@@ -44,6 +51,8 @@ type catalogHandle struct {
 	isFailed   bool
 	// isLoaded is true if an earlier process filled it.
 	isLoaded bool
+	// isSuspect is true while a failed read is repeated.
+	isSuspect bool
 }
 
 func (h *catalogHandle) isUsable() bool { return h != nil && h.isComplete && !h.isFailed }
@@ -66,11 +75,46 @@ func (s *Store) releaseCatalog(handle *catalogHandle) {
 	}
 }
 
-// checkCatalogError returns err, which fails the catalog unless its disk is full. It
-// then gets the main reserve's space, and after that moves to another disk if one has space.
+// repeatCatalogRead calls read until it succeeds or its error counts as lasting. An
+// attempt that lacked descriptors or memory does not count.
+func (s *Store) repeatCatalogRead(read func() error) error {
+	for failureCount := 0; ; {
+		err := read()
+		if !filesystem.IsResourceShortage(err) {
+			failureCount++
+		}
+		if err == nil || failureCount == catalogReadAttemptCount {
+			return err
+		}
+		s.logger.Warn("reading the catalog failed", "error", err)
+		if s.waitUntil(catalogReadRetryDelay, func() bool { return s.isClosed }) {
+			return err
+		}
+	}
+}
+
+// suspectCatalog repeats a failed read in the background, and fails the catalog if the error lasts.
+func (s *Store) suspectCatalog(handle *catalogHandle, read func() error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if handle.isSuspect {
+		return
+	}
+	handle.isSuspect = true
+	handle.userCount++
+	s.startTask(func() {
+		defer s.releaseCatalog(handle)
+		_ = s.checkCatalogError(handle, s.repeatCatalogRead(read)) // The failed lookup has returned it.
+		s.withMutex(func() { handle.isSuspect = false })
+	})
+}
+
+// checkCatalogError returns err, which fails the catalog unless the process lacks resources or
+// the disk is full. The catalog then gets the main reserve's space, and after that moves to
+// another disk if one has space.
 func (s *Store) checkCatalogError(handle *catalogHandle, err error) error {
-	if err == nil {
-		return nil
+	if err == nil || filesystem.IsResourceShortage(err) {
+		return err
 	}
 	s.withMutex(func() {
 		canMove := slices.ContainsFunc(s.disks, func(d *disk) bool { return d != handle.disk && d.isUsable() && !s.isFull(d) })
@@ -217,7 +261,12 @@ func (s *Store) rebuildCatalog() error {
 		if s.waitUntil(0, func() bool { return s.isClosed }) {
 			return errClosed
 		}
-		if err := s.recatalogExtent(handle, e); err != nil {
+		err := s.recatalogExtent(handle, e)
+		// Starting over would discard the work so far.
+		for filesystem.IsResourceShortage(err) && !s.waitUntil(catalogReadRetryDelay, func() bool { return s.isClosed }) {
+			err = s.recatalogExtent(handle, e)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -246,8 +295,12 @@ func (s *Store) recatalogExtent(handle *catalogHandle, e *extent) error {
 	if s.withMutex(func() { isCataloged = e.catalogGeneration == handle.generation }); isCataloged {
 		return nil
 	}
-	if _, summary, err := s.readIndex(view); err == nil {
+	_, summary, err := s.readIndex(view)
+	if err == nil {
 		return s.insertExtentRows(handle, e, summary)
+	}
+	if filesystem.IsResourceShortage(err) {
+		return err
 	}
 	table := s.lockLog(view.segment.log)
 	defer table.writeLock.Release()

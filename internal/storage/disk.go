@@ -42,6 +42,10 @@ type disk struct {
 	reserveLock, probeLock platform.Lock
 
 	space filesystem.Space
+	// isExhausted is set when the disk has no room for a batch. Since roomSince, unless that
+	// is zero, every measurement has shown room.
+	isExhausted bool
+	roomSince   time.Time
 	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
 	writeCount, stalledTickCount int
 	// failureCount is the number of consecutive failed writes.
@@ -74,6 +78,9 @@ type Health struct {
 	Disks []protocol.DiskStatus
 	// IsFull is true if no disk has space for new blobs.
 	IsFull bool
+	// IsExhausted is true from a write that failed for lack of space, or a measurement that
+	// shows that every write would, until some disk has had space for exhaustionLifetime.
+	IsExhausted bool
 	// HasAllDisks is true if each disk was read completely and works, or was declared lost (R12).
 	HasAllDisks    bool
 	IsCatalogReady bool
@@ -88,7 +95,7 @@ func (s *Store) Health() Health {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	health := Health{
-		IsFull: true, HasAllDisks: s.hasAllDisks(), IsCatalogReady: s.catalog.isUsable(),
+		IsExhausted: s.isExhausted(), IsFull: true, HasAllDisks: s.hasAllDisks(), IsCatalogReady: s.catalog.isUsable(),
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount,
 	}
 	for _, d := range s.disks {
@@ -169,6 +176,7 @@ func (s *Store) trackWrite(d *disk, sizeBytes uint64, write func() error) error 
 			d.failureCount = 0
 		case filesystem.IsNoSpace(err):
 			d.space.AvailableBytes = 0
+		case filesystem.IsResourceShortage(err):
 		default:
 			if d.failureCount++; d.failureCount >= attemptCount {
 				s.failDisk(d, err)
@@ -223,7 +231,7 @@ func (s *Store) monitorDisk(d *disk) {
 			if isFailing && d.writeCount == 0 && tickCount%probeTickCount == 0 {
 				s.startTask(func() { _ = s.probeDisk(d) }) // trackWrite records the result.
 			}
-			isIdle, d.isActive = !d.isActive && d.writeCount == 0 && !isFailing && !s.isFull(d) && !s.isClosed, false
+			isIdle, d.isActive = !d.isActive && d.writeCount == 0 && !isFailing && !s.isFull(d) && !d.isExhausted && !s.isClosed, false
 		})
 		if isIdle {
 			d.wakeup.Wait(context.Background(), idleInterval)
@@ -258,8 +266,14 @@ func (s *Store) refreshSpace(d *disk) {
 	if err != nil {
 		return
 	}
-	var needsReserveFiles bool
-	s.withMutex(func() { d.space, needsReserveFiles = space, !d.hasMainReserve && d.isUsable() })
+	var needsReserveFiles, needsSpaceTest bool
+	s.withMutex(func() {
+		needsSpaceTest = s.recordSpace(d, space)
+		needsReserveFiles = !d.hasMainReserve && d.isUsable()
+	})
+	if needsSpaceTest {
+		s.testSpace(d)
+	}
 	if reserve := s.config.ReserveBytes; space.AvailableBytes < reserve/4 {
 		s.releaseMainReserve(d)
 	} else if needsReserveFiles && space.AvailableBytes >= 3*reserve {

@@ -95,6 +95,9 @@ func (s *Store) openDisks() error {
 // which is locked only if it is to be formatted.
 func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 	names, err := s.listDurably(d.Path)
+	if filesystem.IsResourceShortage(err) {
+		return nil, err
+	}
 	if err != nil && !isAbsent(err) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
@@ -110,6 +111,9 @@ func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
 		// A cached descriptor may belong to a file that was replaced.
 		s.files.invalidate(fileKey{view.segment, view.Range})
 		return nil
+	}
+	if filesystem.IsResourceShortage(err) {
+		return nil // The next read that fails repeats the check.
 	}
 	var isKnownDamaged bool
 	s.withMutex(func() { isKnownDamaged = view.extent.needsRestoredIndex && len(view.extent.damaged) > 0 })

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
@@ -46,10 +47,18 @@ func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID)
 	if handle == nil {
 		return nil, errCatalogNotReady
 	}
-	if err := s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {
-		return nil, err
+	if err := searchCatalog(handle, &search); err != nil {
+		s.suspectCatalog(handle, s.newCatalogRead(handle, query, visibleLength))
+		return nil, fmt.Errorf("catalog %s: %w", handle.directory, err)
 	}
 	return search.Finish()
+}
+
+// newCatalogRead returns a function that reads the catalog rows that query needs.
+func (s *Store) newCatalogRead(catalog Catalog, query protocol.Query, visibleLength func(cluster.EpochID) uint64) func() error {
+	return func() error {
+		return searchCatalog(catalog, &index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun})
+	}
 }
 
 func searchCatalog(catalog Catalog, search *index.Search) error {
@@ -73,7 +82,7 @@ func (s *Store) readRun(run index.Run) ([]byte, error) {
 		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.segment.indexPath(view.Range))
 	}
 	if err != nil {
-		if view.extent != nil {
+		if view.extent != nil && !filesystem.IsResourceShortage(err) {
 			s.suspectIndex(view)
 		}
 		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)
@@ -113,7 +122,7 @@ func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte)
 
 // ReadRaw reads unverified bytes from the device. It returns at most 16 MiB from
 // r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
-// It fails only if r is not aligned or nothing in that range is Indexed.
+// It fails only if r is not aligned, nothing in that range is Indexed, or the process lacks resources.
 func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
 	stored, end := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}}), r.Start
 	if len(stored) > 0 {
@@ -136,6 +145,9 @@ func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, 
 			clear(result.Bytes[offset-r.Start : view.End-r.Start])
 		case !view.isReadable:
 			clear(result.Bytes[offset-r.Start : min(end, view.End)-r.Start])
+		case filesystem.IsResourceShortage(err):
+			result.Release()
+			return nil, err
 		case err != nil:
 			// The batch boundaries are unknown here. Restore fetches only what is invalid.
 			s.markDamaged(view, view.Range)

@@ -67,24 +67,36 @@ func (s *Store) loadCatalog() (*catalogHandle, error) {
 	if !slices.Contains(s.listUsableDisks(), d) {
 		return nil, fmt.Errorf("disk %q of the catalog is not usable", s.catalogLocation.DiskID)
 	}
-	handle, err := retryTransient(func() (*catalogHandle, error) { return s.openCatalog(d, s.catalogLocation.Name) })
-	if err != nil {
-		return nil, err
-	}
+	var handle *catalogHandle
+	err := s.repeatCatalogRead(func() (err error) {
+		if handle == nil {
+			handle, err = s.openCatalog(d, s.catalogLocation.Name)
+		}
+		if err != nil {
+			return err
+		}
+		return s.loadExtents(handle)
+	})
+	return handle, err
+}
+
+// loadExtents replaces the extents of every log with those that the catalog names.
+func (s *Store) loadExtents(handle *catalogHandle) error {
 	handle.isLoaded = true
+	s.withMutex(func() { clear(s.logs) })
 	rows, err := handle.NewIterator()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for isValid := rows.SeekGE([]byte{extentTable}); isValid; isValid = rows.Next() {
 		e, watermark, err := s.decodeExtentRow(rows.Key(), rows.Value())
 		if err != nil {
-			return nil, errors.Join(err, rows.Close())
+			return errors.Join(err, rows.Close())
 		}
 		e.catalogGeneration = handle.generation
 		s.withMutex(func() { s.ensureTable(e.segment.log).insertExtent(e, watermark) })
 	}
-	return handle, rows.Close()
+	return rows.Close()
 }
 
 // recoverAllDisks examines the usable disks. A failed one counts only once it works and has been read (R12).
@@ -299,8 +311,8 @@ func (s *Store) adoptIndex(handle *catalogHandle, e *extent, storedEnd uint64) {
 		return
 	}
 	err = s.insertExtentRows(handle, e, summary)
-	if filesystem.IsNoSpace(err) && handle.isLoaded {
-		// A full disk has no space for another catalog. The scan that follows indexes e in RAM.
+	if filesystem.IsNoSpace(err) && handle.isLoaded || filesystem.IsResourceShortage(err) {
+		// Another catalog would fail in the same way. The scan that follows indexes e in RAM.
 		return
 	}
 	var isAdopted bool

@@ -49,6 +49,9 @@ func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 		// A quota or fragmented free space can refuse a write that the measured space allows.
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
+	if errors.Is(err, ErrNoSpace) && marginBytes > 0 {
+		s.withMutex(s.markDisksExhausted)
+	}
 	if err != nil {
 		return fmt.Errorf("write range %v of log %v: %w", written, log, err)
 	}

@@ -1,9 +1,13 @@
 package rules
 
 import (
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
@@ -39,4 +43,53 @@ func TestR11FullMembersTakeTheExtensionOfASeal(t *testing.T) {
 		s.expectUnheard(1)
 		s.sendWrite(s.newAppend("second")).expectError(protocol.NoSpace)
 	})
+}
+
+// fillDisks takes all free space of m, as another program does whenever the server frees some.
+func (m *machine) fillDisks() {
+	for _, directory := range diskDirectories {
+		m.disks.SetCapacity(directory, m.disks.UsedBytes(directory))
+	}
+}
+
+// exceedQuota makes every write of m fail, although its disks show free space.
+func (m *machine) exceedQuota() {
+	m.injectDiskError = func(operation memory.Operation, path string) error {
+		if operation == memory.OperationCreate && strings.HasSuffix(path, "space-test") || operation == memory.OperationWrite && isLogPath(path) {
+			return syscall.EDQUOT
+		}
+		return nil
+	}
+}
+
+func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
+	const maxEpochChangeCount = 3
+	for name, fill := range map[string]func(*machine){"another program": (*machine).fillDisks, "quota": (*machine).exceedQuota} {
+		for fullCount := 1; fullCount <= 3; fullCount++ {
+			t.Run(fmt.Sprintf("%s/full_count=%d", name, fullCount), func(t *testing.T) {
+				runScript(t, func(s *script) {
+					for number := range 150 {
+						for _, m := range s.machines[:fullCount] {
+							fill(m)
+						}
+						s.sendWrite(s.newWrite(protocol.KindObject, fmt.Sprint("name-", number), 0, "manifest"))
+						s.sleep(time.Second)
+					}
+					if changeCount := s.readLatestProjection().Epoch - 1; changeCount > maxEpochChangeCount {
+						s.Fatalf("epoch change count = %d, expected at most %d", changeCount, maxEpochChangeCount)
+					}
+
+					for _, m := range s.machines {
+						m.injectDiskError = nil
+						for _, directory := range diskDirectories {
+							m.disks.SetCapacity(directory, 0)
+						}
+					}
+					s.sleep(15 * time.Second)
+					s.waitForMembers(s.machines...)
+					s.appendBlob("after space has returned")
+				})
+			})
+		}
+	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/filesystem"
 )
 
-// spaceRetryDelay separates the attempts of a write to a full disk.
+// spaceRetryDelay separates the attempts of a write that lacks disk space, descriptors or memory.
 const spaceRetryDelay = 500 * time.Millisecond
 
 var errClosed = errors.New("catalog is closed")
@@ -21,7 +21,8 @@ var errClosed = errors.New("catalog is closed")
 // Pebble ends the process: those of its manifest, its markers and its directory.
 //
 // On a full disk, a table write fails, so that Pebble deletes the partial table and
-// tries again, and any other write waits for space. Every other error stops the filter.
+// tries again, and any other write waits for space. The same holds for a lack of
+// descriptors or memory. Every other error stops the filter.
 // All later modifications are then discarded, which leaves the directory as a crash would.
 type errorFilter struct {
 	vfs.FS
@@ -44,8 +45,13 @@ func (filter *errorFilter) checkStopped() error {
 
 func (filter *errorFilter) stop(cause error) { filter.stopCause.CompareAndSwap(nil, &cause) }
 
-// modify runs operation unless the filter has stopped. Its only error is a lack of
-// space for a table.
+// isShortage reports whether err ends without a repair, once space or resources return.
+func isShortage(err error) bool {
+	return filesystem.IsNoSpace(err) || filesystem.IsResourceShortage(err)
+}
+
+// modify runs operation unless the filter has stopped. Its only error is a shortage
+// that affects a table.
 func (filter *errorFilter) modify(path string, operation func() error) error {
 	for filter.checkStopped() == nil {
 		err := operation()
@@ -53,7 +59,7 @@ func (filter *errorFilter) modify(path string, operation func() error) error {
 			break
 		}
 		isOpen := filter.isOpen.Load()
-		if !isOpen || !filesystem.IsNoSpace(err) {
+		if !isOpen || !isShortage(err) {
 			filter.stop(err)
 		}
 		if isOpen {

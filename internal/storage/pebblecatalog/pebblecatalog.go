@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -34,6 +35,10 @@ const (
 	// retryDelay slows Pebble, which repeats a compaction at once after a read error.
 	retryDelay   = 100 * time.Millisecond
 	warmingDelay = 100 * time.Millisecond
+	// A fault is lasting after lastingErrorCount background errors, each within
+	// backgroundErrorLifetime of the previous one.
+	lastingErrorCount       = 10
+	backgroundErrorLifetime = 10 * time.Minute
 )
 
 type catalog struct {
@@ -42,6 +47,11 @@ type catalog struct {
 	onFailure  func(error)
 	// failures passes a background error to a flush, which would wait forever.
 	failures chan error
+
+	// backgroundErrorMutex guards the fields below.
+	backgroundErrorMutex sync.Mutex
+	backgroundErrorCount int
+	backgroundErrorAt    time.Time
 
 	// writeMutex serializes Insert, Sync and Close, and guards the fields below.
 	writeMutex     sync.Mutex
@@ -59,7 +69,20 @@ type catalog struct {
 
 // Open opens or creates the catalog in directory.
 func Open(directory string, onFailure func(error)) (storage.Catalog, error) {
+	if err := makePrivateDirectory(directory); err != nil {
+		return nil, err
+	}
 	return openOn(vfs.Default, directory, onFailure)
+}
+
+// makePrivateDirectory hides the names in the catalog from other users. Pebble's own
+// modes follow the umask, so an existing directory may be open to them.
+func makePrivateDirectory(directory string) error {
+	const mode = 0o700
+	if err := os.MkdirAll(directory, mode); err != nil {
+		return err
+	}
+	return os.Chmod(directory, mode)
 }
 
 func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (storage.Catalog, error) {
@@ -110,13 +133,7 @@ func (c *catalog) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
 				// Iterators see the new tables only after this callback has returned.
 				time.AfterFunc(warmingDelay, func() { c.warmCache(information.Output.Tables) })
 			},
-			BackgroundError: func(err error) {
-				// The filter reports and delays the writes to a full disk.
-				if !filesystem.IsNoSpace(err) {
-					c.reportFailure(err)
-					time.Sleep(retryDelay)
-				}
-			},
+			BackgroundError: c.handleBackgroundError,
 		},
 	}
 	options.Levels[0].IndexBlockSize = indexBlockBytes // The other levels inherit it.
@@ -135,6 +152,28 @@ func (c *catalog) closeInstance() (err error) {
 	}
 	c.db = nil
 	return err
+}
+
+// handleBackgroundError reports the error of a compaction only if it recurs. Pebble repeats
+// the compaction.
+func (c *catalog) handleBackgroundError(err error) {
+	if filesystem.IsNoSpace(err) {
+		return // The filter reports and delays the writes to a full disk.
+	}
+	defer time.Sleep(retryDelay)
+	if filesystem.IsResourceShortage(err) {
+		return
+	}
+	c.backgroundErrorMutex.Lock()
+	defer c.backgroundErrorMutex.Unlock()
+	if time.Since(c.backgroundErrorAt) > backgroundErrorLifetime {
+		c.backgroundErrorCount = 0
+	}
+	c.backgroundErrorAt = time.Now()
+	c.backgroundErrorCount++
+	if c.backgroundErrorCount >= lastingErrorCount {
+		c.reportFailure(err)
+	}
 }
 
 func (c *catalog) reportFailure(err error) {

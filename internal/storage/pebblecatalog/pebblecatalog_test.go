@@ -2,6 +2,8 @@ package pebblecatalog
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/rivenmoor/chainstore/internal/filesystem"
 	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
@@ -130,5 +133,50 @@ func TestFullDiskIsReadableAndResumes(t *testing.T) {
 		requireNoError(t, err)
 		checkKeys(t, c, "ab")
 		requireNoError(t, c.Close())
+	}
+}
+
+func TestLackOfDescriptorsAtEachOpenLeavesTheCatalogUsable(t *testing.T) {
+	for openCount := range int64(12) {
+		t.Run(fmt.Sprint(openCount), func(t *testing.T) {
+			t.Parallel()
+			var remainingOpens atomic.Int64
+			injectError := func(operation errorfs.Op) error {
+				if (operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpCreate) && remainingOpens.Add(-1) == 0 {
+					return syscall.EMFILE
+				}
+				return nil
+			}
+			c, err := openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(injectError)), "/catalog", func(err error) {
+				if !filesystem.IsResourceShortage(err) {
+					t.Errorf("failure = %v, expected only the injected error", err)
+				}
+			})
+			requireNoError(t, err)
+			remainingOpens.Store(openCount + 1)
+			for _, key := range strings.Split("abcdefgh", "") {
+				if insertAndSync(c, key) != nil {
+					requireNoError(t, insertAndSync(c, key))
+				}
+			}
+			remainingOpens.Store(0)
+			checkKeys(t, c, "abcdefgh")
+			requireNoError(t, c.Close())
+		})
+	}
+}
+
+func TestCatalogDirectoryIsPrivate(t *testing.T) {
+	existing, absent := t.TempDir(), filepath.Join(t.TempDir(), "catalog")
+	requireNoError(t, os.Chmod(existing, 0o755))
+	for _, directory := range []string{existing, absent} {
+		c, err := Open(directory, func(error) {})
+		requireNoError(t, err)
+		requireNoError(t, c.Close())
+		information, err := os.Stat(directory)
+		requireNoError(t, err)
+		if actual := information.Mode().Perm(); actual != 0o700 {
+			t.Errorf("mode of %s = %v, expected 0700", directory, actual)
+		}
 	}
 }
