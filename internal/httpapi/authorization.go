@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -34,9 +36,14 @@ func (h *handler) authorizeRequest(x *exchange, permission access.Permission) (e
 		if clusterMap == nil {
 			return protocol.Errorf(protocol.Unavailable, "the server has no cluster map yet, so it cannot check for revocation")
 		}
+		if err := x.principal.CheckExpiry(time.Now()); err != nil {
+			return err
+		}
 		return x.principal.Authorize(permission, clusterMap.RevokedTokens)
 	}
-	return x.reauthorize()
+	err = x.reauthorize()
+	x.isAnonymous = errors.Is(err, protocol.Unauthenticated)
+	return err
 }
 
 // readToken returns the Bearer token or the Basic password of request, or "".

@@ -23,7 +23,7 @@ func checkPreconditions(request *http.Request, current *validators) (isNotModifi
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	hasTime := current != nil && !current.modified.IsZero()
 
-	if list := joinHeader(request, "If-Match"); list != "" {
+	if list := joinHeader(request, "If-Match"); hasHeader(request, "If-Match") {
 		if !current.matchList(list, false) {
 			return false, protocol.Errorf(preconditionFailed, "If-Match %.100q does not match", list)
 		}
@@ -44,7 +44,7 @@ func checkPreconditions(request *http.Request, current *validators) (isNotModifi
 
 // hasWritePreconditions reports whether checkPreconditions can refuse a PUT request.
 func hasWritePreconditions(request *http.Request) bool {
-	return joinHeader(request, "If-Match")+joinHeader(request, "If-None-Match")+joinHeader(request, "If-Unmodified-Since") != ""
+	return hasHeader(request, "If-Match") || hasHeader(request, "If-None-Match") || hasHeader(request, "If-Unmodified-Since")
 }
 
 // selectRanges returns the ranges that request asks for, or nothing for the whole
@@ -71,17 +71,22 @@ func (v *validators) matchList(list string, isWeakAllowed bool) bool {
 	if v == nil {
 		return false
 	}
+	if strings.Trim(list, "*, ") == "" {
+		return strings.Contains(list, "*")
+	}
 	for tag := range strings.SplitSeq(list, ",") {
 		tag = strings.TrimSpace(tag)
 		if isWeakAllowed {
 			tag = strings.TrimPrefix(tag, "W/")
 		}
-		if tag == "*" || tag != "" && tag == v.etag {
+		if tag != "" && tag == v.etag {
 			return true
 		}
 	}
 	return false
 }
+
+func hasHeader(request *http.Request, name string) bool { return len(request.Header.Values(name)) > 0 }
 
 func joinHeader(request *http.Request, name string) string {
 	return strings.Join(request.Header.Values(name), ",")

@@ -9,6 +9,7 @@ import (
 // Error codes that only HTTP has.
 const (
 	methodNotAllowed    protocol.Code = "method_not_allowed"
+	lengthRequired      protocol.Code = "length_required"
 	preconditionFailed  protocol.Code = "precondition_failed"
 	rangeNotSatisfiable protocol.Code = "range_not_satisfiable"
 )
@@ -22,6 +23,7 @@ var statusByCode = map[protocol.Code]int{
 	methodNotAllowed:          http.StatusMethodNotAllowed,
 	protocol.Unwritten:        http.StatusConflict,
 	protocol.Written:          http.StatusConflict,
+	lengthRequired:            http.StatusLengthRequired,
 	preconditionFailed:        http.StatusPreconditionFailed,
 	protocol.TooLarge:         http.StatusRequestEntityTooLarge,
 	rangeNotSatisfiable:       http.StatusRequestedRangeNotSatisfiable,

@@ -42,9 +42,12 @@ type exchange struct {
 	name      string
 	query     url.Values
 	principal access.Principal
-	// reauthorize, if set, fails once the caller's token is revoked. It runs
-	// throughout a transfer, which can last for hours.
+	// reauthorize, if set, fails once the caller's token has expired or is revoked. It
+	// runs throughout a transfer, which can last for hours.
 	reauthorize func() error
+
+	// isAnonymous is true on a cluster with credentials until a valid token is found.
+	isAnonymous bool
 
 	// status is sent by the first Write, so an earlier failure can still replace it.
 	status      int
@@ -83,12 +86,14 @@ func (x *exchange) Read(destination []byte) (int, error) {
 		// would end that read and cancel ctx.
 		return 0, io.EOF
 	}
-	if err := x.checkRevocation(); err != nil {
-		return 0, err
-	}
 	x.extendReadDeadline()
 	count, err := x.request.Body.Read(destination)
-	if x.isBodyRead = errors.Is(err, io.EOF); err != nil && !x.isBodyRead {
+	x.isBodyRead = errors.Is(err, io.EOF)
+	// The check follows the read, since the token can end while the read blocks.
+	if err := x.checkToken(); err != nil {
+		return 0, err
+	}
+	if err != nil && !x.isBodyRead {
 		return count, protocol.Errorf(protocol.InvalidArgument, "the request body is incomplete: %v", err)
 	}
 	return count, err
@@ -97,7 +102,7 @@ func (x *exchange) Read(destination []byte) (int, error) {
 // Write sends the status line and the header if they are pending, and then data.
 func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
 	for step := range slices.Chunk(data, writeStepBytes) {
-		if err := x.checkRevocation(); err != nil {
+		if err := x.checkToken(); err != nil {
 			return writtenBytes, err
 		}
 		x.commitResponse()
@@ -139,15 +144,22 @@ func (x *exchange) commitResponse() {
 	_ = x.controller.SetWriteDeadline(time.Now().Add(x.stallTimeout))
 	if !x.isCommitted {
 		x.isCommitted = true
+		if x.isAnonymous {
+			// Otherwise a caller without a token could hold a descriptor for ever.
+			x.closeAfterResponse()
+		}
 		x.writer.WriteHeader(x.status)
 	}
 }
+
+// closeAfterResponse ends the connection after a response that is not committed yet.
+func (x *exchange) closeAfterResponse() { x.header.Set("Connection", "close") }
 
 func (x *exchange) extendReadDeadline() {
 	_ = x.controller.SetReadDeadline(time.Now().Add(x.stallTimeout))
 }
 
-func (x *exchange) checkRevocation() error {
+func (x *exchange) checkToken() error {
 	if x.reauthorize == nil {
 		return nil
 	}

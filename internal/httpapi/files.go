@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -23,7 +24,14 @@ func (h *handler) appendBlob(x *exchange) error {
 		if keys[0] == "" {
 			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key is empty; send a key or omit the header")
 		}
+		if len(keys) > 1 {
+			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key has %d values, expected one", len(keys))
+		}
 		options = append(options, client.WithIdempotencyKey(keys[0]))
+	}
+	// The target of a POST request has no representation, so no If-Match holds.
+	if _, err := checkPreconditions(x.request, nil); err != nil {
+		return err
 	}
 	blob, err := x.readBlob()
 	if err != nil {
@@ -38,12 +46,27 @@ func (h *handler) reserveRange(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if hasHeader(x.request, "Idempotency-Key") {
+		return protocol.Errorf(protocol.InvalidArgument, "a reservation takes no Idempotency-Key: every request reserves a new range")
+	}
+	if _, err := checkPreconditions(x.request, nil); err != nil {
+		return err
+	}
+	if count, err := io.CopyN(io.Discard, x, 1); count > 0 {
+		return protocol.Errorf(protocol.InvalidArgument, "a reservation takes no body; write into it with PUT %sFILE?offset=N", filesPath)
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
 	return x.sendReceipt(h.Client.Reserve(x.ctx, x.name, length))
 }
 
 func (h *handler) writeFile(x *exchange) error {
 	offset, err := x.parseQueryInteger("offset", 0, protocol.MaxOffset)
 	if err != nil {
+		return err
+	}
+	// A write succeeds only in a file that exists, and a file has no validators.
+	if _, err := checkPreconditions(x.request, &validators{}); err != nil {
 		return err
 	}
 	blob, err := x.readBlob()
@@ -64,7 +87,7 @@ func (x *exchange) sendReceipt(receipt client.Receipt, err error) error {
 
 // sendCreated answers a committed write.
 func (x *exchange) sendCreated(location string, value any) error {
-	// The write is stored, so a revocation must no longer turn the answer into a refusal.
+	// The write is stored, so the end of the token must no longer turn the answer into a refusal.
 	x.reauthorize = nil
 	x.header.Set("Location", location)
 	return x.sendJSON(http.StatusCreated, value)

@@ -109,7 +109,7 @@ func formatEntityTag(object client.Object) string {
 }
 
 func (h *handler) putObject(x *exchange) error {
-	expected, err := x.parseUploadHeaders()
+	body, err := x.openUpload()
 	if err != nil {
 		return err
 	}
@@ -124,11 +124,7 @@ func (h *handler) putObject(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	options := []client.PutOption{client.BufferBytes(windowBytes)}
-	if expected != nil {
-		options = append(options, client.ExpectChecksum(*expected))
-	}
-	object, err := h.Client.PutObject(x.ctx, x.name, x, options...)
+	object, err := h.Client.PutObject(x.ctx, x.name, body, client.BufferBytes(windowBytes))
 	if err != nil {
 		return err
 	}

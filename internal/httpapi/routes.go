@@ -64,6 +64,7 @@ var colonGuardPattern = regexp.MustCompile(`/\.(/[^/]*:)`)
 
 // dispatchRequest routes, checks and serves one request.
 func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
+	x.isAnonymous = h.VerifyToken != nil
 	route, err := findRoute(h.routes, x)
 	if err != nil {
 		return "unknown", err
@@ -118,14 +119,44 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 	if err := checkTarget(route.target, x.name, x.principal); err != nil {
 		return err
 	}
-	if x.query, err = url.ParseQuery(x.request.URL.RawQuery); err != nil {
-		return protocol.Errorf(protocol.InvalidArgument, "query %.1100q: %v", x.request.URL.RawQuery, err)
+	if x.query, err = parseQuery(x.request.URL, route); err != nil {
+		return err
 	}
 	if route.permission == access.Monitor {
 		// Monitoring must work during an overload.
 		return nil
 	}
 	return x.memory.growTo(requestBytes)
+}
+
+// queryParameters is indexed by operation. A write or a file listing takes only these
+// parameters: ignoring another would store or list what the caller did not ask for.
+// Other reads ignore unknown ones, which browsers and caches add.
+var queryParameters = map[string][]string{
+	"reserve":    {"length"},
+	"write":      {"offset"},
+	"list_files": {"prefix", "after", "limit"},
+}
+
+// parseQuery returns the parameters of target. None has more than one value.
+func parseQuery(target *url.URL, route *route) (url.Values, error) {
+	query, err := url.ParseQuery(target.RawQuery)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "query %.1100q: %v", target.RawQuery, err)
+	}
+	accepted := queryParameters[route.operation]
+	if accepted == nil && route.permission == access.Write && (target.ForceQuery || target.RawQuery != "") {
+		return nil, protocol.Errorf(protocol.InvalidArgument, `%s %s takes no query, but has %.1100q; write a "?" in a name as %%3F`, route.method, route.path, "?"+target.RawQuery)
+	}
+	for name, values := range query {
+		if accepted != nil && !slices.Contains(accepted, name) {
+			return nil, protocol.Errorf(protocol.InvalidArgument, "query parameter %.100q is not one of %q", name, accepted)
+		}
+		if len(values) > 1 {
+			return nil, protocol.Errorf(protocol.InvalidArgument, "query parameter %.100q has %d values, expected one", name, len(values))
+		}
+	}
+	return query, nil
 }
 
 // checkTarget checks that name is valid and in principal's scope.

@@ -1,67 +1,113 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httputil"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
-	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
 const (
-	checksumHeader = "X-Checksum"
 	// blobGrowthFactor limits the buffer that a stalled caller holds to this
 	// multiple of the bytes that it has sent.
 	blobGrowthFactor = 16
+	// framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
+	framingSampleBytes = 4 << 10
 )
 
-// parseUploadHeaders returns the checksum that the body must have, or nil. It
-// refuses headers under which the body is not the bytes to store, because a wrong
-// write cannot be undone.
-func (x *exchange) parseUploadHeaders() (*checksum.Sum, error) {
-	header := x.request.Header
-	if value := header.Get("Content-Range"); value != "" {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "Content-Range %.100q: partial uploads are not supported", value)
-	}
-	if value := header.Get("Content-Encoding"); value != "" && !strings.EqualFold(value, "identity") {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "Content-Encoding %.100q: the body is stored as it is sent", value)
-	}
-	if value := header.Get("Content-Type"); strings.HasPrefix(strings.ToLower(value), "multipart/form-data") {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "Content-Type %.100q: the form's envelope would be stored; send the file as the body, with curl -T FILE or --data-binary @FILE", value)
-	}
-	values := header.Values(checksumHeader)
-	if len(values) == 0 {
-		return nil, nil
-	}
-	var expected checksum.Sum
-	if text := strings.Join(values, ", "); expected.UnmarshalText([]byte(text)) != nil {
-		return nil, protocol.Errorf(protocol.InvalidArgument, `%s %.100q is not "crc64nvme:" and 16 hex digits`, checksumHeader, text)
-	}
-	return &expected, nil
+// partialUploadHeaders mark a body as a part of something larger, in some protocol.
+var partialUploadHeaders = []string{"Content-Range", "Range", "X-Update-Range", "Upload-Offset", "Upload-Complete"}
+
+// upload reads a request body that is to be stored. It returns io.EOF only after a
+// complete body that matches every digest, because a wrong write cannot be undone.
+type upload struct {
+	exchange *exchange
+	digests  *digestVerifier
+	// framingSample is the start of the body. It stays empty in HTTP/1.1.
+	framingSample []byte
 }
 
-// readBlob returns the complete, verified request body. The caller releases it.
-func (x *exchange) readBlob() (*buffer.Buffer, error) {
-	expected, err := x.parseUploadHeaders()
+// openUpload refuses a request whose body is not the bytes to store.
+func (x *exchange) openUpload() (*upload, error) {
+	// net/http takes such a body for an empty one. It includes a chunked body in HTTP/1.0.
+	if x.request.ContentLength == 0 && x.request.Header.Get("Content-Length") == "" {
+		x.closeAfterResponse()
+		return nil, protocol.Errorf(lengthRequired, "an upload needs Content-Length, or HTTP/1.1 with Transfer-Encoding: chunked")
+	}
+	if err := checkContentHeaders(x.request.Header); err != nil {
+		return nil, err
+	}
+	digests, err := newDigestVerifier(x.request)
 	if err != nil {
 		return nil, err
 	}
-	blob, err := x.bufferBody()
-	if err != nil || expected == nil {
-		return blob, err
-	}
-	if actual := checksum.Compute(blob.Bytes); actual != *expected {
-		blob.Release()
-		return nil, protocol.Errorf(protocol.ChecksumMismatch, "the body has checksum %s, but %s is %s", actual, checksumHeader, expected)
-	}
-	return blob, nil
+	return &upload{exchange: x, digests: digests}, nil
 }
 
-// bufferBody reads a body of at most MaxBlobBytes. Its buffer grows as the bytes
-// arrive, since Content-Length alone must not let a caller occupy the budget.
-func (x *exchange) bufferBody() (*buffer.Buffer, error) {
+func checkContentHeaders(header http.Header) error {
+	for _, name := range partialUploadHeaders {
+		if value := strings.Join(header[name], ""); value != "" {
+			return protocol.Errorf(protocol.InvalidArgument, "%s %.100q: partial uploads are not supported", name, value)
+		}
+	}
+	for _, value := range header["Content-Encoding"] {
+		if value != "" && !strings.EqualFold(value, "identity") {
+			return protocol.Errorf(protocol.InvalidArgument, "Content-Encoding %.100q: the body is stored as it is sent", value)
+		}
+	}
+	for _, value := range header["Content-Type"] {
+		if strings.HasPrefix(strings.ToLower(value), "multipart/form-data") {
+			return protocol.Errorf(protocol.InvalidArgument, "Content-Type %.100q: the form's envelope would be stored; send the file as the body, with curl -T FILE or --data-binary @FILE", value)
+		}
+	}
+	return nil
+}
+
+func (u *upload) Read(destination []byte) (int, error) {
+	request := u.exchange.request
+	count, err := u.exchange.Read(destination)
+	u.digests.hashData(destination[:count])
+	if !request.ProtoAtLeast(1, 1) {
+		u.framingSample = append(u.framingSample, destination[:min(count, framingSampleBytes-len(u.framingSample))]...)
+	}
+	if !errors.Is(err, io.EOF) {
+		return count, err
+	}
+	// In HTTP/1.0, net/http deletes Transfer-Encoding and follows Content-Length, so
+	// only the bytes show the faulty framing of RFC 9112, 6.1.
+	if hasChunkedFraming(u.framingSample) {
+		u.exchange.closeAfterResponse()
+		return count, protocol.Errorf(protocol.InvalidArgument, "the %s body starts like the chunked transfer coding; send it with HTTP/1.1", request.Proto)
+	}
+	if err := u.digests.verifyBody(request.Trailer); err != nil {
+		return count, err
+	}
+	return count, io.EOF
+}
+
+// hasChunkedFraming reports whether sample starts with a chunk size and is valid in
+// the chunked coding as far as it goes.
+func hasChunkedFraming(sample []byte) bool {
+	if !bytes.Contains(sample, []byte("\r\n")) {
+		return false
+	}
+	_, err := io.Copy(io.Discard, httputil.NewChunkedReader(bytes.NewReader(sample)))
+	return err == nil || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// readBlob returns the complete, verified request body of at most MaxBlobBytes. The
+// caller releases it. Its buffer grows as the bytes arrive, since Content-Length
+// alone must not let a caller occupy the budget.
+func (x *exchange) readBlob() (*buffer.Buffer, error) {
+	body, err := x.openUpload()
+	if err != nil {
+		return nil, err
+	}
 	declaredBytes := x.request.ContentLength
 	if declaredBytes > protocol.MaxBlobBytes {
 		return nil, protocol.Errorf(protocol.TooLarge, "the blob has %d bytes, the limit is %d; store larger data as an object", declaredBytes, protocol.MaxBlobBytes)
@@ -74,7 +120,7 @@ func (x *exchange) bufferBody() (*buffer.Buffer, error) {
 
 	blob := buffer.Get(min(limitBytes, requestBytes))
 	for filledBytes := 0; ; {
-		count, err := x.Read(blob.Bytes[filledBytes:])
+		count, err := body.Read(blob.Bytes[filledBytes:])
 		filledBytes += count
 		switch {
 		case filledBytes == limitBytes:
