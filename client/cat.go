@@ -70,12 +70,16 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 				return err
 			}
 			scanTime := c.runtime.Now().Sub(start)
-			if err := c.readBlobs(ctx, merger, emit); err != nil {
+			advance, isLastScan := merger.Advance, !settings.isFollowing && scanCount == 2
+			if isLastScan {
+				advance = merger.Finish
+			}
+			if err := c.readBlobs(ctx, advance, emit); err != nil {
 				return err
 			}
 			var delay time.Duration
 			switch {
-			case !settings.isFollowing && (scanCount == 2 || !merger.HasPending()):
+			case isLastScan, !settings.isFollowing && !merger.HasPending():
 				return nil
 			case !merger.HasPending():
 				delay, interval = max(interval, followIdleRatio*scanTime), min(2*interval, maxFollowInterval)
@@ -101,8 +105,8 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 	return nil
 }
 
-// readBlobs advances merger and emits the data of its records, fetched ahead in batches.
-func (c *Client) readBlobs(ctx context.Context, merger *ordering.Merger, emit func(Blob) error) error {
+// readBlobs emits the data of the records that advance releases, fetched ahead in batches.
+func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, func(ordering.Record) error) error, emit func(Blob) error) error {
 	batches := newPipeline(ctx, c.runtime, catDepth, func(blobs []Blob) error {
 		for _, blob := range blobs {
 			if err := emit(blob); err != nil {
@@ -119,7 +123,7 @@ func (c *Client) readBlobs(ctx context.Context, merger *ordering.Merger, emit fu
 		batch, sizeBytes = nil, 0
 		return batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, records) })
 	}
-	err := merger.Advance(ctx, func(r ordering.Record) (err error) {
+	err := advance(ctx, func(r ordering.Record) (err error) {
 		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > maxPieceBytes {
 			err = submitBatch()
 		}

@@ -7,18 +7,26 @@
 // that found it, together with every lower sequence of its writer that is known by
 // then. Blobs that a writer had in flight at the same time keep their sequence order
 // if they become visible at most one scan apart.
+//
+// Different writers are interleaved by time. A blob has the time of its earliest copy,
+// which lies within the call that stored it; a paused head may log an abandoned copy much
+// later. The next scan may also find an older blob of another writer, which must itself
+// wait a scan. Later records then wait with it, but only for that one scan, so that a
+// slow clock cannot stop the stream. With equal clocks, a blob thus follows every blob
+// that had its receipt before it was sent.
 package ordering
 
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"github.com/rivenmoor/chainstore/internal/spill"
 )
 
 // Merger orders and deduplicates the records of successive scans. For each scan, call
-// Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance. It is
-// not safe for concurrent use.
+// Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance or
+// Finish. It is not safe for concurrent use.
 type Merger struct {
 	memoryLimit int
 	format      spill.Format[Record]
@@ -32,14 +40,23 @@ type Merger struct {
 	// value is true once an earlier scan is known to have a copy.
 	undecided map[identity]bool
 	// keyed is never evicted, because a key has no order that could rule out a copy.
+	// The value is the time of the earliest copy found, or keyTaken.
 	keyed *spill.Map
+	// deferredUnixNanos is the latest time of the records that the previous Advance
+	// deferred. The next one defers nothing up to that time.
+	deferredUnixNanos int64
 }
+
+// keyTaken marks a key of which one copy is pending or released. It is below every encoded time.
+const keyTaken = 1
+
+func encodeKeyTime(r *Record) uint64 { return uint64(max(r.UnixNanos, 0)) + keyTaken + 1 }
 
 // NewMerger returns a merger that keeps up to memoryLimit entries of each collection in memory.
 func NewMerger(memoryLimit int) *Merger {
 	m := &Merger{
 		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: map[identity]bool{},
-		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit),
+		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
 	}
 	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
 	return m
@@ -60,7 +77,13 @@ func (m *Merger) Close() {
 // Add takes a record that no earlier scan had. The scan must have begun after the
 // previous one ended.
 func (m *Merger) Add(r Record) error {
-	if !r.hasKey() {
+	if r.hasKey() {
+		key := r.computeKeyedIdentity()
+		if earliest := m.keyed.Get(key); earliest != 0 && earliest <= encodeKeyTime(&r) {
+			return m.keyed.Err()
+		}
+		m.keyed.Set(key, encodeKeyTime(&r))
+	} else {
 		if m.recent[r.identity()] || m.older[r.identity()] {
 			return nil
 		}
@@ -69,7 +92,7 @@ func (m *Merger) Add(r Record) error {
 		}
 	}
 	m.found.Add(r)
-	return cmp.Or(m.found.Err(), m.evicted.Err())
+	return cmp.Or(m.found.Err(), m.evicted.Err(), m.keyed.Err())
 }
 
 // NeedsEarlierScans reports whether the current scan may have a copy of an evicted
@@ -83,7 +106,7 @@ func (m *Merger) MarkEarlier(r Record) {
 	}
 }
 
-// HasPending reports whether the next Advance releases anything.
+// HasPending reports whether a record waits for another scan.
 func (m *Merger) HasPending() bool { return m.pending.Peek() != nil }
 
 // Advance ends the current scan and calls emit for the next part of the stream. After
@@ -91,20 +114,39 @@ func (m *Merger) HasPending() bool { return m.pending.Peek() != nil }
 func (m *Merger) Advance(ctx context.Context, emit func(Record) error) error {
 	released := m.newSorter(compareTimes)
 	defer released.Close()
-	if err := m.releaseRecords(ctx, released); err != nil {
+	earliestPending, err := m.releaseRecords(ctx, released)
+	if err != nil {
 		return err
 	}
+	limitUnixNanos := max(earliestPending, m.deferredUnixNanos)
+	m.deferredUnixNanos = math.MinInt64
 	for released.Sort(); released.Peek() != nil; {
-		if err := emit(released.Pop()); err != nil {
+		r := released.Pop()
+		if r.UnixNanos > limitUnixNanos {
+			m.pending.Add(r)
+			m.deferredUnixNanos = r.UnixNanos
+			continue
+		}
+		m.rememberBlob(&r)
+		if err := emit(r); err != nil {
 			return err
 		}
 	}
-	return released.Err()
+	m.pending.Sort()
+	return cmp.Or(released.Err(), m.pending.Err(), m.evicted.Err())
+}
+
+// Finish is Advance for the last scan: it emits every record of the earlier scans.
+func (m *Merger) Finish(ctx context.Context, emit func(Record) error) error {
+	m.deferredUnixNanos = math.MaxInt64
+	return m.Advance(ctx, emit)
 }
 
 // releaseRecords merges found and pending. It adds the pending records and their
-// predecessors to released, and the other records become pending.
-func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Record]) error {
+// predecessors to released, and the other records become pending. It returns the
+// earliest time of those.
+func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Record]) (earliestPending int64, err error) {
+	earliestPending = math.MaxInt64
 	found, pending := m.found, m.pending
 	defer found.Close()
 	defer pending.Close()
@@ -125,15 +167,14 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			r.UnixNanos = max(r.UnixNanos, last.UnixNanos)
 		}
 		if last = r; isReleased {
-			m.rememberBlob(&r)
 			released.Add(r)
 		} else {
 			m.pending.Add(r)
+			earliestPending = min(earliestPending, r.UnixNanos)
 		}
 	}
 	clear(m.undecided)
-	m.pending.Sort()
-	return cmp.Or(ctx.Err(), found.Err(), pending.Err(), m.pending.Err(), m.evicted.Err(), m.keyed.Err())
+	return earliestPending, cmp.Or(ctx.Err(), found.Err(), pending.Err(), m.keyed.Err())
 }
 
 // checkCopy reports whether r is a copy that the window has not dropped, and records its key.
@@ -142,10 +183,10 @@ func (m *Merger) checkCopy(r *Record) bool {
 		return m.undecided[r.identity()]
 	}
 	key := r.computeKeyedIdentity()
-	if m.keyed.Get(key) != 0 {
+	if m.keyed.Get(key) != encodeKeyTime(r) {
 		return true
 	}
-	m.keyed.Set(key, 1)
+	m.keyed.Set(key, keyTaken)
 	return false
 }
 

@@ -49,6 +49,13 @@ func TestAdvance(t *testing.T) {
 		{"late blob that is no copy", []string{"a2@1", "", "a1@2", ""}, "|a2||a1"},
 		{"same ID with other content", []string{"a1@1 a1@2x a1@3", ""}, "|a1 a1"},
 		{"same key from two writers", []string{"a1@1k b1@2k", "c1@3k c2@4kx", ""}, "|a1|c2"},
+		{"abandoned copy is listed first", []string{"a1@9 b1@2 a1@1 c1@3", ""}, "|a1 b1 c1"},
+		{"earliest copy appears in the next scan", []string{"a1@9 b1@2", "a1@1", ""}, "|a1 b1|"},
+		{"earliest copy of a key", []string{"a1@9k b1@2 c1@1k", ""}, "|c1 b1"},
+		{"older blob of another writer appears in the next scan", []string{"a1@1 c1@3", "b1@2 d1@4", ""}, "|a1|b1 c1 d1"},
+		{"slow clock defers a blob by one scan", []string{"a1@9", "b1@1", "b2@2", "b3@3", ""}, "||b1 a1|b2|b3"},
+		{"deferred blob precedes its successor", []string{"a1@9", "a2@1", ""}, "||a1 a2"},
+		{"copy of a deferred blob", []string{"a1@5 c1@6k", "b1@1", "a1@7 d1@8k"}, "||b1 a1 c1"},
 	}
 	for _, testCase := range testCases {
 		// With a limit of 1, every collection uses its file.
@@ -99,6 +106,22 @@ func advanceMerger(t *testing.T, merger *Merger) (released []Record) {
 		return nil
 	}))
 	return released
+}
+
+func TestFinishDefersNothing(t *testing.T) {
+	merger := NewMerger(8)
+	defer merger.Close()
+	addRecords(t, merger, "a1@9")
+	advanceMerger(t, merger)
+	addRecords(t, merger, "b1@1")
+	var actual []Record
+	testutil.RequireNoError(t, merger.Finish(t.Context(), func(r Record) error {
+		actual = append(actual, r)
+		return nil
+	}))
+	if difference := cmp.Diff(parseRecords(t, "a1@9"), actual); difference != "" {
+		t.Errorf("stream differs (-expected +actual):\n%s", difference)
+	}
 }
 
 func TestOnlyRecordsBelowWindowNeedEarlierScans(t *testing.T) {

@@ -51,12 +51,13 @@ func compareSequences(a, b *Record) int {
 	return cmp.Compare(a.Request.Sequence, b.Request.Sequence)
 }
 
-// compareRequests is a total order by writer and sequence, in which copies are adjacent.
+// compareRequests is a total order by writer and sequence, in which copies are adjacent,
+// the earliest first.
 func compareRequests(a, b Record) int {
 	if order := compareSequences(&a, &b); order != 0 {
 		return order
 	}
-	return cmp.Or(cmp.Compare(a.Checksum, b.Checksum), cmp.Compare(a.Length, b.Length), CompareLocations(a, b))
+	return cmp.Or(cmp.Compare(a.Checksum, b.Checksum), cmp.Compare(a.Length, b.Length), cmp.Compare(a.UnixNanos, b.UnixNanos), CompareLocations(a, b))
 }
 
 func compareTimes(a, b Record) int {
