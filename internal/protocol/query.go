@@ -25,8 +25,8 @@ const (
 	QueryFiles QueryKind = "files"
 	// QueryObjects returns, in byte order, the objects whose names start with Name
 	// and are greater than After. With Delimited, all names that have a "/" after
-	// Name collapse into one entry that has only a Name, ending at that "/"; an
-	// After that ends in "/" skips the names under it.
+	// Name collapse into one entry that has only a Name, ending at that "/". It is
+	// listed if that Name is greater than After.
 	QueryObjects QueryKind = "objects"
 	// QueryObject returns the object called Name.
 	QueryObject QueryKind = "object"

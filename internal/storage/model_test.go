@@ -196,8 +196,7 @@ func answerQuery(query protocol.Query, visible []protocol.Entry) (result []proto
 			if directory, _, isNested := strings.Cut(entry.Name[len(query.Name):], "/"); query.Delimited && isNested {
 				entry = protocol.Entry{Record: protocol.Record{Name: query.Name + directory + "/"}}
 			}
-			isSkipped := query.Delimited && strings.HasSuffix(query.After, "/") && strings.HasPrefix(entry.Name, query.After)
-			if _, exists := byName[entry.Name]; !exists && !isSkipped && entry.Name > query.After {
+			if _, exists := byName[entry.Name]; !exists && entry.Name > query.After {
 				byName[entry.Name] = entry
 			}
 		}

@@ -183,11 +183,7 @@ func (s *Search) addNames(from source, table table, find func(source, string) []
 	const afterName, afterDirectory = "\x00", "\xff"
 	query := &s.Query
 	isDelimited := query.Delimited && table == tableObjects
-	cursor := query.After + afterName
-	if isDelimited && strings.HasSuffix(query.After, "/") {
-		cursor = query.After + afterDirectory
-	}
-	cursor = max(cursor, query.Name)
+	cursor := max(query.After+afterName, query.Name)
 	for count := 0; count < query.Limit && s.err == nil; {
 		name, exists := from.seekName(table, cursor)
 		if !exists || !strings.HasPrefix(name, query.Name) {
