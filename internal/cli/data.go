@@ -38,18 +38,23 @@ func (f *directFlags) withClient(run func(store *client.Client) error) error {
 
 // readBlob returns the content of the file at path, or of stdin.
 func readBlob(env *environment, path string) ([]byte, error) {
-	var input io.ReadCloser
-	var err error
-	description := fmt.Sprintf("%q", path)
-	if path == standardStream {
-		input, description = env.openStdin(), "stdin"
-	} else if input, err = os.Open(path); err != nil {
-		return nil, err
+	source, description := env.stdin, "stdin"
+	if path != standardStream {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		source, description = file, fmt.Sprintf("%q", path)
+	}
+	input, err := env.openInput(source)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", description, err)
 	}
 	defer input.Close()
 	switch data, err := io.ReadAll(io.LimitReader(input, client.MaxBlobBytes+1)); {
 	case err != nil:
-		return nil, err
+		return nil, fmt.Errorf("read %s: %w", description, err)
 	case len(data) == 0:
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%s is empty, expected 1 to %d bytes", description, client.MaxBlobBytes)
 	case len(data) > client.MaxBlobBytes:

@@ -99,7 +99,10 @@ func (c *putCommand) Run(env *environment) error {
 		if c.Path != standardStream {
 			return copier.PutFile(env.ctx, c.Path, c.Name)
 		}
-		input := env.openStdin()
+		input, err := env.openInput(env.stdin)
+		if err != nil {
+			return transfer.Result{}, fmt.Errorf("read stdin: %w", err)
+		}
 		defer input.Close()
 		return copier.PutStream(env.ctx, input, c.Name)
 	})

@@ -12,21 +12,27 @@ import (
 	"text/tabwriter"
 
 	"golang.org/x/term"
+
+	"github.com/rivenmoor/chainstore/internal/transfer"
 )
 
 // standardStream is the PATH argument that selects stdin or stdout.
 const standardStream = "-"
 
-// openStdin returns stdin as a reader that a signal interrupts.
-func (e *environment) openStdin() io.ReadCloser {
+// openInput returns input as a reader that does not block after a signal. If input is a
+// stored file, the reader fails unless that file has no writer and stays unchanged.
+func (e *environment) openInput(input io.Reader) (io.ReadCloser, error) {
+	if file, isFile := input.(*os.File); isFile && transfer.IsStoredFile(file) {
+		return transfer.NewStableReader(file)
+	}
 	reader, writer := io.Pipe()
 	stop := context.AfterFunc(e.ctx, func() { writer.CloseWithError(e.ctx.Err()) })
 	go func() {
 		defer stop()
-		_, err := io.Copy(writer, e.stdin)
+		_, err := io.Copy(writer, input)
 		writer.CloseWithError(errors.Join(err, e.ctx.Err()))
 	}()
-	return reader
+	return reader, nil
 }
 
 func isTerminal(stream io.Writer) bool {

@@ -3,66 +3,212 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// ErrSourceChanged reports that a file was modified while it was read.
-var ErrSourceChanged = errors.New("file changed while it was read")
+var (
+	// ErrSourceChanged reports that a file was modified while it was read.
+	ErrSourceChanged = errors.New("file changed while it was read")
+	// ErrSourceOpen reports that a file may be incomplete, because it still has a writer.
+	ErrSourceOpen = errors.New("file is open for writing")
+)
 
-// timestampResolution is an upper bound of the kernel tick that stamps files.
-const timestampResolution = 20 * time.Millisecond
+const (
+	// timestampResolution is an upper bound of the kernel tick that stamps files.
+	timestampResolution = 20 * time.Millisecond
+	// quietPeriod is how long a file must be unchanged if its writers cannot be detected.
+	// It is also the coarsest timestamp resolution of any filesystem.
+	quietPeriod = 2 * time.Second
+	// closeTimeout is how long a writer has to close the file before reading starts.
+	closeTimeout      = time.Second
+	closePollInterval = 20 * time.Millisecond
+	// minWatchedBytes is the size from which a writerWatch is cheaper than a second read.
+	minWatchedBytes = 16 << 20
+)
 
-// fileVersion changes with every modification of a file. A program can restore
-// the modification time but not the change time.
+// writerState says whether a process has a file open or mapped for writing.
+type writerState int
+
+const (
+	writersUnknown writerState = iota
+	writersAbsent
+	writersPresent
+)
+
+// fileVersion changes with every write system call. A program can restore the
+// modification time but not the change time. A write through a memory mapping may change neither.
 type fileVersion struct {
-	sizeBytes                    int64
-	modificationTime, changeTime unix.Timespec
+	sizeBytes                              int64
+	modificationUnixNanos, changeUnixNanos int64
 }
 
-func readVersion(file *os.File) (fileVersion, error) {
-	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
-		return fileVersion{}, &os.PathError{Op: "stat", Path: file.Name(), Err: err}
-	}
-	return fileVersion{status.Size, status.Mtim, status.Ctim}, nil
+// IsStoredFile reports whether file is a regular file whose size is that of its
+// content. Any other file, such as a pipe or a file in /proc, is a stream.
+func IsStoredFile(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular() && !isGeneratedByKernel(file)
 }
 
-// stableReader reads a regular file. It returns ErrSourceChanged instead of
-// io.EOF unless all of its bytes came from one version of the file.
-type stableReader struct {
-	file      *os.File
-	version   fileVersion
-	readBytes int64
-}
-
-func newStableReader(file *os.File) (*stableReader, error) {
-	version, err := readVersion(file)
+// NewStableReader returns a reader of a stored file that fails with ErrSourceOpen or
+// ErrSourceChanged instead of ending. Closing it leaves the file open.
+func NewStableReader(file *os.File) (io.ReadCloser, error) {
+	reader, err := newStableReader(file)
 	if err != nil {
 		return nil, err
 	}
+	return reader, nil
+}
+
+// stableReader reads a regular file from its current offset. It returns an error instead
+// of io.EOF if the file has a writer, or unless all bytes came from one version of it.
+type stableReader struct {
+	file    *os.File
+	version fileVersion
+	// sizeBytes counts from startOffset.
+	startOffset, sizeBytes, readBytes int64
+	// watch is nil if only a second read can exclude a write through a memory mapping.
+	watch *writerWatch
+	// hash covers the bytes that were read without a watch.
+	hash maphash.Hash
+	// endError is the result of every Read after the last byte.
+	endError error
+}
+
+func newStableReader(file *os.File) (*stableReader, error) {
+	r := &stableReader{file: file}
+	if err := r.start(); err != nil {
+		r.stopWatch()
+		return nil, err
+	}
+	return r, nil
+}
+
+// start records the version, and returns once any further write would be detected.
+func (r *stableReader) start() error {
+	info, err := r.file.Stat()
+	if err != nil {
+		return err
+	}
+	state := r.watchWriters(info.Size())
+	for deadline := time.Now().Add(closeTimeout); state == writersPresent && time.Now().Before(deadline); {
+		time.Sleep(closePollInterval)
+		state = r.watchWriters(info.Size())
+	}
+	if state == writersPresent {
+		return newSourceOpenError()
+	}
+	r.startOffset, err = r.file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	r.version, err = readVersion(r.file)
+	if err != nil {
+		return err
+	}
+	r.sizeBytes = max(r.version.sizeBytes-r.startOffset, 0)
+
 	// A second modification within one tick leaves the version unchanged, so
 	// reading starts after the tick of the last one.
-	age := time.Since(time.Unix(version.changeTime.Unix()))
-	time.Sleep(timestampResolution - max(age, 0))
-	return &stableReader{file: file, version: version}, nil
+	minAge := timestampResolution
+	if state == writersUnknown {
+		minAge = quietPeriod
+	}
+	age := time.Since(time.Unix(0, r.version.changeUnixNanos))
+	time.Sleep(minAge - max(age, 0))
+	return nil
+}
+
+// watchWriters probes for writers. If a large file has none, it leaves a watch for later ones.
+func (r *stableReader) watchWriters(sizeBytes int64) writerState {
+	// The watch starts before the probe, so that each writer is seen by one of them.
+	if sizeBytes >= minWatchedBytes {
+		r.watch = startWriterWatch(r.file)
+	}
+	state := probeWriters(r.file)
+	if state != writersAbsent {
+		r.stopWatch()
+	}
+	return state
+}
+
+func newSourceOpenError() error {
+	return fmt.Errorf("%w; nothing was stored: repeat the command once the writer has closed it", ErrSourceOpen)
+}
+
+// Close is needed only if Read has not reached the end. The file stays open.
+func (r *stableReader) Close() error {
+	r.stopWatch()
+	r.endError = os.ErrClosed
+	return nil
+}
+
+func (r *stableReader) stopWatch() {
+	if r.watch != nil {
+		r.watch.close()
+		r.watch = nil
+	}
 }
 
 func (r *stableReader) Read(data []byte) (int, error) {
+	if r.endError != nil {
+		return 0, r.endError
+	}
 	count, err := r.file.Read(data)
 	r.readBytes += int64(count)
-	if !errors.Is(err, io.EOF) && r.readBytes <= r.version.sizeBytes {
+	if !errors.Is(err, io.EOF) && r.readBytes <= r.sizeBytes {
+		if r.watch == nil {
+			_, _ = r.hash.Write(data[:count]) // It never fails.
+		}
 		return count, err
 	}
+	defer r.stopWatch()
+	r.endError = r.checkUnchanged()
+	if r.endError == nil {
+		r.endError = io.EOF
+	}
+	return 0, r.endError
+}
+
+// checkUnchanged decides whether the bytes that were read are the file's final content.
+func (r *stableReader) checkUnchanged() error {
+	if err := r.checkVersion(); err != nil {
+		return err
+	}
+	// The probe precedes the watch, so that a writer that closes the file now is seen by one of them.
+	switch {
+	case probeWriters(r.file) == writersPresent:
+		return newSourceOpenError()
+	case r.watch == nil:
+		return r.compareSecondRead()
+	case r.watch.hasSeenWriter():
+		return fmt.Errorf("%w (a process opened it for writing); nothing was stored", ErrSourceChanged)
+	}
+	return nil
+}
+
+func (r *stableReader) compareSecondRead() error {
+	var secondHash maphash.Hash
+	secondHash.SetSeed(r.hash.Seed())
+	buffer := make([]byte, min(r.sizeBytes+1, 1<<20))
+	if _, err := io.CopyBuffer(&secondHash, io.NewSectionReader(r.file, r.startOffset, r.sizeBytes), buffer); err != nil {
+		return err
+	}
+	if secondHash.Sum64() != r.hash.Sum64() {
+		return fmt.Errorf("%w (a second read returned other bytes); nothing was stored", ErrSourceChanged)
+	}
+	return r.checkVersion()
+}
+
+func (r *stableReader) checkVersion() error {
 	version, err := readVersion(r.file)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if version != r.version || r.readBytes != version.sizeBytes {
-		return 0, fmt.Errorf("%w (%d bytes before, %d after); nothing was stored", ErrSourceChanged, r.version.sizeBytes, version.sizeBytes)
+	if version != r.version || r.readBytes != r.sizeBytes {
+		return fmt.Errorf("%w (%d bytes before, %d after); nothing was stored", ErrSourceChanged, r.version.sizeBytes, version.sizeBytes)
 	}
-	return 0, io.EOF
+	return nil
 }

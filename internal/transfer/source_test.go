@@ -26,15 +26,17 @@ func TestStableReaderDetectsChanges(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "source")
 			writeError := os.WriteFile(path, []byte(content), 0o666)
-			file, openError := os.OpenFile(path, os.O_RDWR, 0)
+			file, openError := os.Open(path)
 			before, statError := file.Stat()
 			reader, err := newStableReader(file)
 			if err := errors.Join(writeError, openError, statError, err); err != nil {
 				t.Fatal(err)
 			}
 			defer file.Close()
+			defer reader.Close()
 			_, err = reader.Read(make([]byte, 2))
-			if err := errors.Join(err, testCase.modify(file, before)); err != nil {
+			writer, openError := os.OpenFile(path, os.O_WRONLY, 0)
+			if err := errors.Join(err, openError, testCase.modify(writer, before), writer.Close()); err != nil {
 				t.Fatal(err)
 			}
 			if _, actual := io.ReadAll(reader); !errors.Is(actual, testCase.expected) {

@@ -1,0 +1,91 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const zfsSuperMagic = 0x2fc12fc1
+
+// readFilesystemType returns the magic number of statfs(2), or zero.
+func readFilesystemType(file *os.File) uint32 {
+	var status unix.Statfs_t
+	if err := unix.Fstatfs(int(file.Fd()), &status); err != nil {
+		return 0
+	}
+	return uint32(status.Type)
+}
+
+func isGeneratedByKernel(file *os.File) bool {
+	switch readFilesystemType(file) {
+	case unix.PROC_SUPER_MAGIC, unix.SYSFS_MAGIC, unix.CGROUP_SUPER_MAGIC, unix.CGROUP2_SUPER_MAGIC, unix.DEBUGFS_MAGIC, unix.TRACEFS_MAGIC:
+		return true
+	}
+	return false
+}
+
+// probeWriters takes a read lease, which the kernel refuses while the file is open or
+// mapped for writing. It releases the lease at once: a held lease blocks a writer's
+// open for up to 45 s if this process is stopped, and fails a non-blocking open. The SIGIO
+// of an open between the two calls is ignored by the Go runtime.
+func probeWriters(file *os.File) writerState {
+	descriptor := file.Fd()
+	// An inherited read-write descriptor would count as a writer itself.
+	if flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0); err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY {
+		return writersUnknown
+	}
+	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK) // It fails only if the lease is gone.
+	}
+	switch readFilesystemType(file) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		// Here EAGAIN also means that the server has granted no delegation or oplock.
+		return writersUnknown
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsSuperMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		// Any other filesystem may have writers on other hosts.
+		if err == nil {
+			return writersAbsent
+		}
+	}
+	if errors.Is(err, unix.EAGAIN) {
+		return writersPresent
+	}
+	// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
+	return writersUnknown
+}
+
+// writerWatch detects a writer that opens and closes a file between two probes. Its
+// writes through a memory mapping need not change the timestamps.
+type writerWatch struct{ inotifyDescriptor int }
+
+// startWriterWatch returns nil if the file cannot be watched.
+func startWriterWatch(file *os.File) *writerWatch {
+	// On overlayfs a mapping refers to the file of the layer below.
+	if readFilesystemType(file) == unix.OVERLAYFS_SUPER_MAGIC {
+		return nil
+	}
+	descriptor, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		return nil
+	}
+	watch := &writerWatch{descriptor}
+	if _, err := unix.InotifyAddWatch(descriptor, fmt.Sprintf("/proc/self/fd/%d", file.Fd()), unix.IN_CLOSE_WRITE); err != nil {
+		watch.close()
+		return nil
+	}
+	return watch
+}
+
+// hasSeenWriter is also true if the watch has failed or ended.
+func (w *writerWatch) hasSeenWriter() bool {
+	var event [unix.SizeofInotifyEvent]byte
+	_, err := unix.Read(w.inotifyDescriptor, event[:])
+	return !errors.Is(err, unix.EAGAIN)
+}
+
+// close does not wait for the kernel, which takes milliseconds to remove a watch.
+func (w *writerWatch) close() { go unix.Close(w.inotifyDescriptor) }
