@@ -18,6 +18,28 @@ Copies are dropped with a window of 131,072 to 262,144 identities. A fixed windo
 hours later when a provisional seal becomes final, so a record below the window causes a search of the earlier ranges.
 Keys have no order and are all kept.
 
+## Order between writers
+
+Each `append` command is a writer, so a script's order rests on the heads' times alone. After a 2 s pause of a head, twelve
+sequential commands came out as 2 8 10 1 3 5..., on one clock. The resumed head logged the abandoned attempts, and of two copies
+the merge kept the one with the lower file name.
+
+- Keep the copy with the receipt. A listing does not say which that is.
+- Put the client's time in the record. It changes the formats, and instruments' clocks are worse than servers'.
+- Keep the earliest copy (chosen). No copy precedes the call, and the one with the receipt precedes its end, so the earliest lies
+  within it. Copies with one key and different writers need the earliest time in the key table, which is a second lookup and
+  store for each key.
+
+That did not fix `Follow`, which gave 28 before 27 in the mock cluster. One scan can hold blob 28 and lack 27, and the next released
+only predecessors of the same writer.
+
+- Also release every newly found blob with an earlier time. With a slow clock such a blob can be new, and its own predecessor
+  still unlisted, which breaks the one order that needs no clock.
+- Wait until no earlier blob is pending. One busy head with a slow clock then delays the other chains by its whole error.
+- Wait for one more scan at most (chosen). Every true predecessor has been found by the second scan, and is releasable by the third.
+  It adds one poll of 20 ms, and only when a scan finds an older blob. `Cat` without `Follow` still ends after two scans: a
+  blob that it lacks had no receipt at the call.
+
 ## Speed
 
 On tmpfs, on a shared 32-core machine, 200,000 blobs of 4 KiB on one chain:

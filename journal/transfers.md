@@ -52,5 +52,22 @@ and the rate is four times the target, so the listing variant was not built.
 
 The reader compares size, modification time and change time at the end of the file, and returns an error instead of EOF, so
 the manifest is never written. The modification time alone is not enough, because a program can restore it. Timestamps
-advance once per kernel tick, so a file that changed in the last 20 ms is read only after that time has passed. Writes
-through a shared memory mapping do not always update the timestamps and can go unnoticed.
+advance once per kernel tick, so a file that changed in the last 20 ms is read only after that time has passed.
+
+That missed three sources: one whose writer is idle, one written through a shared mapping, and any file on stdin. `append` and
+`write` checked nothing. On tmpfs a page that is read and then written through a mapping changes no timestamp at all.
+
+| Option | Verdict |
+| --- | --- |
+| Hold a read lease for the whole upload, and release it on SIGIO | Rejected from fcntl(2), not built. An instrument's `open` blocks for 45 s if `put` is stopped, and a non-blocking `open` fails |
+| Search `/proc/*/fd` and `maps` | Costs a walk of all processes, and hides other users' |
+| Take and release a lease before and after reading (chosen) | It is refused while any descriptor or mapping can write. An `open` can meet it only between two system calls |
+| inotify's `IN_CLOSE_WRITE` (chosen from 16 MiB) | Covers a writer that comes and goes between the two leases. A user has only 128 instances, and `put -r` reads 256 small files at once |
+| A second read, compared by a seeded hash (chosen for the rest) | Works everywhere, and a small file is still in the page cache |
+
+A lease says nothing in three cases. The file has another owner (`EACCES`). The descriptor is an inherited read-write one, and is
+its own writer. Or the filesystem is shared: NFS and SMB answer `EAGAIN` whenever they hold no delegation, and a granted lease
+elsewhere ignores other hosts. Refusing these files would make `put` useless on an instrument's share, so they must be 2 s old and
+are read twice. That cannot see a writer that is idle for longer. NFS and SMB were not tested.
+
+Files in `/proc` and `/sys` are regular but have no true size, so on stdin and in `append` they stay streams.
