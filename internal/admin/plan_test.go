@@ -191,23 +191,3 @@ func TestRepeatedPlanChangesNothing(t *testing.T) {
 		}
 	}
 }
-
-func TestMergeHistories(t *testing.T) {
-	first := buildProjection(nil, nil, "a", "b")
-	second, conflicting := buildProjection(first, nil, "a", "b"), buildProjection(first, nil, "b", "c")
-	fromNewerMap := second.Configuration
-	fromNewerMap.MapVersion = 2
-	type history = []*cluster.Projection
-	for name, testCase := range map[string]struct{ known, other, expected history }{
-		"longer":    {history{first}, history{first, second}, history{first, second}},
-		"shorter":   {history{first, second}, history{first}, history{first, second}},
-		"conflict":  {history{first, second}, history{first, conflicting}, nil},
-		"gap":       {nil, history{second}, nil},
-		"newer map": {nil, history{first, cluster.NewProjection(fromNewerMap)}, nil},
-	} {
-		actual, err := mergeHistories(buildSnapshot().Map, 0, testCase.known, testCase.other)
-		if !reflect.DeepEqual(actual, testCase.expected) || (err != nil) != (testCase.expected == nil) {
-			t.Errorf("%s: history = %v, %v; expected %v", name, actual, err, testCase.expected)
-		}
-	}
-}

@@ -9,8 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/membership"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // restoreConcurrency is the number of chains whose projections are stored at once.
@@ -30,8 +32,9 @@ type Rebuild struct {
 }
 
 // RebuildRegistry fills an empty registry from the servers' projection stores
-// (R16). It seals every server that is not lost, stores each chain's longest
-// history, and stores the newest map last: servers ignore a registry without a
+// (R16). It seals every server that is not lost, stores each chain's history,
+// discards the branches without receipts that contradict it, and stores the newest
+// map last: servers ignore a registry without a
 // map, so an interrupted rebuild can be repeated. m is any version of the map.
 // The result's Next is the stored map, or nil if the registry already had one.
 func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, error) {
@@ -40,18 +43,18 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 		return nil, protocol.AsError(err)
 	}
 	if version > 0 {
-		return &Plan{Effects: []string{fmt.Sprintf("the registry holds cluster map version %d, so there is nothing to rebuild", version)}}, nil
+		return s.planNoRebuild(ctx, m, version)
 	}
 	// Freezing stops a chain until the rebuild ends, so every check runs before it,
 	// and again afterwards, when no server can learn anything new.
-	plan, histories, err := s.collectState(ctx, m, rebuild)
+	plan, restorations, err := s.collectState(ctx, m, rebuild)
 	if err != nil || rebuild.IsDryRun {
 		return plan, err
 	}
 	for frozenVersion := uint64(0); frozenVersion != plan.Next.Version; {
 		frozenVersion = plan.Next.Version
 		if err = s.freezeServers(ctx, plan.Next); err == nil {
-			plan, histories, err = s.collectState(ctx, m, rebuild)
+			plan, restorations, err = s.collectState(ctx, m, rebuild)
 		}
 		if err != nil {
 			return nil, describeInterruption(err)
@@ -59,10 +62,13 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 	}
 	var group errgroup.Group
 	group.SetLimit(restoreConcurrency)
-	for chainID, history := range histories {
-		group.Go(func() error { return restoreChain(ctx, rebuild, uint32(chainID), history) })
+	for chainID, restoration := range restorations {
+		group.Go(func() error { return restoreChain(ctx, rebuild, uint32(chainID), listProjections(restoration.history)) })
 	}
 	if err = group.Wait(); err == nil {
+		err = s.resolveConflicts(ctx, plan.Next, restorations)
+	}
+	if err == nil {
 		err = appendEntry(rebuild, registry.MapStream, registry.Entry{Number: plan.Next.Version, Value: plan.Next.Encode()})
 	}
 	if err != nil {
@@ -71,12 +77,27 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 	return plan, nil
 }
 
+// planNoRebuild describes a registry that holds a map. It fails if a chain needs a rebuild all the same.
+func (s *Session) planNoRebuild(ctx context.Context, m *cluster.Map, version uint64) (*Plan, error) {
+	snapshot, err := s.takeSnapshot(ctx, m, listChainServers)
+	if err != nil {
+		return nil, err
+	}
+	for _, server := range listChainServers(snapshot.Map) {
+		if status := snapshot.Statuses[server.Name]; status != nil && status.HasConflict {
+			return nil, refusef("a conflict of histories has halted %s, and the registry is not empty: "+
+				"stop every registry node, empty their data directories, start them, and repeat this command", server.Name)
+		}
+	}
+	return &Plan{Effects: []string{fmt.Sprintf("the registry holds cluster map version %d, so there is nothing to rebuild", version)}}, nil
+}
+
 func describeInterruption(err error) error {
 	return fmt.Errorf("%w; frozen servers refuse requests until this command is repeated and succeeds", err)
 }
 
 // collectState returns the map to restore and each chain's history.
-func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, [][]*cluster.Projection, error) {
+func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, []chainRestoration, error) {
 	snapshot, err := s.takeSnapshot(ctx, m, listUsableServers)
 	if err != nil {
 		return nil, nil, err
@@ -86,26 +107,33 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 		return nil, nil, err
 	}
 	servers := listChainServers(plan.Next)
-	serverHistories := make([][]*cluster.Projection, len(servers))
+	branches := make([]branch, len(servers))
 	err = callInParallel(servers, func(index int) (err error) {
-		serverHistories[index], err = s.fetchHistory(ctx, servers[index].Address)
+		branches[index], err = s.fetchBranch(ctx, plan.Next, servers[index])
 		return err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	histories, projectionCount := make([][]*cluster.Projection, len(plan.Next.Chains)), 0
-	for index, server := range servers {
-		chainID := plan.Next.FindChain(server.Name).ID
-		projectionCount -= len(histories[chainID])
-		if histories[chainID], err = mergeHistories(plan.Next, chainID, histories[chainID], serverHistories[index]); err != nil {
-			return nil, nil, refusef("server %s: %w", server.Name, err)
+	restorations, projectionCount := make([]chainRestoration, len(plan.Next.Chains)), uint64(0)
+	for chainID, chain := range plan.Next.Chains {
+		// The servers are in the order of their chains.
+		chainBranches := branches[:len(chain.UsableServers())]
+		branches = branches[len(chainBranches):]
+		if restorations[chainID], err = planRestoration(chainBranches); err != nil {
+			return nil, nil, refusef("chain %d: %w; to give up one history, power off its servers and pass them to --lost", chainID, err)
 		}
-		projectionCount += len(histories[chainID])
+		projectionCount += restorations[chainID].history.Length()
+		for _, b := range chainBranches {
+			if replacement := restorations[chainID].replacements[b.server.Name]; replacement != nil {
+				plan.addEffect("%s discards its epochs %d to %d of chain %d, which conflict with the restored history and issued no receipt",
+					b.server.Name, replacement.Epoch, b.history.Length(), chainID)
+			}
+		}
 	}
 	plan.addEffect("the registry gets cluster map version %d and %d projections of %d chains from %d servers, which pause meanwhile; no data changes",
-		plan.Next.Version, projectionCount, len(histories), len(servers))
-	return plan, histories, nil
+		plan.Next.Version, projectionCount, len(restorations), len(servers))
+	return plan, restorations, nil
 }
 
 func listChainServers(m *cluster.Map) []cluster.Server { return listUsableServers(m)[len(m.Spares):] }
@@ -150,46 +178,71 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 func (s *Session) freezeServers(ctx context.Context, m *cluster.Map) error {
 	servers := listChainServers(m)
 	return callInParallel(servers, func(index int) error {
-		var response protocol.FreezeResponse
-		if err := s.callServer(ctx, servers[index].Address, protocol.TypeFreeze, protocol.FreezeRequest{ClusterID: m.ClusterID}, &response); err != nil {
-			return err
-		}
-		if response.Name != servers[index].Name || !response.HasAllDisks {
-			return refusef("the freeze was answered with name=%q has_all_disks=%t", response.Name, response.HasAllDisks)
-		}
-		return nil
+		return s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID})
 	})
 }
 
-func (s *Session) fetchHistory(ctx context.Context, address string) ([]*cluster.Projection, error) {
-	var history []*cluster.Projection
-	for {
-		var page protocol.HistoryResponse
-		if err := s.callServer(ctx, address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: uint64(len(history)) + 1}, &page); err != nil {
-			return nil, err
-		}
-		if history = append(history, page.Projections...); len(page.Projections) < protocol.MaxHistoryPage {
-			return history, nil
-		}
+func (s *Session) freezeServer(ctx context.Context, server cluster.Server, request protocol.FreezeRequest) error {
+	var response protocol.FreezeResponse
+	if err := s.callServer(ctx, server.Address, protocol.TypeFreeze, request, &response); err != nil {
+		return err
 	}
+	if response.Name != server.Name || !response.HasAllDisks {
+		return refusef("the freeze was answered with name=%q has_all_disks=%t", response.Name, response.HasAllDisks)
+	}
+	if request.Replacement == nil {
+		return nil
+	}
+	var page protocol.HistoryResponse
+	if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: request.Replacement.Epoch}, &page); err != nil {
+		return err
+	}
+	if len(page.Projections) == 0 || page.Projections[0].ID() != request.Replacement.ID() {
+		return refusef("it did not adopt epoch %v: upgrade it", request.Replacement.ID())
+	}
+	return nil
 }
 
-// mergeHistories checks that other is a history of this chain under m, and
-// returns the longer of known and other if the shorter is its prefix.
-func mergeHistories(m *cluster.Map, chainID uint32, known, other []*cluster.Projection) ([]*cluster.Projection, error) {
-	var parent cluster.EpochID
-	for index, projection := range other {
-		switch {
-		case projection == nil || projection.ClusterID != m.ClusterID || projection.Chain != chainID || projection.Parent != parent:
-			return nil, fmt.Errorf("entry %d of its history does not follow epoch %s of chain %d in cluster %s", index+1, parent, chainID, m.ClusterID)
-		case projection.MapVersion > m.ChainsVersion:
-			return nil, fmt.Errorf("epoch %d of chain %d knows chains of map version %d, but the newest map found is version %d", projection.Epoch, chainID, projection.MapVersion, m.Version)
-		case index < len(known) && known[index].ID() != projection.ID():
-			return nil, fmt.Errorf("histories of chain %d conflict: it has epoch %s where another has %s", chainID, projection.ID(), known[index].ID())
+// resolveConflicts replaces the branches that contradict the restored histories, and
+// then ends the halts that they caused.
+func (s *Session) resolveConflicts(ctx context.Context, m *cluster.Map, restorations []chainRestoration) error {
+	servers := listChainServers(m)
+	findRestoration := func(index int) chainRestoration { return restorations[m.FindChain(servers[index].Name).ID] }
+	err := callInParallel(servers, func(index int) error {
+		replacement := findRestoration(index).replacements[servers[index].Name]
+		if replacement == nil {
+			return nil
 		}
-		parent = projection.ID()
+		if err := s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID, Replacement: replacement}); err != nil {
+			return err
+		}
+		// A heartbeat in flight that announces a discarded epoch would halt its receiver again.
+		return wait.Sleep(ctx, 2*membership.AnswerTimeout)
+	})
+	if err != nil {
+		return err
 	}
-	return slices.MaxFunc([][]*cluster.Projection{known, other}, func(a, b []*cluster.Projection) int { return len(a) - len(b) }), nil
+	return callInParallel(servers, func(index int) error {
+		return s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID, RestoredEpochCount: findRestoration(index).history.Length()})
+	})
+}
+
+func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluster.Server) (branch, error) {
+	var projections []*cluster.Projection
+	var committedEpochs []uint64
+	for isComplete := false; !isComplete; {
+		var page protocol.HistoryResponse
+		if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: uint64(len(projections)) + 1}, &page); err != nil {
+			return branch{}, err
+		}
+		projections, committedEpochs = append(projections, page.Projections...), append(committedEpochs, page.CommittedEpochs...)
+		isComplete = len(page.Projections) < protocol.MaxHistoryPage
+	}
+	history, err := validateHistory(m, m.FindChain(server.Name).ID, projections)
+	if err != nil {
+		return branch{}, refusef("%w", err)
+	}
+	return branch{server, history, committedEpochs}, nil
 }
 
 // restoreChain appends the part of history that the registry lacks.

@@ -176,12 +176,17 @@ func (f Finder) findGaps(history *cluster.History, request protocol.LookupReques
 }
 
 // ResolveFile parses a file name and checks that its epoch is in view's history,
-// because nothing can be proven about any other file (R8).
+// because nothing can be proven about any other file (R8). After a rollback of the
+// registry, only a server outside view's epoch may know the file's epoch.
 func ResolveFile(view *epoch.View, name string) (protocol.FileName, error) {
 	file, err := protocol.ParseFileName(name)
 	if err == nil && (file.Chain != view.Projection.Chain || !view.History.Contains(file.Epoch)) {
-		err = protocol.Errorf(protocol.InvalidArgument, "file %q names chain %d and epoch %v, which is not in the history of chain %d of this cluster",
-			name, file.Chain, file.Epoch, view.Projection.Chain)
+		code, scope := protocol.InvalidArgument, "of this cluster"
+		if file.Chain == view.Projection.Chain && len(view.Projection.Members) < cluster.ReplicaCount {
+			code, scope = protocol.Unavailable, "on its current members; an absent server may know it"
+		}
+		err = protocol.Errorf(code, "file %q names chain %d and epoch %v, which is not in the history of chain %d %s",
+			name, file.Chain, file.Epoch, view.Projection.Chain, scope)
 	}
 	return file, err
 }

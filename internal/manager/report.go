@@ -111,12 +111,20 @@ func (m *Manager) rereadRanges(log cluster.EpochID, ranges rangeset.Set) {
 	}
 }
 
-// Freeze seals this server in every epoch that it knows, for a rebuild of the registry (R16).
+// Freeze seals this server in every epoch that it knows, for a rebuild of the registry (R16). It blocks.
 func (m *Manager) Freeze(request protocol.FreezeRequest) (protocol.FreezeResponse, error) {
 	n, view := m.node, m.keeper.View()
 	if request.ClusterID != n.ClusterID {
 		return protocol.FreezeResponse{}, protocol.Errorf(protocol.InvalidArgument, "%s is in cluster %q, not %q", n.Name, n.ClusterID, request.ClusterID)
 	}
 	m.keeper.SealThrough(view.History.Length())
-	return protocol.FreezeResponse{Name: n.Name, Epoch: view.Projection.ID(), HasAllDisks: n.Store.Health().HasAllDisks}, nil
+	if request.Replacement != nil {
+		if err := m.keeper.ReplaceBranch(request.Replacement); err != nil {
+			return protocol.FreezeResponse{}, err
+		}
+	}
+	if request.RestoredEpochCount > 0 {
+		m.keeper.ClearConflict(request.RestoredEpochCount)
+	}
+	return protocol.FreezeResponse{Name: n.Name, Epoch: m.keeper.View().Projection.ID(), HasAllDisks: n.Store.Health().HasAllDisks}, nil
 }

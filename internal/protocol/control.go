@@ -39,11 +39,18 @@ type HistoryRequest struct {
 // HistoryResponse holds consecutive projections. Fewer than MaxHistoryPage end the history.
 type HistoryResponse struct {
 	Projections []*cluster.Projection `json:"projections"`
+	// CommittedEpochs numbers those of Projections in whose log the server has seen a commit.
+	CommittedEpochs []uint64 `json:"committed_epochs,omitempty"`
 }
 
 // FreezeRequest seals a server in every epoch that it knows, for a rebuild of the registry.
 type FreezeRequest struct {
 	ClusterID string `json:"cluster_id"`
+	// Replacement, unless nil, replaces the epoch that contradicts it and all later ones.
+	Replacement *cluster.Projection `json:"replacement,omitempty"`
+	// RestoredEpochCount, unless zero, is the length of the rebuilt history. A server that
+	// a conflict of histories has halted may then serve in later epochs.
+	RestoredEpochCount uint64 `json:"restored_epoch_count,omitempty"`
 }
 
 // FreezeResponse reports the state of a frozen server.
@@ -82,6 +89,13 @@ type RegistryNode struct {
 	Name string `json:"name"`
 	// Role is "voter", "learner" or "unreachable".
 	Role string `json:"role"`
+	// IsLeaderless is true if the node answered and knows no leader.
+	IsLeaderless bool `json:"is_leaderless,omitempty"`
+	// IsFull is true while etcd's NOSPACE alarm refuses every write.
+	IsFull bool `json:"is_full,omitempty"`
+	// SizeBytes is the size of the node's database, and QuotaBytes its limit. Each is zero if unknown.
+	SizeBytes  uint64 `json:"size_bytes,omitempty"`
+	QuotaBytes uint64 `json:"quota_bytes,omitempty"`
 }
 
 // DiskState is the condition of a data directory.
@@ -163,6 +177,8 @@ type ServerStatus struct {
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
+	// HasConflict is true if a conflict of histories has halted the server.
+	HasConflict bool `json:"has_conflict,omitempty"`
 	// Alarms are conditions that need an operator.
 	Alarms          []string         `json:"alarms,omitempty"`
 	Disks           []DiskStatus     `json:"disks"`

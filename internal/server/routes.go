@@ -43,7 +43,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 
 		protocol.TypeChangeMap: {access.Administer, configurationBytes, false, answerJSONLater(s.changeMap)},
 		protocol.TypeVerify:    {access.Administer, smallRequestBytes, false, answerJSONLater(s.repairer.Verify)},
-		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSON(s.manager.Freeze)},
+		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSONLater(s.manager.Freeze)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, answerJSON(s.manager.AnswerHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
@@ -159,7 +159,8 @@ func (s *Server) handleRegistryStatus(_ *session, request *transport.Request) er
 }
 
 func (s *Server) pageHistory(request protocol.HistoryRequest) (protocol.HistoryResponse, error) {
-	return protocol.HistoryResponse{Projections: s.keeper.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)}, nil
+	page := s.keeper.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)
+	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.keeper.ListCommittedEpochs(page)}, nil
 }
 
 func (s *Server) changeMap(next cluster.Map) (struct{}, error) {

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 
+	"github.com/rivenmoor/chainstore/internal/epoch"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
@@ -33,7 +34,12 @@ func (s *Server) Status() protocol.ServerStatus {
 		status.MissingBytes = &deficit.MissingBytes
 	}
 	if cause := s.keeper.HaltCause(); cause != nil {
-		status.Alarms = append(status.Alarms, "halted: "+cause.Error())
+		alarm := "halted: " + cause.Error()
+		status.HasConflict = epoch.IsConflict(cause)
+		if status.HasConflict {
+			alarm += "; empty the registry and run `chainstore admin rebuild-registry`"
+		}
+		status.Alarms = append(status.Alarms, alarm)
 	}
 	for _, disk := range health.Disks {
 		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {

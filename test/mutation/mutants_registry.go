@@ -35,7 +35,16 @@ var _ = registerMutants([]mutant{
 	{"R16", "A rebuild does not hear every server", testID{"test/admin", "TestRegistryIsRebuilt"}, []edit{
 		{"admin/rebuild.go", "return listUsableServers(m)[len(m.Spares):] }", "return listUsableServers(m)[len(m.Spares):][:1] }"},
 	}},
-	{"R16", "A rebuild merges conflicting histories", testID{"internal/admin", "TestMergeHistories"}, []edit{
-		{"admin/rebuild.go", "known[index].ID() != projection.ID()", "false && known[index].ID() != projection.ID()"},
+	{"R16", "A rebuild discards a branch with receipts", testID{"internal/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
+		{"admin/branches.go", "selected.history.Contradicts(last)", "false && selected.history.Contradicts(last)"},
+	}},
+	{"R16", "A rebuild ignores a commit that a member forgot", testID{"internal/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
+		{"admin/branches.go", "if hasCommit ||", "if false && hasCommit ||"},
+	}},
+	{"R16", "A server discards an epoch with a commit", nameScript("TestR16EpochWithACommitIsNeverDiscarded"), []edit{
+		{"epoch/conflict.go", "len(committed) > 0", "false && len(committed) > 0"},
+	}},
+	{"R16", "A lagging server calls a receipt invalid", nameScript("TestR16ReceiptOfALostEpochIsUnavailableOnALaggingServer"), []edit{
+		{"lookup/finder.go", "len(view.Projection.Members) < cluster.ReplicaCount", "len(view.Projection.Members) < cluster.ReplicaCount-2"},
 	}},
 })

@@ -1,0 +1,65 @@
+//go:build linux
+
+package admin_test
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
+)
+
+// TestRebuildRecoversFromAForkedHistory starts a lagging server alone after a rollback of
+// the registry. Its read-only branch grows longer than the one that has the receipts.
+func TestRebuildRecoversFromAForkedHistory(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 1})
+	registryNode, current, lagging := c.Inventory.Registry.Nodes[0], firstServers[:2], firstServers[2]
+	directory := registryNode.ListDataDirectories()[0]
+	receipts := map[string]client.Receipt{}
+	appendBlob := func(content string) {
+		receipt, err := c.Client.Append(t.Context(), "prefix", []byte(content))
+		testutil.RequireNoError(t, err)
+		receipts[content] = receipt
+	}
+	appendBlob("before the backup")
+	c.Kill(registryNode.Name, lagging)
+	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
+	c.Restart(registryNode.Name)
+	appendBlob("after the backup")
+	lastEpoch := c.WaitForStatus(current[0], "an answer", func(protocol.ServerStatus) bool { return true }).Projection.Epoch
+
+	c.Kill(registryNode.Name, current[0], current[1])
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Rename(directory+".old", directory))
+	c.Restart(registryNode.Name)
+	// WaitForStatus makes c.Client cache the forked epoch, which it must leave after the rebuild.
+	for forkedEpoch := uint64(0); forkedEpoch < lastEpoch+2; {
+		c.Restart(lagging)
+		forkedEpoch = c.WaitForStatus(lagging, "a read-only epoch", func(status protocol.ServerStatus) bool { return status.IsServing }).Projection.Epoch
+	}
+
+	for _, name := range current {
+		c.Restart(name)
+		c.WaitForStatus(name, "an alarm", func(status protocol.ServerStatus) bool { return len(status.Alarms) > 0 })
+	}
+	c.ExpectFailure("the registry is not empty", "admin", "rebuild-registry")
+	replaceRegistry(t, c)
+	expectText(t, c.Run("admin", "rebuild-registry"), lagging+" discards its epochs")
+	appendBlob("after the rebuild")
+	c.WaitUntilHealthy()
+
+	// The server that discarded its branch must have stored the other one, and serve all receipts alone.
+	c.Restart(lagging)
+	c.WaitUntilHealthy()
+	c.Kill(current...)
+	for expected, receipt := range receipts {
+		if actual, err := c.Client.ReadReceipt(t.Context(), receipt); err != nil || string(actual) != expected {
+			t.Errorf("Read = %q, %v; expected %q", actual, err, expected)
+		}
+	}
+}
