@@ -2,9 +2,11 @@ package embedded
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -21,6 +23,12 @@ const (
 	// Only the "latest" keys are ever overwritten, so compaction has little to do.
 	compactionRetention = "1h"
 )
+
+// disableProxies makes etcd dial its peers directly. Its transport always uses
+// http.ProxyFromEnvironment, which reads the environment on first use.
+func disableProxies() error {
+	return errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*"))
+}
 
 func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
 	config := embed.NewConfig()

@@ -23,7 +23,7 @@ import (
 func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdserverpb.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	conn, err := etcdregistry.Dial(quorum.clientURL, n.clientTLS())
+	conn, err := etcdregistry.Dial(quorum.clientURL, n.buildClientTLS(quorum.Peer))
 	if err != nil {
 		return nil, err
 	}
@@ -116,12 +116,19 @@ func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error 
 // quorum that does not know this member. Its disk is then from an earlier registry.
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
+	nextWarningTime := time.Now().Add(electionWait)
 	for wait.Sleep(ctx, time.Second) == nil {
 		if etcd.Server.Leader() != 0 {
+			nextWarningTime = time.Now().Add(electionWait)
 			continue
 		}
-		if quorum := n.probePeers(ctx).findQuorum(); quorum != nil && !slices.ContainsFunc(quorum.committedMembers, isOwn) {
+		peers := n.probePeers(ctx)
+		if quorum := peers.findQuorum(); quorum != nil && !slices.ContainsFunc(quorum.committedMembers, isOwn) {
 			return true
+		}
+		if time.Now().After(nextWarningTime) {
+			n.Logger.Warn("registry node has no leader", "peers", peers.String())
+			nextWarningTime = time.Now().Add(warningInterval)
 		}
 	}
 	return false

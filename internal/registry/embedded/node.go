@@ -39,6 +39,8 @@ const (
 	pollInterval  = 20 * time.Millisecond
 	// idlePollInterval applies once a wait has lasted for electionWait.
 	idlePollInterval = 500 * time.Millisecond
+	// warningInterval separates the warnings about one lasting condition.
+	warningInterval = time.Minute
 )
 
 // node is the state of one registry process.
@@ -50,9 +52,13 @@ type node struct {
 	unusedLearnerID uint64
 }
 
-// Run serves until ctx ends, which returns nil, or until a fatal error.
+// Run serves until ctx ends, which returns nil, or until a fatal error. It
+// disables HTTP proxies for the whole process.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
+		return err
+	}
+	if err := disableProxies(); err != nil {
 		return err
 	}
 	directory, err := openDataDirectory(config.Directory, config.Name)
@@ -134,7 +140,7 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 		}
 		if time.Since(lastLogTime) > electionWait {
 			n.Logger.Warn("registry node is waiting", "reason", reason)
-			lastLogTime = time.Now().Add(time.Minute)
+			lastLogTime = time.Now().Add(warningInterval)
 		}
 		if time.Since(startTime) < electionWait {
 			_ = wait.Sleep(ctx, pollInterval)

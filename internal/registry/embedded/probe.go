@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -50,6 +51,18 @@ type peerState struct {
 	hasLeader bool
 	// committedMembers is the result of a linearizable read, which proves a quorum, or nil.
 	committedMembers []*etcdserverpb.Member
+	// err is why the probe ended early, or nil.
+	err error
+}
+
+// buildClientTLS returns the configuration for p's client listener, or nil. That listener may
+// advertise an IP address that the certificate lacks, but has the peer listener's certificate.
+func (n *node) buildClientTLS(p Peer) *tls.Config {
+	config := n.clientTLS()
+	if config != nil {
+		config.ServerName, _, _ = net.SplitHostPort(p.Address)
+	}
+	return config
 }
 
 // ownsMember reports whether member is a present or former process of p. A member
@@ -85,7 +98,9 @@ func (s peerStates) findQuorum() *peerState {
 func (s peerStates) String() string {
 	var descriptions []string
 	for _, peer := range s {
-		if peer.phase != "" {
+		if peer.err != nil {
+			descriptions = append(descriptions, fmt.Sprintf("%s is %s (%v)", peer.Name, peer.phase, peer.err))
+		} else if peer.phase != "" {
 			descriptions = append(descriptions, peer.Name+" is "+string(peer.phase))
 		}
 	}
@@ -134,12 +149,12 @@ func (n *node) probePeers(ctx context.Context) peerStates {
 		}
 		group.Go(func() {
 			state.phase = phaseUnreachable
-			err := n.probePhase(ctx, state)
-			if err == nil && state.clientURL != "" {
-				err = n.probeQuorum(ctx, state)
+			state.err = n.probePhase(ctx, state)
+			if state.err == nil && state.clientURL != "" {
+				state.err = n.probeQuorum(ctx, state)
 			}
-			if err != nil {
-				n.Logger.Debug("probe failed", "peer", peer.Name, "error", err)
+			if state.err != nil {
+				n.Logger.Debug("probe failed", "peer", peer.Name, "error", state.err)
 			}
 		})
 	}
@@ -184,7 +199,7 @@ func (n *node) probePhase(ctx context.Context, state *peerState) error {
 func (n *node) probeQuorum(ctx context.Context, state *peerState) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	conn, err := etcdregistry.Dial(state.clientURL, n.clientTLS())
+	conn, err := etcdregistry.Dial(state.clientURL, n.buildClientTLS(state.Peer))
 	if err != nil {
 		return err
 	}
