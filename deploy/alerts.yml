@@ -6,6 +6,22 @@
 groups:
   - name: chainstore
     rules:
+      # A target that does not answer has no series, which would resolve its alerts. These two
+      # rules read their own output, so they keep the last value for as long as the target is
+      # configured. The range only bridges an outage of Prometheus.
+      - record: chain:chainstore_chain_epoch:last
+        expr: >
+          max by (chain) (chainstore_chain_epoch)
+          or (max by (chain) (last_over_time(chain:chainstore_chain_epoch:last[1d])) and on () up{job="chainstore"})
+
+      - record: instance:chainstore_certificate_expiry_timestamp_seconds:last
+        expr: >
+          min by (instance, server) (chainstore_certificate_expiry_timestamp_seconds)
+          or (
+            min by (instance, server) (last_over_time(instance:chainstore_certificate_expiry_timestamp_seconds:last[1d]))
+            and on (instance) up{job="chainstore"} == 0
+          )
+
       - alert: ChainstoreServerDown
         expr: up{job="chainstore"} == 0
         for: 2m
@@ -14,10 +30,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
 
       - alert: ChainstoreChainUnavailable
-        # The range vector keeps a chain whose servers have all stopped answering.
-        expr: >
-          count by (chain) (last_over_time(chainstore_chain_epoch[1h]))
-          unless on (chain) chainstore_serving == 1
+        expr: chain:chainstore_chain_epoch:last unless on (chain) chainstore_serving == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -87,7 +100,8 @@ groups:
           summary: "{{ $labels.server }} is full, so chain {{ $labels.chain }} refuses blobs."
 
       - alert: ChainstoreCertificateExpiring
-        expr: chainstore_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        # Scrapes fail once the certificate has expired.
+        expr: instance:chainstore_certificate_expiry_timestamp_seconds:last - time() < 30 * 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.server }} expires in {{ $value | humanizeDuration }}."
@@ -98,3 +112,23 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.server }} needs an operator. `chainstore status` prints the alarm."
+
+      - alert: ChainstoreRegistryNoQuorum
+        expr: max(chainstore_registry_quorum) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server reaches a registry quorum, so no chain can replace a failed member."
+
+      - alert: ChainstoreRegistryFull
+        expr: max(chainstore_registry_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The registry has reached its quota, so no chain can replace a failed member."
+
+      - alert: ChainstoreRegistryNearQuota
+        expr: max(chainstore_registry_size_bytes / chainstore_registry_quota_bytes) >= 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The registry uses {{ $value | humanizePercentage }} of its quota."

@@ -129,12 +129,16 @@ func startServices(config Config, serve func(task func() error)) error {
 	if err != nil {
 		return err
 	}
-	storageServer, err := openServer(config, descriptors)
+	registryClient, err := config.OpenRegistry()
+	if err != nil {
+		return err
+	}
+	storageServer, err := openServer(config, registryClient, descriptors)
 	if err != nil {
 		return err
 	}
 	if config.HTTPAddress != "" {
-		serveHTTP, err := listenHTTP(config, storageServer, descriptors)
+		serveHTTP, err := listenHTTP(config, storageServer, registryClient, descriptors)
 		if err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
@@ -146,18 +150,15 @@ func startServices(config Config, serve func(task func() error)) error {
 	return nil
 }
 
-func openServer(config Config, descriptors *semaphore.Weighted) (*server.Server, error) {
+func openServer(config Config, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (*server.Server, error) {
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
-		Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
+		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
 	}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate
 	}
 	var err error
-	if serverConfig.Registry, err = config.OpenRegistry(); err != nil {
-		return nil, err
-	}
 	// The address and the directory locks each fence the previous process (R10).
 	if serverConfig.Listener, err = serverConfig.Network.Listen(config.Address); err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -178,7 +179,7 @@ func openStore(config Config) (*storage.Store, error) {
 }
 
 // listenHTTP binds the HTTP address and returns the function that serves it.
-func listenHTTP(config Config, storageServer *server.Server, descriptors *semaphore.Weighted) (serve func() error, err error) {
+func listenHTTP(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (serve func() error, err error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
 	store, err := client.NewOnPlatform(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
 	if err != nil {
@@ -188,7 +189,7 @@ func listenHTTP(config Config, storageServer *server.Server, descriptors *semaph
 	if err != nil {
 		return nil, err
 	}
-	httpConfig := httpapi.Config{Client: store, Status: storageServer.Status, ClusterMap: storageServer.ClusterMap, Logger: config.Logger}
+	httpConfig := httpapi.Config{Client: store, Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum, ClusterMap: storageServer.ClusterMap, Logger: config.Logger}
 	if config.Credentials != nil {
 		httpConfig.VerifyToken, httpConfig.CertificateExpiry = config.Credentials.VerifyToken, config.Credentials.Expiry
 		listener = tls.NewListener(listener, config.Credentials.ServerTLS())

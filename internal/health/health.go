@@ -48,19 +48,7 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 	if len(status.Unreachable) > 0 {
 		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, "no response from " + joinNames(status.Unreachable)})
 	}
-	var nonVoters []string
-	for _, node := range status.Registry {
-		if node.Role != "voter" {
-			nonVoters = append(nonVoters, node.Name+" ("+node.Role+")")
-		}
-	}
-	if 2*len(nonVoters) >= len(status.Registry) {
-		problems = append(problems, Problem{Condition{"registry", SeverityCritical},
-			"no registry quorum is known: appends and reads continue, but no chain can replace a failed member"})
-	} else if len(nonVoters) > 0 {
-		problems = append(problems, Problem{Condition{"registry", SeverityWarning}, "not voting: " + joinNames(nonVoters)})
-	}
-	return problems
+	return append(problems, findRegistryProblems(status.Registry)...)
 }
 
 // joinNames lists the first names and counts the rest.

@@ -42,6 +42,8 @@ type Config struct {
 	Client *client.Client
 	// Status returns the status of the local server.
 	Status func() protocol.ServerStatus
+	// ProbeRegistry is called once per scrape. It may be nil.
+	ProbeRegistry metrics.RegistryProbe
 	// ClusterMap returns the local server's map, or nil until it has one.
 	ClusterMap func() *cluster.Map
 	// VerifyToken is nil on a cluster without credentials, where every caller is an admin.
@@ -91,6 +93,7 @@ func newHandler(config Config) *handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		metrics.NewCollector(config.Status, config.CertificateExpiry),
+		config.ProbeRegistry,
 		h.requestMetrics,
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

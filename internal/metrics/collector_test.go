@@ -48,7 +48,7 @@ func gatherText(t *testing.T, status protocol.ServerStatus, certificateExpiry fu
 	requests := NewRequests()
 	requests.Observe("append", "201", time.Millisecond)
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, certificateExpiry), requests)
+	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, certificateExpiry), requests, RegistryProbe(probeRegistry))
 	families, err := registry.Gather()
 	if err != nil {
 		t.Fatalf("Gather: %v", err)
@@ -60,6 +60,10 @@ func gatherText(t *testing.T, status protocol.ServerStatus, certificateExpiry fu
 		}
 	}
 	return text.String()
+}
+
+func probeRegistry(time.Duration) (protocol.RegistryNode, error) {
+	return protocol.RegistryNode{SizeBytes: 70, QuotaBytes: 80}, nil
 }
 
 func getExpiry() time.Time { return time.Unix(2000, 0) }
@@ -84,6 +88,8 @@ func TestCollectorExportsStatus(t *testing.T) {
 		`chainstore_append_duration_seconds_bucket{chain="4",server="s",le="+Inf"} 6`,
 		`chainstore_append_duration_seconds_sum{chain="4",server="s"} 90`,
 		`chainstore_certificate_expiry_timestamp_seconds{chain="4",server="s"} 2000`,
+		`chainstore_registry_size_bytes 70`,
+		`chainstore_registry_quota_bytes 80`,
 		`chainstore_http_requests_total{operation="append",outcome="201"} 1`,
 	} {
 		if !strings.Contains(actual, "\n"+expected+"\n") {

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
@@ -91,7 +90,7 @@ func dialWithCallback(address string, tlsConfig *tls.Config, onConnect func()) (
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
 	return grpc.NewClient(targetScheme+hostPort,
-		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
 		// Only the TCP connection has a short timeout. A node that a whole fleet dials at
 		// once needs seconds for the TLS handshakes, and would never finish repeated ones.
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
@@ -108,17 +107,4 @@ func dialWithCallback(address string, tlsConfig *tls.Config, onConnect func()) (
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	)
-}
-
-func (e *endpoint) fetchRole(ctx context.Context) string {
-	status, err := callEndpoint(ctx, e, func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.StatusResponse, error) {
-		return etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{})
-	})
-	switch {
-	case err != nil:
-		return "unreachable"
-	case status.IsLearner:
-		return "learner"
-	}
-	return "voter"
 }

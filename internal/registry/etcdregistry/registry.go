@@ -156,7 +156,7 @@ func (c *Client) ListNodes(timeout time.Duration) []protocol.RegistryNode {
 	nodes := make([]protocol.RegistryNode, len(c.endpoints))
 	var group sync.WaitGroup
 	for index, endpoint := range c.endpoints {
-		group.Go(func() { nodes[index] = protocol.RegistryNode{Name: endpoint.name, Role: endpoint.fetchRole(ctx)} })
+		group.Go(func() { nodes[index] = endpoint.describeNode(ctx) })
 	}
 	group.Wait()
 	return nodes

@@ -189,7 +189,12 @@ func TestUnreachableNodes(t *testing.T) {
 	}
 	checkLatestNumber(t, openClient(t, "a", address), "stream", 0)
 	expected := []protocol.RegistryNode{{Name: "first", Role: "voter"}, {Name: closedAddress, Role: "unreachable"}}
-	if actual := openClient(t, "a", "first=http://"+address, closedAddress).ListNodes(timeout); !reflect.DeepEqual(actual, expected) {
+	actual := openClient(t, "a", "first=http://"+address, closedAddress).ListNodes(timeout)
+	if actual[0].SizeBytes == 0 || actual[0].SizeBytes >= actual[0].QuotaBytes {
+		t.Errorf("node = %+v, expected a size below its quota", actual[0])
+	}
+	expected[0].SizeBytes, expected[0].QuotaBytes = actual[0].SizeBytes, actual[0].QuotaBytes
+	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("ListNodes = %v, expected %v", actual, expected)
 	}
 }

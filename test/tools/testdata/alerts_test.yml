@@ -1,0 +1,156 @@
+# Input of `promtool test rules`. Each series has one sample per minute, and each check lists every firing alert.
+rule_files: [../../../deploy/alerts.yml]
+tests:
+  - name: a chain stays unavailable for longer than every range, and then returns
+    interval: 1m
+    input_series:
+      - series: 'up{job="chainstore",instance="a"}'
+        values: 1x9 0x1599 1x30
+      - series: 'chainstore_chain_epoch{instance="a",server="a",chain="0"}'
+        values: 1x9 stale _x1599 2x30
+      - series: 'chainstore_serving{instance="a",server="a",chain="0"}'
+        values: 1x9 stale _x1599 1x30
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreChainUnavailable"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerDown"}', value: 1}
+      - expr: *firing
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreChainUnavailable"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerDown"}', value: 1}
+      - expr: *firing
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreChainUnavailable"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerDown"}', value: 1}
+      - expr: *firing
+        eval_time: 27h
+        exp_samples: []
+
+  - name: a cluster is removed from the scrape configuration
+    interval: 1m
+    input_series:
+      - series: 'up{job="chainstore",instance="a"}'
+        values: 1x9 stale
+      - series: 'chainstore_chain_epoch{instance="a",server="a",chain="0"}'
+        values: 1x9 stale
+      - series: 'chainstore_serving{instance="a",server="a",chain="0"}'
+        values: 1x9 stale
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: []
+
+  - name: a certificate expires, scrapes fail, and it is renewed
+    interval: 1m
+    input_series:
+      - series: 'up{job="chainstore",instance="a"}'
+        values: 1x9 0x1599 1x30
+      - series: 'chainstore_certificate_expiry_timestamp_seconds{instance="a",server="a",chain="0"}'
+        values: 600x9 stale _x1599 90000000x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreCertificateExpiring"}', value: 1}
+      - expr: *firing
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerDown"}', value: 1}
+      - expr: *firing
+        eval_time: 27h
+        exp_samples: []
+
+  - name: one server loses the registry, and then all do
+    interval: 1m
+    input_series:
+      - series: 'chainstore_registry_quorum{instance="a"}'
+        values: 0x200
+      - series: 'chainstore_registry_quorum{instance="b"}'
+        values: 1x9 0x179 1x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryNoQuorum"}', value: 1}
+      - expr: *firing
+        eval_time: 195m
+        exp_samples: []
+
+  - name: the registry fills up
+    interval: 1m
+    input_series:
+      - series: 'chainstore_registry_size_bytes{instance="a"}'
+        values: 79x29 80x170
+      - series: 'chainstore_registry_quota_bytes{instance="a"}'
+        values: 100x200
+      - series: 'chainstore_registry_full{instance="a"}'
+        values: 0x59 1x140
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryNearQuota"}', value: 1}
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreRegistryFull"}', value: 1}
+          - {labels: '{alertname="ChainstoreRegistryNearQuota"}', value: 1}
+
+  - name: lasting conditions of a server that answers
+    interval: 1m
+    input_series:
+      - series: 'up{job="chainstore",instance="a"}'
+        values: 1x200
+      - series: 'chainstore_serving{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_chain_epoch{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_chain_members{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_chain_repairing_members{instance="a",server="a",chain="0"}'
+        values: 0x200
+      - series: 'chainstore_chain_provisional_seals{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_missing_bytes{instance="a",server="a",chain="0"}'
+        values: 4096x200
+      - series: 'chainstore_repaired_bytes_total{instance="a",server="a",chain="0"}'
+        values: 0x200
+      - series: 'chainstore_checksum_errors_total{instance="a",server="a",chain="0"}'
+        values: 0+1x200
+      - series: 'chainstore_disk_up{instance="a",server="a",chain="0"}'
+        values: 0x200
+      - series: 'chainstore_disk_available_bytes{instance="a",server="a",chain="0"}'
+        values: 9x200
+      - series: 'chainstore_disk_size_bytes{instance="a",server="a",chain="0"}'
+        values: 100x200
+      - series: 'chainstore_full{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_alarms{instance="a",server="a",chain="0"}'
+        values: 1x200
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreAlarm"}', value: 1}
+          - {labels: '{alertname="ChainstoreChainBelowThreeCopies"}', value: 1}
+          - {labels: '{alertname="ChainstoreChainReadOnly"}', value: 1}
+          - {labels: '{alertname="ChainstoreChecksumErrors"}', value: 1}
+          - {labels: '{alertname="ChainstoreDiskFailed"}', value: 1}
+          - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
+          - {labels: '{alertname="ChainstoreProvisionalSeal"}', value: 1}
+          - {labels: '{alertname="ChainstoreRepairBacklog"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerFull"}', value: 1}
