@@ -75,6 +75,7 @@ func Check(operations []Operation, clockSkew time.Duration) *Report {
 	files := c.collectEvidence()
 	c.checkFiles(files)
 	c.checkDuplicates(files)
+	c.checkKeyRefusals()
 	c.checkCats()
 	c.checkObjects()
 	c.checkFencing()

@@ -3,6 +3,8 @@ package history
 import (
 	"fmt"
 	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
 // appendIdentity is equal for the appends that must share one stored blob.
@@ -26,7 +28,7 @@ func (c *checker) checkDuplicates(files []*fileEvidence) {
 	appends := slices.DeleteFunc(c.selectOperations(KindAppend), func(o *Operation) bool { return o.Key == "" && !o.IsPinned })
 	isExempt := map[appendIdentity]bool{}
 	for _, o := range appends {
-		if slices.ContainsFunc(faults, func(fault *Operation) bool { return !c.precedes(o, fault) && !c.precedes(fault, o) }) {
+		if o.WasOriginalHidden || slices.ContainsFunc(faults, func(fault *Operation) bool { return !c.precedes(o, fault) && !c.precedes(fault, o) }) {
 			isExempt[identifyAppend(o)] = true
 		}
 	}
@@ -59,6 +61,23 @@ func (c *checker) checkDuplicates(files []*fileEvidence) {
 					first.Offset, first.Name, blob.Offset, blob.Name), o, seen.witness)
 				isExempt[identity] = true
 			}
+		}
+	}
+}
+
+// checkKeyRefusals verifies that a keyed append is invalid only if its key was also used with other bytes.
+func (c *checker) checkKeyRefusals() {
+	appendsByKey := map[appendIdentity][]*Operation{}
+	appends := slices.DeleteFunc(c.selectOperations(KindAppend), func(o *Operation) bool { return o.Key == "" })
+	for _, o := range appends {
+		appendsByKey[identifyAppend(o)] = append(appendsByKey[identifyAppend(o)], o)
+	}
+	for _, o := range appends {
+		conflicts := func(other *Operation) bool {
+			return (other.Seed != o.Seed || other.Length != o.Length) && !c.precedes(o, other)
+		}
+		if o.Error == protocol.InvalidArgument && !slices.ContainsFunc(appendsByKey[identifyAppend(o)], conflicts) {
+			c.addViolation("R4", fmt.Sprintf("idempotency key %q is refused, although it was not used with other bytes", o.Key), o)
 		}
 	}
 }

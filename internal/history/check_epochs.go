@@ -82,7 +82,7 @@ func (c *checker) checkRecovery() {
 	c.report.RecoveryCount = len(recoveries)
 	for _, o := range c.selectOperations(KindAppend) {
 		// A refusal of a direct request, of excess load or of a misused key is correct.
-		if o.Server != "" || o.Error == protocol.Overloaded || o.Error == protocol.InvalidArgument {
+		if o.Server != "" || o.Error == protocol.Overloaded || o.Error == protocol.InvalidArgument && o.Key != "" {
 			continue
 		}
 		first := sort.Search(len(recoveries), func(index int) bool { return recoveries[index].end > o.Start })

@@ -81,6 +81,9 @@ type Operation struct {
 	// HidesRecords marks a fault during which a chain may be unable to prove that a
 	// record is absent (R8), so that a keyed or pinned append may be stored twice.
 	HidesRecords bool `json:"hides_records,omitempty"`
+	// WasOriginalHidden marks a keyed or pinned append that may be stored twice, because the
+	// injector of the faults saw them hide its first record from a later attempt.
+	WasOriginalHidden bool `json:"was_original_hidden,omitempty"`
 
 	// Error is empty if the operation succeeded.
 	Error   protocol.Code `json:"error,omitempty"`

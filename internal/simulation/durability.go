@@ -33,6 +33,8 @@ type storedBatch struct {
 	fileRange rangeset.Range
 }
 
+func (b storedBatch) getID() batchID { return batchID{b.log, b.logRange} }
+
 // parseSegmentPath returns a segment's log and the log offset at which it starts.
 func parseSegmentPath(path string) (log cluster.EpochID, start uint64) {
 	name := filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
@@ -63,18 +65,41 @@ func scanPath(disks *memory.FileSystem, root string) (batches []storedBatch) {
 		if !strings.HasSuffix(path, segmentSuffix) {
 			return
 		}
-		log, start := parseSegmentPath(path)
-		for offset := uint64(0); offset < uint64(len(data)); {
-			b, err := batch.Decode(data[offset:], log, start+offset)
-			if err != nil {
-				offset += batch.Alignment
-				continue
-			}
-			fileRange := rangeset.Range{Start: offset, End: offset + uint64(len(b.Bytes))}
-			batches, offset = append(batches, storedBatch{batchKey{log.Number, b.Range()}, log, checksum.Compute(b.Bytes), path, fileRange}), fileRange.End
-		}
+		visitBatches(path, data, 0, func(stored storedBatch, _ *batch.Batch) { batches = append(batches, stored) })
 	})
 	return batches
+}
+
+// visitBatches calls visit for each intact batch in data, which is at fileOffset of the segment at path.
+func visitBatches(path string, data []byte, fileOffset uint64, visit func(storedBatch, *batch.Batch)) {
+	log, start := parseSegmentPath(path)
+	for offset := fileOffset; offset < fileOffset+uint64(len(data)); {
+		b, err := batch.Decode(data[offset-fileOffset:], log, start+offset)
+		if err != nil {
+			offset += batch.Alignment
+			continue
+		}
+		fileRange := rangeset.Range{Start: offset, End: offset + uint64(len(b.Bytes))}
+		visit(storedBatch{batchKey{log.Number, b.Range()}, log, checksum.Compute(b.Bytes), path, fileRange}, b)
+		offset = fileRange.End
+	}
+}
+
+// holdsBatch reports whether m has an intact copy of id that would survive a power loss.
+func holdsBatch(m *machine, id batchID) (isHeld bool) {
+	for _, directory := range m.directories {
+		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
+			if isHeld || !strings.HasSuffix(path, segmentSuffix) {
+				return
+			}
+			_, start := parseSegmentPath(path)
+			if start <= id.logRange.Start && id.logRange.End <= start+uint64(len(data)) {
+				_, err := batch.Decode(data[id.logRange.Start-start:], id.log, id.logRange.Start)
+				isHeld = err == nil
+			}
+		})
+	}
+	return isHeld
 }
 
 // collectRanges returns the log ranges of batches by epoch.
@@ -128,7 +153,15 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		}
 	}
 	recordLostDuplicates(target, stored, remaining)
-	target.hasLostData, s.injection.lossEpochs[chain.ID] = true, uint64(len(projections))
+	s.injection.lossEpochs[chain.ID] = uint64(len(projections))
+	for _, b := range stored {
+		if slices.Contains(remaining, b) {
+			continue
+		}
+		// A copy can be durable without a successful sync, through a power loss or a backup.
+		target.ledger.addCopy(b, s.Now())
+		target.ledger.removalEpochs[b.getID()] = uint64(len(projections))
+	}
 	return true
 }
 
@@ -156,6 +189,7 @@ func (s *simulation) admitSegmentDamage(target *machine, path string, damaged ra
 	if !s.admitDamage(target, func(b storedBatch) bool { return b.path == path && b.fileRange.Overlaps(damaged) }) {
 		return false
 	}
+	target.ledger.damagedRanges[path] = target.ledger.damagedRanges[path].Add(damaged)
 	// admitLoss does not see a restored copy between its rename and the sync of its directory.
 	for _, b := range scanLog(target, log) {
 		if !hasDurableName && b.logRange.Overlaps(rangeset.Range{Start: start + damaged.Start, End: start + damaged.End}) {

@@ -127,7 +127,7 @@ func (s *simulation) degradeDisk(target *machine, fault diskFault) {
 	fault.directory = pick(s.Scheduler, "/", pick(s.Scheduler, target.directories...))
 	s.tracef("%s has disk fault %+v", target.name, fault)
 	target.diskFault = fault
-	s.hold()
+	s.recordPeriod(&target.storageFaults, s.hold)
 	target.diskFault = diskFault{}
 }
 
@@ -170,6 +170,7 @@ func (s *simulation) emptyDisks(m *machine) {
 
 func (s *simulation) recordLoss(m *machine, kind string, target any) {
 	s.counters["loss: "+kind]++
+	s.recordInstant(&m.storageFaults)
 	s.tracef("%s suffers %s: %v", m.name, kind, target)
 }
 
@@ -210,7 +211,7 @@ func (s *simulation) unmountDirectory(target *machine) {
 		content := target.disks.Snapshot(directory)
 		target.disks.Delete(directory)
 		s.startServer(target)
-		s.hold()
+		s.recordPeriod(&target.storageFaults, s.hold)
 		if s.DrawBool(0.5) {
 			s.stopServer(target, s.DrawBool(0.5))
 		}

@@ -16,12 +16,12 @@ var networkFaults = []*fault{
 	{name: "broken link", probability: 0.25, inject: (*simulation).breakLink},
 	{name: "connection resets", probability: 0.25, inject: func(s *simulation, _ *machine) {
 		s.network.ResetProbability = pick(s.Scheduler, 0.005, 0.05, 0.2)
-		s.hold()
+		s.holdNetworkFault()
 		s.network.ResetProbability = 0
 	}},
 	{name: "slow network", probability: 0.15, inject: func(s *simulation, target *machine) {
 		target.host.ExtraLatency = s.DrawDuration(20*time.Millisecond, pick(s.Scheduler, 200*time.Millisecond, 2*time.Second))
-		s.hold()
+		s.holdNetworkFault()
 		target.host.ExtraLatency = 0
 	}},
 	{name: "request burst", probability: 0.1, inject: func(s *simulation, _ *machine) { s.startBurst(40) }},
@@ -45,6 +45,8 @@ var networkFaults = []*fault{
 		},
 	},
 }
+
+func (s *simulation) holdNetworkFault() { s.recordPeriod(&s.injection.networkFaults, s.hold) }
 
 // partitionHosts separates target, perhaps with a peer, some clients and the
 // registry, from every other host.
@@ -93,7 +95,7 @@ func (s *simulation) blockLinks(inside, outside []*network.Host, blocksOutgoing,
 			}
 		}
 	}
-	s.hold()
+	s.holdNetworkFault()
 	for _, unblock := range unblocks {
 		unblock()
 	}

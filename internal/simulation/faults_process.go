@@ -48,6 +48,7 @@ func (s *simulation) claimServers(machines []*machine, inject func(claimed []*ma
 // stopServer kills the process or cuts the power.
 func (s *simulation) stopServer(m *machine, isPowerLoss bool) {
 	s.tracef("%s stops: power_loss=%t", m.name, isPowerLoss)
+	s.recordInstant(&m.outages)
 	if isPowerLoss {
 		s.counters["process: power loss"]++
 		s.cutPower(m)
@@ -114,7 +115,7 @@ func (s *simulation) loopCrashes(target *machine) {
 func (s *simulation) pauseServer(target *machine, wait func()) {
 	if process := target.process; process != nil {
 		process.SetPaused(true)
-		wait()
+		s.recordPeriod(&target.pauses, wait)
 		process.SetPaused(false)
 	}
 }
@@ -146,7 +147,8 @@ func (s *simulation) jumpClock(target *machine) {
 	}
 	if s.DrawBool(0.3) {
 		process.ClockOffset -= jump
-		s.hold()
+		s.recordPeriod(&target.pauses, s.hold)
 	}
+	s.recordInstant(&target.pauses)
 	process.ClockOffset += jump
 }

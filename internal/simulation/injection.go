@@ -96,6 +96,8 @@ type injectionState struct {
 	waiters    []*eventWaiter
 	// lossEpochs holds, by chain, the latest epoch at the time of the last loss of data.
 	lossEpochs map[uint32]uint64
+	// networkFaults are the partitions, resets and delays between any hosts.
+	networkFaults faultPeriods
 	// changingServers are the subjects of the map changes in progress.
 	changingServers []*machine
 }

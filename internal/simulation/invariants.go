@@ -1,16 +1,15 @@
 package simulation
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"iter"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/history"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/simulation/network"
@@ -112,6 +111,7 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 			request.write = &protocol.WriteRequest{}
 			_, _ = request.write.Decode(f.body) // The client sends only valid requests.
 			request.epoch = request.write.Epoch.Number
+			s.observeWriteRequest(request.write)
 		case protocol.TypeRead:
 			request.epoch = protocol.ReadEpoch(codec.NewDecoder(f.body)).Number
 		case protocol.TypeList:
@@ -213,15 +213,13 @@ func describeWrite(write *protocol.WriteRequest) string {
 
 // checkCopies verifies that the record of a receipt is synced on as many servers as it claims (R1, R2).
 func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
-	// A record's binary form starts with the fields that its receipt repeats.
-	pattern := codec.AppendVarint(codec.AppendVarint(codec.AppendString(nil, receipt.File), receipt.Offset), receipt.Length)
+	batches := s.records.byReceipt[history.Extent{Name: receipt.File, Offset: receipt.Offset, Length: receipt.Length}]
 	var holders []string
-	latest := s.registry.findLatestProjection(request.chain).ID()
 	for _, m := range s.machines {
-		// Most records are in the latest log, so it is searched first.
-		holdsInLatest := func(directory string) bool { return holdsRecord(m, formatLogPath(directory, latest), pattern) }
-		if chain := s.findChain(m); (chain == nil || chain.ID == request.chain) &&
-			(m.hasLostData || slices.ContainsFunc(m.directories, holdsInLatest) || holdsRecord(m, "/", pattern)) {
+		isHeld := func(id batchID) bool {
+			return s.registry.projections[id.log].Chain == request.chain && (holdsBatch(m, id) || m.ledger.isLost(id, request.epoch))
+		}
+		if slices.ContainsFunc(batches, isHeld) {
 			holders = append(holders, m.name)
 		}
 	}
@@ -229,22 +227,6 @@ func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) 
 		return fmt.Errorf("R1, R2: the record of receipt %+v is synced only on %v", receipt, holders)
 	}
 	return nil
-}
-
-// holdsRecord reports whether the metadata of a synced batch under root contains pattern.
-func holdsRecord(m *machine, root string, pattern []byte) (isFound bool) {
-	const metadataLengthOffset = 64
-	m.disks.VisitDurable(root, func(path string, data []byte) {
-		if isFound || classifyFile(path) != "segment" {
-			return
-		}
-		for offset := (len(data) - batch.HeaderBytes) &^ (batch.Alignment - 1); offset >= 0 && !isFound; offset -= batch.Alignment {
-			if block := data[offset:]; bytes.HasPrefix(block, []byte("CSLB")) {
-				isFound = bytes.Contains(block[:min(int(binary.LittleEndian.Uint32(block[metadataLengthOffset:])), len(block))], pattern)
-			}
-		}
-	})
-	return isFound
 }
 
 // checkProjection verifies a new projection against its chain's history and disks, and counts its kind.
@@ -269,7 +251,7 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
 		sealed, added := s.registry.histories[next.Chain][seal.Epoch-1], rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
-		uncommitted, uncopied := s.findMissing(sealed, sealed.ID(), added), s.findMissing(next, sealed.ID(), added)
+		uncommitted, uncopied := s.findMissing(sealed, sealed.ID(), added, 0), s.findMissing(next, sealed.ID(), added, parent.Epoch)
 		if len(uncommitted) > 0 {
 			s.counters["seal: includes uncommitted batches"]++
 		}
@@ -281,12 +263,12 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 }
 
 // findMissing returns the parts of a range of log that some member of projection lacks.
-// It ignores the servers that may have lost them.
-func (s *simulation) findMissing(projection *cluster.Projection, log cluster.EpochID, r rangeset.Range) (missing rangeset.Set) {
+// It ignores the copies that a fault corrupted, or removed in lossEpoch or later.
+func (s *simulation) findMissing(projection *cluster.Projection, log cluster.EpochID, r rangeset.Range, lossEpoch uint64) (missing rangeset.Set) {
 	for _, member := range projection.Members {
-		if m := s.findMachine(member.Name); !m.hasLostData {
-			missing = missing.Union(collectRanges(scanLog(m, log))[log.Number].Gaps(r))
-		}
+		m := s.findMachine(member.Name)
+		held := collectRanges(scanLog(m, log))[log.Number].Union(m.ledger.collectLostRanges(log, lossEpoch))
+		missing = missing.Union(held.Gaps(r))
 	}
 	return missing
 }

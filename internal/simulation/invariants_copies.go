@@ -38,9 +38,13 @@ func (s *simulation) observeSealRequest(receiver *machine, body []byte) sealRequ
 	return request
 }
 
-// isUnfinishedCopy reports whether the process of m wrote b for a repair, and that write has not succeeded.
+// isUnfinishedCopy reports whether the process of m wrote b for a repair, and that write may not have
+// succeeded yet. The server's index can only refute that: a copy that it lists is finished.
 func (s *simulation) isUnfinishedCopy(m *machine, b storedBatch) bool {
-	return !m.replicatedLogs[b.log] && !slices.Contains(m.initialBatches, b) && m.server != nil && !m.store.State(b.log).Indexed.Contains(b.logRange)
+	if m.replicatedLogs[b.log] || slices.Contains(m.initialBatches, b) || m.hasIndexedCopy(b.getID(), s.Now()) {
+		return false
+	}
+	return m.server != nil && !m.store.State(b.log).Indexed.Contains(b.logRange)
 }
 
 // checkSealReport verifies that a report which can make a seal final omits no

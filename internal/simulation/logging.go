@@ -8,10 +8,7 @@ import (
 	"strings"
 )
 
-// unprovenMissMessage is what a head logs before it stores a record that may be a duplicate (R8).
-const unprovenMissMessage = "deduplication miss is unproven"
-
-// logHandler counts a server's log messages and copies them to the trace.
+// logHandler counts a server's log messages and copies them to the trace. No invariant depends on them.
 type logHandler struct {
 	simulation *simulation
 	name       string
@@ -23,9 +20,6 @@ func (h logHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	s := h.simulation
 	s.counters["log: "+record.Message]++
-	if record.Message == unprovenMissMessage {
-		s.recordUnprovenMiss()
-	}
 	if s.trace != nil {
 		var text strings.Builder
 		record.AddAttrs(h.attributes...)

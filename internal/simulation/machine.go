@@ -51,8 +51,9 @@ type machine struct {
 	isLeaving bool
 	// needsFormat is true from emptying a directory until the store has opened with all its disks.
 	needsFormat bool
-	// hasLostData is true once a fault has destroyed or hidden synced data here.
-	hasLostData bool
+	ledger      ledger
+	// storageFaults are the disk faults and losses of data. pauses include clock jumps.
+	storageFaults, pauses, outages faultPeriods
 	// lostDuplicates are the batches that had several copies here when a fault destroyed one, since the process started.
 	lostDuplicates map[batchKey]bool
 	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
@@ -86,7 +87,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 	for index := range servers {
 		name := formatServerName(len(s.machines))
 		m := &machine{
-			name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true,
+			name: name, host: s.network.AddHost(name + serverPort), disks: memory.New(), needsFormat: true, ledger: newLedger(),
 			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
 		}
 		for disk := range s.profile.diskCount {
@@ -144,7 +145,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	}
 	store, err := storage.Open(storage.Config{
 		ClusterID: clusterID, ServerName: m.name, Directories: m.directories, FormatEmpty: m.needsFormat,
-		Runtime: m.process, FileSystem: m.disks, Logger: logger,
+		Runtime: m.process, FileSystem: &observedDisks{m.disks, s, m, map[string]bool{}}, Logger: logger,
 		OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
 		SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes,
 	})

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,8 @@ type registryStore struct {
 	// clusterMap and histories hold what was committed. Only a fork, not a rollback, shortens a history.
 	clusterMap *cluster.Map
 	histories  map[uint32][]*cluster.Projection
+	// projections holds every committed projection, including those that a fork replaced.
+	projections map[cluster.EpochID]*cluster.Projection
 	// hasForked is true once a number was committed again with another value, and hasStoppedChain
 	// if that halted a server. mayBreakFencing is true if a rollback voided P4 (R16).
 	hasForked, hasStoppedChain, mayBreakFencing bool
@@ -36,7 +39,8 @@ type registryStore struct {
 func newRegistryStore(s *simulation, clusterMap *cluster.Map) *registryStore {
 	return &registryStore{
 		simulation: s, host: s.network.AddHost("registry"), clusterMap: clusterMap, histories: map[uint32][]*cluster.Projection{},
-		streams: map[string][]registry.Entry{registry.MapStream: {{Number: clusterMap.Version, Value: clusterMap.Encode()}}},
+		projections: map[cluster.EpochID]*cluster.Projection{},
+		streams:     map[string][]registry.Entry{registry.MapStream: {{Number: clusterMap.Version, Value: clusterMap.Encode()}}},
 	}
 }
 
@@ -63,6 +67,18 @@ func (r *registryStore) findSeal(chain uint32, epoch uint64) (seal cluster.Seal,
 		}
 	}
 	return cluster.Seal{}, false
+}
+
+// findSealAt returns the seal of log that applies in the epoch of projection, and whether
+// log is in that epoch's history. The epoch's own log has no seal.
+func (r *registryStore) findSealAt(projection *cluster.Projection, log cluster.EpochID) (seal cluster.Seal, isAncestor bool) {
+	for ; projection.Epoch > log.Number; projection = r.projections[projection.Parent] {
+		index := slices.IndexFunc(projection.Seals, func(candidate cluster.Seal) bool { return candidate.Epoch == log.Number })
+		if index >= 0 && seal.Epoch == 0 {
+			seal = projection.Seals[index]
+		}
+	}
+	return seal, projection.ID() == log
 }
 
 func (r *registryStore) appendEntry(proposer *machine, stream string, entry registry.Entry) bool {
@@ -98,6 +114,7 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 		return err
 	}
 	s.tracef("registry commits chain %d epoch %v: members %s seals %v: %s", next.Chain, next.ID(), formatMembers(next), next.Seals, next.Reason)
+	r.projections[next.ID()] = cmp.Or(r.projections[next.ID()], next)
 	projections := r.histories[next.Chain]
 	switch {
 	case next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded):

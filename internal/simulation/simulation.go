@@ -61,11 +61,10 @@ type simulation struct {
 	operations []history.Operation
 	// workerCount is the number of Workload.Run calls that have not returned.
 	workerCount int
-	// recordUnprovenMiss excuses a second receipt for the keys used so far.
-	recordUnprovenMiss func()
 
 	injection injectionState
 	monitor   monitor
+	records   recordIndex
 }
 
 // clientHost is one client instance on its own host.
@@ -110,9 +109,8 @@ func (s *simulation) startCluster() error {
 	s.network = network.New(s.Scheduler)
 	s.network.MaxLatency, s.network.WindowBytes = s.profile.maxNetworkLatency, s.profile.windowBytes
 	s.network.OnWrite, s.network.OnArrival = s.observeWrite, s.observeArrival
-	s.monitor = newMonitor()
+	s.monitor, s.records = newMonitor(), newRecordIndex()
 	s.recorder = history.NewRecorder(s.control, s.recordOperation)
-	s.recordUnprovenMiss = s.recorder.StartFault("deduplication miss without proof", true)
 	s.workload = history.NewWorkload(history.WorkloadConfig{
 		Runtime: s.control, Prefix: "load", MaxBlobBytes: s.profile.maxBlobBytes, Interval: s.profile.operationInterval,
 	})
@@ -167,6 +165,7 @@ func (s *simulation) recordOperation(operation history.Operation) {
 // checkHistory returns the violations in the clients' history. An incomplete one
 // lacks the writes in flight, so only omissions and stale answers are certain in it.
 func (s *simulation) checkHistory(isComplete bool) error {
+	s.markHiddenAppends()
 	report, reported := history.Check(s.operations, 0), history.Report{}
 	for outcome, count := range report.Outcomes {
 		s.counters["operation: "+outcome] += count

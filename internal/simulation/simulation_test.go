@@ -27,6 +27,7 @@ var (
 
 // rarePaths are counters that the default seeds must all reach.
 var rarePaths = []string{
+	"duplicate: first record hidden by a provisional seal",
 	"history: periods checked for P5",
 	"log: block read from a peer",
 	"log: damaged segment restored",
@@ -39,7 +40,6 @@ var rarePaths = []string{
 	"log: seal extension copied",
 	"log: server omitted from the proposal",
 	"log: server wedged",
-	"log: " + unprovenMissMessage,
 	"loss: empty disk",
 	"loss: lost disk",
 	"loss: missing directory",
@@ -60,6 +60,7 @@ var rarePaths = []string{
 	"seal: report checked against the disks",
 	"storage: index coverage checked",
 	"storage: segment removal checked",
+	"storage: segment write or sync failed",
 }
 
 func TestMain(m *testing.M) {
@@ -105,6 +106,15 @@ func TestSeeds(t *testing.T) {
 	for _, name := range rarePaths {
 		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+// TestSeedsUntilAViolation is the short run that must kill the mutants of the simulation's invariants.
+func TestSeedsUntilAViolation(t *testing.T) {
+	for seed := range uint64(defaultSeedCount / 5) {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
 		}
 	}
 }
