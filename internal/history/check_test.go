@@ -133,6 +133,10 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 		"key during a fault that hides records": {
 			withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), withTimes(Operation{Kind: KindFault, HidesRecords: true}, 2, 4),
 		},
+		"key whose first record was hidden": {
+			withKey(newAppend(1, 0)), modifyOperation(withKey(newAppend(1, blobBytes)), func(o *Operation) { o.WasOriginalHidden = true }),
+		},
+		"key refused with other bytes":        {withKey(newAppend(1, 0)), withError(withKey(newAppend(2, 0)), protocol.InvalidArgument)},
 		"one put wins":                        {newPut(1), withError(newPut(2), protocol.Written), newPut(1), newGet(1)},
 		"failed put appears":                  {withError(newPut(1), protocol.Unavailable), withError(newGet(1), protocol.NotFound), newGet(1)},
 		"old epoch refused":                   {{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(withError(newAppend(1, 0), protocol.WrongEpoch))},
@@ -197,6 +201,8 @@ func TestCheckDetectsViolations(t *testing.T) {
 			modifyOperation(newAppend(1, 0), func(o *Operation) { o.IsPinned = true }), newChunkListing(newChunk(1, 0), newChunk(1, blobBytes)),
 		}},
 		{"two receipts for a key", "R4", []Operation{withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), fault}},
+		{"key refused with equal bytes", "R4: idempotency key", []Operation{withKey(newAppend(1, 0)), withError(withKey(newAppend(1, 0)), protocol.InvalidArgument)}},
+		{"refusal after recovery", "P5", []Operation{fault, withTimes(withError(newAppend(1, 0), protocol.InvalidArgument), 30, 31)}},
 		{"two winners of a name", "P2: object", []Operation{withTimes(newPut(1), 0, 9), newPut(2)}},
 		{"no winner of a name", "P2: object", []Operation{withError(newPut(1), protocol.Written)}},
 		{"equal bytes refused", "P2: object", []Operation{newPut(1), withError(newPut(1), protocol.Written)}},

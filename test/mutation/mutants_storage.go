@@ -8,6 +8,9 @@ var _ = registerMutants([]mutant{
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
 		{"storage/write.go", "e.isWholeFile = false, false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false, false"},
 	}},
+	{"R5", "A record is acknowledged from the file whose sync failed", nameScript("TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError"), []edit{
+		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if _ = writer.file.Sync(); !isNew {"},
+	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
 		{"replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
 	}},

@@ -1,0 +1,33 @@
+package main
+
+var simulationSeeds = testID{"internal/simulation", "TestSeedsUntilAViolation"}
+
+// Mutants that check the simulation's invariants. The first two misbehave only where the
+// product's own log or an unrelated fault could be taken for an excuse.
+var _ = registerMutants([]mutant{
+	{"R4", "A keyed lookup fails in every even epoch", simulationSeeds, []edit{
+		{"lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (protocol.Digest{}) && view.Projection.Epoch%2 == 0 {
+		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
+	}
+	err = repeatAfterLoss(func() (err error) {
+`},
+	}},
+	{"R1", "A member that found damage or lacks a disk acknowledges before its sync", simulationSeeds, []edit{
+		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
+		return err
+	}
+	if health := s.Health(); !isNew && (health.ChecksumErrors > 0 || slices.ContainsFunc(health.Disks, func(d protocol.DiskStatus) bool { return d.State == protocol.DiskMissing })) {
+		s.runtime.Go(func() {
+			if file, err := s.fileSystem.Open(e.segment.path(), 0); err == nil {
+				_, _ = file.Sync(), file.Close()
+			}
+		})
+		return nil
+	}
+`},
+		{"storage/write.go", `	"errors"`, `	"errors"; "github.com/rivenmoor/chainstore/internal/protocol"`},
+	}},
+	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
+		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { _ = writer.file.Sync() }; if err != nil || !isNew {"},
+	}},
+})
