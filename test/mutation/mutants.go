@@ -23,10 +23,10 @@ type testID struct{ directory, name string }
 // mutants holds the mutants of all mutants_*.go files, each of which covers one area.
 var mutants []mutant
 
-// registerMutants appends areaMutants to mutants. It has a result so that a file can call it in a declaration.
-func registerMutants(areaMutants []mutant) struct{} {
+// registerMutants appends areaMutants to mutants. It returns the new count, so that a file can call it in a declaration.
+func registerMutants(areaMutants []mutant) int {
 	mutants = append(mutants, areaMutants...)
-	return struct{}{}
+	return len(mutants)
 }
 
 func nameScript(name string) testID { return testID{"test/rules", name} }
