@@ -4,7 +4,6 @@
 package epoch
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/replication"
-	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
 // View is a server's state in one epoch. Only its replica changes.
@@ -113,6 +111,10 @@ func (k *Keeper) NotifySubscribers() {
 func (k *Keeper) SealThrough(epoch uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.sealThroughLocked(epoch)
+}
+
+func (k *Keeper) sealThroughLocked(epoch uint64) {
 	k.sealedThrough = max(k.sealedThrough, epoch)
 	if view := k.View(); view.IsServing() && view.Projection.Epoch <= epoch {
 		k.sealedAt = k.node.Runtime.Now()
@@ -134,11 +136,11 @@ func (k *Keeper) FindReplica(log cluster.EpochID) *replication.Replica {
 	return k.replicas[log]
 }
 
-// Halt stops this process from serving in any epoch.
+// Halt stops this process from serving in any epoch, unless ClearConflict follows.
 func (k *Keeper) Halt(cause error) {
-	k.SealThrough(math.MaxUint64)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.sealThroughLocked(math.MaxUint64)
 	if k.haltCause == nil {
 		k.haltCause = cause
 		k.node.Logger.Error("server halted", "error", cause)
@@ -172,7 +174,7 @@ func (k *Keeper) Adopt(projections []*cluster.Projection) error {
 	k.adoption.Acquire(k.node.Runtime)
 	defer k.adoption.Release()
 	err := k.storeAndPublish(projections)
-	if errors.Is(err, cluster.ErrConflict) || errors.Is(err, storage.ErrProjectionConflict) {
+	if IsConflict(err) {
 		k.Halt(err)
 	}
 	return err
