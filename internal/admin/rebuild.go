@@ -34,8 +34,8 @@ type Rebuild struct {
 // RebuildRegistry fills an empty registry from the servers' projection stores
 // (R16). It seals every server that is not lost, stores each chain's history,
 // discards the branches without receipts that contradict it, and stores the newest
-// map last: servers ignore a registry without a
-// map, so an interrupted rebuild can be repeated. m is any version of the map.
+// map last: servers ignore a registry without a map, so an interrupted rebuild
+// can be repeated. m is any version of the map.
 // The result's Next is the stored map, or nil if the registry already had one.
 func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, error) {
 	version, err := rebuild.Registry.LatestNumber(registry.MapStream, rebuild.Timeout)
@@ -121,7 +121,7 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 		chainBranches := branches[:len(chain.UsableServers())]
 		branches = branches[len(chainBranches):]
 		if restorations[chainID], err = planRestoration(chainBranches); err != nil {
-			return nil, nil, refusef("chain %d: %w; to give up one history, power off its servers and pass them to --lost", chainID, err)
+			return nil, nil, refusef("chain %d: %w; to give up one history and its receipts, power off its servers and pass them to --lost", chainID, err)
 		}
 		projectionCount += restorations[chainID].history.Length()
 		for _, b := range chainBranches {
