@@ -200,4 +200,4 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R16 | A frozen server keeps serving | `TestR16FrozenServerStopsServing` | no |
 | R16 | A rebuild does not seal the servers | test/admin `TestRebuildSealsEveryServerBeforeItStoresAnEpoch` |  |
 | R16 | A rebuild does not hear every server | test/admin `TestRegistryIsRebuilt` |  |
-| R16 | A rebuild merges conflicting histories | internal/admin `TestMergeHistories` |  |
+| R16 | A rebuild discards a branch with receipts | internal/admin `TestPlanRestorationKeepsEveryReceipt` |  |
