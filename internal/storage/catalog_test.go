@@ -93,6 +93,9 @@ func TestLackOfDescriptorsFailsNoDiskAndMarksNoDamage(t *testing.T) {
 		if _, err := m.ReadRaw(log.id, log.batches[0].Range()); err == nil {
 			m.t.Error("ReadRaw succeeded without descriptors")
 		}
+		if _, err := m.Verify(log.id, log.batches[0].Range()); err == nil {
+			m.t.Error("Verify succeeded without descriptors")
+		}
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 		m.clearFault()
 		waitForBackgroundTasks()

@@ -138,7 +138,9 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	if !s.waitUntil(0, isCataloged) {
 		return false
 	}
-	s.verifyBatches(view, view.Range)
+	if _, err := s.verifyBatches(view, view.Range); err != nil {
+		return false
+	}
 	_, _, err := s.readIndex(view)
 	return err == nil && s.publishExtent(e, nil) == nil && s.waitUntil(0, isCataloged)
 }

@@ -23,7 +23,10 @@ func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err 
 			return r.End, nil
 		}
 		start := max(next, view.Start)
-		next = s.verifyExtent(view, rangeset.Range{Start: start, End: min(r.End, start+remainingBytes)})
+		next, err = s.verifyExtent(view, rangeset.Range{Start: start, End: min(r.End, start+remainingBytes)})
+		if err != nil {
+			return start, err
+		}
 		remainingBytes -= min(remainingBytes, next-start)
 	}
 	return next, nil
@@ -48,7 +51,7 @@ func (s *Store) VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set
 	}
 }
 
-func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64) {
+func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, err error) {
 	if r.Start == view.Start && view.isReadable && !view.hasBuilder {
 		if _, _, err := s.readIndex(view); err != nil {
 			s.withMutex(func() { view.extent.isIndexSuspect = true })
@@ -62,9 +65,13 @@ func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64) {
 }
 
 // verifyBatches marks the invalid batches that start in r as Damaged, and returns the end of the last one.
-func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64) {
+// It fails only if the process lacks resources.
+func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64, err error) {
 	scanner := s.newScanner(view)
 	defer scanner.close()
+	if filesystem.IsResourceShortage(scanner.err) {
+		return r.Start, scanner.err
+	}
 	for found := range scanner.scanRange(r) {
 		if next = found.End; !found.isIntact {
 			s.markDamaged(view, found.Range)
@@ -73,7 +80,7 @@ func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64) {
 	if scanner.file != nil && s.syncFileSize(view, scanner.file) != nil {
 		s.markDamaged(view, rangeset.Range{Start: r.Start, End: next})
 	}
-	return next
+	return next, nil
 }
 
 // syncFileSize makes it certain that the device has what was just read from file. If
