@@ -2,20 +2,12 @@ package client
 
 import (
 	"errors"
-	"math"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/placement"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/transport"
-)
-
-const (
-	// lookupHop is a hop that no append reaches, so a forward at it only looks for the key's blob.
-	lookupHop     = math.MaxUint64
-	lookupTimeout = time.Second
 )
 
 // keyedAppend delivers an append with an idempotency key. The blob leaves a full chain only
@@ -32,26 +24,34 @@ type keyedAppend struct {
 func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bool, err error) {
 	k, owner := keyedAppend{operation: o, request: r}, m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
 	if err := k.storeBlob(owner); err != nil {
+		if bound := protocol.AsError(err).BoundBlob; bound != nil {
+			return k.isAmbiguous, k.adoptBlob(*bound)
+		}
 		return k.isAmbiguous, err
 	}
-	if k.chainID != owner {
-		redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
-		redirect.Kind, redirect.Name, redirect.Offset = protocol.KindRedirect, r.receipt.File, r.receipt.Offset
-		if _, err := o.callChain(owner, redirect); err != nil {
-			return true, err // The blob is visible even if the owner refused the redirect.
-		}
-		if !isSameBlob(redirect.receipt, r.receipt) {
-			r.receipt, k.chainID = redirect.receipt, owner
-		}
-	}
-	// A redirect states only the least number of copies, which stands if the blob's chain does not answer.
 	if file, _ := protocol.ParseFileName(r.receipt.File); file.Chain != k.chainID {
-		o.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(lookupTimeout))
-		if stored, err := k.sendForward(file.Chain, lookupHop, file.Chain); err == nil && isSameBlob(stored, r.receipt) {
-			r.receipt = stored
-		}
+		// An owner of an older version answers from its redirect, without the bytes.
+		return k.isAmbiguous, k.adoptBlob(r.receipt)
 	}
-	return false, nil
+	if k.chainID == owner {
+		return false, nil
+	}
+	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
+	redirect.Kind, redirect.Name, redirect.Offset = protocol.KindRedirect, r.receipt.File, r.receipt.Offset
+	_, err = o.callChain(owner, redirect)
+	if err == nil && !isSameBlob(redirect.receipt, r.receipt) {
+		err = k.adoptBlob(redirect.receipt)
+	}
+	return err != nil, err // The blob is visible even if the owner refused the redirect.
+}
+
+// adoptBlob makes the blob that the key is bound to the append's receipt, if it has the same bytes.
+func (k *keyedAppend) adoptBlob(bound protocol.Receipt) (err error) {
+	k.request.receipt, err = k.compareBlob(bound, k.request.payload, false)
+	if errors.Is(err, ErrWritten) {
+		return protocol.Errorf(ErrInvalidArgument, "the idempotency key was used for other bytes with the same length=%d and checksum=%v", bound.Length, bound.Checksum)
+	}
+	return err
 }
 
 func isSameBlob(a, b protocol.Receipt) bool { return a.File == b.File && a.Offset == b.Offset }
@@ -62,13 +62,13 @@ func (k *keyedAppend) storeBlob(chainID uint32) error {
 		err := k.sendBlob(chainID)
 		if needsForward(err) {
 			if err = k.forwardKey(); errors.Is(err, ErrInvalidArgument) {
-				// Either a competing append has stored other bytes, or a head is of an older version.
+				// Either a competing append has stored a blob, or a head is of an older version.
 				if err = k.sendBlob(chainID); needsForward(err) {
 					return k.storeWithoutForward(err)
 				}
 			}
 		}
-		if !errors.Is(err, ErrNoSpace) || needsForward(err) {
+		if !errors.Is(err, ErrNoSpace) || needsForward(err) || protocol.AsError(err).BoundBlob != nil {
 			return err
 		}
 		chainID = *protocol.AsError(err).NextChain
@@ -90,18 +90,16 @@ func (k *keyedAppend) sendBlob(chainID uint32) error {
 // returns the answer that the append would now get, which a competing attempt may have decided.
 func (k *keyedAppend) forwardKey() error {
 	var space spaceRequest
-	_, err := k.callRanking(k.rankChains(), &space)
-	if err == nil {
-		k.request.receipt, err = k.sendForward(k.chainID, k.request.Hop, space.chainID)
+	if _, err := k.callRanking(k.rankChains(), &space); err != nil {
+		return err
 	}
-	return err
-}
-
-func (k *keyedAppend) sendForward(chainID uint32, hop uint64, nextChainID uint32) (protocol.Receipt, error) {
-	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: hop, IsForward: true, Record: k.request.Record}}
-	forward.Kind, forward.Offset = protocol.KindRedirect, uint64(nextChainID)
-	_, err := k.callChain(chainID, forward)
-	return forward.receipt, err
+	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
+	forward.Kind, forward.Offset = protocol.KindRedirect, uint64(space.chainID)
+	if _, err := k.callChain(k.chainID, forward); err != nil {
+		return err
+	}
+	// A head of an older version answers with the receipt of a competing append.
+	return k.sendBlob(k.chainID)
 }
 
 // storeWithoutForward keeps keyed appends working during a rolling upgrade, while a head
@@ -109,7 +107,7 @@ func (k *keyedAppend) sendForward(chainID uint32, hop uint64, nextChainID uint32
 func (k *keyedAppend) storeWithoutForward(err error) error {
 	k.request.Hop = 1
 	for _, chainID := range k.rankChains() {
-		if errors.Is(err, ErrNoSpace) {
+		if errors.Is(err, ErrNoSpace) && protocol.AsError(err).BoundBlob == nil {
 			err = k.sendBlob(chainID)
 		}
 	}

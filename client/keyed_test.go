@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/placement"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
 // keyedFixture repeats one keyed append on a mock cluster.
@@ -85,19 +86,41 @@ func TestKeyedAppendSkipsFullChains(t *testing.T) {
 	})
 }
 
-func TestRepeatedKeyDoesNotWaitForTheChainOfItsBlob(t *testing.T) {
+func TestRepeatedKeyFailsWhileItsBlobIsUnreadable(t *testing.T) {
 	runKeyedFixture(t, func(k keyedFixture) {
-		expected, err := k.appendBlob(k.owner)
+		_, err := k.appendBlob(k.owner)
 		k.requireSuccess(err)
 		for _, server := range k.others[0].servers {
 			server.kill()
 		}
-		expected.Copies = 2
-		start := k.scheduler.Now()
-		if actual, err := k.appendBlob(); err != nil || actual != expected || k.scheduler.Now()-start > 2*lookupTimeout {
-			t.Errorf("receipt = %+v, %v after %v; expected %+v within %v", actual, err, k.scheduler.Now()-start, expected, 2*lookupTimeout)
-		}
+		_, err = k.appendBlob()
+		ExpectCode(t, err, ErrUnavailable)
 	})
+}
+
+func TestBoundKeyIsComparedWithItsBlob(t *testing.T) {
+	for _, isHeadOld := range []bool{false, true} {
+		runKeyedFixture(t, func(k keyedFixture) {
+			k.owner.isFull = true
+			k.others[0].intercept = func(requestType protocol.Type) error {
+				if isHeadOld && requestType == protocol.TypeCompare {
+					return protocol.Errorf(ErrInvalidArgument, "frame type %d is not a request", requestType)
+				}
+				return nil
+			}
+			appendData := func(data []byte) (Receipt, error) {
+				return k.newClient().Append(t.Context(), "camera", data, WithIdempotencyKey("frame-1"))
+			}
+			data := []byte("the first frame")
+			expected, err := appendData(data)
+			k.requireSuccess(err)
+			_, err = appendData(testutil.BuildCollision(data, 0))
+			ExpectCode(t, err, ErrInvalidArgument)
+			if actual, err := appendData(data); err != nil || actual.File != expected.File || actual.Offset != expected.Offset {
+				t.Errorf("is_head_old=%t: receipt = %+v, %v; expected %+v", isHeadOld, actual, err, expected)
+			}
+		})
+	}
 }
 
 func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {

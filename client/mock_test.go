@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/codec"
+	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/placement"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -224,6 +225,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response = transport.EncodeJSON([]RegistryNode{{Name: "registry-0", Role: "voter"}})
 	case protocol.TypeWrite:
 		response, err = s.serveWrite(&write, payload)
+	case protocol.TypeCompare:
+		response, err = s.serveCompare(request.Body.Bytes)
 	case protocol.TypeSpace:
 		if response = transport.EncodeJSON(chain.projection.Chain); chain.isFull {
 			err = protocol.Errorf(ErrNoSpace, "the chain is full")
@@ -293,6 +296,39 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 	if entry.Kind == protocol.KindRedirect {
 		receipt.Copies = 2
 	}
+	if file, _ := protocol.ParseFileName(entry.Name); entry.Kind == protocol.KindRedirect && write.Kind == protocol.KindAppend {
+		return nil, &Error{Code: ErrNoSpace, NextChain: &file.Chain, BoundBlob: &receipt}
+	}
+	return receipt.Append(nil), nil
+}
+
+func (s *mockServer) serveCompare(body []byte) ([]byte, error) {
+	var compare protocol.CompareRequest
+	payload, err := compare.Decode(body)
+	if err := cmp.Or(err, s.checkEpoch(compare.Epoch, s.chain.projection.Head())); err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(s.chain.entries, func(e protocol.Entry) bool {
+		return isChunk(&e) && e.Name == compare.Name && e.Offset == compare.Offset
+	})
+	if compare.Target == protocol.CompareInline {
+		index = s.chain.findObject(compare.Name)
+	}
+	if index < 0 {
+		return nil, protocol.Errorf(ErrNotFound, "no such record")
+	}
+	entry, stored := s.chain.entries[index], s.chain.payloads[index]
+	if compare.Target == protocol.CompareInline {
+		decoded, err := manifest.Decode(stored)
+		if err != nil {
+			return nil, err
+		}
+		stored = decoded.Inline
+	}
+	if compare.Target != protocol.CompareReadability && !bytes.Equal(stored, payload) {
+		return nil, protocol.Errorf(ErrWritten, "other bytes are stored")
+	}
+	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(s.chain.projection.Members)}
 	return receipt.Append(nil), nil
 }
 

@@ -1,8 +1,10 @@
 package head
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/epoch"
 	"github.com/rivenmoor/chainstore/internal/lookup"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
@@ -36,19 +38,36 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if err != nil {
 		return err
 	}
-	if !w.isForwardedBy(original) && (original.Length != w.Length || original.Checksum != w.Checksum) {
-		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
-			original.Length, original.Checksum, w.Length, w.Checksum)
-	}
-	if location := original.Location; location.Log == w.view.Projection.ID() {
-		h.Node.Logger.Debug("retry deduplicated", "epoch", location.Log.Number)
-	} else if err := h.FillMembers(w.view, protocol.LogRange{Log: location.Log, Range: location.Batch}); err != nil {
-		return protocol.Errorf(protocol.Unavailable, "the original record is not on every member: %v", err)
-	} else {
-		h.Node.Logger.Debug("retry deduplicated across epochs", "epoch", location.Log.Number)
+	if err := h.confirmOriginal(w, original); err != nil {
+		return err
 	}
 	w.Complete(original, nil)
 	return nil
+}
+
+// confirmOriginal succeeds if original may answer w. A request with a payload gets a
+// receipt only from the chain that stores the bytes, after a comparison of them.
+func (h *Head) confirmOriginal(w *Write, original *protocol.Entry) error {
+	var payload []byte
+	switch {
+	case w.isForwardedBy(original):
+	case original.Length != w.Length || original.Checksum != w.Checksum:
+		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
+			original.Length, original.Checksum, w.Length, w.Checksum)
+	case w.IsForward:
+		// Every client answers this refusal by sending the blob again.
+		return protocol.Errorf(protocol.InvalidArgument, "the idempotency key has a blob, which a forward has no bytes to compare with")
+	case w.Kind == protocol.KindRedirect:
+		// If original is another blob than w's, the client compares with it.
+		return h.confirmHeld(w.view, original, nil)
+	case original.Kind.HasPayload():
+		payload = w.Payload
+	}
+	err := h.confirmStored(w.view, original, payload, false)
+	if errors.Is(err, lookup.ErrOtherBytes) {
+		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes with the same length=%d and checksum=%v", w.Length, w.Checksum)
+	}
+	return err
 }
 
 // findOriginalAppend returns the visible record of an earlier attempt of an
@@ -143,13 +162,19 @@ func (h *Head) findOriginalWrite(w *Write) (*protocol.Entry, error) {
 // findOriginalObject returns the visible record of an earlier attempt to create
 // an object, nil if its name is free, or the reason to refuse it.
 func (h *Head) findOriginalObject(w *Write) (*protocol.Entry, error) {
-	query := protocol.Query{Kind: protocol.QueryObject, Name: w.Name, Limit: 1}
-	objects, err := h.finder.Find(w.view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
-	switch {
-	case err != nil || len(objects) == 0:
-		return nil, err
-	case objects[0].Request == w.Record.Request:
-		return &objects[0], nil
+	object, err := h.findObject(w.view, w.Name)
+	if object == nil || object.Request == w.Record.Request {
+		return object, err
 	}
 	return nil, protocol.Errorf(protocol.Written, "object %q exists", w.Name)
+}
+
+// findObject returns the visible record of an object, or nil if there is provably none.
+func (h *Head) findObject(view *epoch.View, name string) (*protocol.Entry, error) {
+	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
+	objects, err := h.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	if err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	return &objects[0], nil
 }

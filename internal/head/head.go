@@ -32,6 +32,8 @@ type Config struct {
 	SpaceLevel func() protocol.SpaceLevel
 	// FillMembers returns once every member of view holds a range of an earlier log.
 	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
+	// PatchMembers returns once every member of view holds payload at location.
+	PatchMembers func(view *epoch.View, location protocol.Location, payload []byte) error
 }
 
 // Head is safe for concurrent use.
@@ -197,15 +199,31 @@ func (w *Write) Complete(entry *protocol.Entry, err error) {
 		refusal := protocol.Errorf(protocol.NoSpace, "chain %d was full, and has forwarded the idempotency key to chain %d", w.view.Projection.Chain, entry.Offset)
 		refusal.NextChain = new(uint32(entry.Offset))
 		w.Request.Fail(refusal)
+	case entry.Kind == protocol.KindRedirect && w.Kind == protocol.KindAppend:
+		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
 	default:
-		receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(w.view.Projection.Members)}
-		if entry.Kind == protocol.KindRedirect {
-			receipt.Copies = minimumCopies // Only the blob's chain knows the number.
-		}
+		receipt := newReceipt(w.view, entry)
 		n.Counters.Appends.Record(entry.PayloadBytes(), n.Runtime.Now().Sub(w.arrival))
 		var storage [256]byte
 		w.Request.Reply(receipt.Append(storage[:0]), nil)
 	}
+}
+
+func newReceipt(view *epoch.View, entry *protocol.Entry) protocol.Receipt {
+	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(view.Projection.Members)}
+	if entry.Kind == protocol.KindRedirect {
+		receipt.Copies = minimumCopies // Only the blob's chain knows the number.
+	}
+	return receipt
+}
+
+// newBoundKeyError sends a keyed append to the chain of the key's blob, which alone can
+// compare the bytes. A client that ignores BoundBlob follows it as a forward.
+func newBoundKeyError(blob protocol.Receipt) error {
+	file, _ := protocol.ParseFileName(blob.File) // It was validated before it was logged.
+	refusal := protocol.Errorf(protocol.NoSpace, "the idempotency key is bound to a blob on chain %d", file.Chain)
+	refusal.NextChain, refusal.BoundBlob = new(file.Chain), &blob
+	return refusal
 }
 
 func (w *Write) failOnError(err error) {

@@ -74,11 +74,15 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 func (f Finder) searchCopies(entry *protocol.Entry, payloadOffset uint64, block []byte) error {
 	n, position := f.Node, entry.Location.Position+payloadOffset
 	target := protocol.LogRange{Log: entry.Location.Log, Range: rangeset.Range{Start: position, End: position + uint64(len(block))}}
+	var damagedCopies [][]byte
 	takeValidCopy := func(copies []byte) bool {
 		for candidate := range slices.Chunk(copies, len(block)) {
 			if len(findInvalidBlocks(entry, payloadOffset, candidate)) == 0 {
 				copy(block, candidate)
 				return true
+			}
+			if len(candidate) == len(block) {
+				damagedCopies = append(damagedCopies, slices.Clone(candidate))
 			}
 		}
 		return false
@@ -101,7 +105,8 @@ func (f Finder) searchCopies(entry *protocol.Entry, payloadOffset uint64, block 
 	}
 	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	if isProven {
-		return protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)
+		cause := protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)
+		return &lostBlockError{cause, damagedCopies}
 	}
 	return protocol.Errorf(protocol.Unavailable, "bytes %v of the blob at offset %d of %q are missing or damaged on every server that could read its disks", damaged, entry.Offset, entry.Name)
 }

@@ -46,6 +46,8 @@ type Error struct {
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// NextChain is set, with NoSpace, if a keyed append must go to that chain as its next hop.
 	NextChain *uint32 `json:"next_chain,omitempty"`
+	// BoundBlob is set, with NextChain, if the key is bound to that blob of the same length and checksum.
+	BoundBlob *Receipt `json:"bound_blob,omitempty"`
 }
 
 // Errorf returns an Error with a formatted message.

@@ -20,10 +20,11 @@ const (
 	TypeRegistryStatus Type = 16 // empty, []RegistryNode
 	TypeHistory        Type = 17 // HistoryRequest, HistoryResponse
 	TypeSpace          Type = 18 // cluster.EpochID, the chain's ID; NoSpace if the chain takes no blob
+	TypeCompare        Type = 19 // CompareRequest, Receipt
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.
-func (t Type) IsForHead() bool { return t == TypeWrite || t == TypeSpace }
+func (t Type) IsForHead() bool { return t == TypeWrite || t == TypeSpace || t == TypeCompare }
 
 // Requests from operators.
 const (
@@ -43,6 +44,7 @@ const (
 	TypeFetch     Type = 56 // FetchRequest, log bytes
 	TypeReplicate Type = 57 // epoch, log offset; then the connection carries the frames below
 	TypeHoldings  Type = 58 // cluster.EpochID, the rangeset.Set of that log that the server holds
+	TypePatch     Type = 59 // PatchRequest, empty
 )
 
 // Frames of a replication stream. They have no response.

@@ -53,8 +53,9 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{config: config, node: n, keeper: keeper, repairer: repair.New(n, keeper), tail: tail.New(n, keeper), transport: transport.NewServer(n.Runtime, n.Logger)}
 	s.manager = manager.New(n, keeper, s.repairer)
-	s.head = head.New(head.Config{Node: n, Keeper: keeper, SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers})
+	s.head = head.New(head.Config{Node: n, Keeper: keeper, SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers})
 	s.routes = s.buildRoutes()
+	s.addCompareRoutes()
 	return s, nil
 }
 
@@ -76,10 +77,17 @@ func (s *Server) Run() error {
 func (s *Server) ClusterMap() *cluster.Map { return s.node.Topology().Map }
 
 func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
+	return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
+}
+
+func (s *Server) patchMembers(view *epoch.View, location protocol.Location, payload []byte) error {
+	request := protocol.PatchRequest{Batch: protocol.LogRange{Log: location.Log, Range: location.Batch}, Position: location.Position}
+	return s.runPerMember(view, func(name string) error { return s.repairer.PatchServer(name, request, payload) })
+}
+
+func (s *Server) runPerMember(view *epoch.View, run func(name string) error) error {
 	members := view.Projection.Members
 	errs := make([]error, len(members))
-	platform.RunParallel(s.node.Runtime, len(members), len(members), func(index int) {
-		errs[index] = s.repairer.FillServer(members[index].Name, target)
-	})
+	platform.RunParallel(s.node.Runtime, len(members), len(members), func(index int) { errs[index] = run(members[index].Name) })
 	return errors.Join(errs...)
 }

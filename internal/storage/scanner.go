@@ -28,6 +28,8 @@ type scanner struct {
 	hasUnreadBytes bool
 	// absent holds the log ranges that lie beyond the end of a truncated file.
 	absent rangeset.Set
+	// patch replaces what peek reads from the file.
+	patch patch
 
 	storage *buffer.Buffer
 	// buffered is the log range at the start of storage.
@@ -110,6 +112,7 @@ func (c *scanner) peek(offset uint64, length int) []byte {
 			keptBytes = copy(storage.Bytes, c.storage.Bytes[offset-c.buffered.Start:])
 		}
 		c.read(storage.Bytes[keptBytes:], offset+uint64(keptBytes))
+		c.patch.applyTo(storage.Bytes, offset)
 		c.storage.Release()
 		c.storage, c.buffered = storage, next
 	}

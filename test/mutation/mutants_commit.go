@@ -25,10 +25,10 @@ var _ = registerMutants([]mutant{
 		{"cluster/projection.go", "len(c.Members) >= 2", "len(c.Members) >= 1"},
 	}},
 	{"R2", "A receipt always counts 3 copies", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{
-		{"head/head.go", "Copies: len(w.view.Projection.Members)", "Copies: 3"},
+		{"head/head.go", "Copies: len(view.Projection.Members)", "Copies: 3"},
 	}},
 	{"R2", "A redirect counts the owner's members", nameScript("TestR2RedirectDoesNotCountTheOwnersMembers"), []edit{
-		{"head/head.go", "entry.Kind == protocol.KindRedirect", "false"},
+		{"head/head.go", "if entry.Kind == protocol.KindRedirect", "if false"},
 	}},
 
 	{"R3", "The claim is released before the commit", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{

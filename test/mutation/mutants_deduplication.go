@@ -12,10 +12,11 @@ var _ = registerMutants([]mutant{
 		{"head/conflicts.go", "chunks[0].Request == w.Record.Request", "false && chunks[0].Request == w.Record.Request"},
 	}},
 	{"R4", "A retry of an object is `written`", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
-		{"head/conflicts.go", "objects[0].Request == w.Record.Request", "false && objects[0].Request == w.Record.Request"},
+		{"head/conflicts.go", "object.Request == w.Record.Request", "false && object.Request == w.Record.Request"},
 	}},
 	{"R4", "An ID is accepted with other bytes", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
 		{"head/conflicts.go", " || original.Checksum != w.Checksum", ""},
+		{"head/conflicts.go", "h.confirmStored(w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
 		{"head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
@@ -45,6 +46,6 @@ var _ = registerMutants([]mutant{
 		{"head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
 	}},
 	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
-		{"head/conflicts.go", "location.Log == w.view.Projection.ID()", "true"},
+		{"head/compare.go", "log == view.Projection.ID()", "true"},
 	}},
 })

@@ -60,7 +60,7 @@ func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 		redirect := s.newKeyedAppend("key", "blob")
 		redirect.Kind, redirect.Name, redirect.payload = protocol.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
-		expectEqual(s, "copies of a retry", s.sendWrite(s.newKeyedAppend("key", "blob")).expectReceipt().Copies, 2)
+		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
 	})
 }
 
@@ -177,7 +177,8 @@ func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
 			calls = append(calls, s.sendWrite(w).expectPending())
 		}
 		s.c.isSyncBlocked = false
-		expectEqual(s, "answer to the forward", calls[1].expectReceipt(), calls[0].expectReceipt())
+		calls[0].expectReceipt()
+		calls[1].expectError(protocol.InvalidArgument)
 		calls[2].expectNextChain(0)
 		calls[3].expectNextChain(0)
 	})

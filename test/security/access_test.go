@@ -159,7 +159,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},
 		{protocol.TypeReplicate, classMember, protocol.AppendEpoch(nil, epoch), false},
 	}
-	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFetch, protocol.TypeHoldings} {
+	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
 		requests = append(requests, frameRequest{frameType, classMember, empty, false})
 	}
 	addListing := func(kind protocol.QueryKind, name string, isOutsideScope bool) {
@@ -186,6 +186,19 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			record.Length, record.Checksum, record.Request.Sequence = 1, checksum.Compute([]byte{0}), uint64(len(requests))
 			body := (&protocol.WriteRequest{Epoch: epoch, Record: record, IsForward: record.Kind == protocol.KindRedirect && record.Name == prefix}).Append(nil)
 			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, record.PayloadBytes())...), isOutsideScope})
+		}
+		for compareClass, comparisons := range map[class][]protocol.CompareRequest{
+			classWrite: {{Name: file, Length: 1}, {Target: protocol.CompareReadability, Name: file, Length: 1}, {Target: protocol.CompareInline, Name: prefix + "/object", Length: 1}},
+			classAdmin: {{Name: file, Length: 1, IsDigestVerified: true}},
+		} {
+			for _, compare := range comparisons {
+				compare.Epoch = epoch
+				body := compare.Append(nil)
+				if compare.Target != protocol.CompareReadability {
+					body = append(body, 0)
+				}
+				requests = append(requests, frameRequest{protocol.TypeCompare, compareClass, body, isOutsideScope})
+			}
 		}
 		for readClass, reads := range map[class][]protocol.ReadRequest{
 			classRead:     {{Mode: protocol.ReadData, Name: file}, {Mode: protocol.ReadCheck, Name: file}},

@@ -1,0 +1,29 @@
+package main
+
+// Mutants of the comparison and the restoration of repeated writes.
+var _ = registerMutants([]mutant{
+	{"R4", "Equal checksums count as equal bytes", nameScript("TestR4RetryWithCollidingBytesIsRefused"), []edit{
+		{"lookup/compare.go", "lost == nil && !bytes.Equal(stored, offered)", "false && !bytes.Equal(stored, offered)"},
+	}},
+	{"R4", "A redirect acknowledges bytes that nobody compared", nameScript("TestR4OnlyTheChainOfABlobAcknowledgesItsKey"), []edit{
+		{"head/head.go", "case entry.Kind == protocol.KindRedirect &&", "case false &&"},
+	}},
+	{"R4", "A forward gets the receipt of a blob", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
+		{"head/conflicts.go", "case w.IsForward:", "case false:"},
+	}},
+	{"R4", "The client adopts a bound blob without a comparison", testID{"client", "TestBoundKeyIsComparedWithItsBlob"}, []edit{
+		{"../client/keyed.go", "k.compareBlob(bound, k.request.payload, false)", "k.compareBlob(bound, nil, false)"},
+	}},
+	{"R4", "A checksum authenticates a lost block", nameScript("TestR4CollidingBytesDoNotReplaceALostBlock"), []edit{
+		{"lookup/compare.go", "case isAuthentic ||", "case true ||"},
+	}},
+	{"R4", "A lost block that nothing attests gets a receipt", nameScript("TestR4RepeatedKeyFailsIfEqualityIsUnprovable"), []edit{
+		{"lookup/compare.go", "return hasLostBlock, unproven", "_ = unproven; return hasLostBlock, nil"},
+	}},
+	{"R4", "A lost block gets a receipt without being restored", nameScript("TestR4RepeatedKeyRestoresALostBlock"), []edit{
+		{"head/compare.go", "if !hasLostBlock {", "if true || !hasLostBlock {"},
+	}},
+	{"R4", "A lost record blocks the other keys of its batch", nameScript("TestR4BlobsOfOneBatchAreRestoredOneAtATime"), []edit{
+		{"head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
+	}},
+})
