@@ -125,9 +125,12 @@ func TestMerge(t *testing.T) {
 		{"header, metadata and payload damaged", [][]byte{damage(0), damage(HeaderBytes + 3), damage(block)}, nil},
 		{"metadata only in a truncated copy", [][]byte{nil, damage(0), expected[:Alignment]}, nil},
 		{"padding damaged everywhere", [][]byte{damage(len(expected) - 1)}, nil},
+		{"different bits of one block", [][]byte{damage(block), damage(block - 1)}, nil},
+		{"different bits of the header", [][]byte{damage(60), damage(1)}, nil},
+		{"different bits of the metadata", [][]byte{damage(HeaderBytes), damage(HeaderBytes + 1)}, nil},
 		{"no copy", nil, ErrCorrupt},
-		{"same block damaged everywhere", [][]byte{damage(block), damage(block - 1), expected[:block]}, ErrCorrupt},
-		{"metadata damaged everywhere", [][]byte{damage(HeaderBytes), damage(HeaderBytes + 1)}, ErrCorrupt},
+		{"same bit damaged everywhere", [][]byte{damage(block), damage(block), expected[:block]}, ErrCorrupt},
+		{"metadata damaged everywhere", [][]byte{damage(HeaderBytes), damage(HeaderBytes)}, ErrCorrupt},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			actual, storage, err := Merge(testCase.copies, sampleHeader.Log, sampleHeader.Offset)

@@ -75,6 +75,7 @@ func (p *proposal) changeEpoch() error {
 	if err != nil {
 		return err
 	}
+	p.adoptCorruptRanges(resolution)
 	next := cluster.NewProjection(cluster.Configuration{
 		ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
@@ -160,6 +161,10 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 	for _, report := range p.reports {
 		sealedNames = append(sealedNames, report.Name)
 	}
+	// The reports in members share their logs with those in reports.
+	if index := slices.Index(sealedNames, p.node.Name); index >= 0 && len(p.members) >= 2 {
+		p.mergeFragments(&p.reports[index])
+	}
 	for {
 		switch {
 		case !slices.ContainsFunc(p.members, func(report protocol.SealResponse) bool { return report.Name == p.node.Name }):
@@ -185,10 +190,12 @@ func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, 
 	fillMember := func(index int) {
 		member := p.members[index]
 		for logIndex, extension := range resolution.Extensions {
-			if errs[index] == nil && !member.Logs[logIndex].Held.Contains(extension) {
-				log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
-				errs[index] = p.repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: extension})
-				p.node.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
+			for _, part := range resolution.Corrupt[logIndex].Gaps(extension) {
+				if errs[index] == nil && !member.Logs[logIndex].Held.Contains(part) {
+					log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
+					errs[index] = p.repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
+					p.node.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
+				}
 			}
 		}
 	}

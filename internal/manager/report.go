@@ -43,6 +43,12 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		if err != nil {
 			return response, fmt.Errorf("report log %v: %w", log, err)
 		}
+		// Damaged bytes may complete another server's copy, so this server is not heard without them.
+		if report.Fragments, err = m.listFragments(log, report); err != nil {
+			n.Logger.Warn("listing damaged log ranges failed", "epoch", log.Number, "error", err)
+			hasReadAll = false
+			m.startExclusive(&m.isRereading, func() { m.waitForFragments(log, report) })
+		}
 		response.Logs = append(response.Logs, report)
 		// A batch that may become readable again may be the last copy, so this server is not heard yet (R12).
 		if unread := m.findUnreadRanges(log, report); len(unread) > 0 {
@@ -86,6 +92,26 @@ func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
 		report.IsWitness = report.Held.Contains(rangeset.Range{Start: progress.Watermark, End: progress.Durable})
 	}
 	return report, nil
+}
+
+func (m *Manager) listFragments(log cluster.EpochID, report protocol.LogReport) ([]protocol.Fragment, error) {
+	if report.IsWitness {
+		return nil, nil
+	}
+	return m.node.Store.ListFragments(log, report.Held.Add(rangeset.Range{End: report.Watermark}))
+}
+
+// waitForFragments returns once listFragments succeeds, or the seal of log is final.
+func (m *Manager) waitForFragments(log cluster.EpochID, report protocol.LogReport) {
+	for {
+		platform.Sleep(m.node.Runtime, rereadInterval)
+		if _, isFinal := m.keeper.View().History.FinalLengths()[log]; isFinal {
+			return
+		}
+		if _, err := m.listFragments(log, report); err == nil {
+			return
+		}
+	}
 }
 
 // findUnreadRanges returns the indexed ranges above report's watermark that it

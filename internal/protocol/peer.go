@@ -89,6 +89,17 @@ type LogReport struct {
 	// IsWitness is true if the log's epoch names this process, and it still holds
 	// everything that it synced above its in-memory watermark (R12).
 	IsWitness bool `json:"is_witness,omitempty"`
+	// Fragments are the stored bytes above Watermark that are not Held. A witness lists none.
+	Fragments []Fragment `json:"fragments,omitempty"`
+	// Corrupt is set by the proposer. It holds the batches in Fragments that cannot be
+	// merged, and whose damage on this server is not that of a torn write.
+	Corrupt rangeset.Set `json:"-"`
+}
+
+// Fragment is a log range that one segment file stores, torn or damaged. It starts at a batch boundary.
+type Fragment struct {
+	Segment uint64         `json:"segment"`
+	Range   rangeset.Range `json:"range"`
 }
 
 // SealResponse is a sealed server's report.
@@ -128,12 +139,18 @@ const (
 	// FetchCopies returns every unverified copy of a range of at most BlockBytes,
 	// concatenated. It fails unless the server can prove that it has no other.
 	FetchCopies FetchMode = "copies"
+	// FetchFragment returns the unverified bytes of a range of one Fragment.
+	FetchFragment FetchMode = "fragment"
+	// FetchAdopt returns no bytes. The server indexes the damaged batches in the range.
+	FetchAdopt FetchMode = "adopt"
 )
 
 // FetchRequest asks for log bytes. It needs no membership (R14).
 type FetchRequest struct {
 	LogRange
 	Mode FetchMode `json:"mode"`
+	// Segment names the file for FetchFragment.
+	Segment uint64 `json:"segment,omitempty"`
 }
 
 // LookupRequest runs a query on a peer's index, with the records visible that

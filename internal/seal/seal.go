@@ -45,6 +45,50 @@ type Resolution struct {
 	// Extensions must be held by every member of the next epoch before it is
 	// committed (R11). They correspond to Seals, and may be empty.
 	Extensions []rangeset.Range
+	// Corrupt holds the part of each extension that no server can supply. It may have been
+	// acknowledged, so it must read as lost and never as unwritten.
+	Corrupt []rangeset.Set
+}
+
+// FindMergeRanges returns the ranges of open's log that may have been acknowledged, and of
+// which reports have only damaged copies. logIndex is that of open in ListOpenSeals.
+func FindMergeRanges(open cluster.Seal, reports []protocol.SealResponse, logIndex int) rangeset.Set {
+	var damaged rangeset.Set
+	decided := rangeset.Set{}.Add(rangeset.Range{End: open.Length})
+	for _, report := range reports {
+		log := report.Logs[logIndex]
+		if log.IsWitness {
+			return nil
+		}
+		damaged = addFragments(damaged, log.Fragments)
+		decided = decided.Union(log.Held).Add(rangeset.Range{End: log.Watermark})
+	}
+	return damaged.Subtract(decided)
+}
+
+func addFragments(ranges rangeset.Set, fragments []protocol.Fragment) rangeset.Set {
+	for _, fragment := range fragments {
+		ranges = ranges.Add(fragment.Range)
+	}
+	return ranges
+}
+
+// findCorruptRanges returns the batches that were written completely and then damaged on two
+// members of epoch, or on the only one that remains. A single such copy beside a member
+// without one is evidence that the batch was never committed.
+func findCorruptRanges(epoch *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, logIndex int) rangeset.Set {
+	var onOneMember, onTwoMembers rangeset.Set
+	for _, report := range reports {
+		if corrupt := report.Logs[logIndex].Corrupt; epoch.FindMember(report.Name) >= 0 {
+			onTwoMembers = onTwoMembers.Union(onOneMember.Intersect(corrupt))
+			onOneMember = onOneMember.Union(corrupt)
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(epoch.Members), func(member cluster.Member) bool { return chain.HasDeparted(member.Name, epoch) })
+	if len(remaining) < 2 {
+		return onOneMember
+	}
+	return onTwoMembers
 }
 
 // Resolve computes the seals of an epoch with memberCount members that follows
@@ -52,7 +96,7 @@ type Resolution struct {
 func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
 	var resolution Resolution
 	for index, seal := range ListOpenSeals(history) {
-		var held rangeset.Set
+		var held, corrupt rangeset.Set
 		hasWitness := false
 		heard := map[string]rangeset.Set{}
 		for _, report := range reports {
@@ -60,7 +104,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
 			seal.Length = max(seal.Length, log.Watermark)
 			if report.HasAllDisks {
-				heard[report.Name] = log.Held
+				heard[report.Name] = addFragments(log.Held, log.Fragments)
 			}
 		}
 		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
@@ -71,17 +115,23 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			seal.Unheard = slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
 			if seal = removeHeard(seal, heard); hasWitness {
 				seal.Unheard, seal.BeyondGap = nil, nil
+			} else if seal.IsFinal() {
+				// No further copy can appear, so the log now extends across the corrupt batches.
+				corrupt = findCorruptRanges(history.Find(seal.Epoch), chain, reports, index).Subtract(held)
+				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
+				seal.Length = extension.End
 			}
 		}
 		resolution.Seals = append(resolution.Seals, seal)
 		resolution.Extensions = append(resolution.Extensions, extension)
+		resolution.Corrupt = append(resolution.Corrupt, corrupt.Intersect(rangeset.Set{}.Add(extension)))
 	}
 	return resolution
 }
 
 // removeHeard returns seal without the members in heard, which maps each to the ranges
-// that it holds. While any other member is unheard, one that holds more than the seal
-// covers stays listed: only a later report can make those batches visible.
+// that it stores, intact or damaged. While any other member is unheard, one that stores more
+// than the seal covers stays listed: only a later report can make those batches visible.
 func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal {
 	next, isComplete := cluster.Seal{Epoch: seal.Epoch, Length: seal.Length}, true
 	for _, name := range seal.Unheard {

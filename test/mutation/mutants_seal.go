@@ -40,7 +40,7 @@ var _ = registerMutants([]mutant{
 		{"seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", ""},
 	}},
 	{"R11", "The seal forgets its provisional length", testID{"internal/seal", "TestResolve"}, []edit{
-		{"seal/seal.go", "var held rangeset.Set", "var held rangeset.Set; seal.Length = 0"},
+		{"seal/seal.go", "var held, corrupt rangeset.Set", "var held, corrupt rangeset.Set; seal.Length = 0"},
 	}},
 	{"R11", "The seal extends across a gap", testID{"internal/seal", "TestResolve"}, []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "for _, part := range held { extension.End = max(extension.End, part.End) }"},
@@ -49,7 +49,7 @@ var _ = registerMutants([]mutant{
 		{"cluster/history.go", " || seal.Length < previous.Length", ""},
 	}},
 	{"R11", "The extension is not copied", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
-		{"manager/proposal.go", "!member.Logs[logIndex].Held.Contains(extension)", "false && !member.Logs[logIndex].Held.Contains(extension)"},
+		{"manager/proposal.go", "!member.Logs[logIndex].Held.Contains(part)", "false && !member.Logs[logIndex].Held.Contains(part)"},
 	}},
 	{"R11", "A member that failed to store the extension stays", nameScript("TestR11ServerThatDoesNotStoreTheExtensionIsOmitted"), []edit{
 		{"manager/proposal.go", "failed = append(failed, member.Name)", ""},
@@ -108,7 +108,8 @@ var _ = registerMutants([]mutant{
 		{"seal/seal.go", "if !isHeard || isBeyondGap {", "if !isHeard {"},
 	}},
 	{"R12", "A member that cannot read a batch is heard", nameScript("TestR12MemberThatCannotReadItsLastBatchIsNotHeard"), []edit{
-		{"manager/report.go", "hasReadAll = false", ""},
+		{"manager/report.go", "len(unread) > 0 {\n\t\t\thasReadAll = false", "len(unread) > 0 {"},
+		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
 	}},
 	{"R12", "A provisional seal is never extended", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "if seal.Epoch == history.Length() { extension.End = held.ContiguousEnd(seal.Length) }"},

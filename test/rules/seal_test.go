@@ -187,7 +187,7 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 		s.waitForMembers(s.b, s.c)
 		s.sendRead(earlierReceipt).expectData("earlier")
 		s.sendRead(laterReceipt).expectError(protocol.Unavailable)
-		s.expectUnheard(1, "a")
+		s.expectUnheard(1, "a", "c") // The damaged copy on c may complete the one on a.
 
 		s.a.start()
 		s.waitForFinalSeals()
@@ -261,7 +261,7 @@ func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testi
 		s.b.corruptPayload("committed")
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(1, "c")
+		s.expectUnheard(1, "a", "b", "c") // The damaged copies on a and b may complete the one on c.
 		s.sendRead(committed).expectError(protocol.Unavailable)
 
 		s.c.filterFrame = nil

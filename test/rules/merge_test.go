@@ -1,0 +1,292 @@
+package rules
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/batch"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+)
+
+const (
+	sectorBytes = 512
+	markerBytes = 32
+)
+
+// unrecordedBlob is a blob of three blocks with a receipt, whose commit no batch records.
+type unrecordedBlob struct {
+	payload string
+	receipt protocol.Receipt
+	// positions locates the payload on each machine.
+	positions map[*machine]filePosition
+}
+
+type filePosition struct {
+	path   string
+	offset int64
+}
+
+func generateBytes(seed byte, length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data) // It never fails.
+	return data
+}
+
+// crashAfterReceipts acknowledges one batch per payload, and kills every server before it records their commit.
+func (s *script) crashAfterReceipts(payloads ...[]byte) (blobs []unrecordedBlob) {
+	s.Helper()
+	s.appendBlob("first")
+	s.c.isSyncBlocked = true
+	var calls []*call
+	for _, payload := range payloads {
+		calls = append(calls, s.sendWrite(s.newAppend(string(payload))).expectPending())
+	}
+	s.c.isSyncBlocked = false
+	for index, pending := range calls {
+		blobs = append(blobs, unrecordedBlob{string(payloads[index]), pending.expectReceipt(), map[*machine]filePosition{}})
+	}
+	s.killAll()
+	for _, blob := range blobs {
+		for _, m := range s.machines {
+			path, offset := m.findPayload(blob.payload[:markerBytes])
+			blob.positions[m] = filePosition{path, offset}
+		}
+	}
+	return blobs
+}
+
+func (s *script) crashAfterReceipt() unrecordedBlob {
+	s.Helper()
+	return s.crashAfterReceipts(generateBytes(0, 3*protocol.BlockBytes))[0]
+}
+
+// flipBit damages the byte at payloadOffset on m.
+func (b unrecordedBlob) flipBit(m *machine, payloadOffset int) {
+	m.disks.FlipBit(b.positions[m].path, b.positions[m].offset+int64(payloadOffset))
+}
+
+// findBatchStart returns the offset of the batch relative to the payload, which is negative.
+func (b unrecordedBlob) findBatchStart(m *machine) int {
+	return -int(b.positions[m].offset % batch.Alignment)
+}
+
+// replaceSector overwrites the sector that contains payloadOffset on m.
+func (b unrecordedBlob) replaceSector(m *machine, payloadOffset int, sector []byte) {
+	position := b.positions[m]
+	m.disks.Overwrite(position.path, (position.offset+int64(payloadOffset))/sectorBytes*sectorBytes, sector)
+}
+
+func (b unrecordedBlob) locateBlock(index uint64) protocol.Receipt {
+	return protocol.Receipt{File: b.receipt.File, Offset: b.receipt.Offset + index*protocol.BlockBytes, Length: protocol.BlockBytes}
+}
+
+func (s *script) startMembers(members ...*machine) {
+	s.Helper()
+	for _, m := range members {
+		m.start()
+	}
+	s.waitForMembers(members...)
+}
+
+func (s *script) expectRepaired(blobs ...unrecordedBlob) {
+	s.Helper()
+	s.expectUnheard(1)
+	for _, blob := range blobs {
+		expectEqual(s, "the read matches", string(s.sendRead(blob.receipt).expectReply()[protocol.ReadChecksumBytes:]) == blob.payload, true)
+		for _, m := range s.machines {
+			expectEqual(s, m.name+" has an intact copy", m.holdsPayload(blob.payload), true)
+		}
+	}
+}
+
+func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
+	for name, damageCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
+		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, index*protocol.BlockBytes+100) },
+		"different bits of one block": func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, 100+index) },
+		"different bits of the header": func(b unrecordedBlob, m *machine, index int) {
+			b.flipBit(m, b.findBatchStart(m)+30*index)
+		},
+		"header, metadata and payload": func(b unrecordedBlob, m *machine, index int) {
+			b.flipBit(m, []int{b.findBatchStart(m), -1, 100}[index])
+		},
+		"different lost sectors": func(b unrecordedBlob, m *machine, index int) {
+			b.replaceSector(m, index*protocol.BlockBytes, make([]byte, sectorBytes))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				blob := s.crashAfterReceipt()
+				for index, m := range s.machines {
+					damageCopy(blob, m, index)
+				}
+				s.startMembers(s.machines...)
+				s.expectRepaired(blob)
+			})
+		})
+	}
+}
+
+func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
+	runScript(t, func(s *script) {
+		const length = 3 * protocol.BlockBytes
+		blobs := s.crashAfterReceipts(generateBytes(1, length), generateBytes(2, length), generateBytes(3, length))
+		for index, m := range s.machines {
+			blobs[0].flipBit(m, index*protocol.BlockBytes)
+			blobs[2].flipBit(m, index*protocol.BlockBytes)
+		}
+		s.startMembers(s.machines...)
+		s.expectRepaired(blobs...)
+	})
+}
+
+// leaveOneBlockEach leaves each block of blob intact on a single machine.
+func (s *script) leaveOneBlockEach(blob unrecordedBlob) {
+	for index, m := range s.machines {
+		blob.flipBit(m, (index+1)%3*protocol.BlockBytes)
+		blob.flipBit(m, (index+2)%3*protocol.BlockBytes)
+	}
+}
+
+func TestR12MemberWithADamagedCopyReportsAgain(t *testing.T) {
+	runScriptPerMember(t, func(s *script, firstAbsent *machine) {
+		blob := s.crashAfterReceipt()
+		s.leaveOneBlockEach(blob)
+		for round := range 2 {
+			absentIndex := (slices.Index(s.machines, firstAbsent) + round) % len(s.machines)
+			s.startMembers(slices.Delete(slices.Clone(s.machines), absentIndex, absentIndex+1)...)
+			s.sendRead(blob.receipt).expectError(protocol.Unavailable)
+			s.killAll()
+		}
+		s.startMembers(s.machines...)
+		s.expectRepaired(blob)
+	})
+}
+
+func TestR12MemberWhoseDamagedCopyIsNotFetchedIsNotHeard(t *testing.T) {
+	runScript(t, func(s *script) {
+		blob := s.crashAfterReceipt()
+		s.leaveOneBlockEach(blob)
+		for _, m := range s.machines {
+			m.dropFrames(protocol.TypeFetch)
+		}
+		s.startMembers(s.machines...)
+		expectEqual(s, "the first seal is final", s.readHistory().Seals()[0].IsFinal(), false)
+		for _, m := range s.machines {
+			m.filterFrame = nil
+		}
+		s.waitForFinalSeals()
+		s.waitForMembers(s.machines...)
+		s.expectRepaired(blob)
+	})
+}
+
+func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
+	runScript(t, func(s *script) {
+		blob := s.crashAfterReceipt()
+		s.leaveOneBlockEach(blob)
+		s.c.start()
+		s.sleep(settleDuration)
+		s.c.injectDiskError = failSegmentReads
+		s.a.start()
+		s.b.start()
+		epoch := s.waitForMembers(s.machines...).Epoch
+		s.sleep(observationDuration)
+		s.sendRead(blob.receipt).expectError(protocol.Unavailable)
+		if actual := s.readLatestProjection().Epoch; actual > epoch+1 {
+			s.Fatalf("epoch = %d while the read errors last, expected at most %d", actual, epoch+1)
+		}
+		s.c.injectDiskError = nil
+		s.waitForFinalSeals()
+		s.expectRepaired(blob)
+	})
+}
+
+func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
+	const length = 3 * protocol.BlockBytes
+	sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, length-markerBytes))
+	sparse[protocol.BlockBytes+1] = 0xff
+	for name, testCase := range map[string]struct {
+		payload []byte
+		offsets []int
+	}{
+		"one bit":          {generateBytes(1, length), []int{protocol.BlockBytes}},
+		"two bits":         {generateBytes(1, length), []int{protocol.BlockBytes, protocol.BlockBytes + 1000}},
+		"one bit in zeros": {sparse, []int{protocol.BlockBytes}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				blobs := s.crashAfterReceipts(testCase.payload, generateBytes(2, length))
+				for _, m := range s.machines {
+					for _, offset := range testCase.offsets {
+						blobs[0].flipBit(m, offset)
+					}
+				}
+				s.startMembers(s.machines...)
+				for range 2 {
+					s.sendRead(blobs[0].locateBlock(1)).expectError(protocol.DataLost)
+					s.sendRead(blobs[0].locateBlock(0)).expectData(blobs[0].payload[:protocol.BlockBytes])
+					s.expectRepaired(blobs[1])
+					s.appendBlob("later")
+					s.restartAll()
+				}
+			})
+		})
+	}
+}
+
+func TestR11MetadataThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
+	for name, batchOffset := range map[string]int{"magic": 0, "length": 60, "record": batch.HeaderBytes + 4} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				blob := s.crashAfterReceipt()
+				for _, m := range s.machines {
+					blob.flipBit(m, blob.findBatchStart(m)+batchOffset)
+				}
+				s.startMembers(s.machines...)
+				s.sendRead(blob.receipt).expectError(protocol.DataLost)
+				s.appendBlob("later")
+			})
+		})
+	}
+}
+
+func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
+	for name, tearCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
+		"zeros": func(b unrecordedBlob, m *machine, _ int) { b.replaceSector(m, 5000, make([]byte, sectorBytes)) },
+		"stale bytes": func(b unrecordedBlob, m *machine, index int) {
+			b.replaceSector(m, 5000, generateBytes(byte(10+index), sectorBytes))
+		},
+		"header": func(b unrecordedBlob, m *machine, index int) {
+			b.replaceSector(m, 0, bytes.Repeat([]byte{byte(index)}, sectorBytes))
+		},
+		"short file": func(b unrecordedBlob, m *machine, index int) {
+			m.disks.Truncate(b.positions[m].path, b.positions[m].offset+int64(5000*index))
+		},
+		"one corrupt copy beside short files": func(b unrecordedBlob, m *machine, index int) {
+			if index == 0 {
+				b.flipBit(m, 100)
+			} else {
+				m.disks.Truncate(b.positions[m].path, b.positions[m].offset)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				// The disks are given the state that a power loss before the receipt leaves.
+				blob := s.crashAfterReceipt()
+				for index, m := range s.machines {
+					tearCopy(blob, m, index)
+				}
+				s.startMembers(s.machines...)
+				s.expectUnheard(1)
+				s.sendRead(blob.receipt).expectError(protocol.Unwritten)
+				for _, m := range s.machines {
+					expectEqual(s, "missing bytes of "+m.name, *m.getStatus().MissingBytes, 0)
+				}
+				s.appendBlob("later")
+			})
+		})
+	}
+}
