@@ -50,18 +50,14 @@ const (
 
 var errClientClosed = errors.New("the client is closed")
 
-// classifyError gives a code to the failure of one request.
-func classifyError(err error) *Error {
-	if isCredentialFailure(err) {
-		return protocol.Errorf(ErrUnauthenticated, "%v", err)
-	}
-	return protocol.AsError(err)
-}
+// classifyError gives a code to the failure of one request. A TLS failure is ErrUnavailable,
+// because it may be a fault of that one server.
+func classifyError(err error) *Error { return protocol.AsError(err) }
 
-// isCredentialFailure reports a TLS failure that a retry cannot fix. The transport
-// reports an alert that arrives after the handshake as text only.
+// isCredentialFailure reports a TLS failure that this client's configuration may cause.
+// The transport reports an alert that arrives after the handshake as text only.
 func isCredentialFailure(err error) bool {
-	if _, hasCode := errors.AsType[*Error](err); hasCode {
+	if _, hasCode := errors.AsType[*Error](err); hasCode || platform.IsValidityError(err) {
 		return false
 	}
 	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
@@ -86,7 +82,7 @@ func isDialFailure(err error) bool {
 
 // mayHaveStored reports whether a write that failed with err can still become visible.
 func mayHaveStored(err error) bool {
-	if isDialFailure(err) {
+	if isDialFailure(err) || platform.IsCertificateError(err) {
 		return false
 	}
 	code := classifyError(err).Code

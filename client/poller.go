@@ -148,7 +148,9 @@ type pollSession struct {
 
 // pollFailures counts the requests that failed since the last answer.
 type pollFailures struct {
-	count, refusalCount     int
+	count, refusalCount int
+	// credentialCount counts the failures that isCredentialFailure accepts.
+	credentialCount         int
 	err                     *Error
 	isLocal, hasDialFailure bool
 }
@@ -273,6 +275,13 @@ func (s *pollSession) recordFailure(err error) {
 		} else {
 			failure.Message += " (check the port and the TLS settings)"
 		}
+	}
+	if isCredentialFailure(err) {
+		failures.credentialCount++
+	}
+	// The client's settings are at fault only if no server has ever accepted them, and none does now.
+	if s.topology.clusterMap.Load() == nil && failures.credentialCount >= max(s.addressCount, failures.count) {
+		failure = protocol.Errorf(ErrUnauthenticated, "%s", failure.Message)
 	}
 	if failures.err == nil || isRetryable(failures.err.Code) {
 		failures.err = failure

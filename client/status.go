@@ -26,6 +26,8 @@ type Status struct {
 	Servers []ServerStatus `json:"servers"`
 	// Unreachable names the other servers of the cluster map that are not lost.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// CertificateErrors says, by name, why the certificate of an unreachable server was refused.
+	CertificateErrors map[string]string `json:"certificate_errors,omitempty"`
 }
 
 // ChainStatus describes the latest known epoch of a chain.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"slices"
 	"time"
 
@@ -104,7 +106,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{Registry: []RegistryNode{}, Servers: []ServerStatus{}}
+	status := Status{Registry: []RegistryNode{}, Servers: []ServerStatus{}, CertificateErrors: map[string]string{}}
 	registry := newPipeline(ctx, c.runtime, registryReporterCount+1, func(nodes []RegistryNode) error {
 		if len(status.Registry) == 0 {
 			status.Registry = append(status.Registry, nodes...)
@@ -112,7 +114,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		return nil
 	})
 	defer registry.close()
-	reports, err := o.collectReports(m, func(address string) {
+	reports, failures, err := o.collectReports(m, func(address string) {
 		if len(registry.pending) < registryReporterCount {
 			// The pipeline has room and its tasks return no error, so submit neither blocks nor fails.
 			_ = registry.submit(func(ctx context.Context) ([]RegistryNode, error) {
@@ -135,6 +137,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 			status.Servers = append(status.Servers, *report)
 		} else {
 			status.Unreachable = append(status.Unreachable, server.Name)
+			if refusal, isRefused := errors.AsType[*tls.CertificateVerificationError](failures[server.Address]); isRefused {
+				status.CertificateErrors[server.Name] = refusal.Err.Error()
+			}
 		}
 	}
 	for index := range m.Chains {
@@ -144,13 +149,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, nil
 }
 
-// collectReports returns the reports of the servers that respond, by name, and calls
-// onResponse as each arrives. If one has a newer map, it also asks the added servers.
-func (o *operation) collectReports(m *cluster.Map, onResponse func(address string)) (map[string]*ServerStatus, error) {
+// collectReports returns the reports of the servers that respond, by name, and the failures by
+// address. It calls onResponse as each report arrives. If one has a newer map, it also asks the added servers.
+func (o *operation) collectReports(m *cluster.Map, onResponse func(address string)) (map[string]*ServerStatus, map[string]error, error) {
+	failures := map[string]error{}
 	reports, latestVersion, latestAddress := map[string]*ServerStatus{}, m.Version, ""
 	survey := func(addresses []string) []surveyResult[ServerStatus] {
 		results := surveyServers[ServerStatus](o, addresses, protocol.TypeStatus, nil, func(index int) { onResponse(addresses[index]) })
 		for index := range results {
+			failures[addresses[index]] = results[index].err
 			if report := &results[index].response; results[index].err == nil && report.ClusterID == m.ClusterID {
 				reports[report.Name] = report
 				if report.MapVersion > latestVersion {
@@ -162,7 +169,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 	}
 	asked := listAddresses(listServers(m))
 	if err := findSurveyFailure(survey(asked)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	followUp := *o
 	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(surveyTimeout/2))
@@ -174,7 +181,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 	if next := o.client.topology.clusterMap.Load(); next != m {
 		survey(slices.DeleteFunc(listAddresses(listServers(next)), func(address string) bool { return slices.Contains(asked, address) }))
 	}
-	return reports, nil
+	return reports, failures, nil
 }
 
 // surveyTopology asks addresses for their topology and adopts what is newer.

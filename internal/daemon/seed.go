@@ -25,6 +25,15 @@ func (n seedNetwork) Dial(address string, timeout time.Duration) (platform.Conn,
 	if address != seedAddress {
 		return n.Network.Dial(address, timeout)
 	}
+	conn, err := n.dialSeed(timeout)
+	if platform.IsCertificateError(err) {
+		// The client would report its credentials as refused, which an HTTP caller would take for its own token.
+		return nil, errors.New("the local server's certificate is unusable: " + err.Error())
+	}
+	return conn, err
+}
+
+func (n seedNetwork) dialSeed(timeout time.Duration) (platform.Conn, error) {
 	clusterMap := n.clusterMap()
 	if clusterMap == nil {
 		return nil, errors.New("the server has no cluster map yet")

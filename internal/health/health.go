@@ -4,6 +4,8 @@ package health
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -47,6 +49,11 @@ func IndexReports(status client.Status) map[string]*client.ServerStatus {
 func FindClusterProblems(status client.Status) (problems []Problem) {
 	if len(status.Unreachable) > 0 {
 		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, "no response from " + joinNames(status.Unreachable)})
+	}
+	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {
+		problems = append(problems, Problem{Condition{"certificate", SeverityCritical}, fmt.Sprintf(
+			"the certificate of %s is unusable: %s. Check its clock, or run this and copy the new node.pem to its host:\nchainstore admin renew-certificates %s",
+			name, status.CertificateErrors[name], name)})
 	}
 	return append(problems, findRegistryProblems(status.Registry)...)
 }

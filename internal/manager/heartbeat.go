@@ -51,6 +51,10 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
 		MissingBytes: new(m.repairer.FindDeficit(view).MissingBytes),
 	}
+	if certificate := m.certificate.Load(); certificate != nil {
+		heartbeat.CertificateID, heartbeat.CertificateError = certificate.id, certificate.failure
+		heartbeat.HasFailed = heartbeat.HasFailed || certificate.failure != ""
+	}
 	if heartbeat.IsServing {
 		heartbeat.Watermark = view.Replica.Watermark()
 		if writes.RunningSince.IsZero() || view.Replica.IsWriting() {
@@ -112,9 +116,10 @@ func hasNews(previous, next *protocol.Heartbeat) bool {
 func (m *Manager) runHeartbeats(peer *node.Peer, signal platform.Signal) {
 	n := m.node
 	var isCatchingUp atomic.Bool
+	verifier := &certificateVerifier{network: n.Network, address: peer.Address}
 	for n.Topology().FindPeer(peer.Name) == peer {
 		wasSilent := peer.IsSilent()
-		if heartbeat, err := m.exchangeHeartbeats(peer); err != nil {
+		if heartbeat, err := m.exchangeHeartbeats(peer, verifier); err != nil {
 			// After a broken connection, the next dial tells whether the process is gone.
 			if !wasSilent {
 				n.Logger.Info("peer stopped answering", "peer", peer.Name, "error", err)
@@ -137,7 +142,7 @@ func (m *Manager) runHeartbeats(peer *node.Peer, signal platform.Signal) {
 	peer.Disconnect()
 }
 
-func (m *Manager) exchangeHeartbeats(peer *node.Peer) (*protocol.Heartbeat, error) {
+func (m *Manager) exchangeHeartbeats(peer *node.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
 	m.mutex.Lock()
 	request := m.buildHeartbeat(m.keeper.View())
 	m.mutex.Unlock()
@@ -146,6 +151,9 @@ func (m *Manager) exchangeHeartbeats(peer *node.Peer) (*protocol.Heartbeat, erro
 	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, membership.AnswerTimeout)
 	if err == nil && response.Name != peer.Name {
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
+	}
+	if err == nil {
+		err = verifier.verifyIfChanged(response.CertificateID)
 	}
 	if err != nil {
 		// If the peer's machine restarted, the idle connections are broken too, and would fail their next call.

@@ -36,6 +36,8 @@ type Manager struct {
 	tickSignal    platform.Signal
 	probes        node.DiskTimer
 	ownSpaceLevel atomic.Uint32
+	// certificate is nil without TLS.
+	certificate atomic.Pointer[certificateState]
 	// At most one task of each kind runs.
 	isProposing, isProbing, isChangingMap, isRereading atomic.Bool
 
@@ -67,6 +69,9 @@ func (m *Manager) SpaceLevel() protocol.SpaceLevel {
 
 // Run watches the chain. It never returns.
 func (m *Manager) Run() {
+	if network, isCertified := m.node.Network.(platform.CertifiedNetwork); isCertified {
+		m.node.Runtime.Go(func() { m.runCertificateChecks(network) })
+	}
 	for {
 		interval := tickInterval
 		if topology := m.node.Topology(); topology.Chain != nil && m.tick(topology) {

@@ -195,6 +195,8 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			return member.Name + " restarted"
 		case min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt)) >= removalTimeout:
 			return fmt.Sprintf("%s did not answer %s for %v", member.Name, m.name, removalTimeout)
+		case isCurrent && o.heartbeat.CertificateError != "":
+			return member.Name + " has an unusable certificate"
 		case isCurrent && o.heartbeat.HasFailed:
 			return member.Name + " had a write error"
 		case isCurrent && o.heartbeat.DiskLatency >= removalTimeout:

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 )
@@ -40,6 +41,39 @@ func (t TLS) Dial(address string, timeout time.Duration) (Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// CertifiedNetwork is a Network on which this process presents a certificate.
+type CertifiedNetwork interface {
+	// CheckCertificate returns an identifier of the certificate that new connections get, and the
+	// reason why a caller of address would refuse it now, if any. It may read a file.
+	CheckCertificate(address string) (id string, err error)
+}
+
+// CheckCertificate implements CertifiedNetwork.
+func (t TLS) CheckCertificate(address string) (id string, err error) {
+	keyPair, err := t.Server().GetCertificate(nil)
+	if err != nil {
+		return "", err
+	}
+	id = keyPair.Leaf.SerialNumber.Text(16)
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return id, err
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{Roots: t.Client().RootCAs, DNSName: host, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := keyPair.Leaf.Verify(options); err != nil {
+			return id, fmt.Errorf("verify the certificate for %s: %w", address, err)
+		}
+	}
+	return id, nil
+}
+
+// IsValidityError reports whether a certificate was refused because it has expired or is not yet valid.
+func IsValidityError(err error) bool {
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	return isInvalid && invalid.Reason == x509.Expired
 }
 
 // IsCertificateError reports whether a dial failed because the peer's certificate is not trusted.

@@ -36,8 +36,12 @@ type Heartbeat struct {
 	Reaches []string `json:"reaches,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
-	// HasFailed is true if a write failed recently, or the server has halted.
+	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.
 	HasFailed bool `json:"has_failed,omitempty"`
+	// CertificateID identifies the certificate that new connections get, and CertificateError
+	// says why the server itself finds it unusable. Both are empty without TLS.
+	CertificateID    string `json:"certificate_id,omitempty"`
+	CertificateError string `json:"certificate_error,omitempty"`
 	// IsProbeValid is true if a test write succeeded recently.
 	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
 	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
