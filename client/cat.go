@@ -48,6 +48,9 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // receipt before the call, and never a blob without those that its writer had stored
 // before sending it. It fails if any chain is unreadable.
 //
+// An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
+// an object's name, or if the first release stored that object's blobs under it.
+//
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 150 bytes for each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
@@ -61,6 +64,9 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 		}
 		if c.direct != nil {
 			return protocol.Errorf(ErrInvalidArgument, "prefix %q spans chains, and a Direct view has one server", prefix)
+		}
+		if err := c.checkStreamPrefix(ctx, prefix); err != nil {
+			return err
 		}
 		scanner, merger := newPrefixScanner(c, prefix), ordering.NewMerger(catMemoryBlobs)
 		defer merger.Close()

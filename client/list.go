@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/transport"
@@ -90,7 +91,8 @@ func iterate[T any](produce func(emit func(T) error) error) iter.Seq2[T, error] 
 }
 
 // ListFiles returns, in byte order, the files of prefix and of the prefixes below
-// it, or every file if prefix is empty. It fails if any chain is unreadable.
+// it, or every file if prefix is empty. It omits the files that hold only objects' blobs,
+// unless prefix is NAME/.object-blobs. It fails if any chain is unreadable.
 func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOption) iter.Seq2[File, error] {
 	return iterate(func(emit func(File) error) error {
 		namePrefix := ""
@@ -103,6 +105,9 @@ func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOp
 		query, err := newNameQuery(protocol.QueryFiles, namePrefix, options)
 		if err != nil {
 			return err
+		}
+		if c.direct == nil && !manifest.IsBlobPrefix(prefix) {
+			return c.listStreamFiles(ctx, query, emit)
 		}
 		return c.listNames(ctx, query, func(entry *protocol.Entry) error { return emit(File{entry.Name, int64(entry.Length)}) })
 	})

@@ -56,6 +56,9 @@ func WithChecksum(expected Checksum) AppendOption {
 // If the prefix's chain is stalled, overloaded or full, the append moves to another
 // one. The first may then hold a copy without a receipt, which Cat drops.
 func (c *Client) Append(ctx context.Context, prefix string, data []byte, options ...AppendOption) (Receipt, error) {
+	if err := refuseBlobPrefix(prefix); err != nil {
+		return Receipt{}, err
+	}
 	var settings appendOptions
 	for _, option := range options {
 		settings = option(settings)
@@ -74,6 +77,9 @@ func (c *Client) Append(ctx context.Context, prefix string, data []byte, options
 func (c *Client) Reserve(ctx context.Context, prefix string, length int64) (Receipt, error) {
 	if length < 0 {
 		return Receipt{}, protocol.Errorf(ErrInvalidArgument, "length %d is negative", length)
+	}
+	if err := refuseBlobPrefix(prefix); err != nil {
+		return Receipt{}, err
 	}
 	record := protocol.Record{Kind: protocol.KindReserve, Name: prefix, Length: uint64(length)}
 	return c.writeRecord(ctx, record, nil, appendOptions{})

@@ -35,7 +35,7 @@ var statusByCode = map[protocol.Code]int{
 }
 
 // contentHeaders describe a body that an error replaces.
-var contentHeaders = []string{"Accept-Ranges", "Etag", "Last-Modified", "Location", checksumHeader}
+var contentHeaders = []string{"Accept-Ranges", "Etag", "Last-Modified", "Location", "Repr-Digest", checksumHeader}
 
 // sendError replaces an uncommitted response with err.
 func (x *exchange) sendError(err error) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/cluster"
@@ -82,13 +84,14 @@ func TestSmallReadOfTerabytesLoadsTwoIndexBlobs(t *testing.T) {
 }
 
 func TestLargestRootFitsFullChain(t *testing.T) {
-	m := Manifest{Summary: Summary{Size: protocol.MaxOffset}, Root: Node{Height: 9}}
-	for range DefaultLayout.RootExtents {
-		file := protocol.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
-		m.Root.Extents = append(m.Root.Extents, Extent{file, protocol.MaxOffset, protocol.MaxBlobBytes, 0, protocol.MaxOffset})
-	}
-	if actual := len(m.Encode()); actual > 4<<10 {
-		t.Errorf("manifest has %d bytes, expected at most 4096", actual)
+	summary := Summary{Size: protocol.MaxOffset, SHA256: [32]byte{1}, HasSourceTime: true}
+	file := protocol.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
+	extents := []Extent{{file, protocol.MaxOffset, protocol.MaxBlobBytes, 0, protocol.MaxOffset}}
+	for extentCount, metadata := range map[int]Metadata{DefaultLayout.RootExtents: nil, 32: {"k": strings.Repeat("v", MaxMetadataBytes-5)}} {
+		m := Manifest{Summary: summary, Metadata: metadata, Root: Node{9, slices.Repeat(extents, extentCount)}}
+		if actual := len(m.Encode()); actual > 4<<10 {
+			t.Errorf("manifest with %d extents has %d bytes, expected at most 4096", extentCount, actual)
+		}
 	}
 }
 
@@ -103,6 +106,7 @@ func TestWalkRejectsIndexBlobOfAnotherSpan(t *testing.T) {
 func listExamples(t testing.TB) []*Manifest {
 	return []*Manifest{
 		{Inline: []byte{}},
+		{Summary: Summary{Size: 1, SHA256: [32]byte{1}, HasSourceTime: true}, Metadata: Metadata{"key": "value"}, Inline: []byte("A")},
 		{Summary: Summary{Size: 4, Checksum: 5, UnixNanos: -6}, Inline: []byte("ACGT")},
 		{Summary: Summary{Size: 8 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 8).root},
 		{Summary: Summary{Size: 65 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 65).root},

@@ -113,6 +113,7 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 	if err != nil {
 		return Result{}, err
 	}
+	defer content.Close()
 	stored, err := c.Client.StatObject(ctx, name)
 	if errors.Is(err, client.ErrNotFound) {
 		return c.PutStream(ctx, content, name)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/testutil"
 	"github.com/rivenmoor/chainstore/test/http/gateway"
@@ -38,7 +39,7 @@ func (c caller) putLargeObject(content []byte) (name string, lastChain int) {
 		name = fmt.Sprint("run/large-", attempt)
 		c.PutObject(c.t, name, content)
 		var chains []int
-		for file, err := range c.Client.ListFiles(c.t.Context(), name) {
+		for file, err := range c.Client.ListFiles(c.t.Context(), manifest.FormatBlobPrefix(name)) {
 			testutil.RequireNoError(c.t, err)
 			data, err := c.Client.Read(c.t.Context(), file.Name, 0, file.Size)
 			testutil.RequireNoError(c.t, err)
