@@ -70,11 +70,11 @@ func (c *serverCommand) loadRegistryTLS() (*tls.Config, error) {
 	}
 	// Each handshake reads the files, so a renewal needs no restart.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(c.RegistryCertFile, c.RegistryKeyFile)
+		certificate, err := security.LoadKeyPair(c.RegistryCertFile, c.RegistryKeyFile)
 		return &certificate, err
 	}
 	if _, err := config.GetClientCertificate(nil); err != nil {
-		return nil, fmt.Errorf("--registry-cert-file: %w", err)
+		return nil, fmt.Errorf("--registry-cert-file and --registry-key-file: %w", err)
 	}
 	return config, nil
 }

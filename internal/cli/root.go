@@ -17,6 +17,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/security"
 )
 
 // commands is the root of the command tree.
@@ -79,7 +80,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		fmt.Fprintln(stderr, "interrupted")
 		return exitInterrupted
 	}
-	fmt.Fprintln(stderr, formatError(err))
+	// An error may quote an environment variable or a file that holds a token by mistake.
+	fmt.Fprintln(stderr, security.RedactTokens(formatError(err)))
 	if code, ok := errors.AsType[protocol.Code](err); ok && exitCodes[code] != 0 {
 		return exitCodes[code]
 	}
@@ -105,6 +107,9 @@ func runCommand(env *environment, arguments []string) error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Exit(func(int) { hasExited = true }))
 	if err != nil {
+		return err
+	}
+	if err := checkArguments(parser, arguments); err != nil {
 		return err
 	}
 	selected, err := parser.Parse(arguments)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,7 +21,7 @@ type document struct {
 	keyLines map[string]int
 }
 
-// decode fills schema and rejects keys that it lacks.
+// decode fills schema. It rejects keys that schema lacks and keys that are repeated.
 func (d *document) decode(schema any) error {
 	err := toml.NewDecoder(bytes.NewReader(d.content)).DisallowUnknownFields().Decode(schema)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
@@ -35,6 +37,36 @@ func (d *document) decode(schema any) error {
 		return fmt.Errorf("%s: %w", d.path, err)
 	}
 	d.indexKeys()
+	var root map[string]any
+	if err := toml.Unmarshal(d.content, &root); err != nil {
+		return fmt.Errorf("%s: %w", d.path, err)
+	}
+	return d.checkKeyCase("", root)
+}
+
+// checkKeyCase rejects two keys of one table that differ only in letter case, of which
+// the decoder keeps only one. keyPrefix is the dotted key of value and a dot, or empty.
+func (d *document) checkKeyCase(keyPrefix string, value any) error {
+	switch value := value.(type) {
+	case []any:
+		for index, element := range value {
+			if err := d.checkKeyCase(fmt.Sprintf("%s%d.", keyPrefix, index), element); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			lowercase := strings.ToLower(key)
+			if other, isRepeated := spellings[lowercase]; isRepeated {
+				return d.errorf(keyPrefix+lowercase, "keys %q and %q differ only in letter case, expected one of them", other, key)
+			}
+			spellings[lowercase] = key
+			if err := d.checkKeyCase(keyPrefix+lowercase+".", value[key]); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

@@ -44,6 +44,10 @@ func TestParseFileNamesLineAndValue(t *testing.T) {
 	const registryHosts = `hosts = ["a08", "a09", "a10"]`
 	for _, testCase := range []struct{ old, new, expected string }{
 		{`rack = "a"`, `rak = "a"`, `:13: unknown key "host.rak"`},
+		{`servers = 1`, "servers = 1\nServers = 2", `:18: keys "Servers" and "servers" differ only in letter case`},
+		{"[[host]]\nname = \"b\"", "[[Host]]\nname = \"b\"", `keys "Host" and "host" differ`},
+		{`[registry]`, "[Defaults]\ndisks = ['/other']\n[registry]", `:7: keys "Defaults" and "defaults" differ`},
+		{`spares = 1`, `server = {reserve = "1GB", Reserve = "2GB"}`, `:2: keys "Reserve" and "reserve" differ`},
 		{`spares = 1`, `spares = "one"`, `:2: "spares = \"one\""`},
 		{`spares = 1`, `spares = 2`, `:2: spares is 2, expected 0 to 1`},
 		{`name = "archive"`, `name = "../x"`, `:1: cluster name is "../x"`},

@@ -163,7 +163,7 @@ func LoadMutualTLS(caFile, certificateFile, keyFile string) (*tls.Config, error)
 	if err != nil {
 		return nil, err
 	}
-	keyPair, err := tls.LoadX509KeyPair(certificateFile, keyFile)
+	keyPair, err := LoadKeyPair(certificateFile, keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", certificateFile, keyFile, err)
 	}

@@ -22,6 +22,8 @@
 package security
 
 import (
+	"cmp"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -98,6 +100,16 @@ func readPrivateKeyFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("private key file %s has mode %04o, expected 0600", path, mode)
 	}
 	return os.ReadFile(path)
+}
+
+// LoadKeyPair is tls.LoadX509KeyPair, but refuses a key that every user of the host can access.
+func LoadKeyPair(certificateFile, keyFile string) (tls.Certificate, error) {
+	certificate, certificateErr := os.ReadFile(certificateFile)
+	key, keyErr := readPrivateKeyFile(keyFile)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 func encodeBlock(blockType string, der []byte) []byte {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,9 @@ const (
 var (
 	tokenEncoding = base64.RawURLEncoding.Strict()
 	tokenRoles    = []access.Role{access.RoleAppend, access.RoleRead, access.RoleAdmin}
+
+	// tokenPattern also matches a truncated token. "eyJ" encodes the start of the claims.
+	tokenPattern = regexp.MustCompile(regexp.QuoteMeta(tokenVersionPrefix) + `eyJ[\w.-]{40,}`)
 
 	errMalformedToken = errors.New(`token is malformed: expected "` + tokenVersionPrefix + `CLAIMS.SIGNATURE"`)
 )
@@ -83,6 +87,14 @@ func IsTokenID(text string) bool {
 	return err == nil && len(id) == tokenIDBytes && text == strings.ToLower(text)
 }
 
+// ContainsToken reports whether a part of text has the form of a token.
+func ContainsToken(text string) bool { return tokenPattern.MatchString(text) }
+
+// RedactTokens replaces every token in text.
+func RedactTokens(text string) string {
+	return tokenPattern.ReplaceAllLiteralString(text, "[redacted token]")
+}
+
 // ParseClaims returns the claims of token without verifying its signature.
 func ParseClaims(token string) (Claims, error) {
 	claims, _, _, err := splitToken(token)
@@ -128,6 +140,9 @@ func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 
 // ReadTokenFile returns the token in path, without surrounding white space.
 func ReadTokenFile(path string) (string, error) {
+	if ContainsToken(path) {
+		return "", errors.New("the value is a token, expected the path of a file that contains it")
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return "", fmt.Errorf("read token file: %w", err)
