@@ -1,13 +1,19 @@
 package server
 
 import (
+	"errors"
+	"time"
+
 	"github.com/rivenmoor/chainstore/internal/access"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-// session is the authentication state of one connection. It implements transport.Session.
+// authenticationTimeout is how long a connection stays open without a valid credential.
+const authenticationTimeout = 15 * time.Second
+
+// session is the authentication state of one connection. It implements transport.ExpiringSession.
 type session struct {
 	server    *Server
 	conn      platform.Conn
@@ -15,6 +21,21 @@ type session struct {
 	// failure is why the last authentication failed.
 	failure         error
 	isAuthenticated bool
+	// wasValid is true once the connection has had a valid credential. validUntil is
+	// when that ended or will end, or zero if no end is known.
+	wasValid   bool
+	validUntil time.Time
+}
+
+// Deadline keeps a caller without a valid credential from holding a descriptor.
+func (s *session) Deadline(acceptTime time.Time) time.Time {
+	switch {
+	case s.server.config.Authenticate != nil && !s.wasValid:
+		return acceptTime.Add(authenticationTimeout)
+	case s.validUntil.IsZero():
+		return time.Time{}
+	}
+	return s.validUntil.Add(authenticationTimeout)
 }
 
 func (s *session) authenticate(token string) {
@@ -40,21 +61,40 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 	case !s.isAuthenticated:
 		s.authenticate("")
 	}
+	return route.isUrgent, s.authorize(route.permission)
+}
+
+// authorize checks the credential and its permission, and updates s.validUntil.
+func (s *session) authorize(permission access.Permission) error {
+	err := s.checkCredential(permission)
+	switch {
+	case err == nil, errors.Is(err, protocol.PermissionDenied):
+		s.wasValid, s.validUntil = true, s.principal.Expiry
+	case errors.Is(err, protocol.Unauthenticated):
+		now := s.server.node.Runtime.Now()
+		if s.validUntil.IsZero() || now.Before(s.validUntil) {
+			s.validUntil = now
+		}
+	}
+	return err
+}
+
+func (s *session) checkCredential(permission access.Permission) error {
 	if s.failure != nil {
-		return false, s.failure
+		return s.failure
 	}
 	var revokedTokens []string
 	if s.principal.TokenID != "" {
 		clusterMap := s.server.ClusterMap()
 		if clusterMap == nil {
-			return false, protocol.Errorf(protocol.Unavailable, "%s has no cluster map yet", s.server.node.Name)
+			return protocol.Errorf(protocol.Unavailable, "%s has no cluster map yet", s.server.node.Name)
 		}
 		if err := s.principal.CheckExpiry(s.server.node.Runtime.Now()); err != nil {
-			return false, err
+			return err
 		}
 		revokedTokens = clusterMap.RevokedTokens
 	}
-	return route.isUrgent, s.principal.Authorize(route.permission, revokedTokens)
+	return s.principal.Authorize(permission, revokedTokens)
 }
 
 // Handle dispatches a request that Screen accepted.
@@ -69,7 +109,10 @@ func (s *session) handleHello(request *transport.Request) error {
 	if err := request.DecodeJSON(&hello); err != nil {
 		return err
 	}
-	if s.authenticate(hello.Token); s.failure == nil {
+	s.authenticate(hello.Token)
+	// Only the deadline matters here: the next request gets the refusal of a revoked token.
+	_ = s.authorize(access.Discover)
+	if s.failure == nil {
 		request.Reply(nil, nil)
 	}
 	return s.failure

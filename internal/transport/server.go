@@ -54,6 +54,14 @@ type Session interface {
 	Handle(request *Request)
 }
 
+// ExpiringSession is a Session whose connection may have a limited lifetime.
+type ExpiringSession interface {
+	Session
+	// Deadline returns when to close the connection, or zero for never. It may change
+	// during Screen and Handle.
+	Deadline(acceptTime time.Time) time.Time
+}
+
 // Server accepts connections and bounds the memory of their requests.
 type Server struct {
 	runtime         platform.Runtime
@@ -117,7 +125,7 @@ func (s *Server) Serve(listener platform.Listener, descriptors *semaphore.Weight
 		}
 		s.connectionCount.Add(1)
 		c := &serverConn{
-			Conn: NewConn(s.runtime, stream), server: s, session: newSession(stream),
+			Conn: NewConn(s.runtime, stream), server: s, session: newSession(stream), acceptTime: s.runtime.Now(),
 			slots:         buffer.NewBudget(s.runtime, connectionRequestLimit),
 			responseBytes: buffer.NewBudget(s.runtime, connectionResponseBudget),
 		}
@@ -142,6 +150,9 @@ type serverConn struct {
 	slots, responseBytes *buffer.Budget
 	// unansweredCount tells whether more responses are to come.
 	unansweredCount atomic.Int32
+	// deadline is the session's. No read or wait of the reader outlasts it.
+	deadline   time.Time
+	acceptTime time.Time
 }
 
 // waitForFirstFrame refuses a client on a connection that is reserved for peers.
@@ -162,9 +173,11 @@ func (c *serverConn) waitForFirstFrame(isReserved bool) error {
 }
 
 func (c *serverConn) serveRequests(isReserved bool) {
+	c.updateDeadline()
 	err := c.waitForFirstFrame(isReserved)
 	for err == nil {
 		err = c.serveRequest()
+		c.updateDeadline()
 	}
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 		c.Send(Frame{Type: protocol.TypeError, Prefix: EncodeJSON(refusal), Sent: c.Close})
@@ -173,9 +186,28 @@ func (c *serverConn) serveRequests(isReserved bool) {
 	c.Close()
 }
 
+func (c *serverConn) updateDeadline() {
+	session, isExpiring := c.session.(ExpiringSession)
+	if !isExpiring {
+		return
+	}
+	if deadline := session.Deadline(c.acceptTime); !deadline.Equal(c.deadline) {
+		c.deadline = deadline
+		c.setReadTimeout(platform.NoTimeout)
+	}
+}
+
+// limitTimeout shortens timeout so that it ends no later than c.deadline.
+func (c *serverConn) limitTimeout(timeout time.Duration) time.Duration {
+	if c.deadline.IsZero() {
+		return timeout
+	}
+	return min(timeout, c.deadline.Sub(c.runtime.Now()))
+}
+
 func (c *serverConn) setReadTimeout(timeout time.Duration) {
 	var deadline time.Time
-	if timeout != platform.NoTimeout {
+	if timeout = c.limitTimeout(timeout); timeout != platform.NoTimeout {
 		deadline = c.runtime.Now().Add(timeout)
 	}
 	_ = c.stream.SetReadDeadline(deadline) // Fails only if the next read does.
@@ -186,10 +218,13 @@ func (c *serverConn) serveRequest() error {
 	if err != nil {
 		return err
 	}
-	c.slots.Acquire(1, platform.NoTimeout)
+	if !c.slots.Acquire(1, c.limitTimeout(platform.NoTimeout)) {
+		return os.ErrDeadlineExceeded
+	}
 	c.unansweredCount.Add(1)
 	request := &Request{Header: header, conn: c}
 	isUrgent, refusal := c.session.Screen(header)
+	c.updateDeadline()
 	if refusal == nil && (!isUrgent || header.BodyBytes > readBufferBytes) {
 		refusal = request.reserveRequest()
 	}
