@@ -31,7 +31,7 @@ const (
 	Write Permission = "write"
 	// Read covers data and listings.
 	Read Permission = "read"
-	// Describe covers one object's manifest, which a writer compares to resume an upload.
+	// Describe covers one object's manifest without its content, which a writer compares to resume an upload.
 	Describe Permission = "describe objects"
 	// Monitor covers status, metrics and epoch history, which contain no user names.
 	Monitor Permission = "monitor"

@@ -102,18 +102,18 @@ func (s *Server) handleRead(session *session, request *transport.Request) error 
 	if err := read.Decode(request.Body.Bytes); err != nil {
 		return err
 	}
-	name := read.Name
+	name, readRefusal := read.Name, session.principal.Authorize(access.Read, nil)
 	if read.Mode != protocol.ReadManifest {
 		name, _ = protocol.SplitFileName(name)
-		if err := session.principal.Authorize(access.Read, nil); err != nil {
-			return err
+		if readRefusal != nil {
+			return readRefusal
 		}
 	}
 	if err := session.principal.AuthorizeName(name); err != nil {
 		return err
 	}
 	request.ReleaseBody()
-	s.tail.Read(request, read)
+	s.tail.Read(request, read, readRefusal == nil)
 	return nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/codec"
 	"github.com/rivenmoor/chainstore/internal/epoch"
 	"github.com/rivenmoor/chainstore/internal/lookup"
+	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/node"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -71,12 +72,13 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 	})
 }
 
-// Read answers an authorized read request. It does not block.
-func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest) {
+// Read answers an authorized read request. It does not block. Unless mayReadContent,
+// a manifest is sent without the object's content.
+func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
 	arrival := t.node.Runtime.Now()
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
 		if read.Mode == protocol.ReadManifest {
-			return t.readManifest(request, view, read.Name, arrival)
+			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
 		}
 		file, err := lookup.ResolveFile(view, read.Name)
 		if err != nil {
@@ -94,11 +96,16 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest) {
 }
 
 func (t *Tail) replyWithData(request *transport.Request, length uint64, arrival time.Time, fill func(data []byte) error) error {
+	return t.replyWithBuffer(request, length, arrival, func(data *buffer.Buffer) error { return fill(data.Bytes) })
+}
+
+// replyWithBuffer is replyWithData for a fill that may change the length.
+func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arrival time.Time, fill func(data *buffer.Buffer) error) error {
 	if err := request.ReserveResponse(int(length)); err != nil {
 		return err
 	}
 	data := buffer.Get(int(length))
-	if err := fill(data.Bytes); err != nil {
+	if err := fill(data); err != nil {
 		data.Release()
 		return err
 	}
@@ -146,7 +153,7 @@ func (t *Tail) readChunks(chunks []protocol.Entry, dataOffset uint64, data []byt
 	return errors.Join(errs...)
 }
 
-func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, arrival time.Time) error {
+func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
 	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
 		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
 	}
@@ -158,7 +165,18 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 	if len(objects) == 0 {
 		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 	}
-	return t.replyWithData(request, objects[0].Length, arrival, func(data []byte) error { return t.finder.ReadPayload(&objects[0], 0, data) })
+	return t.replyWithBuffer(request, objects[0].Length, arrival, func(data *buffer.Buffer) error {
+		if err := t.finder.ReadPayload(&objects[0], 0, data.Bytes); err != nil || mayReadContent {
+			return err
+		}
+		decoded, err := manifest.Decode(data.Bytes)
+		if err != nil {
+			return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
+		}
+		// The placeholder can be longer than the content that it replaces.
+		data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
+		return nil
+	})
 }
 
 // List answers an authorized listing request. It does not block.
