@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		{"manager/heartbeat.go", "view.History.Contradicts(heartbeat.Epoch)", "false && view.History.Contradicts(heartbeat.Epoch)"},
 	}},
 	{"R16", "A frozen server keeps serving", nameScript("TestR16FrozenServerStopsServing"), []edit{
-		{"manager/report.go", "m.keeper.SealThrough(view.History.Length())", ""},
+		{"manager/report.go", "m.keeper.SealThrough(view.History.Length())", "_ = view"},
 	}},
 	{"R16", "A rebuild does not seal the servers", testID{"test/admin", "TestRebuildSealsEveryServerBeforeItStoresAnEpoch"}, []edit{
 		{"admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},
