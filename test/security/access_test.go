@@ -4,6 +4,7 @@
 package security_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"go/parser"
 	"go/token"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -33,7 +35,11 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-const requestTimeout = 30 * time.Second
+const (
+	requestTimeout = 30 * time.Second
+	// storedContent is in every file and object. No response may have it unless the caller may read.
+	storedContent = "confidential content"
+)
 
 // class is a group of requests with the same callers. The tests state it
 // independently of package access.
@@ -205,7 +211,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			classDescribe: {{Mode: protocol.ReadManifest, Name: prefix + "/object"}},
 		} {
 			for _, read := range reads {
-				read.Epoch, read.Length = epoch, 1
+				read.Epoch, read.Length = epoch, uint64(len(storedContent))
 				requests = append(requests, frameRequest{protocol.TypeRead, readClass, read.Append(nil), isOutsideScope})
 			}
 		}
@@ -225,6 +231,22 @@ func listFrameTypes(t *testing.T) (frameTypes []protocol.Type) {
 		}
 	}
 	return frameTypes
+}
+
+// expectEveryReadMode fails if the protocol accepts a read mode that requests lack.
+func expectEveryReadMode(t *testing.T, requests []frameRequest) {
+	testedModes := map[protocol.ReadMode]bool{}
+	for _, request := range requests {
+		if read := (&protocol.ReadRequest{}); request.frameType == protocol.TypeRead && read.Decode(request.body) == nil {
+			testedModes[read.Mode] = true
+		}
+	}
+	for mode := range math.MaxUint8 + 1 {
+		read := &protocol.ReadRequest{Mode: protocol.ReadMode(mode), Name: "a", Length: 1}
+		if read.Decode(read.Append(nil)) == nil && !testedModes[read.Mode] {
+			t.Errorf("buildFrameRequests lacks read mode %d", mode)
+		}
+	}
 }
 
 func (c caller) connect(address string) *transport.Client {
@@ -251,6 +273,9 @@ func checkBinaryListener(t *testing.T, c caller, address string, requests []fram
 	for _, request := range requests {
 		group.Go(func() {
 			body, err := server.Call(t.Context(), request.frameType, request.body, nil, requestTimeout)
+			if body != nil && bytes.Contains(body.Bytes, []byte(storedContent)) && c.predictRefusal(classRead, request.isOutsideScope) != "" {
+				t.Errorf("%s: type %d with body %q: the response has stored content, which the caller may not read", address, request.frameType, request.body)
+			}
 			body.Release()
 			_, isAnswer := errors.AsType[*protocol.Error](err)
 			isAnswer = isAnswer || err == nil
@@ -388,12 +413,15 @@ func TestEveryListenerRefusesEveryUnauthorizedRequest(t *testing.T) {
 	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 4, SpareCount: 1})
 	files := map[string]string{}
 	for _, prefix := range []string{"lab1", "lab10", "lab", "lab2/lab1"} {
-		receipt, err := c.Client.Append(t.Context(), prefix, []byte("data"))
+		receipt, err := c.Client.Append(t.Context(), prefix, []byte(storedContent))
+		testutil.RequireNoError(t, err)
+		_, err = c.Client.PutObject(t.Context(), prefix+"/object", strings.NewReader(storedContent))
 		testutil.RequireNoError(t, err)
 		files[prefix] = receipt.File
 	}
 	file, err := protocol.ParseFileName(files["lab1"])
 	testutil.RequireNoError(t, err)
+	expectEveryReadMode(t, buildFrameRequests(file.Epoch, files))
 	for _, caller := range buildCallers(t, c) {
 		t.Run(caller.name, func(t *testing.T) {
 			for _, server := range c.Inventory.Servers {
