@@ -1,0 +1,75 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/test/independent/history"
+)
+
+// resumeTimeout is the time after the end of a fault in which appends must succeed.
+const resumeTimeout = 15 * time.Second
+
+// checkLiveness requires that no append fails or waits once resumeTimeout has passed without a fault.
+func (x *index) checkLiveness(verdict *Verdict) {
+	var probes operations
+	for _, operation := range x.byKind[history.Append] {
+		if operation.IsProbe {
+			probes = append(probes, operation)
+		}
+		if operation.HasShortTimeout {
+			continue
+		}
+		faultEnd := x.findLastFaultEnd(operation.End)
+		if !x.isBefore(faultEnd.Add(resumeTimeout), operation.End) {
+			continue
+		}
+		verdict.require(!operation.Outcome.IsTransient(), "the append failed more than %s after any fault: %v", resumeTimeout, operation)
+		verdict.require(operation.End.Sub(operation.Start) <= resumeTimeout, "the append was waiting %s after any fault: %v", resumeTimeout, operation)
+	}
+	x.checkProbes(verdict, groupByName(probes))
+}
+
+// checkProbes requires a receipt from each chain within resumeTimeout after each fault,
+// unless the next fault or the end of the load comes first.
+func (x *index) checkProbes(verdict *Verdict, probesByPrefix map[string]operations) {
+	var slowest time.Duration
+	undecidedCount := 0
+	for _, fault := range x.Faults {
+		deadline := fault.End.Add(resumeTimeout + x.ClockSkew)
+		for prefix, probes := range probesByPrefix {
+			first := slices.IndexFunc(probes, func(probe *history.Operation) bool {
+				return probe.Outcome == history.OK && x.isBefore(fault.End, probe.Start)
+			})
+			hasResumed := first >= 0 && !probes[first].End.After(deadline)
+			wasProbing := probes[0].Start.Before(deadline) && probes[len(probes)-1].End.After(deadline)
+			if !hasResumed && (!wasProbing || x.findLastFaultEnd(deadline).After(fault.End)) {
+				undecidedCount++
+				continue
+			}
+			verdict.require(hasResumed, "prefix=%s had no receipt within %s after fault=%s, which ended at %s", prefix, resumeTimeout, fault.Name, fault.End)
+			if hasResumed {
+				slowest = max(slowest, probes[first].End.Sub(fault.End))
+			}
+		}
+	}
+	verdict.Note = fmt.Sprintf("slowest_probe=%s undecided_probes=%d", slowest.Round(time.Millisecond), undecidedCount)
+}
+
+// findLastFaultEnd returns the latest end of the faults that may have started before instant, or the zero time.
+func (x *index) findLastFaultEnd(instant time.Time) time.Time {
+	var latest time.Time
+	for _, fault := range x.Faults {
+		if !x.isBefore(instant, fault.Start) && fault.End.After(latest) {
+			latest = fault.End
+		}
+	}
+	return latest
+}
+
+func (x *index) checkRecovery(verdict *Verdict) {
+	for _, fault := range x.Faults {
+		verdict.require(fault.RecoveryError == "", "after fault=%s: %s", fault.Name, fault.RecoveryError)
+	}
+}

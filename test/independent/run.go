@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/rivenmoor/chainstore/test/independent/faults"
+	"github.com/rivenmoor/chainstore/test/independent/load"
+)
+
+// localRun is the load, the faults, the read-back and the check on one new local cluster.
+type localRun struct {
+	load            load.Options
+	faults          faults.Options
+	outputDirectory string
+}
+
+func defineRunCommand(flags *flag.FlagSet) func(context.Context, io.Writer) error {
+	var run localRun
+	defineLoadFlags(flags, &run.load)
+	defineFaultFlags(flags, &run.faults)
+	flags.StringVar(&run.outputDirectory, "dir", "", "new directory for the cluster and the histories")
+	return func(ctx context.Context, output io.Writer) error {
+		if run.outputDirectory == "" {
+			return errors.New("--dir is required")
+		}
+		if err := os.Mkdir(run.outputDirectory, 0o700); err != nil {
+			return err
+		}
+		err := faults.RunDevCluster(ctx, run.load.Target.Binary, run.joinPath("cluster"), flags.Args(), func(cluster *faults.Cluster) error {
+			return run.record(ctx, cluster)
+		})
+		if err != nil {
+			return err
+		}
+		return checkFiles(checkOptions{
+			historyPaths:  []string{run.joinPath(loadHistoryName), run.joinPath(faultHistoryName), run.joinPath(readBackHistoryName)},
+			faultLogPaths: []string{run.joinPath(faultLogName)},
+			maxViolations: defaultMaxViolations,
+		}, output)
+	}
+}
+
+func (r localRun) joinPath(name string) string {
+	return filepath.Join(r.outputDirectory, name)
+}
+
+// record runs the load for as long as the faults take, and then reads everything back.
+func (r localRun) record(ctx context.Context, cluster *faults.Cluster) error {
+	r.load.Target = cluster.NewTarget(defaultNamespace)
+	r.faults.Seed = r.load.Seed
+	r.faults.Namespace = defaultNamespace
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var faultErr error
+	loadErr := recordLoad(loadContext, r.load, r.joinPath(loadHistoryName), func() {
+		defer stopLoad()
+		faultErr = recordFaults(ctx, cluster, r.faults, r.joinPath(faultLogName), r.joinPath(faultHistoryName))
+	})
+	if err := errors.Join(loadErr, faultErr); err != nil {
+		return err
+	}
+	return recordReadBack(ctx, r.load.Target, r.joinPath(readBackHistoryName))
+}

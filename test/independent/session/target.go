@@ -1,0 +1,51 @@
+package session
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+// Target describes a cluster and the part of its name space that the check owns.
+type Target struct {
+	Endpoints     []string
+	HTTPEndpoints []string
+	// Binary is the path of the chainstore executable.
+	Binary string
+	// CAFile and TokenFile are empty for a cluster without credentials.
+	CAFile, TokenFile string
+	// Namespace is the first segment of every prefix and object name. Nothing else may write below it.
+	Namespace string
+}
+
+// BlobRoot returns the prefix above all appends and reservations.
+func (t Target) BlobRoot() string { return t.Namespace + "/blobs" }
+
+// ObjectRoot returns the directory above all objects, with its trailing slash.
+func (t Target) ObjectRoot() string { return t.Namespace + "/objects/" }
+
+func (t Target) loadClientConfig() (client.Config, error) {
+	config := client.Config{Endpoints: t.Endpoints}
+	if t.CAFile != "" {
+		certificates, err := os.ReadFile(t.CAFile)
+		if err != nil {
+			return config, err
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+			return config, fmt.Errorf("ca_file=%s has no PEM certificate", t.CAFile)
+		}
+	}
+	if t.TokenFile != "" {
+		token, err := os.ReadFile(t.TokenFile)
+		if err != nil {
+			return config, err
+		}
+		config.Token = strings.TrimSpace(string(token))
+	}
+	return config, nil
+}
