@@ -12,11 +12,11 @@ var _ = registerMutants([]mutant{
 	err = repeatAfterLoss(func() (err error) {
 `},
 	}},
-	{"R1", "A member that found damage or lacks a disk acknowledges before its sync", simulationSeeds, []edit{
+	{"R1", "A member that lost a disk acknowledges before its sync", simulationSeeds, []edit{
 		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
 		return err
 	}
-	if health := s.Health(); !isNew && (health.ChecksumErrors > 0 || slices.ContainsFunc(health.Disks, func(d protocol.DiskStatus) bool { return d.State == protocol.DiskMissing })) {
+	if !isNew && slices.ContainsFunc(s.disks, func(d *disk) bool { return d.IsLost }) {
 		s.runtime.Go(func() {
 			if file, err := s.fileSystem.Open(e.segment.path(), 0); err == nil {
 				_, _ = file.Sync(), file.Close()
@@ -25,7 +25,6 @@ var _ = registerMutants([]mutant{
 		return nil
 	}
 `},
-		{"storage/write.go", `	"errors"`, `	"errors"; "github.com/rivenmoor/chainstore/internal/protocol"`},
 	}},
 	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { _ = writer.file.Sync() }; if err != nil || !isNew {"},
