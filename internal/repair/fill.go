@@ -23,8 +23,14 @@ const (
 
 // Fill makes this server hold a range of whole batches, without pacing. It moves
 // no watermark and is allowed while sealed or full (R11). DataLost means that the
-// peers did not supply the range; any other error is local.
-func (r *Repairer) Fill(target protocol.LogRange) error {
+// peers did not supply the range; any other error is local. It reads an existing copy back.
+func (r *Repairer) Fill(target protocol.LogRange) (err error) {
+	// The index can list a copy that is damaged, or that a restored disk no longer has.
+	for unverified := target.Range; !unverified.IsEmpty(); {
+		if unverified.Start, err = r.node.Store.Verify(target.Log, unverified); err != nil {
+			return err
+		}
+	}
 	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil, r.node.Store.WriteIntoMargin); err != nil {
 		return err
 	}

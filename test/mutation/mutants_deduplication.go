@@ -48,4 +48,7 @@ var _ = registerMutants([]mutant{
 	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
 		{"head/compare.go", "log == view.Projection.ID()", "true"},
 	}},
+	{"R4", "A member's index counts as its copy of the original", nameScript("TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack"), []edit{
+		{"repair/fill.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
+	}},
 })

@@ -1,0 +1,27 @@
+package rules
+
+import "testing"
+
+func TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack(t *testing.T) {
+	for name, destroyCopy := range map[string]func(m *machine){
+		"flipped bit": func(m *machine) { m.corruptPayload("original") },
+		"deleted segment": func(m *machine) {
+			path, _ := m.findPayload("original")
+			m.disks.Delete(path)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				original := s.newKeyedAppend("key", "original")
+				s.sendWrite(original).expectReceipt()
+				s.restartAll()
+				middle := s.findMachine(s.waitForMembers(s.a, s.b, s.c).Members[1])
+				s.waitForFinalSeals()
+				destroyCopy(middle)
+
+				expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 3)
+				expectEqual(s, middle.name+" holds the record", middle.holdsPayload("original"), true)
+			})
+		})
+	}
+}
