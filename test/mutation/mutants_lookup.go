@@ -21,7 +21,9 @@ var _ = registerMutants([]mutant{
 		{"head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},
 	}},
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
-		{"storage/read.go", "s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {\n\t\treturn nil, err\n\t}\n\treturn search.Finish()", "s.checkCatalogError(handle, searchCatalog(handle, &search)); err != nil {\n\t\treturn nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
+		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.directory, err)
+	}
+	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
 		{"head/conflicts.go", `h.Node.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &protocol.Entry{}"},

@@ -12,11 +12,11 @@ var _ = registerMutants([]mutant{
 	err = repeatAfterLoss(func() (err error) {
 `},
 	}},
-	{"R1", "A member that lost a disk acknowledges before its sync", simulationSeeds, []edit{
+	{"R1", "A member that replaced a disk acknowledges before its sync", simulationSeeds, []edit{
 		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
 		return err
 	}
-	if !isNew && slices.ContainsFunc(s.disks, func(d *disk) bool { return d.IsLost }) {
+	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && slices.ContainsFunc(s.disks, func(d *disk) bool { return d.IsLost }) {
 		s.runtime.Go(func() {
 			if file, err := s.fileSystem.Open(e.segment.path(), 0); err == nil {
 				_, _ = file.Sync(), file.Close()
