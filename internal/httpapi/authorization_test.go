@@ -159,7 +159,7 @@ func TestColonGuardIsAcceptedOnlyInReads(t *testing.T) {
 
 func TestWrongMethodListsAllowedOnes(t *testing.T) {
 	server := startServer(t, newAdmissionHandler())
-	for path, expected := range map[string]string{"/v1/objects/a": "GET, HEAD, PUT", "/v1/append/a": "POST", "/metrics": "GET, HEAD"} {
+	for path, expected := range map[string]string{"/v1/objects/a": "GET, HEAD, PROPFIND, PUT", "/v1/append/a": "POST", "/metrics": "GET, HEAD"} {
 		actual := sendRequest(t, server, "DELETE", path, nil)
 		if actual.StatusCode != http.StatusMethodNotAllowed || actual.Header.Get("Allow") != expected {
 			t.Errorf("DELETE %s: %d with Allow %q, expected 405 with %q", path, actual.StatusCode, actual.Header.Get("Allow"), expected)

@@ -61,12 +61,7 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	x.header.Set("Content-Security-Policy", pagePolicy)
 	x.header.Set("Vary", "Accept")
 
-	directory := indexedDirectory{name: x.name}
-	if requested := x.request.URL.Path; strings.Contains(requested, "/./") {
-		// See colonGuardPattern. rclone silently drops a link that does not resolve
-		// to the path that it requested, and only an encoded dot survives resolution.
-		directory.linkBase = strings.ReplaceAll(escapePath(requested), "/./", "/%2E/")
-	}
+	directory := indexedDirectory{x.name, computeLinkBase(x.request.URL.Path)}
 
 	// A failure within the first buffer still gets a status code.
 	body := bufio.NewWriterSize(x, requestBytes)
@@ -91,6 +86,18 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	}
 	body.WriteString(format.ending) //nolint:errcheck // Flush repeats the error.
 	return body.Flush()
+}
+
+func computeLinkBase(requestedPath string) string {
+	switch {
+	case strings.Contains(requestedPath, "/./"):
+		// See colonGuardPattern. rclone silently drops a link that does not resolve
+		// to the path that it requested, and only an encoded dot survives resolution.
+		return strings.ReplaceAll(escapePath(strings.TrimSuffix(requestedPath, "/")+"/"), "/./", "/%2E/")
+	case !strings.HasSuffix(requestedPath, "/"):
+		return escapePath(path.Base(requestedPath)) + "/"
+	}
+	return ""
 }
 
 // redirectToDirectory adds a slash to the path. The redirect is temporary because

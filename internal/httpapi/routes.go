@@ -52,6 +52,8 @@ var apiRoutes = []route{
 	{"get_object", http.MethodGet, objectsPath, targetName, access.Read, (*handler).getObject},
 	{"put_object", http.MethodPut, objectsPath, targetName, access.Write, (*handler).putObject},
 	{"list_objects", http.MethodGet, "/v1/objects", targetNone, access.Read, (*handler).redirectToDirectory},
+	{"list_objects", methodPropfind, objectsPath, targetDirectory, access.Read, (*handler).findDirectoryProperties},
+	{"stat_object", methodPropfind, objectsPath, targetName, access.Read, (*handler).findObjectProperties},
 	{"status_page", http.MethodGet, "/", targetNone, access.Monitor, (*handler).serveStatusPage},
 	{"metrics", http.MethodGet, "/metrics", targetNone, access.Monitor, (*handler).serveMetrics},
 	{"health", http.MethodGet, "/healthz", targetNone, "", (*handler).serveHealth},
@@ -78,7 +80,7 @@ func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 // findRoute returns the route of x's request and sets x.name.
 func findRoute(routes []route, x *exchange) (*route, error) {
 	method, path := x.request.Method, x.request.URL.Path
-	if (method == http.MethodGet || method == http.MethodHead) && strings.Contains(path, "/./") {
+	if (method == http.MethodGet || method == http.MethodHead || method == methodPropfind) && strings.Contains(path, "/./") {
 		path = colonGuardPattern.ReplaceAllString(path, "$1")
 	}
 	var allowedMethods []string

@@ -5,6 +5,7 @@ package listing_test
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -53,6 +54,14 @@ func listModel(names []string, namePrefix, after string, isDelimited bool) (list
 	}
 	slices.Sort(listed)
 	return slices.Compact(listed)
+}
+
+// listDirectoryModel returns directory itself if it exists.
+func listDirectoryModel(names []string, directory string) []string {
+	if len(listModel(names, directory, "", false)) == 0 {
+		return nil
+	}
+	return []string{directory}
 }
 
 type entry struct{ Name string }
@@ -105,6 +114,34 @@ func fetchPage(t *testing.T, cluster *gateway.Cluster, path string, query url.Va
 	return result
 }
 
+// fetchProperties returns the names that the links of a WebDAV listing resolve to, or none for 404.
+func fetchProperties(t *testing.T, cluster *gateway.Cluster, name, depth string) (entries []entry) {
+	t.Helper()
+	target := url.URL{Path: "/v1/objects/" + name}
+	request, err := http.NewRequestWithContext(t.Context(), "PROPFIND", cluster.URL+target.String(), nil)
+	testutil.RequireNoError(t, err)
+	request.Header.Set("Depth", depth)
+	response, err := http.DefaultClient.Do(request)
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil
+	}
+	if response.StatusCode != http.StatusMultiStatus {
+		t.Fatalf("PROPFIND %s: status %d, expected 207 or 404", &target, response.StatusCode)
+	}
+	var multistatus struct {
+		Links []string `xml:"response>href"`
+	}
+	testutil.RequireNoError(t, xml.NewDecoder(response.Body).Decode(&multistatus))
+	for _, link := range multistatus.Links {
+		resolved, err := target.Parse(link)
+		testutil.RequireNoError(t, err)
+		entries = append(entries, entry{strings.TrimPrefix(resolved.Path, "/v1/objects/")})
+	}
+	return entries
+}
+
 func TestListingsMatchModel(t *testing.T) {
 	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -141,6 +178,14 @@ func checkObjectInterfaces(t *testing.T, cluster *gateway.Cluster, objects []str
 	expected := listModel(objects, namePrefix, "", true)
 	if namePrefix == "" || strings.HasSuffix(namePrefix, "/") {
 		expectNames(t, "index of "+namePrefix, fetchPage(t, cluster, "/v1/objects/"+namePrefix, url.Values{"format": {"json"}}).Entries, expected)
+		expectNames(t, "PROPFIND "+namePrefix, fetchProperties(t, cluster, namePrefix, "1"), append(listDirectoryModel(objects, namePrefix), expected...))
+		expectNames(t, "PROPFIND with Depth 0 of "+namePrefix, fetchProperties(t, cluster, namePrefix, "0"), listDirectoryModel(objects, namePrefix))
+	} else {
+		self := listDirectoryModel(objects, namePrefix+"/")
+		if slices.Contains(objects, namePrefix) {
+			self = []string{namePrefix}
+		}
+		expectNames(t, "PROPFIND with Depth 0 of "+namePrefix, fetchProperties(t, cluster, namePrefix, "0"), self)
 	}
 	if index := slices.Index(expected, namePrefix+"/"); index >= 0 {
 		expected = slices.Replace(expected, index, index+1, listModel(objects, namePrefix+"/", "", true)...)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,34 +25,49 @@ var codeBlockPattern = regexp.MustCompile("(?s)```(sh|python)\n(.*?)```")
 
 // recipe is one code block of docs/tools.md.
 type recipe struct {
-	tool string
-	// command runs the block.
-	command  []string
-	expected fileTree
+	tool, language, code string
+	expected             fileTree
+	moduleDirectory      string
 }
 
-// loadRecipes returns the first and the second code block of each tool's section.
-func loadRecipes(t *testing.T, f fixture) (open, secure []recipe) {
+// readCodeBlocks returns the one or two code blocks of a section.
+func readCodeBlocks(t *testing.T, heading string) (recipes []recipe) {
 	t.Helper()
 	page, err := os.ReadFile("../../docs/tools.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	interpreters := map[string][]string{"sh": {"bash", "-euc"}, "python": {findCondaProgram(t, "python"), "-c"}}
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, block := range codeBlockPattern.FindAllStringSubmatch(section, -1) {
+		recipes = append(recipes, recipe{tool: heading, language: block[1], code: block[2]})
+	}
+	if len(recipes) != 1 && len(recipes) != 2 {
+		t.Fatalf("docs/tools.md has %d recipes for %s, expected 1 or 2", len(recipes), heading)
+	}
+	return recipes
+}
+
+// loadRecipes returns the first and the last code block of each tool's section, and
+// makes the page's Python module importable.
+func loadRecipes(t *testing.T, f fixture) (open, secure []recipe) {
+	t.Helper()
+	moduleDirectory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(moduleDirectory, "chainstore_fsspec.py"), []byte(readCodeBlocks(t, "Python module")[0].code), 0o666); err != nil {
+		t.Fatal(err)
+	}
 	for tool, expected := range f.expectedOutputs {
-		_, section, _ := strings.Cut(string(page), "\n## "+tool+"\n")
-		section, _, _ = strings.Cut(section, "\n## ")
-		var recipes []recipe
-		for _, block := range codeBlockPattern.FindAllStringSubmatch(section, -1) {
-			interpreter := interpreters[block[1]]
-			recipes = append(recipes, recipe{tool, []string{interpreter[0], interpreter[1], block[2]}, expected})
+		recipes := readCodeBlocks(t, tool)
+		for index := range recipes {
+			recipes[index].expected, recipes[index].moduleDirectory = expected, moduleDirectory
 		}
-		if len(recipes) != 2 {
-			t.Fatalf("docs/tools.md has %d recipes for %s, expected 2", len(recipes), tool)
-		}
-		open, secure = append(open, recipes[0]), append(secure, recipes[1])
+		open, secure = append(open, recipes[0]), append(secure, recipes[len(recipes)-1])
 	}
 	return open, secure
+}
+
+func findRecipe(recipes []recipe, tool string) recipe {
+	return recipes[slices.IndexFunc(recipes, func(r recipe) bool { return r.tool == tool })]
 }
 
 // run executes r in an empty directory with the given NAME=VALUE variables. It
@@ -61,11 +77,12 @@ func (r recipe) run(t *testing.T, variables ...string) error {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), recipeTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, r.command[0], r.command[1:]...)
+	interpreter := map[string][]string{"sh": {"bash", "-euc"}, "python": {findCondaProgram(t, "python"), "-c"}}[r.language]
+	command := exec.CommandContext(ctx, interpreter[0], interpreter[1], r.code)
 	command.Dir, command.WaitDelay = t.TempDir(), time.Second
 	defer os.RemoveAll(command.Dir)
 	// Nothing else is inherited, so that no proxy or configuration of the user's applies.
-	command.Env = append([]string{"HOME=" + t.TempDir(), "PATH=" + os.Getenv("PATH") + ":" + filepath.Dir(findCondaProgram(t, "rclone"))}, variables...)
+	command.Env = append([]string{"HOME=" + t.TempDir(), "PYTHONPATH=" + r.moduleDirectory, "PATH=" + os.Getenv("PATH") + ":" + filepath.Dir(findCondaProgram(t, "rclone"))}, variables...)
 	output, err := command.CombinedOutput()
 	if ctx.Err() != nil {
 		t.Errorf("%s did not end within %v:\n%s", r.tool, recipeTimeout, output)

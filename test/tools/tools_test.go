@@ -6,7 +6,6 @@ package tools_test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -37,9 +35,12 @@ func TestOpenCluster(t *testing.T) {
 	f.upload(t, cluster)
 
 	t.Run("healthy", func(t *testing.T) { expectSuccess(t, recipes, "URL="+cluster.URL) })
-	t.Run("fsspec listing", func(t *testing.T) { testListing(t, f, cluster) })
-	t.Run("refused", func(t *testing.T) { runWithFaults(t, recipes, refuseResponse, cluster) })
-	t.Run("cut off", func(t *testing.T) { runWithFaults(t, recipes, cutOffResponse, cluster) })
+	t.Run("other commands", func(t *testing.T) { testOtherCommands(t, f, recipes, "URL="+cluster.URL) })
+	t.Run("refused", func(t *testing.T) { runWithFaults(t, recipes, refuseResponse, cluster, "/reads.bam", "/chunked/c/1/1") })
+	t.Run("cut off", func(t *testing.T) { runWithFaults(t, recipes, cutOffResponse, cluster, "/reads.bam", "/chunked/c/1/1") })
+	listers := []recipe{findRecipe(recipes, "rclone"), findRecipe(recipes, "zarr")}
+	t.Run("listing refused", func(t *testing.T) { runWithFaults(t, listers, refuseResponse, cluster, "/images.zarr/") })
+	t.Run("listing cut off", func(t *testing.T) { runWithFaults(t, listers, cutOffResponse, cluster, "/images.zarr/") })
 	t.Run("tails killed", func(t *testing.T) { testKilledTails(t, recipes, cluster) })
 }
 
@@ -58,6 +59,7 @@ func TestSecureCluster(t *testing.T) {
 	}
 
 	expectSuccess(t, recipes, listVariables("lab1")...)
+	testOtherCommands(t, f, recipes, listVariables("lab1")...)
 	for _, recipe := range recipes {
 		if recipe.run(t, listVariables("lab")...) == nil {
 			t.Errorf("%s succeeded with a token of another scope", recipe.tool)
@@ -71,18 +73,6 @@ func expectSuccess(t *testing.T, recipes []recipe, variables ...string) {
 		if err := recipe.run(t, variables...); err != nil {
 			t.Error(err)
 		}
-	}
-}
-
-func testListing(t *testing.T, f fixture, cluster *gateway.Cluster) {
-	var expected []string
-	for name, content := range f.run {
-		expected = append(expected, fmt.Sprintf("%s\t%d\n", name, len(content)))
-	}
-	slices.Sort(expected)
-	output := runProgram(t, nil, findCondaProgram(t, "python"), "testdata/list_directory.py", cluster.URL+"/v1/objects/"+strings.TrimSuffix(runPrefix, "/"))
-	if actual := slices.Sorted(strings.Lines(string(output))); !slices.Equal(actual, expected) {
-		t.Errorf("objects = %q, expected %q", actual, expected)
 	}
 }
 
@@ -121,14 +111,14 @@ func refuseResponse(response *http.Response) {
 
 func cutOffResponse(response *http.Response) {
 	keptBytes := min(response.ContentLength/2, 1<<20)
-	if response.Request.Method == http.MethodGet {
+	if response.Request.Method != http.MethodHead {
 		response.Body = io.NopCloser(io.MultiReader(io.LimitReader(response.Body, keptBytes), iotest.ErrReader(errors.New("injected"))))
 	}
 }
 
 // runWithFaults runs each recipe through a proxy that damages every response for
-// reads.bam and for one zarr chunk.
-func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Response), cluster *gateway.Cluster) {
+// a path that ends in one of pathSuffixes.
+func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Response), cluster *gateway.Cluster, pathSuffixes ...string) {
 	target, err := url.Parse(cluster.URL)
 	if err != nil {
 		t.Fatal(err)
@@ -136,8 +126,10 @@ func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Res
 	proxy := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) },
 		ModifyResponse: func(response *http.Response) error {
-			if path := response.Request.URL.Path; strings.HasSuffix(path, "/reads.bam") || strings.HasSuffix(path, "/chunked/c/1/1") {
-				damageResponse(response)
+			for _, suffix := range pathSuffixes {
+				if strings.HasSuffix(response.Request.URL.Path, suffix) {
+					damageResponse(response)
+				}
 			}
 			return nil
 		},
