@@ -12,11 +12,15 @@ import (
 var rcloneCommands = map[string]string{
 	"check": `rclone check store:lab1/run-7 run-7`,
 	"check of a corrupt file": `
-		cp run-7/reads.bam "$HOME/intact"
 		printf 'corrupt' | dd of=run-7/reads.bam bs=1 seek=5000 conv=notrunc
 		if rclone check store:lab1/run-7 run-7 --differ "$HOME/differ"; then exit 1; fi
 		test "$(<"$HOME/differ")" = reads.bam
-		rclone copy --ignore-times store:lab1/run-7 run-7`,
+		rclone copy store:lab1/run-7 run-7`,
+	"move onto an object of the same size": `
+		mkdir "$HOME/source"
+		head --bytes "$(stat --format %s run-7/http.log)" /dev/zero >"$HOME/source/http.log"
+		if rclone move --retries 1 "$HOME/source" store:lab1/run-7; then exit 1; fi
+		test -f "$HOME/source/http.log"`,
 	"sync": `
 		truncate --size 5 run-7/reads.bam
 		touch run-7/extra
