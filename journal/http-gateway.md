@@ -21,7 +21,11 @@ The test runs the code blocks of `docs/tools.md`, also through a proxy that inje
 | --- | --- |
 | rclone requests `run/./15:04/` for a name with a colon. Strict name checks answered 400. | Reads accept that `./`. |
 | The first fix made it worse: rclone exited with 0 and left out that directory's files, because relative links resolve to a path without `/./`. | That index uses absolute links with `%2E`. |
-| With one object's HEAD answered 503, rclone copied 31 of 33 files and exited with 0. | The recipe has `--http-no-head`. A server cannot prevent this. |
+| With one object's HEAD answered 503, rclone copied 31 of 33 files and exited with 0. | The first recipe had `--http-no-head`. That was wrong: without sizes, `check` passed corrupt files and `mount` copied 0 bytes. |
+| rclone's `http` backend is unsafe either way. Its `webdav` backend takes sizes from the listing, and fails if that does. | Servers answer `PROPFIND`. |
+| rclone asks about a directory without its slash, with `Depth: 1`, and follows no redirect. | `PROPFIND` answers for the directory at once. |
+| Over WebDAV rclone compares only sizes. `copy` kept a corrupt file, and `move` deleted a local file that differed from the object. | The recipe sets `--download` and `--ignore-times`. |
+| fsspec does not escape names, and a server never sees what follows `#`. zarr omitted `well#1`, or read it as zeros. | The recipe is a subclass that escapes names and reads the JSON index. |
 | fsspec's source drops a relative link that starts with `http`. | Its first letter is percent-encoded. |
 
 ## Memory

@@ -56,6 +56,9 @@ func TestEveryRouteChecksRoleScopeAndRevocation(t *testing.T) {
 		{"GET", "/v1/objects/lab10/", readers},
 		{"HEAD", "/v1/objects/lab10/", readers},
 		{"GET", "/v1/objects/", "read admin"},
+		{"PROPFIND", "/v1/objects/lab10/a", readers},
+		{"PROPFIND", "/v1/objects/lab10/", readers},
+		{"PROPFIND", "/v1/objects/", "read admin"},
 		{"GET", "/v1/files", monitors}, // listFiles checks the scope of its query.
 		{"GET", "/metrics", monitors},
 		{"GET", "/", monitors},
