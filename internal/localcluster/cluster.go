@@ -39,7 +39,7 @@ type Config struct {
 	BasePort int
 	// Secure enables TLS and tokens.
 	Secure bool
-	// ServerArguments are appended to every server's command.
+	// ServerArguments are flags for every server's command, and replace its own.
 	ServerArguments []string
 	// Advertise, if not nil, returns the address at which other processes reach
 	// node.Address, such as a proxy's. It is called once per node before any starts.
@@ -126,8 +126,8 @@ func (c *Cluster) Kill(name string) error {
 	return nil
 }
 
-// Restart kills a node if it is running, and starts its command followed by
-// extraArguments. It does not wait for the node to become ready.
+// Restart kills a node if it is running, and starts its command with the flags in
+// extraArguments, which replace its own. It does not wait for the node to become ready.
 func (c *Cluster) Restart(name string, extraArguments ...string) error {
 	node, err := c.findNode(name)
 	if err != nil {
@@ -140,7 +140,7 @@ func (c *Cluster) Restart(name string, extraArguments ...string) error {
 		return fmt.Errorf("start node %s: the cluster was stopped or the node restarted concurrently", name)
 	}
 	hasLowPriority := node.Kind == KindServer && c.layout.countServers() > maxEqualPriorityServers
-	p, err := startProcess(slices.Concat(node.Command, extraArguments), c.LogPath(name), hasLowPriority)
+	p, err := startProcess(OverrideFlags(node.Command, extraArguments), c.LogPath(name), hasLowPriority)
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}

@@ -92,7 +92,7 @@ func (c *Cluster) buildCommand(node Node) []string {
 		command = append(command, "--registry", peer.Name+"="+peer.advertisedAddress)
 	}
 	command = append(command, "--cluster-id", c.layout.ClusterID, "--http", node.HTTPAddress, "--format-empty", "--reserve", serverReserve)
-	return slices.Clip(append(command, c.config.ServerArguments...))
+	return slices.Clip(OverrideFlags(command, c.config.ServerArguments))
 }
 
 // buildInitialMap returns version 1 of the cluster map.

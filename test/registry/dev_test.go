@@ -153,7 +153,7 @@ func TestDevRefusesInvalidStart(t *testing.T) {
 	arguments := []string{"--dir", directory, "--base-port", strconv.Itoa(basePort)}
 	checkDevFails(t, formatAddress(basePort+3)+": bind: address already in use", arguments...)
 	checkDevFails(t, "--chains is 0", append(arguments, "--chains", "0")...)
-	checkDevFails(t, "--base-port is 65530", append(arguments, "--base-port", "65530")...)
+	checkDevFails(t, "--base-port is 65530", "--dir", directory, "--base-port", "65530")
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("directory contains %v, error %v; expected nothing after failed starts", entries, err)
 	}

@@ -5,13 +5,13 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
@@ -225,11 +225,11 @@ func TestNodeRefusesInvalidStart(t *testing.T) {
 		{0, []string{"--data-dir", t.TempDir()}, "address already in use"},
 		{1, []string{"--data-dir", g.formatDataPath(2)}, `belongs to registry node "registry-2"`},
 		{1, []string{"--name", "other"}, `no entry for --name "other"`},
-		{1, []string{"--peers", "fourth=" + g.formatClientAddress(1)}, "expected 1, 3 or 5"},
+		{1, []string{"--peers", "registry-1=" + formatAddress(g.basePort+3), "--peers", "second=" + formatAddress(g.basePort+5)}, "expected 1, 3 or 5"},
 		{1, []string{"--peers", "nameless"}, "expected NAME=HOST:PORT"},
 		{1, []string{"--listen", ":" + strconv.Itoa(g.basePort+2)}, "--insecure"},
 	} {
-		command := slices.Concat(g.buildCommand(testCase.index), testCase.arguments)
+		command := localcluster.OverrideFlags(g.buildCommand(testCase.index), testCase.arguments)
 		output, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), testCase.expected) {
 			t.Errorf("%v: output %q, error %v; expected a failure with %q", testCase.arguments, output, err, testCase.expected)
