@@ -21,6 +21,9 @@ never combine their blocks. The cost: after a torn write, a provisional seal nee
 `Merge` also splices two copies of one block, midway between their first and last difference. That repairs different flipped
 bits in one block or in the header. A majority vote would have needed three copies.
 
+The first version merged only above the watermark. A committed batch with a damaged header on every member then read
+`data_lost`: recovery leaves it unindexed, and repair fetches only indexed bytes. Reports now also list the unindexed bytes in the last 512 MiB.
+
 ## A batch that cannot be merged
 
 If it was acknowledged, it must read `data_lost`. If a power loss tore it on every member, the log must end before it,

@@ -14,7 +14,7 @@ import (
 func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 	n := p.node
 	for logIndex, open := range seal.ListOpenSeals(p.base.History) {
-		ranges := seal.FindMergeRanges(open, p.reports, logIndex)
+		ranges := seal.FindMergeRanges(p.reports, logIndex)
 		if len(ranges) == 0 {
 			continue
 		}

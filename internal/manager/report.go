@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// writerTimeout is how long a seal waits for the write in progress.
 	writerTimeout  = 1500 * time.Millisecond
 	rereadInterval = time.Second
+	// recentLogBytes covers the segments that have no index file after a crash.
+	recentLogBytes = 512 << 20
 )
 
 // Seal seals this server and reports what it holds (R10). It blocks.
@@ -98,7 +101,16 @@ func (m *Manager) listFragments(log cluster.EpochID, report protocol.LogReport) 
 	if report.IsWitness {
 		return nil, nil
 	}
-	return m.node.Store.ListFragments(log, report.Held.Add(rangeset.Range{End: report.Watermark}))
+	store := m.node.Store
+	fragments, err := store.ListFragments(log, rangeset.Range{Start: report.Watermark, End: math.MaxUint64}, report.Held)
+	// Recovery cannot index a committed batch with damaged metadata, so repair does not see that copy.
+	// It has no effect on the sealed length, so a failure to read it is ignored.
+	recent := rangeset.Range{Start: report.Watermark - min(report.Watermark, recentLogBytes), End: report.Watermark}
+	if indexed := store.State(log).Indexed; !indexed.Contains(recent) {
+		unindexed, _ := store.ListFragments(log, recent, indexed)
+		fragments = append(unindexed, fragments...)
+	}
+	return fragments, err
 }
 
 // waitForFragments returns once listFragments succeeds, or the seal of log is final.

@@ -93,7 +93,8 @@ type LogReport struct {
 	// IsWitness is true if the log's epoch names this process, and it still holds
 	// everything that it synced above its in-memory watermark (R12).
 	IsWitness bool `json:"is_witness,omitempty"`
-	// Fragments are the stored bytes above Watermark that are not Held. A witness lists none.
+	// Fragments are the stored bytes above Watermark that are not Held, and recent ones below it
+	// that are not indexed. A witness lists none.
 	Fragments []Fragment `json:"fragments,omitempty"`
 	// Corrupt is set by the proposer. It holds the batches in Fragments that cannot be
 	// merged, and whose damage on this server is not that of a torn write.

@@ -50,20 +50,19 @@ type Resolution struct {
 	Corrupt []rangeset.Set
 }
 
-// FindMergeRanges returns the ranges of open's log that may have been acknowledged, and of
-// which reports have only damaged copies. logIndex is that of open in ListOpenSeals.
-func FindMergeRanges(open cluster.Seal, reports []protocol.SealResponse, logIndex int) rangeset.Set {
-	var damaged rangeset.Set
-	decided := rangeset.Set{}.Add(rangeset.Range{End: open.Length})
+// FindMergeRanges returns the ranges of a log of which reports have only damaged copies, unless
+// a witness holds all that was acknowledged. logIndex is the log's index in ListOpenSeals.
+func FindMergeRanges(reports []protocol.SealResponse, logIndex int) rangeset.Set {
+	var damaged, held rangeset.Set
 	for _, report := range reports {
 		log := report.Logs[logIndex]
 		if log.IsWitness {
 			return nil
 		}
 		damaged = addFragments(damaged, log.Fragments)
-		decided = decided.Union(log.Held).Add(rangeset.Range{End: log.Watermark})
+		held = held.Union(log.Held)
 	}
-	return damaged.Subtract(decided)
+	return damaged.Subtract(held)
 }
 
 func addFragments(ranges rangeset.Set, fragments []protocol.Fragment) rangeset.Set {

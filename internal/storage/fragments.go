@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/batch"
@@ -12,15 +11,15 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// ListFragments returns the parts of the files of log that lie outside excluded, whose
-// ranges are aligned. Success proves that each is readable, and that there is no other.
-func (s *Store) ListFragments(log cluster.EpochID, excluded rangeset.Set) (fragments []protocol.Fragment, err error) {
-	err = s.visitCopies(log, rangeset.Range{Start: excluded.ContiguousEnd(0), End: math.MaxUint64}, func(g segment) error {
+// ListFragments returns the parts of the files of log that lie in bounds and outside excluded, whose
+// ranges start at batch boundaries. Success proves that each is readable, and that there is no other.
+func (s *Store) ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) (fragments []protocol.Fragment, err error) {
+	err = s.visitCopies(log, bounds, func(g segment) error {
 		end, err := s.findSegmentEnd(g)
 		if err != nil {
 			return err
 		}
-		for _, r := range excluded.Gaps(rangeset.Range{Start: g.start, End: end}) {
+		for _, r := range excluded.Gaps(bounds.Intersect(rangeset.Range{Start: g.start, End: end})) {
 			for start := r.Start; start < r.End; start += transferBytes {
 				data, err := s.readSegment(g, rangeset.Range{Start: start, End: min(start+transferBytes, r.End)})
 				if err != nil {

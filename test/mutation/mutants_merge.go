@@ -34,4 +34,7 @@ var _ = registerMutants([]mutant{
 	{"R12", "A member that cannot read its damaged copy counts as heard", nameScript("TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard"), []edit{
 		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
 	}},
+	{"R15", "Damaged headers below the watermark are not merged", nameScript("TestR15DamagedHeadersOfARecordedBatchAreMerged"), []edit{
+		{"manager/report.go", "!indexed.Contains(recent)", "false && !indexed.Contains(recent)"},
+	}},
 })

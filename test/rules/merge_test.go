@@ -141,6 +141,22 @@ func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 	})
 }
 
+func TestR15DamagedHeadersOfARecordedBatchAreMerged(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("recorded")
+		s.killAll()
+		for index, m := range s.machines {
+			path, offset := m.findPayload("recorded")
+			m.disks.FlipBit(path, offset-offset%batch.Alignment+int64(30*index))
+		}
+		s.startMembers(s.machines...)
+		s.sendRead(receipt).expectData("recorded")
+		s.waitUntil("every member holds the batch", func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return *m.getStatus().MissingBytes > 0 })
+		})
+	})
+}
+
 // leaveOneBlockEach leaves each block of blob intact on a single machine.
 func (s *script) leaveOneBlockEach(blob unrecordedBlob) {
 	for index, m := range s.machines {
