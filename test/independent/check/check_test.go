@@ -80,12 +80,15 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 
 		{"repeated blob", "cat", "is repeated", func(f *fixture) { f.cat.Blobs = append(f.cat.Blobs, keyedBlob) }},
 		{"foreign blob", "cat", "not stored", func(f *fixture) { f.cat.Blobs = append(f.cat.Blobs, payload.Payload{Size: 1}) }},
-		{"reordered writer", "cat", "before the earlier", func(f *fixture) { slices.Reverse(f.cat.Blobs) }},
-		{"reordered commands", "cat", "before the earlier", func(f *fixture) {
-			f.firstAppend.Interface, f.secondAppend.Interface = history.CLI, history.CLI
-			slices.Reverse(f.cat.Blobs)
+		{"reordered writer", "cat", "writer's earlier", func(f *fixture) {
+			f.ClockSkew = time.Hour
+			swapFirstBlobs(f)
 		}},
-		{"gap in a writer's blobs", "cat", "without the earlier", func(f *fixture) { f.cat.Blobs = f.cat.Blobs[1:] }},
+		{"reordered commands", "cat", "before the earlier", func(f *fixture) {
+			f.secondAppend.Writer = ""
+			swapFirstBlobs(f)
+		}},
+		{"gap in a writer's blobs", "cat", "writer's earlier", func(f *fixture) { f.cat.Blobs = f.cat.Blobs[1:] }},
 
 		{"data_lost", "errors", "data_lost", func(f *fixture) { f.read.Outcome = "data_lost" }},
 		{"no error code", "errors", "undocumented", func(f *fixture) { f.put.Outcome = history.Undocumented }},
@@ -120,11 +123,11 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 		"append fails during a fault":     func(f *fixture) { f.probe.Outcome = history.Unavailable },
 		"concurrent appends are reordered": func(f *fixture) {
 			f.secondAppend.Start = f.firstAppend.Start
-			slices.Reverse(f.cat.Blobs)
+			swapFirstBlobs(f)
 		},
 		"commands within the clock skew are reordered": func(f *fixture) {
-			f.secondAppend.Interface, f.ClockSkew = history.CLI, time.Second
-			slices.Reverse(f.cat.Blobs)
+			f.secondAppend.Writer, f.ClockSkew = "", time.Second
+			swapFirstBlobs(f)
 		},
 	}
 	for name, modify := range testCases {

@@ -127,3 +127,7 @@ func acknowledge(operation, original *history.Operation) {
 	operation.Outcome = history.OK
 	operation.Receipt, operation.Checksum, operation.Copies = original.Receipt, original.Checksum, original.Copies
 }
+
+func swapFirstBlobs(f *fixture) {
+	slices.Reverse(f.cat.Blobs[:2])
+}

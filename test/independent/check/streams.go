@@ -16,16 +16,14 @@ func (x *index) checkStreams(verdict *Verdict) {
 			isStored := slices.ContainsFunc(x.chunksByPayload[blob], func(chunk *history.Operation) bool { return chunk.Range.Prefix() == stream.Name })
 			verdict.require(isStored, "payload=%v is not stored under the prefix of %v", blob, stream)
 		}
-		x.checkOrder(verdict, stream, positions)
+		x.checkWriterOrder(verdict, stream, positions)
+		x.checkRealTimeOrder(verdict, stream)
 	}
 }
 
-// checkOrder requires that each blob follows the last one that its writer had acknowledged
+// checkWriterOrder requires that each blob follows the last one that its writer had stored
 // before sending it. A writer is sequential, so the order of all its blobs follows from that.
-//
-// Each CLI process, and each restart of an HTTP server, is a new client. Their blobs are
-// ordered by the heads' clocks, and a concurrent cat may have a later one without an earlier one.
-func (x *index) checkOrder(verdict *Verdict, stream *history.Operation, positions map[payload.Payload]int) {
+func (x *index) checkWriterOrder(verdict *Verdict, stream *history.Operation, positions map[payload.Payload]int) {
 	acknowledgedByWriter := map[string]operations{}
 	for _, write := range x.acknowledgedByPrefix[stream.Name] {
 		acknowledgedByWriter[write.Writer] = append(acknowledgedByWriter[write.Writer], write)
@@ -36,20 +34,33 @@ func (x *index) checkOrder(verdict *Verdict, stream *history.Operation, position
 			continue
 		}
 		write := writes[0]
-		isOneClient := write.Interface == history.GoClient
-		start := write.Start
-		if isOneClient {
-			start = start.Add(x.ClockSkew) // One clock timed both appends, and no other clock orders them.
-		}
-		predecessors := x.listEndedBefore(acknowledgedByWriter[write.Writer], start)
+		// One clock timed all appends of a writer, so the skew does not apply.
+		predecessors := x.listEndedBefore(acknowledgedByWriter[write.Writer], write.Start.Add(x.ClockSkew))
 		if len(predecessors) == 0 {
 			continue
 		}
 		predecessor := predecessors[len(predecessors)-1]
-		if predecessorPosition, isPresent := positions[predecessor.Payload]; isPresent {
-			verdict.require(predecessorPosition < position, "%v returns %v before the earlier %v", stream, write, predecessor)
-		} else if isOneClient {
-			verdict.require(false, "%v returns %v without the earlier %v", stream, write, predecessor)
+		predecessorPosition, isPresent := positions[predecessor.Payload]
+		verdict.require(isPresent && predecessorPosition < position, "%v returns %v without its writer's earlier %v before it", stream, write, predecessor)
+	}
+}
+
+// checkRealTimeOrder requires that each blob follows every blob that had its receipt before
+// it was first sent, whatever the writer. This orders sequential commands, which are separate writers.
+func (x *index) checkRealTimeOrder(verdict *Verdict, stream *history.Operation) {
+	// lastSent is the write that was sent last of those whose blobs precede the current one.
+	var lastSent *history.Operation
+	for _, blob := range stream.Blobs {
+		writes := x.writesByPayload[blob]
+		if len(writes) == 0 {
+			continue
+		}
+		if acknowledged := filterByOutcome(writes, history.OK); len(acknowledged) > 0 && lastSent != nil {
+			verdict.require(!x.isBefore(acknowledged[0].End, lastSent.Start), "%v returns %v before the earlier %v", stream, lastSent, acknowledged[0])
+		}
+		first := slices.MinFunc(writes, func(a, b *history.Operation) int { return a.Start.Compare(b.Start) })
+		if lastSent == nil || first.Start.After(lastSent.Start) {
+			lastSent = first
 		}
 	}
 }

@@ -24,9 +24,37 @@ func (i *injector) emptyRegistryDisk(ctx context.Context) error {
 	return i.restartNodes(ctx, i.drawNodes(i.cluster.listNodes("registry"), 1), i.emptyDirectory)
 }
 
-// emptyDirectory empties one data directory of target. It keeps the directory, which may be a mount point.
+// restoreOldDisk restarts a server with the content that one of its disks had an epoch earlier.
+func (i *injector) restoreOldDisk(ctx context.Context) error {
+	servers := i.drawServers(1)
+	directory := i.drawDirectory(servers[0])
+	backup := filepath.Join(i.cluster.directory, "old-disk")
+	defer os.RemoveAll(backup)
+	err := i.restartNodes(ctx, servers, func(*node) error { return os.CopyFS(backup, os.DirFS(directory)) })
+	if err != nil {
+		return err
+	}
+	if err := i.waitForRecovery(ctx, false); err != nil {
+		return err
+	}
+	return i.restartNodes(ctx, servers, func(*node) error {
+		if err := removeEntries(directory); err != nil {
+			return err
+		}
+		return os.CopyFS(directory, os.DirFS(backup))
+	})
+}
+
+func (i *injector) drawDirectory(target *node) string {
+	return target.DataDirectories[i.random.IntN(len(target.DataDirectories))]
+}
+
 func (i *injector) emptyDirectory(target *node) error {
-	directory := target.DataDirectories[i.random.IntN(len(target.DataDirectories))]
+	return removeEntries(i.drawDirectory(target))
+}
+
+// removeEntries keeps directory itself, which may be a mount point.
+func removeEntries(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))

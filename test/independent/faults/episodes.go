@@ -28,6 +28,7 @@ var episodes = []episode{
 	{name: "pause-registry-node", inject: (*injector).pauseRegistryNode},
 	{name: "empty-registry-disk", inject: (*injector).emptyRegistryDisk},
 	{name: "empty-disk", inject: (*injector).emptyServerDisk},
+	{name: "old-disk", inject: (*injector).restoreOldDisk},
 	{name: "flip-bits", inject: (*injector).flipSegmentBits, damagesFiles: true},
 	{name: "crash-after-receipt", inject: (*injector).crashAfterReceipt, hidesRecords: true, damagesFiles: true},
 }

@@ -28,16 +28,13 @@ const (
 // so the episode resumes the chain and tries again while other batches follow the blob.
 func (i *injector) crashAfterReceipt(ctx context.Context) error {
 	for attempt := 1; ; attempt++ {
-		appended := i.session.Execute(history.Operation{
-			Kind: history.Append, Interface: history.GoClient, Name: fmt.Sprintf("%s/crash/%d", i.target.BlobRoot(), i.random.Uint64()),
-			IsPinned: true, Payload: payload.New(i.random, 3*blockBytes),
-		})
-		if appended.Outcome != history.OK || appended.Copies != 3 {
-			return fmt.Errorf("expected 3 copies on a healthy cluster, got %d: %v", appended.Copies, appended)
+		appended, err := i.appendThreeCopies(ctx)
+		if err != nil {
+			return err
 		}
 		chain, _ := appended.Receipt.ParseOrigin()
 		members := i.listMembers(chain)
-		err := signalNodes(members, syscall.SIGSTOP)
+		err = signalNodes(members, syscall.SIGSTOP)
 		positions, endsLogs, findErr := findCopies(members, appended.Payload.Generate())
 		err = errors.Join(err, findErr)
 		if err == nil && (endsLogs || attempt == maxCrashAttempts) {
@@ -53,6 +50,21 @@ func (i *injector) crashAfterReceipt(ctx context.Context) error {
 		}
 		sleep(ctx, attemptInterval)
 	}
+}
+
+// appendThreeCopies appends a blob of three blocks, until one has a receipt from three members.
+func (i *injector) appendThreeCopies(ctx context.Context) (appended *history.Operation, err error) {
+	prefix := fmt.Sprintf("%s/crash/%d", i.target.BlobRoot(), i.random.Uint64())
+	err = waitUntil(ctx, recoveryTimeout, func() error {
+		appended = i.session.Execute(history.Operation{
+			Kind: history.Append, Interface: history.GoClient, Name: prefix, IsPinned: true, Payload: payload.New(i.random, 3*blockBytes),
+		})
+		if appended.Copies != 3 {
+			return errors.Join(fmt.Errorf("expected 3 copies: %v", appended), i.waitUntilHealthy(ctx))
+		}
+		return nil
+	})
+	return appended, err
 }
 
 // findCopies returns where each server stores data, and whether only padding follows it on all of them.

@@ -118,7 +118,7 @@ type Operation struct {
 
 	Key      string `json:"key,omitempty"`
 	IsPinned bool   `json:"is_pinned,omitempty"`
-	// Writer names a series of appends whose order cat must keep.
+	// Writer names the Go client of an append, if it sends such appends one at a time.
 	Writer string `json:"writer,omitempty"`
 	// IsProbe marks a series of pinned appends that measures the recovery of one chain.
 	IsProbe bool `json:"is_probe,omitempty"`

@@ -5,13 +5,16 @@ import (
 	"github.com/rivenmoor/chainstore/test/independent/payload"
 )
 
-func (w *worker) appendBlob() {
-	request := history.Operation{
-		Kind: history.Append, Interface: w.drawInterface(), Name: w.drawPrefix(), Payload: payload.New(w.random, w.drawBlobSize()),
-	}
-	if request.Interface == history.GoClient {
+func (w *worker) newAppend(selected history.Interface, prefix string, size int64) history.Operation {
+	request := history.Operation{Kind: history.Append, Interface: selected, Name: prefix, Payload: payload.New(w.random, size)}
+	if selected == history.GoClient {
 		request.Writer = w.name
 	}
+	return request
+}
+
+func (w *worker) appendBlob() {
+	request := w.newAppend(w.drawInterface(), w.drawPrefix(), w.drawBlobSize())
 	if request.Interface != history.HTTP {
 		request.IsPinned = w.random.IntN(5) == 0
 	}

@@ -52,8 +52,7 @@ func newProbeRole(probe *history.Operation) role {
 }
 
 func (w *worker) newPinnedAppend(prefix string) history.Operation {
-	return history.Operation{
-		Kind: history.Append, Interface: history.GoClient, Name: prefix, Writer: w.name, IsPinned: true,
-		Payload: payload.New(w.random, payload.MinSize),
-	}
+	request := w.newAppend(history.GoClient, prefix, payload.MinSize)
+	request.IsPinned = true
+	return request
 }

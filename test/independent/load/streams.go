@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/test/independent/history"
-	"github.com/rivenmoor/chainstore/test/independent/payload"
 )
 
 const (
@@ -22,9 +21,7 @@ func newStreamRole(selected history.Interface) role {
 			prefix := w.Target.BlobRoot() + "/streams/" + w.newName()
 			w.streams.add(w.random, prefix)
 			for index := 0; index < blobsPerStream && w.sleep(ctx, streamInterval); index++ {
-				w.session.Execute(history.Operation{
-					Kind: history.Append, Interface: selected, Name: prefix, Writer: w.name, Payload: payload.New(w.random, w.drawSize(256)),
-				})
+				w.session.Execute(w.newAppend(selected, prefix, w.drawSize(256)))
 			}
 			w.readPrefix(prefix)
 		}
