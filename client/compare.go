@@ -2,11 +2,15 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
 	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 // compareRequest asks a head whether it stores payload, and to restore it if it is lost.
@@ -14,6 +18,7 @@ type compareRequest struct {
 	protocol.CompareRequest
 	// payload is nil for protocol.CompareReadability.
 	payload *buffer.Buffer
+	// receipt gets the current number of copies from the response.
 	receipt protocol.Receipt
 }
 
@@ -28,29 +33,37 @@ func (r *compareRequest) encode(epoch cluster.EpochID, _ bool) []byte {
 
 func (r *compareRequest) accept(body *buffer.Buffer) error {
 	defer body.Release()
-	if err := r.receipt.Decode(body.Bytes); err != nil || r.receipt.File != r.Name {
-		return protocol.Errorf(ErrUnavailable, "the response to a comparison of %q is malformed or names %q", r.Name, r.receipt.File)
+	var stored protocol.Receipt
+	if err := stored.Decode(body.Bytes); err != nil || stored.File != r.Name {
+		return protocol.Errorf(ErrUnavailable, "the response to a comparison of %q is malformed or names %q", r.Name, stored.File)
 	}
+	r.receipt.Copies = stored.Copies
 	return nil
 }
 
-// compareBlob succeeds if blob is readable and, unless payload is nil, equal to payload.
-// It fails with ErrWritten if the bytes differ. The result has the current number of copies.
-func (o *operation) compareBlob(blob protocol.Receipt, payload *buffer.Buffer, isDigestVerified bool) (protocol.Receipt, error) {
-	file, err := protocol.ParseFileName(blob.File)
-	if err != nil {
-		return blob, err
-	}
-	r := &compareRequest{payload: payload}
-	r.Name, r.Offset, r.Length, r.IsDigestVerified = blob.File, blob.Offset, blob.Length, isDigestVerified
+// newBlobComparison returns a comparison of blob with payload or, if that is nil, a check
+// that blob is readable.
+func newBlobComparison(blob protocol.Receipt, payload *buffer.Buffer) *compareRequest {
+	r := &compareRequest{payload: payload, receipt: blob}
+	r.Name, r.Offset, r.Length = blob.File, blob.Offset, blob.Length
 	if payload == nil {
 		r.Target = protocol.CompareReadability
 	}
+	return r
+}
+
+// compareBlob succeeds if r's blob is readable and equal to its payload, if it has one.
+// It fails with ErrWritten if the bytes differ.
+func (o *operation) compareBlob(r *compareRequest) error {
+	file, err := protocol.ParseFileName(r.Name)
+	if err != nil {
+		return err
+	}
 	_, err = o.callChain(file.Chain, r)
 	if errors.Is(err, ErrInvalidArgument) {
-		return blob, o.compareByReading(blob, payload)
+		return o.compareByReading(r.receipt, r.payload)
 	}
-	return r.receipt, err
+	return err
 }
 
 // compareByReading replaces a comparison during a rolling upgrade, while the head does not know it.
@@ -63,4 +76,37 @@ func (o *operation) compareByReading(blob protocol.Receipt, payload *buffer.Buff
 		return protocol.Errorf(ErrWritten, "%q holds other bytes at offset %d", blob.File, blob.Offset)
 	}
 	return err
+}
+
+// indexRequest reads an index blob without the permission to read data.
+type indexRequest struct {
+	protocol.IndexRequest
+	encoded []byte
+}
+
+func (r *indexRequest) describe() (protocol.Type, *buffer.Buffer, int) {
+	return protocol.TypeIndex, nil, int(r.Range.Length())
+}
+
+func (r *indexRequest) encode(epoch cluster.EpochID, _ bool) []byte {
+	r.Epoch = epoch
+	return transport.EncodeJSON(r.IndexRequest)
+}
+
+func (r *indexRequest) accept(body *buffer.Buffer) error {
+	defer body.Release()
+	r.encoded = bytes.Clone(body.Bytes[min(protocol.ReadChecksumBytes, len(body.Bytes)):])
+	return verifyBlob(r.File, r.Range.Start, r.encoded, r.Checksum)
+}
+
+// loadIndexToCompare is loadIndex for a caller that may lack the permission to read data.
+func (r *ObjectReader) loadIndexToCompare(ctx context.Context, extent manifest.Extent) ([]byte, error) {
+	request := &indexRequest{}
+	request.File, request.Checksum = r.formatFileName(extent), extent.Checksum
+	request.Range = rangeset.Range{Start: extent.Offset, End: extent.Offset + extent.Length}
+	_, err := r.client.startOperation(ctx).callChain(extent.File.Chain, request)
+	if errors.Is(err, ErrInvalidArgument) {
+		return r.loadIndex(ctx, extent) // The tail is of an older version.
+	}
+	return request.encoded, err
 }

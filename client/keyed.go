@@ -46,8 +46,11 @@ func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bo
 }
 
 // adoptBlob makes the blob that the key is bound to the append's receipt, if it has the same bytes.
-func (k *keyedAppend) adoptBlob(bound protocol.Receipt) (err error) {
-	k.request.receipt, err = k.compareBlob(bound, k.request.payload, false)
+func (k *keyedAppend) adoptBlob(bound protocol.Receipt) error {
+	comparison := newBlobComparison(bound, k.request.payload)
+	comparison.Key = k.request.Key
+	err := k.compareBlob(comparison)
+	k.request.receipt = comparison.receipt
 	if errors.Is(err, ErrWritten) {
 		return protocol.Errorf(ErrInvalidArgument, "the idempotency key was used for other bytes with the same length=%d and checksum=%v", bound.Length, bound.Checksum)
 	}

@@ -227,6 +227,12 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response, err = s.serveWrite(&write, payload)
 	case protocol.TypeCompare:
 		response, err = s.serveCompare(request.Body.Bytes)
+	case protocol.TypeIndex:
+		var index protocol.IndexRequest
+		if err = request.DecodeJSON(&index); err == nil {
+			read := protocol.ReadRequest{Epoch: index.Epoch, Name: index.File, Offset: index.Range.Start, Length: index.Range.Length()}
+			response, err = s.serveRead(read.Append(nil))
+		}
 	case protocol.TypeSpace:
 		if response = transport.EncodeJSON(chain.projection.Chain); chain.isFull {
 			err = protocol.Errorf(ErrNoSpace, "the chain is full")

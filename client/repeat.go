@@ -3,23 +3,90 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 
+	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 )
 
-// confirmExisting ends every upload whose name is taken. It reads the rest of the
-// source, and returns the existing object if that has the same content.
-func (u *upload) confirmExisting(ctx context.Context, existing *ObjectReader) (Object, error) {
-	isEqual, err := u.matchRemainder(ctx, existing.Object)
+var errOtherContent = errors.New("the object has other content")
+
+// confirmTaken ends an upload whose manifest was refused because the name is taken.
+func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
+	existing, err := u.client.OpenObject(ctx, u.name)
+	if errors.Is(err, ErrDataLost) && u.holdsWholeSource() {
+		// The manifest is lost, and the head may be able to restore it from the content.
+		switch comparison := u.compareInline(ctx); {
+		case comparison == nil:
+			return u.client.StatObject(ctx, u.name)
+		case errors.Is(comparison, errOtherContent):
+			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
+		}
+	}
 	if err != nil {
 		return Object{}, err
 	}
-	if !isEqual {
-		return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes (%s)", u.name, existing.describeContent())
+	return u.confirmExisting(ctx, existing)
+}
+
+// confirmExisting ends every upload whose name is taken. It reads the rest of the source,
+// and returns the existing object if that has the same content and is readable.
+func (u *upload) confirmExisting(ctx context.Context, existing *ObjectReader) (Object, error) {
+	var err error
+	if existing.manifest.Root.Height == 0 || existing.manifest.IsWithheld() {
+		err = u.confirmInline(ctx, existing.Object)
+	} else {
+		err = u.confirmBlobs(ctx, existing)
+	}
+	if errors.Is(err, errOtherContent) {
+		err = protocol.Errorf(ErrWritten, "object %q exists with other bytes (%s)", u.name, existing.describeContent())
+	}
+	if err != nil {
+		return Object{}, err
 	}
 	return existing.Object, nil
+}
+
+// confirmInline returns errOtherContent unless the inline object, whose manifest was just
+// read, has the source's content.
+func (u *upload) confirmInline(ctx context.Context, object Object) error {
+	if object.SHA256.IsZero() && u.holdsWholeSource() {
+		// The head compares, since this caller may lack the permission to read.
+		if err := u.compareInline(ctx); !errors.Is(err, ErrInvalidArgument) {
+			return err
+		}
+	}
+	isEqual, err := u.matchRemainder(ctx, object)
+	if err == nil && !isEqual {
+		return errOtherContent
+	}
+	return err
+}
+
+func (u *upload) holdsWholeSource() bool {
+	return u.isExhausted && u.pending != nil && uint64(len(u.pending.Bytes)) == u.summary.Size
+}
+
+// compareInline asks the object's head to compare u.pending with the inline content. A
+// head of an older version answers ErrInvalidArgument.
+func (u *upload) compareInline(ctx context.Context) error {
+	if _, err := u.finishSummary(); err != nil {
+		return err
+	}
+	o := u.client.startOperation(ctx)
+	m, err := o.waitForMap(0)
+	if err != nil {
+		return err
+	}
+	r := &compareRequest{payload: u.pending}
+	r.Target, r.Name, r.Length = protocol.CompareInline, u.name, u.summary.Size
+	_, err = o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(u.name))), r)
+	if errors.Is(err, ErrWritten) {
+		return errOtherContent
+	}
+	return err
 }
 
 // MatchObject reports whether r has the content of object, which is a result of
@@ -37,6 +104,15 @@ func (c *Client) MatchObject(ctx context.Context, object Object, r io.Reader) (b
 // matchRemainder hashes the rest of the source, and compares the whole with object. Equal
 // sizes and checksums prove nothing: records that end in their own CRC always have them.
 func (u *upload) matchRemainder(ctx context.Context, object Object) (bool, error) {
+	if isEqual, err := u.matchRemainderSummary(ctx, object); !isEqual {
+		return false, err
+	}
+	return u.client.matchStoredBytes(ctx, object, u.summary)
+}
+
+// matchRemainderSummary hashes the rest of the source, and reports whether the whole has
+// object's size, checksum and, if object has one, SHA-256.
+func (u *upload) matchRemainderSummary(ctx context.Context, object Object) (bool, error) {
 	for !u.isExhausted && u.summary.Size <= uint64(object.Size) {
 		blob, err := u.readBlob(ctx)
 		if err != nil {
@@ -51,16 +127,15 @@ func (u *upload) matchRemainder(ctx context.Context, object Object) (bool, error
 	if err != nil {
 		return false, err
 	}
-	return u.client.matchSummary(ctx, object, actual)
+	hasSameDigest := object.SHA256.IsZero() || actual.SHA256 == object.SHA256
+	return actual.Size == uint64(object.Size) && actual.Checksum == object.Checksum && hasSameDigest, nil
 }
 
-// matchSummary reports whether object has the content that actual describes.
-func (c *Client) matchSummary(ctx context.Context, object Object, actual manifest.Summary) (bool, error) {
-	if actual.Size != uint64(object.Size) || actual.Checksum != object.Checksum {
-		return false, nil
-	}
+// matchStoredBytes reports whether object has the content that actual describes, given that
+// matchRemainderSummary found no difference.
+func (c *Client) matchStoredBytes(ctx context.Context, object Object, actual manifest.Summary) (bool, error) {
 	if !object.SHA256.IsZero() {
-		return actual.SHA256 == object.SHA256, nil
+		return true, nil
 	}
 	reader, err := c.OpenObject(ctx, object.Name)
 	if err != nil {

@@ -39,7 +39,8 @@ func ExpectChecksum(expected Checksum) PutOption { return checksumOption{expecte
 //
 // Of several calls with one name, exactly one creates the object. The others succeed
 // if their content is the same, and otherwise fail with ErrWritten.
-// Content whose name already exists is only compared, not uploaded.
+// Content whose name already exists is only compared. The call then succeeds only if the
+// object is readable: it restores lost blocks from r if it can, and else fails with ErrDataLost.
 func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, options ...PutOption) (Object, error) {
 	if err := protocol.ValidateName(name); err != nil {
 		return Object{}, err
@@ -226,11 +227,7 @@ func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, erro
 	if !errors.Is(err, ErrWritten) {
 		return Object{}, err
 	}
-	existing, err := u.client.OpenObject(ctx, u.name)
-	if err != nil {
-		return Object{}, err
-	}
-	return u.confirmExisting(ctx, existing)
+	return u.confirmTaken(ctx)
 }
 
 // finishSummary describes the content of the exhausted source, and checks it against

@@ -35,7 +35,7 @@ func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {
 	switch {
 	case risk == "":
 	case acceptsDataLoss:
-		plan.addEffect("warning: %s may hold the last copy: %s", subject, risk)
+		plan.addEffect("warning: %s may hold the last copy: %s. Afterwards `chainstore verify` names the lost files and objects", subject, risk)
 	default:
 		return refusef("%s may hold the last copy: %s. Bring it back or, if it is destroyed, pass --accept-data-loss", subject, risk)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/admin"
 )
 
@@ -48,6 +49,14 @@ type lostRangeCommand struct {
 
 func (c *lostRangeCommand) Run(env *environment) error {
 	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) {
-		return admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
+		plan, err := admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
+		if err != nil {
+			return nil, err
+		}
+		return plan, c.withClient(func(store *client.Client) error {
+			losses, err := store.ListLosses(env.ctx, int(c.Chain))
+			plan.Effects = append(plan.Effects, describeLosses(int(c.Chain), losses, err)...)
+			return nil
+		})
 	})
 }

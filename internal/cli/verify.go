@@ -17,7 +17,7 @@ func (c *verifyCommand) Run(env *environment) error {
 		if len(results) == 0 {
 			return err
 		}
-		if printError := c.printResults(env, results); err == nil {
+		if printError := c.printResults(env, store, results); err == nil {
 			err = printError
 		}
 		for _, result := range results {
@@ -51,9 +51,33 @@ func verifyReplicas(env *environment, store *client.Client) ([]client.VerifyResu
 	})
 }
 
-func (c *verifyCommand) printResults(env *environment, results []client.VerifyResult) error {
+// verifyReport is a server's result and, if that has unrepaired bytes, the losses of its chain.
+type verifyReport struct {
+	client.VerifyResult
+	Lost *client.Losses `json:"lost,omitempty"`
+}
+
+// addLosses returns the reports of results, and the description of their losses.
+func addLosses(env *environment, store *client.Client, results []client.VerifyResult) (reports []verifyReport, lines []string) {
+	lossesByChain := map[int]*client.Losses{}
+	for _, result := range results {
+		report := verifyReport{VerifyResult: result}
+		if result.UnrepairedBytes > 0 {
+			if _, isListed := lossesByChain[result.Chain]; !isListed {
+				losses, err := store.ListLosses(env.ctx, result.Chain)
+				lossesByChain[result.Chain], lines = losses, append(lines, describeLosses(result.Chain, losses, err)...)
+			}
+			report.Lost = lossesByChain[result.Chain]
+		}
+		reports = append(reports, report)
+	}
+	return reports, lines
+}
+
+func (c *verifyCommand) printResults(env *environment, store *client.Client, results []client.VerifyResult) error {
+	reports, lossLines := addLosses(env, store, results)
 	if c.JSON {
-		return env.printJSON(results)
+		return env.printJSON(reports)
 	}
 	table := env.newTable("CHAIN", "SERVER", "CHECKED", "DAMAGED", "RESULT")
 	for _, result := range results {
@@ -67,6 +91,9 @@ func (c *verifyCommand) printResults(env *environment, results []client.VerifyRe
 			outcome = "repaired"
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\n", result.Chain, result.Server, humanize.Bytes(result.CheckedBytes), humanize.Bytes(result.DamagedBytes), outcome)
+	}
+	for _, line := range lossLines {
+		fmt.Fprintln(table, line)
 	}
 	return table.Flush()
 }

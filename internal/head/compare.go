@@ -14,8 +14,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
 
-// Compare answers an authorized comparison with the receipt of the stored record. It blocks.
-func (h *Head) Compare(request *protocol.CompareRequest, payload []byte) (protocol.Receipt, error) {
+// Compare answers an authorized comparison. mayRead is whether the caller may read data. It blocks.
+func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead bool) (protocol.Receipt, error) {
 	view, err := h.Keeper.Admit(request.Epoch)
 	if err != nil {
 		return protocol.Receipt{}, err
@@ -33,7 +33,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte) (protoc
 	if request.Target == protocol.CompareInline {
 		entry, err = h.compareInline(view, request.Name, payload)
 	} else {
-		entry, err = h.compareBlob(view, request, payload)
+		entry, err = h.compareBlob(view, request, payload, mayRead)
 	}
 	if errors.Is(err, lookup.ErrOtherBytes) {
 		err = protocol.Errorf(protocol.Written, "%q holds other bytes at offset %d", request.Name, request.Offset)
@@ -41,32 +41,35 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte) (protoc
 	if err != nil {
 		return protocol.Receipt{}, err
 	}
-	return newReceipt(view, entry), nil
+	receipt := newReceipt(view, entry)
+	receipt.Checksum = 0
+	return receipt, nil
 }
 
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
-func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte) (*protocol.Entry, error) {
-	file, err := lookup.ResolveFile(view, request.Name)
-	if errors.Is(err, protocol.InvalidArgument) {
-		// To a client, InvalidArgument means that this server predates comparisons.
-		err = protocol.Errorf(protocol.NotFound, "%s", protocol.AsError(err).Message)
-	}
-	if err != nil {
-		return nil, err
-	}
-	blob := rangeset.Range{Start: request.Offset, End: request.Offset + request.Length}
-	query := protocol.Query{Kind: protocol.QueryChunks, Name: request.Name, Range: blob, Limit: 1}
-	chunks, err := h.finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: lookup.HasEntry})
+func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*protocol.Entry, error) {
+	blob, err := h.finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
 		return nil, err
-	case len(chunks) == 0 || chunks[0].Range() != blob:
-		return nil, protocol.Errorf(protocol.NotFound, "range %v of file %q is not one blob", blob, request.Name)
 	case request.Target == protocol.CompareReadability:
-		return &chunks[0], h.finder.CheckPayload(&chunks[0])
+		return blob, h.finder.CheckPayload(blob)
+	case !mayRead && !isRepeatable(blob, request.Key):
+		return nil, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
 	}
-	return &chunks[0], h.confirmStored(view, &chunks[0], payload, request.IsDigestVerified)
+	return blob, h.confirmStored(view, blob, payload, request.IsDigestVerified)
+}
+
+// isRepeatable reports whether blob is one that a writer can repeat: that of key, or an
+// object's. Comparisons with any other would let a caller find a short record by guessing.
+// The blobs of a version 1 object have an ordinary prefix, so only their size marks them.
+func isRepeatable(blob *protocol.Entry, key protocol.Digest) bool {
+	if blob.Key != (protocol.Digest{}) {
+		return blob.Key == key
+	}
+	prefix, _ := protocol.SplitFileName(blob.Name)
+	return manifest.IsBlobPrefix(prefix) || blob.Length >= protocol.BlockBytes
 }
 
 func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*protocol.Entry, error) {

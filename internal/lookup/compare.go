@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/epoch"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
 )
@@ -29,6 +30,27 @@ type lostBlockError struct {
 
 func (e *lostBlockError) Error() string { return e.cause.Error() }
 func (e *lostBlockError) Unwrap() error { return e.cause }
+
+// FindBlob returns the record whose range in the file called name is exactly blob, or NotFound.
+func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*protocol.Entry, error) {
+	file, err := ResolveFile(view, name)
+	if errors.Is(err, protocol.InvalidArgument) {
+		// To a client, InvalidArgument means that this server does not know its request.
+		err = protocol.Errorf(protocol.NotFound, "%s", protocol.AsError(err).Message)
+	}
+	if err != nil {
+		return nil, err
+	}
+	query := protocol.Query{Kind: protocol.QueryChunks, Name: name, Range: blob, Limit: 1}
+	chunks, err := f.Find(view, Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: HasEntry})
+	if err != nil {
+		return nil, err
+	}
+	if len(chunks) == 0 || chunks[0].Range() != blob {
+		return nil, protocol.Errorf(protocol.NotFound, "range %v of file %q is not one blob", blob, name)
+	}
+	return &chunks[0], nil
+}
 
 // scanPayload visits consecutive parts of entry's payload: verified bytes, or one block
 // that is lost on every server. It stops at the first other failure.

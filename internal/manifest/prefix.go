@@ -27,6 +27,16 @@ func FormatBlobPrefix(name string) string {
 // IsBlobPrefix reports whether prefix is reserved for objects' blobs.
 func IsBlobPrefix(prefix string) bool { return strings.HasSuffix(prefix, blobPrefixSuffix) }
 
+// ParseBlobPrefix returns the name of the object whose blobs may have prefix. If that name
+// may be shortened, the objects whose names start with namePrefix are candidates too.
+func ParseBlobPrefix(prefix string) (name, namePrefix string) {
+	name, hasSuffix := strings.CutSuffix(prefix, blobPrefixSuffix)
+	if shortened, hasMark := strings.CutSuffix(name, truncationMark); hasSuffix && hasMark {
+		return name, shortened
+	}
+	return name, ""
+}
+
 // SelectBlobPrefix returns the prefix of the blobs of the object name that s describes.
 func (s Summary) SelectBlobPrefix(name string) string {
 	if s.isVersion1() {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/codec"
 	"github.com/rivenmoor/chainstore/internal/rangeset"
@@ -21,7 +22,8 @@ const (
 
 // CompareRequest asks the head whether it stores the payload, which follows the request in
 // the frame, and to restore lost blocks from it. Written means that it stores other bytes,
-// and DataLost that equality cannot be established. No response contains stored bytes.
+// and DataLost that equality cannot be established. The response is the record's Receipt
+// without its Checksum, which would reveal a blob of up to 8 bytes.
 type CompareRequest struct {
 	Epoch  cluster.EpochID
 	Target CompareTarget
@@ -31,11 +33,14 @@ type CompareRequest struct {
 	Name             string
 	Offset           uint64
 	Length           uint64
+	// Key is the blob's idempotency key, if it has one.
+	Key Digest
 }
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *CompareRequest) Append(data []byte) []byte {
 	data = codec.AppendFlags(append(AppendEpoch(data, r.Epoch), byte(r.Target)), r.IsDigestVerified)
+	data = append(data, r.Key[:]...)
 	return codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.Name), r.Offset), r.Length)
 }
 
@@ -44,6 +49,7 @@ func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch, r.Target = ReadEpoch(decoder), CompareTarget(decoder.ReadUint8())
 	decoder.ReadFlags(&r.IsDigestVerified)
+	copy(r.Key[:], decoder.ReadBytes(uint64(len(r.Key))))
 	r.Name, r.Offset, r.Length = decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint()
 	if r.Target != CompareReadability {
 		payload = decoder.ReadBytes(r.Length)
@@ -91,4 +97,14 @@ func (r *PatchRequest) Decode(body []byte) (payload []byte, err error) {
 		return nil, Errorf(InvalidArgument, "patched range %v is empty or outside the batch %v", patched, r.Batch.Range)
 	}
 	return payload, nil
+}
+
+// IndexRequest asks the tail for one index blob of an object. It lets a caller that may
+// not read data find the object's blobs, in order to compare them.
+type IndexRequest struct {
+	Epoch cluster.EpochID `json:"epoch"`
+	File  string          `json:"file"`
+	Range rangeset.Range  `json:"range"`
+	// Checksum shows that the caller has the extent that points to the blob.
+	Checksum checksum.Sum `json:"checksum"`
 }

@@ -21,6 +21,7 @@ const (
 	TypeHistory        Type = 17 // HistoryRequest, HistoryResponse
 	TypeSpace          Type = 18 // cluster.EpochID, the chain's ID; NoSpace if the chain takes no blob
 	TypeCompare        Type = 19 // CompareRequest, Receipt
+	TypeIndex          Type = 20 // IndexRequest, checksum (8 bytes) and data
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.
@@ -31,6 +32,7 @@ const (
 	TypeChangeMap Type = 30 // cluster.Map, empty; Written if that version exists
 	TypeVerify    Type = 31 // VerifyRequest, VerifyResponse
 	TypeFreeze    Type = 32 // FreezeRequest, FreezeResponse
+	TypeLosses    Type = 33 // LossRequest, LossResponse
 )
 
 // Requests between the servers of a chain.

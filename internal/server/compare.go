@@ -6,11 +6,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
-func (s *Server) addCompareRoutes() {
-	s.routes[protocol.TypeCompare] = route{access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleCompare}
-	s.routes[protocol.TypePatch] = route{access.Replicate, protocol.MaxBlobBytes + smallRequestBytes, false, s.handlePatch}
-}
-
 func (s *Server) handleCompare(session *session, request *transport.Request) error {
 	compare := &protocol.CompareRequest{}
 	payload, err := compare.Decode(request.Body.Bytes)
@@ -30,14 +25,28 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 			return err
 		}
 	}
+	mayRead := session.principal.Authorize(access.Read, nil) == nil
 	s.node.Runtime.Go(func() {
-		receipt, err := s.head.Compare(compare, payload)
+		receipt, err := s.head.Compare(compare, payload, mayRead)
 		if err != nil {
 			request.Fail(err)
 			return
 		}
 		request.Reply(receipt.Append(nil), nil)
 	})
+	return nil
+}
+
+func (s *Server) handleIndex(session *session, request *transport.Request) error {
+	index := &protocol.IndexRequest{}
+	if err := request.DecodeJSON(index); err != nil {
+		return err
+	}
+	prefix, _ := protocol.SplitFileName(index.File)
+	if err := session.principal.AuthorizeName(prefix); err != nil {
+		return err
+	}
+	s.tail.ReadIndex(request, index)
 	return nil
 }
 

@@ -35,7 +35,9 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, answerJSON(s.describeTopology)},
 		protocol.TypeWrite:          {access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
 		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONLater(s.head.CheckSpace)},
+		protocol.TypeCompare:        {access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
+		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
 		protocol.TypeStatus:         {access.Monitor, smallRequestBytes, true, s.handleStatus},
 		protocol.TypeRegistryStatus: {access.Monitor, smallRequestBytes, false, s.handleRegistryStatus},
@@ -43,6 +45,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 
 		protocol.TypeChangeMap: {access.Administer, configurationBytes, false, answerJSONLater(s.changeMap)},
 		protocol.TypeVerify:    {access.Administer, smallRequestBytes, false, answerJSONLater(s.repairer.Verify)},
+		protocol.TypeLosses:    {access.Administer, smallRequestBytes, false, answerJSONLater(s.listLosses)},
 		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSONLater(s.manager.Freeze)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, answerJSON(s.manager.AnswerHeartbeat)},
@@ -54,6 +57,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, s.handleFetch},
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
 		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.listHoldings)},
+		protocol.TypePatch:     {access.Replicate, protocol.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
 	}
 }
 

@@ -55,7 +55,6 @@ func New(config Config) (*Server, error) {
 	s.manager = manager.New(n, keeper, s.repairer)
 	s.head = head.New(head.Config{Node: n, Keeper: keeper, SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers})
 	s.routes = s.buildRoutes()
-	s.addCompareRoutes()
 	return s, nil
 }
 

@@ -115,7 +115,8 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 	}
 	defer content.Close()
 	stored, err := c.Client.StatObject(ctx, name)
-	if errors.Is(err, client.ErrNotFound) {
+	// An upload can restore a lost manifest.
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) {
 		return c.PutStream(ctx, content, name)
 	}
 	if err != nil {

@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"head/conflicts.go", "case w.IsForward:", "case false:"},
 	}},
 	{"R4", "The client adopts a bound blob without a comparison", testID{"client", "TestBoundKeyIsComparedWithItsBlob"}, []edit{
-		{"../client/keyed.go", "k.compareBlob(bound, k.request.payload, false)", "k.compareBlob(bound, nil, false)"},
+		{"../client/keyed.go", "newBlobComparison(bound, k.request.payload)", "newBlobComparison(bound, nil)"},
 	}},
 	{"R4", "A checksum authenticates a lost block", nameScript("TestR4CollidingBytesDoNotReplaceALostBlock"), []edit{
 		{"lookup/compare.go", "case isAuthentic ||", "case true ||"},
@@ -26,4 +26,21 @@ var _ = registerMutants([]mutant{
 	{"R4", "A lost record blocks the other keys of its batch", nameScript("TestR4BlobsOfOneBatchAreRestoredOneAtATime"), []edit{
 		{"head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
 	}},
+	{"R4", "A repeated put does not check that the blobs are readable", restoreTest, []edit{
+		{"head/compare.go", "return blob, h.finder.CheckPayload(blob)", "return blob, nil"},
+	}},
+	{"R4", "A repeated put vouches for bytes with another digest", restoreTest, []edit{
+		{"../client/recheck.go", "case difference != nil || !isEqual:", "case difference != nil:"},
+	}},
+	{"access", "Any writer can vouch for a lost block", appendRestoreTest, []edit{
+		{"server/compare.go", "if compare.IsDigestVerified {", "if false {"},
+	}},
+	{"access", "An append token can guess a short blob", testID{"test/security", "TestAppendTokenCannotGuessAShortBlob"}, []edit{
+		{"head/compare.go", "case !mayRead &&", "case false && !mayRead &&"},
+	}},
 })
+
+var (
+	restoreTest       = testID{"test/datapath", "TestRepeatedPutRestoresALostObject"}
+	appendRestoreTest = testID{"test/security", "TestAppendTokenRestoresOnlyWhatTheServersCanProve"}
+)

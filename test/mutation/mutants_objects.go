@@ -2,7 +2,7 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"P1", "An equal checksum counts as an equal object", testID{"client", "TestMatchObjectTellsEqualChecksumsApart"}, []edit{
-		{"../client/repeat.go", "return actual.SHA256 == object.SHA256, nil", "return true, nil"},
+		{"../client/repeat.go", "|| actual.SHA256 == object.SHA256", "|| true"},
 	}},
 	{"P1", "An object without a SHA-256 is compared by checksum", testID{"client", "TestMatchObjectTellsEqualChecksumsApart"}, []edit{
 		{"../client/repeat.go", "return actual.SHA256 == SHA256(stored.Sum(nil)), nil", "return true, nil"},

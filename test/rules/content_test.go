@@ -1,11 +1,15 @@
 package rules
 
 import (
+	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/checksum"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/testutil"
 )
 
@@ -139,5 +143,24 @@ func TestR4BlobsOfOneBatchAreRestoredOneAtATime(t *testing.T) {
 			s.expectPayloadOnEveryServer(w.payload)
 			s.sendRead(receipts[index]).expectData(w.payload)
 		}
+	})
+}
+
+func TestR14IndexNamesTheRecordsOfADestroyedBatch(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendBlob("intact")
+		receipt := s.appendBlob("destroyed")
+		s.appendBlob("also intact")
+		for _, m := range s.machines {
+			path, offset := m.findPayload("destroyed")
+			m.disks.Overwrite(path, offset-offset%batch.Alignment, make([]byte, batch.Alignment))
+		}
+		s.sendRead(receipt).expectError(protocol.DataLost)
+		s.sleep(observationDuration)
+		var actual protocol.LossResponse
+		s.requireNoError(json.Unmarshal(s.sendJSON(s.findTail(), protocol.TypeLosses, protocol.LossRequest{}).expectReply(), &actual))
+		expected := []protocol.LostRecord{{Name: receipt.File, Ranges: rangeset.Set{{Start: receipt.Offset, End: receipt.Offset + receipt.Length}}}}
+		expectEqual(s, "lost records", fmt.Sprint(actual.Records), fmt.Sprint(expected))
+		expectEqual(s, "unidentified range count", len(actual.Unidentified), 0)
 	})
 }

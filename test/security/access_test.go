@@ -28,6 +28,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/platform"
 	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/security"
@@ -160,6 +161,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeHistory, classMonitor, empty, false},
 		{protocol.TypeChangeMap, classAdmin, empty, false},
 		{protocol.TypeVerify, classAdmin, empty, false},
+		{protocol.TypeLosses, classAdmin, empty, false},
 		{protocol.TypeFreeze, classAdmin, empty, false},
 		{protocol.TypeSeal, classMember, encodeJSON(protocol.SealRequest{Epoch: epoch}), false},
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},
@@ -193,6 +195,8 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			body := (&protocol.WriteRequest{Epoch: epoch, Record: record, IsForward: record.Kind == protocol.KindRedirect && record.Name == prefix}).Append(nil)
 			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, record.PayloadBytes())...), isOutsideScope})
 		}
+		stored := protocol.IndexRequest{Epoch: epoch, File: file, Range: rangeset.Range{End: uint64(len(storedContent))}, Checksum: checksum.Compute([]byte(storedContent))}
+		requests = append(requests, frameRequest{protocol.TypeIndex, classDescribe, encodeJSON(stored), isOutsideScope})
 		for compareClass, comparisons := range map[class][]protocol.CompareRequest{
 			classWrite: {{Name: file, Length: 1}, {Target: protocol.CompareReadability, Name: file, Length: 1}, {Target: protocol.CompareInline, Name: prefix + "/object", Length: 1}},
 			classAdmin: {{Name: file, Length: 1, IsDigestVerified: true}},

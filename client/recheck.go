@@ -1,0 +1,167 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/checksum"
+	"github.com/rivenmoor/chainstore/internal/manifest"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// blobRecheck checks the blobs of an existing object against the source of a repeated
+// upload, and restores the lost ones from it (journal/equal-content.md).
+type blobRecheck struct {
+	*upload
+	existing *ObjectReader
+	// hasSource is false if the source was consumed before the object was found.
+	hasSource bool
+	// unread is the rest of current, the last result of readBlob.
+	current *buffer.Buffer
+	unread  []byte
+
+	// lostCount blobs could not be restored yet. lost holds the first of them, within half of bufferBytes.
+	lostCount     int
+	lost          []recheckedBlob
+	retainedBytes int
+}
+
+type recheckedBlob struct {
+	stored protocol.Receipt
+	// data is the source's part for the blob. It is nil without a source.
+	data *buffer.Buffer
+	// loss is the ErrDataLost of the blob, or nil if it is readable.
+	loss error
+}
+
+// confirmBlobs succeeds if existing, which is not inline, has the source's content and is
+// readable. It returns errOtherContent if the content differs.
+func (u *upload) confirmBlobs(ctx context.Context, existing *ObjectReader) error {
+	b := &blobRecheck{upload: u, existing: existing, hasSource: u.pending != nil && uint64(len(u.pending.Bytes)) == u.summary.Size}
+	defer b.release()
+	difference := b.checkBlobs(ctx)
+	if difference != nil && !errors.Is(difference, errOtherContent) {
+		return difference
+	}
+	isEqual, err := u.matchRemainderSummary(ctx, existing.Object)
+	// Without a digest, the servers have compared every byte, unless the source was gone.
+	if isEqual && !b.hasSource {
+		isEqual, err = u.client.matchStoredBytes(ctx, existing.Object, u.summary)
+	}
+	switch {
+	case err != nil:
+		return err
+	case difference != nil || !isEqual:
+		return errOtherContent
+	}
+	return b.restoreLost(ctx)
+}
+
+func (b *blobRecheck) release() {
+	b.current.Release()
+	for _, blob := range b.lost {
+		blob.data.Release()
+	}
+}
+
+func (b *blobRecheck) checkBlobs(ctx context.Context) error {
+	depth := min(max(b.bufferBytes/2/protocol.MaxBlobBytes, 1), maxUploadDepth)
+	checks := newPipeline(ctx, b.client.runtime, depth, b.retainIfLost)
+	defer checks.close()
+	loadIndex := func(extent manifest.Extent) ([]byte, error) { return b.existing.loadIndexToCompare(ctx, extent) }
+	err := b.existing.manifest.Root.Walk(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(extent manifest.Extent, _ rangeset.Range) error {
+		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(extent), Offset: extent.Offset, Length: extent.Length}}
+		if b.hasSource {
+			var err error
+			if blob.data, err = b.readSourcePart(ctx, extent); err != nil {
+				return err
+			}
+		}
+		return checks.submit(func(ctx context.Context) (recheckedBlob, error) { return b.checkBlob(ctx, blob) })
+	})
+	if err != nil {
+		return err
+	}
+	return checks.drain()
+}
+
+// readSourcePart returns the source's bytes for extent, or errOtherContent if they evidently differ.
+func (b *blobRecheck) readSourcePart(ctx context.Context, extent manifest.Extent) (*buffer.Buffer, error) {
+	part := buffer.Get(int(extent.Length))
+	for rest := part.Bytes; len(rest) > 0; {
+		if len(b.unread) == 0 {
+			b.current.Release()
+			var err error
+			if b.current, err = b.readBlob(ctx); b.current == nil {
+				part.Release()
+				return nil, cmp.Or(err, errOtherContent)
+			}
+			b.unread = b.current.Bytes
+		}
+		count := copy(rest, b.unread)
+		rest, b.unread = rest[count:], b.unread[count:]
+	}
+	if checksum.Compute(part.Bytes) != extent.Checksum {
+		part.Release()
+		return nil, errOtherContent
+	}
+	return part, nil
+}
+
+// checkBlob sends the source's bytes only if the object has no digest or the blob is lost.
+func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (recheckedBlob, error) {
+	var err error
+	needsBytes := b.existing.SHA256.IsZero()
+	if !needsBytes {
+		err = b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
+		needsBytes = errors.Is(err, ErrDataLost)
+	}
+	if needsBytes {
+		err = b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, blob.data))
+	}
+	switch {
+	case errors.Is(err, ErrDataLost):
+		blob.loss, err = err, nil
+	case errors.Is(err, ErrWritten):
+		err = errOtherContent
+	}
+	return blob, err
+}
+
+func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {
+	if blob.loss != nil {
+		b.lostCount++
+	}
+	if blob.loss == nil || len(b.lost) > 0 && b.retainedBytes+int(blob.stored.Length) > b.bufferBytes/2 {
+		blob.data.Release()
+		return nil
+	}
+	b.lost, b.retainedBytes = append(b.lost, blob), b.retainedBytes+int(blob.stored.Length)
+	return nil
+}
+
+// restoreLost vouches for the lost blobs with the object's digest, which the whole source has matched.
+func (b *blobRecheck) restoreLost(ctx context.Context) error {
+	for _, blob := range b.lost {
+		reason := protocol.AsError(blob.loss).Message
+		if b.existing.SHA256.IsZero() || blob.data == nil {
+			return protocol.Errorf(ErrDataLost, "object %q is unreadable and was not restored, so keep its source: %s", b.name, reason)
+		}
+		comparison := newBlobComparison(blob.stored, blob.data)
+		comparison.IsDigestVerified = true
+		err := b.client.startOperation(ctx).compareBlob(comparison)
+		if errors.Is(err, ErrPermissionDenied) {
+			return protocol.Errorf(ErrDataLost, "object %q is unreadable; keep its source, and repeat this upload with an unscoped admin token to restore it: %s", b.name, reason)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if b.lostCount > len(b.lost) {
+		return protocol.Errorf(ErrDataLost, "%d of %d lost blobs of object %q were restored; repeat this upload to restore more", len(b.lost), b.lostCount, b.name)
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/rangeset"
+)
+
+// ListRecords returns, in log order, the records of a non-empty prefix of r, which starts
+// at a batch boundary, and the end of that prefix. It reads the batch's metadata, or the
+// index if that is damaged. isKnown is false if it has neither.
+func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []protocol.Entry, end uint64, isKnown bool) {
+	view, err := s.viewExtent(log, r.Start)
+	if err != nil {
+		if indexed := s.State(log).Indexed.Intersect(rangeset.Set{r}); len(indexed) > 0 && indexed[0].Start > r.Start {
+			return nil, indexed[0].Start, false
+		}
+		return nil, r.End, false
+	}
+	scanner := s.newScanner(view)
+	defer scanner.close()
+	found := scanner.scan(r.Start, min(r.End, view.End))
+	if found.batch != nil {
+		return found.batch.Entries, found.End, true
+	}
+	encoded, summary, err := s.readIndex(view)
+	if err == nil {
+		entries, err = summary.ListEntries(encoded, found.Range)
+	}
+	slices.SortFunc(entries, func(a, b protocol.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
+	return entries, found.End, err == nil
+}

@@ -1,0 +1,111 @@
+package datapath
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testutil"
+)
+
+// damageEveryCopy inverts length bytes of every stored copy of content, from index on.
+func (f *damageFixture) damageEveryCopy(t *testing.T, content []byte, index, length int) {
+	t.Helper()
+	for _, node := range f.cluster.Nodes() {
+		for _, directory := range node.DataDirectories {
+			testutil.InvertStoredBytes(t, directory, content[index:index+32], length)
+		}
+	}
+}
+
+func (f *damageFixture) readObject(t *testing.T, name string) ([]byte, error) {
+	return f.runCommand(t, "get", name, "-")
+}
+
+func TestRepeatedPutRestoresALostObject(t *testing.T) {
+	f := newDamageFixture(t)
+	interfaces := map[string]func(name string, content []byte) error{
+		"client": func(name string, content []byte) error {
+			_, err := f.store.PutObject(t.Context(), name, bytes.NewReader(content))
+			return err
+		},
+		"CLI": func(name string, content []byte) error {
+			path := filepath.Join(t.TempDir(), "source")
+			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+			_, err := f.runCommand(t, "put", path, name)
+			return err
+		},
+		"HTTP": func(name string, content []byte) error {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+f.cluster.Nodes()[0].HTTPAddress+"/v1/objects/"+name, bytes.NewReader(content))
+			testutil.RequireNoError(t, err)
+			response, err := http.DefaultClient.Do(request)
+			testutil.RequireNoError(t, err)
+			defer response.Body.Close()
+			if response.StatusCode < http.StatusMultipleChoices {
+				return nil
+			}
+			refusal := &client.Error{}
+			testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(refusal))
+			return refusal
+		},
+	}
+	seed := uint64(100)
+	for interfaceName, putObject := range interfaces {
+		for _, sizeBytes := range []int{10_000, client.MaxBlobBytes + 300_000} {
+			seed++
+			name, content, index := fmt.Sprintf("%s/%d", interfaceName, sizeBytes), generateData(seed, sizeBytes), sizeBytes-6000
+			testutil.RequireNoError(t, putObject(name, content))
+			f.damageEveryCopy(t, content, index, 4096)
+			checkError(t, name+": put of a collision", putObject(name, testutil.BuildCollision(content, index+100)), client.ErrWritten)
+			_, err := f.readObject(t, name)
+			checkError(t, name+": get before the restoration", err, client.ErrDataLost)
+
+			testutil.RequireNoError(t, putObject(name, content))
+			if actual, err := f.readObject(t, name); err != nil || !bytes.Equal(actual, content) {
+				t.Errorf("%s: get after a successful put = %d bytes, %v; expected the content", name, len(actual), err)
+			}
+		}
+	}
+	_, err := f.runCommand(t, "verify")
+	testutil.RequireNoError(t, err)
+}
+
+func TestVerifyAndDeclareLostNameFilesAndObjects(t *testing.T) {
+	f := newDamageFixture(t)
+	contents := map[string][]byte{"lab/inline": generateData(2, 1000), "lab/large": generateData(3, 200_000), "lab/intact": generateData(4, 200_000)}
+	for name, content := range contents {
+		_, err := f.store.PutObject(t.Context(), name, bytes.NewReader(content))
+		testutil.RequireNoError(t, err)
+	}
+	f.damageEveryCopy(t, f.blob, damagedIndex, 1)
+	f.damageEveryCopy(t, contents["lab/inline"], 0, 1)
+	f.damageEveryCopy(t, contents["lab/large"], 100_000, 1)
+	lostOffset := f.receipt.Offset + damagedIndex/protocol.BlockBytes*protocol.BlockBytes
+	expected := []string{fmt.Sprintf("file %q offset %d length %d", f.receipt.File, lostOffset, protocol.BlockBytes), `object "lab/inline"`, `object "lab/large"`}
+	for _, arguments := range [][]string{{"verify"}, {"admin", "declare-lost", "range", "0", "--dry-run"}} {
+		var output []byte
+		testutil.WaitUntilTrue(t, "the servers report their damage", func() bool {
+			var err error
+			output, err = f.runCommand(t, arguments...)
+			return err == nil || errors.Is(err, client.ErrDataLost)
+		})
+		for _, text := range expected {
+			if !strings.Contains(string(output), text) || strings.Contains(string(output), "lab/intact") {
+				t.Errorf("output of %v = %q, expected %s and no intact object", arguments, output, text)
+			}
+		}
+	}
+	output, _ := f.runCommand(t, "verify", "--json") // The loss makes it fail.
+	var reports []struct{ Lost struct{ Objects []string } }
+	if err := json.Unmarshal(output, &reports); err != nil || len(reports) == 0 || fmt.Sprint(reports[0].Lost.Objects) != "[lab/inline lab/large]" {
+		t.Errorf("JSON output = %s, %v; expected two lost objects", output, err)
+	}
+}
