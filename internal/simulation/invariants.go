@@ -112,7 +112,7 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 			_, _ = request.write.Decode(f.body) // The client sends only valid requests.
 			request.epoch = request.write.Epoch.Number
 			s.observeWriteRequest(request.write)
-		case protocol.TypeRead:
+		case protocol.TypeRead, protocol.TypeCompare:
 			request.epoch = protocol.ReadEpoch(codec.NewDecoder(f.body)).Number
 		case protocol.TypeList:
 			var list protocol.ListRequest
@@ -178,7 +178,7 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if !isServed {
 		_ = json.Unmarshal(response.body, &refusal) // Servers send only valid frames.
 	}
-	if refusal.NextChain != nil {
+	if refusal.NextChain != nil && refusal.BoundBlob == nil {
 		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
 	}
 	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
