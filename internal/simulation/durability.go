@@ -120,7 +120,7 @@ func collectRanges(batches []storedBatch) map[uint64]rangeset.Set {
 // with one copy was neither committed (R1) nor made visible by an epoch change (R11).
 func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 	chain := s.findChain(target)
-	if chain == nil || target.isLeaving {
+	if chain == nil || target.isLeaving || s.hasUnmergedBatch(chain) {
 		return false
 	}
 	copies := map[string]map[uint64]rangeset.Set{target.name: collectRanges(remaining)}

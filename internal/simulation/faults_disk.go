@@ -41,6 +41,7 @@ var diskFaults = []*fault{
 	{name: "disk errors during a restart", probability: 0.1, areas: areaStorage | areaDevice, inject: (*simulation).failOperationsDuringRestart},
 	{name: "one copy of a batch", probability: 0.1, areas: areaStorage | areaDevice, isAllowed: isLossy, inject: (*simulation).leaveOneCopy},
 	{name: "restart with different last batches", probability: 0.1, areas: areaStorage | areaMembership, isAllowed: isLossy, inject: newOutage(3, (*simulation).damageLastBatches)},
+	{name: "restart with every copy damaged", probability: 0.15, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).damageEveryCopy},
 	{name: "verify", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, _ *machine) { s.startVerification() }},
 }
 

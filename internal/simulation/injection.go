@@ -96,6 +96,8 @@ type injectionState struct {
 	waiters    []*eventWaiter
 	// lossEpochs holds, by chain, the latest epoch at the time of the last loss of data.
 	lossEpochs map[uint32]uint64
+	// unmergedBatches holds, by chain, the batch that a fault has damaged on every member.
+	unmergedBatches map[uint32]batchID
 	// networkFaults are the partitions, resets and delays between any hosts.
 	networkFaults faultPeriods
 	// changingServers are the subjects of the map changes in progress.
@@ -116,7 +118,7 @@ func (s *simulation) injectFaults() {
 		}
 		s.monitor.initialEpochCount = s.countEpochs()
 	}
-	s.injection.lossEpochs = map[uint32]uint64{}
+	s.injection.lossEpochs, s.injection.unmergedBatches = map[uint32]uint64{}, map[uint32]batchID{}
 	endFaults := s.recorder.StartFault("fault phase", false)
 	s.injection.end = s.Now() + s.profile.faultDuration
 	s.runConcurrently(s.profile.injectorCount, func(int) {

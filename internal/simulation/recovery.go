@@ -55,6 +55,9 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.retryKeys(auditor); err != nil {
 		return err
 	}
+	if err := s.appendCollisions(auditor); err != nil {
+		return err
+	}
 	if err := s.workload.ReadBack(context.Background(), auditor.recorded); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ var (
 var rarePaths = []string{
 	"duplicate: first record hidden by a provisional seal",
 	"history: periods checked for P5",
+	"log: batches merged from damaged copies",
 	"log: block read from a peer",
 	"log: damaged segment restored",
 	"log: epoch confirmed through the registry",
@@ -40,6 +41,7 @@ var rarePaths = []string{
 	"log: seal extension copied",
 	"log: server omitted from the proposal",
 	"log: server wedged",
+	"loss: bit flip in every copy",
 	"loss: empty disk",
 	"loss: lost disk",
 	"loss: missing directory",
@@ -52,6 +54,7 @@ var rarePaths = []string{
 	"projection: repairing member",
 	"protocol: key forwarded at hop 0",
 	"protocol: request in an old epoch",
+	"recovery: key repeated with a colliding payload",
 	"registry: compare-and-swap lost",
 	"registry: projection restored",
 	"seal: includes uncommitted batches",

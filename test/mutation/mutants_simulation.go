@@ -26,6 +26,9 @@ var _ = registerMutants([]mutant{
 	}
 `},
 	}},
+	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
+		{"head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},
+	}},
 	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { _ = writer.file.Sync() }; if err != nil || !isNew {"},
 	}},
