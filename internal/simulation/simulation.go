@@ -76,9 +76,11 @@ type clientHost struct {
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault, log
 // message, projection and operation. Tracing does not change the run.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return runWithProfile(seed, trace, drawProfile) }
+
+func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.Scheduler) profile) Result {
 	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}}
-	s.profile = drawProfile(s.Scheduler)
+	s.profile = createProfile(s.Scheduler)
 	s.tracef("profile %+v", s.profile)
 	s.control = s.NewProcess("control")
 	s.control.Go(func() { s.Stop(s.runPhases()) })

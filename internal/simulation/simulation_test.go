@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 )
 
 const defaultSeedCount = 400
@@ -113,10 +115,25 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// TestSeedsUntilAViolation is the short run that must kill the mutants of the simulation's invariants.
+// TestSeedsUntilAViolation is a short run for the mutants of the simulation's invariants.
 func TestSeedsUntilAViolation(t *testing.T) {
 	for seed := range uint64(defaultSeedCount / 5) {
 		if err := Run(seed, nil).Err; err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
+// TestSeedsWithReplacedDisks checks the receipts of servers that have lost data, which few other seeds have for long.
+func TestSeedsWithReplacedDisks(t *testing.T) {
+	createProfile := func(s *scheduler.Scheduler) profile {
+		p := drawProfile(s)
+		p.diskCount, p.isLossy, p.isBenign, p.hasSpare, p.hasRollback = 2, true, false, false, false
+		p.faults = []*fault{{name: "restart with an empty disk", inject: newOutage(1, (*simulation).emptyDisks)}}
+		return p
+	}
+	for seed := range uint64(defaultSeedCount / 10) {
+		if err := runWithProfile(seed, nil, createProfile).Err; err != nil {
 			t.Fatalf("seed=%d: %v", seed, err)
 		}
 	}

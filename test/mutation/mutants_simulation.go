@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 	err = repeatAfterLoss(func() (err error) {
 `},
 	}},
-	{"R1", "A member that replaced a disk acknowledges before its sync", simulationSeeds, []edit{
+	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
 		return err
 	}
