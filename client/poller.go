@@ -149,8 +149,8 @@ type pollSession struct {
 // pollFailures counts the requests that failed since the last answer.
 type pollFailures struct {
 	count, refusalCount int
-	// credentialCount counts the failures that isCredentialFailure accepts.
-	credentialCount         int
+	// refusedAddresses are the servers with a failure that isCredentialFailure accepts.
+	refusedAddresses        []string
 	err                     *Error
 	isLocal, hasDialFailure bool
 }
@@ -199,7 +199,7 @@ func (s *pollSession) runRound() {
 		}
 		if sent != nil && sent.call != nil {
 			s.hedgeDelay = min(3*s.hedgeDelay, maxHedgeDelay)
-			s.recordFailure(protocol.Errorf(ErrUnavailable, "no response from server %s", sent.conn.address))
+			s.recordFailure(sent.conn.address, protocol.Errorf(ErrUnavailable, "no response from server %s", sent.conn.address))
 		}
 		if s.rotate(); tried >= min(roundLength, s.addressCount) || s.failures.isLocal || t.pool.isClosed.Load() {
 			return
@@ -256,7 +256,7 @@ func (s *pollSession) handleResponse(p *probe) {
 		err = s.topology.acceptResponse(p.conn.address, body)
 	}
 	if err != nil {
-		s.recordFailure(err)
+		s.recordFailure(p.conn.address, err)
 		return
 	}
 	s.answerCount++
@@ -264,7 +264,7 @@ func (s *pollSession) handleResponse(p *probe) {
 	s.hedgeDelay = min(max(minHedgeDelay, 2*s.topology.runtime.Now().Sub(p.sendTime)), maxHedgeDelay)
 }
 
-func (s *pollSession) recordFailure(err error) {
+func (s *pollSession) recordFailure(address string, err error) {
 	failures, failure := &s.failures, classifyError(err)
 	failures.count++
 	failures.isLocal = isLocalFailure(err)
@@ -276,11 +276,11 @@ func (s *pollSession) recordFailure(err error) {
 			failure.Message += " (check the port and the TLS settings)"
 		}
 	}
-	if isCredentialFailure(err) {
-		failures.credentialCount++
+	if isCredentialFailure(err) && !slices.Contains(failures.refusedAddresses, address) {
+		failures.refusedAddresses = append(failures.refusedAddresses, address)
 	}
 	// The client's settings are at fault only if no server has ever accepted them, and none does now.
-	if s.topology.clusterMap.Load() == nil && failures.credentialCount >= max(s.addressCount, failures.count) {
+	if s.topology.clusterMap.Load() == nil && len(failures.refusedAddresses) >= s.addressCount {
 		failure = protocol.Errorf(ErrUnauthenticated, "%s", failure.Message)
 	}
 	if failures.err == nil || isRetryable(failures.err.Code) {
