@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/manifest"
 	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/security"
 	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/transport"
 )
 
 func TestAppendTokenRestoresOnlyWhatTheServersCanProve(t *testing.T) {
@@ -39,11 +41,7 @@ func TestAppendTokenRestoresOnlyWhatTheServersCanProve(t *testing.T) {
 		}
 		testutil.RequireNoError(t, putObject(writer, content))
 		index := testCase.sizeBytes - 6000
-		for _, server := range c.Inventory.Servers {
-			for _, directory := range server.ListDataDirectories() {
-				testutil.InvertStoredBytes(t, directory, content[index:index+32], testCase.damagedBytes)
-			}
-		}
+		damageEveryCopy(t, c, content[index:index+32], testCase.damagedBytes)
 		if err := putObject(writer, testutil.BuildCollision(content, index)); !errors.Is(err, client.ErrWritten) {
 			t.Errorf("%s: put of a collision = %v, expected %v", testCase.name, err, client.ErrWritten)
 		}
@@ -53,33 +51,22 @@ func TestAppendTokenRestoresOnlyWhatTheServersCanProve(t *testing.T) {
 		if testCase.expected != nil {
 			testutil.RequireNoError(t, putObject(c.Client, content))
 		}
-		reader, err := c.Client.OpenObject(t.Context(), testCase.name)
-		testutil.RequireNoError(t, err)
-		var actual bytes.Buffer
-		if err := reader.WriteRange(t.Context(), &actual, 0, reader.Size); err != nil || !bytes.Equal(actual.Bytes(), content) {
-			t.Errorf("%s: read = %d bytes, %v; expected the content", testCase.name, actual.Len(), err)
-		}
+		expectObjectContent(t, c, testCase.name, content)
 	}
 }
 
 func TestAppendTokenCannotGuessAShortBlob(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
-	anonymous, err := security.LoadClientTLS(c.CAFile())
-	testutil.RequireNoError(t, err)
-	writer := caller{tls: anonymous, token: createToken(t, c, "writer", "--role=append")}
+	writer := createWriter(t, c)
 	for _, options := range [][]client.AppendOption{nil, {client.WithIdempotencyKey("unknown to the writer")}} {
 		receipt, err := c.Client.Append(t.Context(), "answers", []byte("yes"), options...)
 		testutil.RequireNoError(t, err)
 		file, err := protocol.ParseFileName(receipt.File)
 		testutil.RequireNoError(t, err)
-		projections, err := c.Client.Epochs(t.Context(), int(file.Chain))
-		testutil.RequireNoError(t, err)
-		latest := projections[len(projections)-1]
-		head := writer.connect(latest.Head().Address)
-		t.Cleanup(head.Disconnect)
+		head, epoch := connectToHead(t, c, writer, file.Chain)
 
-		compare := protocol.CompareRequest{Epoch: latest.ID(), Name: receipt.File, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length)}
+		compare := protocol.CompareRequest{Epoch: epoch, Name: receipt.File, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length)}
 		if _, err := head.Call(t.Context(), protocol.TypeCompare, append(compare.Append(nil), "yes"...), nil, requestTimeout); !errors.Is(err, protocol.PermissionDenied) {
 			t.Errorf("comparison = %v, expected %v", err, protocol.PermissionDenied)
 		}
@@ -90,5 +77,81 @@ func TestAppendTokenCannotGuessAShortBlob(t *testing.T) {
 		if err := stored.Decode(body.Bytes); err != nil || stored.Checksum != 0 {
 			t.Errorf("response = %+v, %v; expected no checksum", stored, err)
 		}
+	}
+}
+
+// putVersion1Object stores content as the first release did: without a SHA-256, and
+// inline or in one blob under the prefix name.
+func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, name string, content []byte) {
+	stored := &manifest.Manifest{Summary: manifest.Summary{Size: uint64(len(content)), Checksum: client.ComputeChecksum(content)}, Inline: content}
+	if len(content) > manifest.DefaultLayout.InlineBytes {
+		receipt, err := c.Client.Append(t.Context(), name, content)
+		testutil.RequireNoError(t, err)
+		file, err := protocol.ParseFileName(receipt.File)
+		testutil.RequireNoError(t, err)
+		stored.Root = manifest.Node{Height: 1, Extents: []manifest.Extent{{File: file, Offset: uint64(receipt.Offset), Length: stored.Size, Checksum: stored.Checksum, Span: stored.Size}}}
+	}
+	head, epoch := connectToHead(t, c, writer, c.FetchClusterMap().SlotOwner(cluster.ComputeSlot([]byte(name))))
+	encoded := stored.Encode()
+	write := protocol.WriteRequest{Epoch: epoch, Record: protocol.Record{
+		Kind: protocol.KindObject, Name: name, Length: uint64(len(encoded)), Checksum: client.ComputeChecksum(encoded),
+		Request: protocol.RequestID{Sequence: stored.Size}, Attributes: stored.Append(nil),
+	}}
+	_, err := head.Call(t.Context(), protocol.TypeWrite, append(write.Append(nil), encoded...), nil, requestTimeout)
+	testutil.RequireNoError(t, err)
+}
+
+func TestAppendTokenRepeatsAnObjectWithoutSHA256(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	rawWriter, writer := createWriter(t, c), c.NewClient(c.JoinPath("writer"))
+	for name, sizeBytes := range map[string]int{"inline": 1000, "blob": 200_000} {
+		content := make([]byte, sizeBytes)
+		_, _ = rand.NewChaCha8([32]byte{name[0]}).Read(content)
+		putVersion1Object(t, c, rawWriter, name, content)
+		for _, collisionError := range []error{client.ErrWritten, client.ErrDataLost} {
+			if errors.Is(collisionError, client.ErrDataLost) {
+				damageEveryCopy(t, c, content[500:532], 1)
+			}
+			if _, err := writer.PutObject(t.Context(), name, bytes.NewReader(testutil.BuildCollision(content, 500))); !errors.Is(err, collisionError) {
+				t.Errorf("%s: put of a collision = %v, expected %v", name, err, collisionError)
+			}
+			_, err := writer.PutObject(t.Context(), name, bytes.NewReader(content))
+			testutil.RequireNoError(t, err)
+			expectObjectContent(t, c, name, content)
+		}
+	}
+}
+
+func createWriter(t *testing.T, c *deploymenttest.Cluster) caller {
+	anonymous, err := security.LoadClientTLS(c.CAFile())
+	testutil.RequireNoError(t, err)
+	return caller{tls: anonymous, token: createToken(t, c, "writer", "--role=append")}
+}
+
+func connectToHead(t *testing.T, c *deploymenttest.Cluster, writer caller, chain uint32) (*transport.Client, cluster.EpochID) {
+	projections, err := c.Client.Epochs(t.Context(), int(chain))
+	testutil.RequireNoError(t, err)
+	latest := projections[len(projections)-1]
+	head := writer.connect(latest.Head().Address)
+	t.Cleanup(head.Disconnect)
+	return head, latest.ID()
+}
+
+func damageEveryCopy(t *testing.T, c *deploymenttest.Cluster, pattern []byte, length int) {
+	for _, server := range c.Inventory.Servers {
+		for _, directory := range server.ListDataDirectories() {
+			testutil.InvertStoredBytes(t, directory, pattern, length)
+		}
+	}
+}
+
+func expectObjectContent(t *testing.T, c *deploymenttest.Cluster, name string, expected []byte) {
+	t.Helper()
+	reader, err := c.Client.OpenObject(t.Context(), name)
+	testutil.RequireNoError(t, err)
+	var actual bytes.Buffer
+	if err := reader.WriteRange(t.Context(), &actual, 0, reader.Size); err != nil || !bytes.Equal(actual.Bytes(), expected) {
+		t.Errorf("%s: read = %d bytes, %v; expected the content", name, actual.Len(), err)
 	}
 }
