@@ -24,7 +24,7 @@ type testID struct{ directory, name string }
 var mutants []mutant
 
 // registerMutants appends areaMutants to mutants. It returns the new count, so that a file can call it in a declaration.
-func registerMutants(areaMutants []mutant) int {
+func registerMutants(areaMutants []mutant) int { //nolint:unparam // A declaration needs a value.
 	mutants = append(mutants, areaMutants...)
 	return len(mutants)
 }

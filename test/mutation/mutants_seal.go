@@ -96,6 +96,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R12", "A member does not report its missing disk", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"manager/report.go", "= health.HasAllDisks && health.IsCatalogReady", "= health.IsCatalogReady"},
+		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
 		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
 	{"R12", "A disk that is read during the report counts", nameScript("TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount"), []edit{
@@ -114,6 +115,7 @@ var _ = registerMutants([]mutant{
 	{"R12", "A provisional seal is never extended", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "if seal.Epoch == history.Length() { extension.End = held.ContiguousEnd(seal.Length) }"},
 		{"seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", "if seal.Epoch == history.Length() { seal.Length = max(seal.Length, log.Watermark) }"},
+		{"seal/seal.go", "} else if seal.IsFinal() {", "} else if seal.IsFinal() && seal.Epoch == history.Length() {"},
 	}},
 	{"R12", "A member that was declared lost stays unheard", nameScript("TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost"), []edit{
 		{"cluster/map.go", "return c.IsLost(name) || ", "return "},

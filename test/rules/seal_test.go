@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/batch"
 	"github.com/rivenmoor/chainstore/internal/cluster"
 	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
 	"github.com/rivenmoor/chainstore/internal/protocol"
@@ -196,6 +197,17 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 }
 
 func TestR12MembersWithDifferentBatchesThatNeverReportTogether(t *testing.T) {
+	t.Run("flipped bit", func(t *testing.T) { checkMembersThatNeverReportTogether(t, (*machine).corruptPayload) })
+	// A seal extends across a corrupt batch, but not across one of which nothing remains.
+	t.Run("zeroed batch", func(t *testing.T) {
+		checkMembersThatNeverReportTogether(t, func(m *machine, payload string) {
+			path, offset := m.findPayload(payload)
+			m.disks.Overwrite(path, offset-offset%batch.Alignment, make([]byte, batch.Alignment))
+		})
+	})
+}
+
+func checkMembersThatNeverReportTogether(t *testing.T, damagePayload func(m *machine, payload string)) {
 	payloads := []string{"only on a", "only on b", "only on c"}
 	runScriptPerMember(t, func(s *script, firstAbsent *machine) {
 		s.appendBlob("first")
@@ -212,8 +224,8 @@ func TestR12MembersWithDifferentBatchesThatNeverReportTogether(t *testing.T) {
 		}
 		s.killAll()
 		for index, m := range s.machines {
-			m.corruptPayload(payloads[(index+1)%len(payloads)])
-			m.corruptPayload(payloads[(index+2)%len(payloads)])
+			damagePayload(m, payloads[(index+1)%len(payloads)])
+			damagePayload(m, payloads[(index+2)%len(payloads)])
 		}
 
 		for round := range 2 * len(s.machines) {
