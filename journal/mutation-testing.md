@@ -4,6 +4,17 @@ The problem: a passing test suite says little about a rule unless breaking the r
 `go run ./test/mutation` breaks one clause at a time and requires a named test of `go test ./...` to fail.
 At commit c223944 it killed all 132 mutants, in 117 s on 6 cores, at c676ba5 all 137, and at 42947ba all 145.
 
+## In CI
+
+Run by hand, the mutants decayed unnoticed. Within one round of fixes two no longer applied or compiled, and three survived because the
+merge of damaged copies had become a second defense. So CI runs them, and first checks that all compile (22 s under load). Each named test
+runs once without a mutant instead of once per mutant. 190 mutants took 18 CPU-minutes, or 3 min 39 s with 6 jobs on a loaded machine.
+
+A mutant that names random seeds must fail many of them. One that failed 4 of 400 got its own fault mix, in which it fails 15 of 40.
+
+The race detector runs with `GOFLAGS=-race`, so the servers that tests start have it too. It reported no race. Its slower handshakes did
+expose a client that counted an untrusted server as silent, and then answered `unavailable` instead of `unauthenticated`.
+
 ## Random seeds or scripts
 
 The simulation was the obvious test to name. It was not enough: at commit 60476c3 its 400 default seeds found a

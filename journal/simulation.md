@@ -102,7 +102,7 @@ batches each of 3 members holds, with every sequence of reporting groups, and a 
 
 It can if one batch is damaged on all members, and all crashed before a later batch recorded its commit. Power loss on all members often tears the same
 unacknowledged batch on each, and the two cases look the same. Waiting for an operator would stop proofs of absence after ordinary power losses.
-Merging the copies during the seal would save only those damaged in different blocks; not built. docs/guarantees.md states the limit.
+Merging the copies during the seal was built later; see [seal-merge.md](seal-merge.md).
 
 ## No alarm for a registry rollback
 
@@ -110,3 +110,50 @@ If a registry majority is rolled back beside a running node, servers cannot see 
 the same happens after a rollback of all nodes, which they repair and which needs no operator. An alarm on that would have no condition to clear it.
 So a server logs each epoch or cluster map that it restores. The harmful outcome, two histories, halts the chain with an alarm.
 Comparing the nodes' hashes would detect the disagreement itself; not built.
+
+## Oracles that took the product's word
+
+Two waivers made checks vacuous. A head's log message `deduplication miss is unproven` excused duplicates of every key so far, in
+about half of the seeds. And after any loss of data, a server counted as holding every later record.
+
+| Mutant | 400 seeds at b6cd9d4 | Now |
+| --- | --- | --- |
+| A keyed lookup fails in every even epoch | all pass | more than half fail |
+| A member that replaced a disk acknowledges before its sync | all pass | 4 fail; 15 of 40 that only replace disks |
+
+The simulation now wraps each server's filesystem and records every batch that is written and synced, and every fault by server and time.
+
+- **Duplicates** are checked when the second record is written, against the seals of its epoch and the disks of the head and the members.
+  The first record was hidden by a provisional seal in 239 of 4,000 seeds, and by other faults in 88. Only that key is then excused.
+  This also checks retries of plain appends within a chain, which the history cannot.
+- **Copies** count if they decode from the disk, or if a fault destroyed a copy that the server had synced.
+- An index is not on the disks in a form that the oracle reads. So a server's lookups are excused for 15 s after a fault of its disks, and
+  its peers' for 15 s after a network fault, a pause or a restart. That bound is P5's, and is the loosest part.
+
+The second mutant took three tries. Conditions such as "has seen a checksum error" or "has a lost disk" also arise from a torn write or an
+interrupted format, where the old check did apply, in 8 and 1 of 400 seeds.
+
+What the stricter checks found:
+
+- In 2 of 4,000 seeds a repeated key got `copies: 3` with two copies. In the traced one, a member's catalog listed a segment that its other,
+  restored disk no longer had. A fill now reads the local copy back, which costs each member one batch read for a retry across epochs.
+- The fault that damages every copy of the last batch failed 7 of 2,900 seeds against the first merge, which ignored batches below a
+  watermark. See [seal-merge.md](seal-merge.md).
+
+The other waivers:
+
+| Waiver | Result |
+| --- | --- |
+| A repair copy is unfinished if the server's index lacks it | Now only within 200 ms of its sync, or after a fault of that server |
+| `invalid_argument` is a correct answer to any append | Now only to a key that was also used with other bytes |
+| The log message also restarted P5's 15 s | Gone with the message's waiver |
+| A report or an index is checked only if the server claims all its disks | Kept: the claim is what is checked, and recovery requires final seals |
+| A halted chain need not recover | Kept: it also needs a fork in the registry |
+| `overloaded` does not violate P5 | Kept: the probe of each chain accepts no error |
+| `hides_records` in the history of a real cluster | Kept: the injector of the fault sets it |
+
+## R5 after one failed sync
+
+The text said that nothing more is acknowledged in the epoch. The code wrote the batches again to a new segment and went on. The code is safe: the
+danger is a second sync that succeeds although the kernel has dropped the pages, and a new file written from verified memory does not have it.
+Ending the epoch would turn one transient error into a fail-over and protect nothing. So the text changed. The simulation fails any write or sync of a segment after an error.
