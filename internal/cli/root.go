@@ -10,7 +10,6 @@ import (
 	"io"
 	"reflect"
 	"regexp"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -22,7 +21,7 @@ import (
 
 // commands is the root of the command tree.
 type commands struct {
-	Version kong.VersionFlag `help:"Print the version."`
+	Version kong.VersionFlag `help:"Print the version and the commit."`
 
 	demoCommands
 	objectCommands
@@ -101,7 +100,7 @@ func runCommand(env *environment, arguments []string) error {
 	parser, err := kong.New(&commands{},
 		kong.Name("chainstore"),
 		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
-		kong.Vars{"version": formatVersion()},
+		kong.Vars{"version": readVersion()},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
 		kong.Writers(env.stdout, env.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
@@ -127,15 +126,6 @@ func runCommand(env *environment, arguments []string) error {
 		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
 	}
 	return selected.Run(env)
-}
-
-// formatVersion describes the build. Go derives the module's version from the Git commit.
-func formatVersion() string {
-	info, hasInfo := debug.ReadBuildInfo()
-	if !hasInfo {
-		return "chainstore (unknown version)"
-	}
-	return fmt.Sprintf("chainstore %s, built with %s", info.Main.Version, info.GoVersion)
 }
 
 // decodeString keeps an argument's bytes. The parser's own decoder replaces invalid
