@@ -1,6 +1,3 @@
-// Package protocol defines the requests, responses, names, limits and error
-// codes of the wire protocol. It does no I/O. Writes, reads and replication use
-// binary bodies; every other body is JSON.
 package protocol
 
 import (

@@ -24,7 +24,9 @@ const (
 	readConcurrency = 16
 )
 
-// encodeMetadata returns the content of an identity, projection or cluster map file.
+// encodeMetadata returns the content of an identity, projection or cluster map file:
+// "CSMD", the format version (4 bytes), number (8: the epoch, the map version, or 0), the
+// JSON payload, and the CRC-64/NVME of all that (8). Integers are little-endian.
 func encodeMetadata(number uint64, payload []byte) []byte {
 	data := append(codec.AppendUint64([]byte(metadataMagicAndVersion), number), payload...)
 	return codec.AppendUint64(data, uint64(checksum.Compute(data)))

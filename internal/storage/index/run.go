@@ -1,9 +1,3 @@
-// Package index builds, encodes and queries the index of a contiguous log range.
-// It does no I/O of its own. docs/disk-format.md specifies the layouts.
-//
-// The unit of an index is the run: offset-contiguous appends of one file, or one
-// record of any other kind. Visible runs of a file therefore never overlap, and the
-// catalog needs one row per run instead of one per blob.
 package index
 
 import (

@@ -1,0 +1,64 @@
+// Package protocol defines the requests, responses, names, limits and error codes of
+// the wire protocol, version 1. It does no I/O. Package transport specifies the frames,
+// and Type lists every request with its bodies.
+//
+// # Connections
+//
+// Requests are pipelined over TCP or TLS, and responses may come in any order. A client
+// with a token first sends TypeHello with call ID 0. Writes and comparisons go to a chain's
+// head, reads and listings to its tail. The server's routes name the permission that each
+// type needs. A body has at most 16 MiB, and less for most types. A listing page has at
+// most 1,000 entries.
+//
+// After an invalid magic, version or length the server sends an error with call ID 0 and
+// closes the connection. It also closes one that is silent for 15 s before its first frame
+// or in mid-frame, that accepts no response for 20 s, or that has had no valid credential
+// for 15 s.
+//
+// After TypeReplicate, whose reply is the log offset at which to resume, a connection
+// carries only batches and durable offsets downstream, and watermarks upstream. Package
+// batch specifies a batch.
+//
+// # Bodies
+//
+// A body is JSON unless it is listed below. Unknown JSON fields are ignored. An error is
+// {"error": CODE, "message": "...", "projection": ...}, with the projection only for
+// wrong_epoch.
+//
+// Integers are little-endian, a varint is unsigned LEB128, and a string is a varint length
+// and its bytes. Sizes are in bytes.
+//
+//	epoch          number (8), the first 8 bytes of its projection's SHA-256; if those are
+//	               zero, the server compares only the number
+//	record         RecordKind (1), flags (1: bit 0 has key), name (string), offset and length
+//	               (varints), checksum (8), writer (16), sequence and acknowledged sequence
+//	               (varints), key (16, optional), attributes (string)
+//	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1, bit 2 hop follows,
+//	               bit 3 forward), hop (varint, optional), record, payload
+//	receipt        file (string), offset and length (varints), checksum (8), copies (1)
+//	read           epoch, ReadMode (1), name (string), offset and length (varints)
+//	read reply     CRC-64/NVME of the data (8), data
+//	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified),
+//	               name (string), offset and length (varints), payload
+//	list reply     per entry: record, the head's time in Unix nanoseconds (8)
+//	confirm        epoch; the reply is one byte: superseded, not sealed or serving
+//	replicate      epoch
+//
+// A client must set the retry flag whenever it has sent that request ID to that chain
+// before. For the append role, a manifest has no metadata, and one extent with epoch 0
+// replaces inline content.
+//
+// # Keyed appends
+//
+// A keyed append starts at hop 0, on the owner of the key's slot.
+//
+//  1. After no_space with next_chain, send it to that chain with the next hop.
+//  2. After no_space without it, find a chain with space (TypeSpace), and send a forward
+//     with the same hop: a redirect whose name is the prefix and whose offset is that
+//     chain's ID. Treat the answer as the append's.
+//  3. If a chain other than the owner sent the receipt, send the owner a redirect with its
+//     file and offset. The owner's receipt is final.
+//
+// A redirect's receipt states 2 copies. The blob's chain states the exact number, in answer
+// to a forward at hop 2^64 - 1, which stores no blob.
+package protocol
