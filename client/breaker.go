@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // The interval between the trial calls of an open circuitBreaker is a quarter of the

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/ordering"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // TestCatOrdersSequentialWriters uses a new writer for each blob, as the append command

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/ordering"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func collectValues[T any](sequence iter.Seq2[T, error]) (values []T, err error) {

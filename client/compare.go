@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/rivenmoor/chainstore/internal/buffer"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/manifest"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // compareRequest asks a head whether it stores payload, and to restore it if it is lost.

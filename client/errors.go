@@ -8,8 +8,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Error is a failure with a code and a message.

@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 	"hash"
 
-	"github.com/rivenmoor/chainstore/internal/buffer"
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // minBackgroundHashBytes is the smallest buffer that is worth a task of its own.

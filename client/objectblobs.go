@@ -9,9 +9,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/manifest"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // refuseBlobPrefix fails for a prefix that is reserved for the blobs of objects.

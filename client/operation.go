@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (

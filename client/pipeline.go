@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // pipeline runs up to depth tasks at once, and passes their results to consume in

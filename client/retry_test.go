@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // The durations in this file are virtual, so they do not depend on the machine.

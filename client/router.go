@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/placement"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
 // recoveryPollInterval is how often a client checks whether a chain that it would

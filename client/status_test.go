@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestLossCommandsOmitWhatIsDeclaredLost(t *testing.T) {

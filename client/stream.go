@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/rivenmoor/chainstore/internal/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 )
 
 const (

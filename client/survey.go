@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (

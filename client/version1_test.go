@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/manifest"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // generateCollidingContent returns records that end in their own checksum. Contents of

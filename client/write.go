@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/rivenmoor/chainstore/internal/buffer"
-	"github.com/rivenmoor/chainstore/internal/checksum"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Receipt proves that a range is durable on Copies servers.

@@ -96,7 +96,7 @@ epoch while the nodes may disagree, and nothing alarms on the disagreement itsel
 
 The checker now also runs against a deployed cluster. For P5 it sends pinned appends to every chain throughout, from one
 long-lived client and from a new client per append. I also read the server and client diffs from cf6c063 to c676ba5, but only
-parts of the command-line, deployment and simulation code, and not `internal/bench`.
+parts of the command-line, deployment and simulation code, and not `internal/ops/bench`.
 
 ### Separate machines
 

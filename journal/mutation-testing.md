@@ -150,9 +150,9 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R11 | A full member refuses the extension | `TestR11FullMembersTakeTheExtensionOfASeal` | not run |
 | R11 | The seal takes the shortest log | `TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted` | yes |
 | R11 | The seal ignores the watermarks | `TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog` | no |
-| R11 | The seal forgets its provisional length | internal/seal `TestResolve` |  |
-| R11 | The seal extends across a gap | internal/seal `TestResolve` |  |
-| R11 | A history accepts a shorter seal | internal/cluster `TestHistoryExtend` |  |
+| R11 | The seal forgets its provisional length | internal/server/seal `TestResolve` |  |
+| R11 | The seal extends across a gap | internal/server/seal `TestResolve` |  |
+| R11 | A history accepts a shorter seal | internal/format/cluster `TestHistoryExtend` |  |
 | R11 | The extension is not copied | `TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted` | yes |
 | R11 | A member that failed to store the extension stays | `TestR11ServerThatDoesNotStoreTheExtensionIsOmitted` | yes |
 | R11 | A proposer ignores a lost compare-and-swap | `TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner` | yes |
@@ -175,7 +175,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R12 | A member that cannot read a batch is heard | `TestR12MemberThatCannotReadItsLastBatchIsNotHeard` |  |
 | R12 | A provisional seal is never extended | `TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard` | yes |
 | R12 | A member that was declared lost stays unheard | `TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost` | yes |
-| R12 | A 2-member epoch does not wait for a member that left the map | internal/seal `TestResolveDoesNotWaitForAServerThatLeftTheMap` |  |
+| R12 | A 2-member epoch does not wait for a member that left the map | internal/server/seal `TestResolveDoesNotWaitForAServerThatLeftTheMap` |  |
 | R13 | A lone survivor seals its whole log | `TestR13LoneSurvivorExposesOnlyCommittedRecords` | no |
 | R13 | A lone survivor counts itself as heard | `TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt` | yes |
 | R13 | Records beyond a seal are visible | `TestR13LoneSurvivorExposesOnlyCommittedRecords` | yes |
@@ -197,7 +197,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R15 | An idle chain does not record its watermark | `TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog` | no |
 | R15 | Another cluster's directory is accepted | internal/storage `TestWrongDirectoriesAreRefused` |  |
 | R15 | Another server's directory is accepted | internal/storage `TestWrongDirectoriesAreRefused` |  |
-| R15 | Two processes may lock one directory | internal/filesystem `TestImplementationsConform` |  |
+| R15 | Two processes may lock one directory | internal/base/filesystem `TestImplementationsConform` |  |
 | R15 | An empty directory is formatted without the flag | `TestR12MemberWithAMissingDiskIsNotHeard` | yes |
 | R15 | A missing disk is declared lost automatically | `TestR12MemberWithAMissingDiskIsNotHeard` | yes |
 | R16 | A restarted registry node votes without catching up | internal/registry/embedded `TestSelectMode` |  |
@@ -211,4 +211,4 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R16 | A frozen server keeps serving | `TestR16FrozenServerStopsServing` | no |
 | R16 | A rebuild does not seal the servers | test/admin `TestRebuildSealsEveryServerBeforeItStoresAnEpoch` |  |
 | R16 | A rebuild does not hear every server | test/admin `TestRegistryIsRebuilt` |  |
-| R16 | A rebuild discards a branch with receipts | internal/admin `TestPlanRestorationKeepsEveryReceipt` |  |
+| R16 | A rebuild discards a branch with receipts | internal/ops/admin `TestPlanRestorationKeepsEveryReceipt` |  |

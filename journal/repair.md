@@ -77,6 +77,6 @@ constant exceeds 2% of 150 MB. The counter included the unfinished batch and omi
 | A larger deficit or limit in the test | Rejected: either would also admit more real duplicates |
 | Count a batch once it is stored or discarded: **chosen** | It fetches no less. "Copied" now means verified and synced, as in the rules, and a stored batch that is fetched again still counts twice. 120 runs gave 0.971 to 1.001 |
 
-A figure below 1 lacks what a process stored between its last status and the kill. The scenario no longer sees the constant, so `internal/repair/transfer_test.go` counts it at the source, in virtual
+A figure below 1 lacks what a process stored between its last status and the kill. The scenario no longer sees the constant, so `internal/server/repair/transfer_test.go` counts it at the source, in virtual
 time, with a kill every 2 ms: at most one batch and four chunks are lost, and the next process fetches each byte that it lacks exactly once. The third row of the first table was a real duplicate, of up to a batch for
 each retried write. A transfer now skips batches that were stored in the meantime.

@@ -3,8 +3,8 @@ package cli
 import (
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/admin"
-	"github.com/rivenmoor/chainstore/internal/deployment"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 )
 
 type adminCommands struct {

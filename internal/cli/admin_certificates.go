@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 type renewCommand struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/admin"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
 )
 
 // changeFlags are the flags of every command that changes the cluster map.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/admin"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/deployment"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // newServerFlags name servers that join the cluster.

@@ -2,7 +2,7 @@ package cli
 
 import (
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/admin"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
 )
 
 type declareLostCommands struct {

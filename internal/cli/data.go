@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 type dataCommands struct {

@@ -1,6 +1,6 @@
 package cli
 
-import "github.com/rivenmoor/chainstore/internal/demo"
+import "github.com/rivenmoor/chainstore/internal/ops/demo"
 
 type demoCommands struct {
 	Demo demoCommand `cmd:"" help:"Append to a temporary cluster, kill and restart a server, and verify everything."`

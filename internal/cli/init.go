@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/rivenmoor/chainstore/internal/deployment"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 type initCommand struct {

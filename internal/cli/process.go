@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/rivenmoor/chainstore/internal/registry/embedded"
-	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 type processCommands struct {

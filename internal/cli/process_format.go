@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/admin"
-	"github.com/rivenmoor/chainstore/internal/daemon"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
+	"github.com/rivenmoor/chainstore/internal/ops/daemon"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 const (

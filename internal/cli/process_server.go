@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/chainstore/internal/daemon"
-	"github.com/rivenmoor/chainstore/internal/security"
+	"github.com/rivenmoor/chainstore/internal/ops/daemon"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 type serverCommand struct {

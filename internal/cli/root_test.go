@@ -9,7 +9,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestFormatErrorStartsWithCode(t *testing.T) {

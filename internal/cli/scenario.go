@@ -11,8 +11,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/scenario"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 type scenarioCommand struct {

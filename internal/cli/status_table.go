@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/health"
+	"github.com/rivenmoor/chainstore/internal/monitoring/health"
 )
 
 // printStatus prints one row per chain. The problems and totals come last, so that

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/rivenmoor/chainstore/internal/transfer"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 )
 
 // standardStream is the PATH argument that selects stdin or stdout.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // MapStream holds the encoded cluster maps, numbered by version. After a rebuild

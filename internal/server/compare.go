@@ -1,9 +1,9 @@
 package server
 
 import (
-	"github.com/rivenmoor/chainstore/internal/access"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 func (s *Server) handleCompare(session *session, request *transport.Request) error {

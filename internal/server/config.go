@@ -5,11 +5,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/rivenmoor/chainstore/internal/access"
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/registry"
-	"github.com/rivenmoor/chainstore/internal/replication"
+	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
 // Authenticator identifies the caller of a connection from its certificate or

@@ -1,9 +1,9 @@
 package server
 
 import (
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/lookup"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse, error) {

@@ -6,16 +6,16 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/epoch"
-	"github.com/rivenmoor/chainstore/internal/head"
-	"github.com/rivenmoor/chainstore/internal/manager"
-	"github.com/rivenmoor/chainstore/internal/node"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/repair"
-	"github.com/rivenmoor/chainstore/internal/tail"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/head"
+	"github.com/rivenmoor/chainstore/internal/server/manager"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/repair"
+	"github.com/rivenmoor/chainstore/internal/server/tail"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // Server is one storage process. It has no shutdown: a crash is the only way it ends.

@@ -3,8 +3,8 @@ package server
 import (
 	"fmt"
 
-	"github.com/rivenmoor/chainstore/internal/epoch"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // maxReportedLogs bounds ServerStatus.Missing.

@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // faultyCatalog fails the next remainingCount reads.
@@ -78,8 +78,8 @@ func TestLackOfDescriptorsFailsNoDiskAndMarksNoDamage(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		expected, log := m.startWithLog()
 		original := m.findFiles("catalog-")
-		m.setFault(func(operation memory.Operation, path string) error {
-			if (operation == memory.OperationOpen || operation == memory.OperationCreate) && strings.HasPrefix(path, "/data") {
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if (operation == memoryfilesystem.OperationOpen || operation == memoryfilesystem.OperationCreate) && strings.HasPrefix(path, "/data") {
 				return syscall.EMFILE
 			}
 			return nil

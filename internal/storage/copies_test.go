@@ -6,14 +6,14 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 func TestReadCopiesFailsUnlessItReadsEveryFile(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		_, log := m.startWithLog()
 		r := log.batches[1].Range()
-		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 		if copies, err := m.ReadCopies(log.id, r); err == nil {
 			m.t.Errorf("ReadCopies returned %d bytes from an unreadable disk, expected an error", len(copies))
 		}
@@ -29,8 +29,8 @@ func TestDamageProofOpensEachFileOnce(t *testing.T) {
 		_, log := m.startWithLog()
 		path, openCount := m.findFiles(`\.log$`)[0], 0
 		m.disks.FlipBit(path, 0)
-		m.setFault(func(operation memory.Operation, opened string) error {
-			if operation == memory.OperationOpen && opened == path {
+		m.setFault(func(operation memoryfilesystem.Operation, opened string) error {
+			if operation == memoryfilesystem.OperationOpen && opened == path {
 				openCount++
 			}
 			return nil
@@ -46,8 +46,8 @@ func TestDamageIsNotProvenIfARestoreReplacesTheFileMeanwhile(t *testing.T) {
 		_, log := m.startWithLog()
 		path, r := m.findFiles(`\.log$`)[0], log.batches[0].Range()
 		m.ReportDamage(log.id, r)
-		m.setFault(func(operation memory.Operation, opened string) error {
-			if operation == memory.OperationOpen && opened == path {
+		m.setFault(func(operation memoryfilesystem.Operation, opened string) error {
+			if operation == memoryfilesystem.OperationOpen && opened == path {
 				m.clearFault()
 				m.check(m.Restore(log.id, r, newFetch()))
 			}

@@ -15,15 +15,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestStoreMatchesModelAcrossCrashes(t *testing.T) {
@@ -156,7 +156,7 @@ func TestRecoverySyncsWhatAKilledProcessWrote(t *testing.T) {
 			m.operationsUntilKill.Store(operationCount)
 			_ = m.Write(log.batches) // The kill may interrupt it.
 			m.kill()
-			m.setFault(failMatching(`\.idx|rows`, syscall.ENOSPC, math.MaxInt, memory.OperationCreate))
+			m.setFault(failMatching(`\.idx|rows`, syscall.ENOSPC, math.MaxInt, memoryfilesystem.OperationCreate))
 			m.start()
 			log.acknowledged = m.State(log.id).Indexed
 			m.kill()
@@ -171,7 +171,7 @@ func TestRecoveryReadsNoCompleteLog(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		_, log := m.startWithLog()
 		m.kill()
-		m.setFault(func(operation memory.Operation, path string) error {
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
 			if strings.Contains(path, "/logs/") {
 				m.t.Errorf("recovery performed %s on %s", operation, path)
 			}

@@ -14,19 +14,19 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // failMatching fails the first count of these operations on paths that match pattern.
-func failMatching(pattern string, err error, count int64, operations ...memory.Operation) func(memory.Operation, string) error {
+func failMatching(pattern string, err error, count int64, operations ...memoryfilesystem.Operation) func(memoryfilesystem.Operation, string) error {
 	var failedCount atomic.Int64
 	expression := regexp.MustCompile(pattern)
-	return func(operation memory.Operation, path string) error {
+	return func(operation memoryfilesystem.Operation, path string) error {
 		if slices.Contains(operations, operation) && expression.MatchString(path) && failedCount.Add(1) <= count {
 			return err
 		}
@@ -190,10 +190,10 @@ func TestDamagedIndexFailsLookupsUntilItIsRebuilt(t *testing.T) {
 
 func TestFailedSegmentIsNeverWrittenAgain(t *testing.T) {
 	for name, fault := range map[string]struct {
-		operation memory.Operation
+		operation memoryfilesystem.Operation
 		err       error
 	}{
-		"write": {memory.OperationWrite, syscall.EIO}, "short write": {memory.OperationWrite, io.ErrShortWrite}, "sync": {memory.OperationSync, syscall.EIO},
+		"write": {memoryfilesystem.OperationWrite, syscall.EIO}, "short write": {memoryfilesystem.OperationWrite, io.ErrShortWrite}, "sync": {memoryfilesystem.OperationSync, syscall.EIO},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runMachine(t, 1, func(m *machine) {
@@ -202,7 +202,7 @@ func TestFailedSegmentIsNeverWrittenAgain(t *testing.T) {
 				m.start()
 				m.check(m.Write(log.batches[:1]))
 				failedPath, hasFailed := m.findFiles(`\.log$`)[0], false
-				m.setFault(func(operation memory.Operation, path string) error {
+				m.setFault(func(operation memoryfilesystem.Operation, path string) error {
 					if path != failedPath {
 						return nil
 					}
@@ -230,7 +230,7 @@ func TestBytesOfAFailedSyncAreNotRecoveredFromThePageCache(t *testing.T) {
 		log := newModel(1).addLog(2, 0)
 		m.start()
 		m.check(m.Write(log.batches[:1]))
-		m.setFault(failMatching("", syscall.EIO, math.MaxInt, memory.OperationSync))
+		m.setFault(failMatching("", syscall.EIO, math.MaxInt, memoryfilesystem.OperationSync))
 		if m.Write(log.batches[1:]) == nil {
 			m.t.Fatal("Write succeeded without a sync")
 		}
@@ -249,7 +249,7 @@ func TestRecoveryFindsBatchesThatAFailedWriteStored(t *testing.T) {
 		log := newModel(1).addLog(2, 0)
 		m.start()
 		m.check(m.Write(log.batches[:1]))
-		m.setFault(failMatching(".log", syscall.EIO, math.MaxInt, memory.OperationSync))
+		m.setFault(failMatching(".log", syscall.EIO, math.MaxInt, memoryfilesystem.OperationSync))
 		if err := m.Write(log.batches[1:]); err == nil {
 			m.t.Fatal("Write succeeded without a sync")
 		}
@@ -265,7 +265,7 @@ func TestRecoveryFindsBatchesThatAFailedWriteStored(t *testing.T) {
 }
 
 func TestReadErrorsDuringRecoveryAreNotAbsence(t *testing.T) {
-	for _, operation := range []memory.Operation{memory.OperationRead, memory.OperationOpen, memory.OperationList, memory.OperationSize} {
+	for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationRead, memoryfilesystem.OperationOpen, memoryfilesystem.OperationList, memoryfilesystem.OperationSize} {
 		for _, errorCount := range []int64{1, math.MaxInt} {
 			runMachine(t, 1, func(m *machine) {
 				m.config.SegmentBytes = 1 << 30
@@ -341,7 +341,7 @@ func TestRestoreKeepsBytesThatItCannotRead(t *testing.T) {
 		expected, log := m.startWithLog()
 		lastCopy, peer := log.batches[1].Range(), slices.Clone(log.data)
 		clear(peer[lastCopy.Start:lastCopy.End])
-		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 		m.verifyLog(log)
 		if err := m.Restore(log.id, lastCopy, newFetch(peer)); err == nil {
 			m.t.Fatalf("Restore succeeded without a readable copy of %v", lastCopy)
@@ -360,7 +360,7 @@ func TestRestoreKeepsItsNewFileIfTheIndexCannotBeWritten(t *testing.T) {
 		expected, log := m.startWithLog()
 		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
 		m.verifyLog(log)
-		m.setFault(failMatching(".idx", syscall.EIO, math.MaxInt, memory.OperationCreate))
+		m.setFault(failMatching(".idx", syscall.EIO, math.MaxInt, memoryfilesystem.OperationCreate))
 		if err := m.Restore(log.id, log.batches[0].Range(), newFetch(log.data)); err == nil {
 			m.t.Fatal("Restore succeeded without an index file")
 		}
@@ -454,9 +454,9 @@ func TestCatalogRebuildKeepsAnExtentThatARestoreHasInserted(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		expected, log := m.startWithLog()
 		firstIndex, lastBatch, release := m.findFiles(`\.idx$`)[0], log.batches[len(log.batches)-1].Range(), make(chan struct{})
-		failCatalog := failMatching("/rows", syscall.EIO, 1, memory.OperationSync)
-		m.setFault(func(operation memory.Operation, path string) error {
-			if operation == memory.OperationRead && path == firstIndex {
+		failCatalog := failMatching("/rows", syscall.EIO, 1, memoryfilesystem.OperationSync)
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationRead && path == firstIndex {
 				<-release
 			}
 			return failCatalog(operation, path)

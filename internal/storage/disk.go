@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func (m *machine) checkDiskStates(hasAllDisks bool, expected ...protocol.DiskState) {
@@ -69,10 +69,10 @@ func TestExchangedMountPointsAndADamagedIdentityAreTolerated(t *testing.T) {
 }
 
 func TestMissingDiskCostsOnlyItsOwnSegments(t *testing.T) {
-	resolutions := map[string]func(m *machine, path string, snapshot memory.Snapshot){
-		"returns":   func(m *machine, path string, snapshot memory.Snapshot) { m.disks.Restore(path, snapshot) },
-		"formatted": func(m *machine, _ string, _ memory.Snapshot) { m.config.FormatEmpty = true },
-		"declared lost": func(m *machine, _ string, _ memory.Snapshot) {
+	resolutions := map[string]func(m *machine, path string, snapshot memoryfilesystem.Snapshot){
+		"returns":   func(m *machine, path string, snapshot memoryfilesystem.Snapshot) { m.disks.Restore(path, snapshot) },
+		"formatted": func(m *machine, _ string, _ memoryfilesystem.Snapshot) { m.config.FormatEmpty = true },
+		"declared lost": func(m *machine, _ string, _ memoryfilesystem.Snapshot) {
 			disks := m.Health().Disks
 			m.check(m.DeclareDisksLost([]string{disks[len(disks)-1].ID, "unknown"}))
 		},
@@ -115,7 +115,7 @@ func TestFailingDiskIsAvoidedUntilItWorksAgain(t *testing.T) {
 	for number, path := range []string{"/data/disk0", "/data/disk1"} {
 		runMachine(t, 2, func(m *machine) {
 			expected, log := m.startWithLog()
-			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationWrite, memory.OperationRead, memory.OperationSync))
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite, memoryfilesystem.OperationRead, memoryfilesystem.OperationSync))
 			m.check(m.PutProjection(1, []byte("projection")))
 			m.writeLog(expected.addLog(40, 0))
 			for range 2 {
@@ -140,8 +140,8 @@ func TestHungDiskFails(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		expected, log := m.startWithLog()
 		release := make(chan struct{})
-		m.setFault(func(operation memory.Operation, path string) error {
-			if operation == memory.OperationSync && strings.HasPrefix(path, "/data/disk0/") {
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationSync && strings.HasPrefix(path, "/data/disk0/") {
 				<-release
 			}
 			return nil
@@ -221,7 +221,7 @@ func TestSegmentsMoveOffAFullDisk(t *testing.T) {
 func TestUnreadableIdentityCostsOnlyItsDisk(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		m.start()
-		m.setFault(failMatching("/data/disk1/identity", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.setFault(failMatching("/data/disk1/identity", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 		m.restart()
 		m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
 	})
@@ -232,7 +232,7 @@ func TestStartWithoutSpaceForACatalog(t *testing.T) {
 		expected, _ := m.startWithLog()
 		m.kill()
 		m.disks.FlipBit(m.findFiles("catalog-")[0], 0)
-		m.setFault(failMatching("", syscall.ENOSPC, math.MaxInt, memory.OperationWrite))
+		m.setFault(failMatching("", syscall.ENOSPC, math.MaxInt, memoryfilesystem.OperationWrite))
 		m.start()
 		if err := m.Write(expected.addLog(1, 0).batches); !errors.Is(err, storage.ErrNoSpace) || m.Health().IsCatalogReady {
 			m.t.Errorf("Write = %v with %+v, expected ErrNoSpace and no catalog", err, m.Health())
@@ -250,7 +250,7 @@ func TestFormatReplacesADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
 		m.kill()
 		m.disks.Delete("/data/disk1")
 		m.config.FormatEmpty = true
-		m.setFault(failMatching("/data/disk0/identity", syscall.EIO, math.MaxInt, memory.OperationRead))
+		m.setFault(failMatching("/data/disk0/identity", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 		m.start()
 		m.clearFault()
 		m.restart()
@@ -268,7 +268,7 @@ func TestDiskThatFailsBeforeRecoveryIsReadOnceItWorks(t *testing.T) {
 			var err error
 			m.Store, err = storage.Open(m.config)
 			m.check(err)
-			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationWrite))
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
 			for number := range uint64(3) {
 				m.check(m.PutProjection(number+1, []byte("projection")))
 			}
@@ -286,7 +286,7 @@ func TestDamageThatIsFoundOnAFailedDiskIsKept(t *testing.T) {
 		_, log := m.startWithLog()
 		path := m.findFiles(`\.log$`)[0]
 		directory, _, _ := strings.Cut(path, "/logs/")
-		m.setFault(failMatching(directory, syscall.EIO, math.MaxInt, memory.OperationWrite))
+		m.setFault(failMatching(directory, syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
 		for version := range uint64(3) {
 			m.check(m.PutClusterMap(version, nil))
 		}

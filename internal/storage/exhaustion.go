@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // A live write that lacks space ends the epoch. A disk therefore counts as exhausted until

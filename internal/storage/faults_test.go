@@ -16,15 +16,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
-	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var (
@@ -61,7 +61,7 @@ const (
 // faultRun is the state of one seed.
 type faultRun struct {
 	*scheduler.Scheduler
-	disks    *memory.FileSystem
+	disks    *memoryfilesystem.FileSystem
 	config   storage.Config
 	expected *model
 	logs     []*trackedLog
@@ -76,14 +76,14 @@ type faultRun struct {
 
 	// failingOperations fail with errorProbability on the paths that match failingPaths.
 	failingPaths      *regexp.Regexp
-	failingOperations []memory.Operation
+	failingOperations []memoryfilesystem.Operation
 	errorProbability  float64
 	// The paths in unmounted are absent, and operations in hung block. Either may be empty.
 	unmounted, hung string
 	// latestSegment is the path of the latest write to a segment.
 	latestSegment string
 	// backup is an earlier state of the disks, or nil.
-	backup *memory.FileSystem
+	backup *memoryfilesystem.FileSystem
 }
 
 // trackedLog is what the test knows about the device's content of one log.
@@ -98,7 +98,7 @@ type trackedLog struct {
 
 func runFaults(seed uint64) error {
 	r := &faultRun{
-		Scheduler: scheduler.New(seed), disks: memory.New(), expected: newModel(seed),
+		Scheduler: scheduler.New(seed), disks: memoryfilesystem.New(), expected: newModel(seed),
 		logger: slog.New(slog.DiscardHandler), finalLengths: map[cluster.EpochID]uint64{},
 	}
 	if *seedCount == 1 {
@@ -176,16 +176,16 @@ func (r *faultRun) startProcess() {
 	})
 }
 
-func (r *faultRun) simulateDisk(operation memory.Operation, path string) error {
+func (r *faultRun) simulateDisk(operation memoryfilesystem.Operation, path string) error {
 	r.ExitIfKilled()
 	r.Sleep(r.DrawDuration(0, 500*time.Microsecond))
 	for r.hung != "" && strings.HasPrefix(path, r.hung) {
 		r.Sleep(500 * time.Millisecond)
 	}
-	if operation == memory.OperationWrite && strings.HasSuffix(path, ".log") {
+	if operation == memoryfilesystem.OperationWrite && strings.HasSuffix(path, ".log") {
 		r.latestSegment = path
 	}
-	isOnOpenFile := slices.Contains([]memory.Operation{memory.OperationRead, memory.OperationWrite, memory.OperationSync, memory.OperationSize}, operation)
+	isOnOpenFile := slices.Contains([]memoryfilesystem.Operation{memoryfilesystem.OperationRead, memoryfilesystem.OperationWrite, memoryfilesystem.OperationSync, memoryfilesystem.OperationSize}, operation)
 	if r.unmounted != "" && strings.HasPrefix(path, r.unmounted) && !isOnOpenFile {
 		return syscall.ENOENT
 	}
@@ -193,7 +193,7 @@ func (r *faultRun) simulateDisk(operation memory.Operation, path string) error {
 		return nil
 	}
 	r.logger.Info("injected error", "operation", operation, "path", path)
-	if operation == memory.OperationWrite && r.DrawBool(0.5) {
+	if operation == memoryfilesystem.OperationWrite && r.DrawBool(0.5) {
 		return errors.Join(syscall.EIO, io.ErrShortWrite)
 	}
 	return syscall.EIO
@@ -205,10 +205,10 @@ var failingPathPatterns = []*regexp.Regexp{
 }
 
 func (r *faultRun) drawErrors() {
-	r.failingOperations = slices.DeleteFunc([]memory.Operation{
-		memory.OperationOpen, memory.OperationCreate, memory.OperationRead, memory.OperationWrite, memory.OperationSync, memory.OperationSize,
-		memory.OperationList, memory.OperationRemove, memory.OperationRename, memory.OperationSyncDirectory,
-	}, func(memory.Operation) bool { return r.DrawBool(0.65) })
+	r.failingOperations = slices.DeleteFunc([]memoryfilesystem.Operation{
+		memoryfilesystem.OperationOpen, memoryfilesystem.OperationCreate, memoryfilesystem.OperationRead, memoryfilesystem.OperationWrite, memoryfilesystem.OperationSync, memoryfilesystem.OperationSize,
+		memoryfilesystem.OperationList, memoryfilesystem.OperationRemove, memoryfilesystem.OperationRename, memoryfilesystem.OperationSyncDirectory,
+	}, func(memoryfilesystem.Operation) bool { return r.DrawBool(0.65) })
 	r.failingPaths, r.errorProbability = draw(r, failingPathPatterns...), draw(r, 0.1, 0.6, 1)
 	r.logger.Info("FAULT errors", "operations", r.failingOperations, "paths", r.failingPaths, "probability", r.errorProbability)
 }
@@ -222,7 +222,7 @@ func (r *faultRun) failLatestSegment() {
 		r.damagePath(r.latestSegment)
 	}
 	r.failingPaths, r.errorProbability = regexp.MustCompile(regexp.QuoteMeta(r.latestSegment)), 1
-	r.failingOperations = []memory.Operation{draw(r, memory.OperationSync, memory.OperationWrite)}
+	r.failingOperations = []memoryfilesystem.Operation{draw(r, memoryfilesystem.OperationSync, memoryfilesystem.OperationWrite)}
 	r.logger.Info("FAULT errors", "operations", r.failingOperations, "paths", r.failingPaths)
 }
 
@@ -260,7 +260,7 @@ func (r *faultRun) toggleHang() {
 // toggleBackup takes a backup, or restarts with one disk in the state of the backup.
 func (r *faultRun) toggleBackup() {
 	if r.backup == nil {
-		r.backup = memory.New()
+		r.backup = memoryfilesystem.New()
 		r.backup.Restore("/", r.disks.Snapshot("/"))
 		return
 	}

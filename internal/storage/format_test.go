@@ -6,18 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestInterruptedUncheckedFormatLeavesNoIdentityWithoutItsMarker(t *testing.T) {
 	const operationTime = time.Millisecond
 	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
-		simulated, disks := scheduler.New(0), memory.New()
-		disks.Hook = func(memory.Operation, string) error {
+		simulated, disks := scheduler.New(0), memoryfilesystem.New()
+		disks.Hook = func(memoryfilesystem.Operation, string) error {
 			simulated.Sleep(operationTime)
 			return nil
 		}

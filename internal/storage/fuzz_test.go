@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func FuzzDecodeMetadata(f *testing.F) {
@@ -52,7 +52,7 @@ func FuzzScanSegment(f *testing.F) {
 	f.Add(uint32(4096+60), []byte{0, 0xf0})
 	f.Add(uint32(8192), original[:100])
 	f.Fuzz(func(t *testing.T, offset uint32, replacement []byte) {
-		s := &Store{fileSystem: memory.New()}
+		s := &Store{fileSystem: memoryfilesystem.New()}
 		view := extentView{Range: rangeset.Range{End: uint64(len(original))}, segment: segment{disk: &disk{}}, isReadable: true}
 		damaged := slices.Clone(original)
 		copy(damaged[int(offset)%len(damaged):], replacement)

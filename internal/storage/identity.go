@@ -10,7 +10,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // identityNames are two copies, so that one damaged file does not cost a disk.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 

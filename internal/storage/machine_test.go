@@ -14,15 +14,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/buffer"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 const (
@@ -36,11 +36,11 @@ var errKilled = errors.New("process was killed")
 type machine struct {
 	*storage.Store
 	t      *testing.T
-	disks  *memory.FileSystem
+	disks  *memoryfilesystem.FileSystem
 	config storage.Config
 	// operationsUntilKill counts down to the failure of every operation.
 	operationsUntilKill atomic.Int64
-	fault               atomic.Pointer[func(memory.Operation, string) error]
+	fault               atomic.Pointer[func(memoryfilesystem.Operation, string) error]
 	// skippedSyncs matches the paths whose sync does nothing.
 	skippedSyncs *regexp.Regexp
 }
@@ -49,7 +49,7 @@ type machine struct {
 func runMachine(t *testing.T, diskCount int, test func(m *machine)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		m := &machine{t: t, disks: memory.New()}
+		m := &machine{t: t, disks: memoryfilesystem.New()}
 		fileSystem := machineFileSystem{m.disks, m}
 		m.config = storage.Config{
 			ClusterID: "cluster", ServerName: "server", FormatEmpty: true, Runtime: platform.System{}, FileSystem: fileSystem,
@@ -58,8 +58,8 @@ func runMachine(t *testing.T, diskCount int, test func(m *machine)) {
 		for number := range diskCount {
 			m.config.Directories = append(m.config.Directories, fmt.Sprintf("/data/disk%d", number))
 		}
-		m.disks.Hook = func(operation memory.Operation, path string) error {
-			if operation != memory.OperationSync && m.operationsUntilKill.Add(-1) < 0 {
+		m.disks.Hook = func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationSync && m.operationsUntilKill.Add(-1) < 0 {
 				return errKilled
 			}
 			if fault := m.fault.Load(); fault != nil {
@@ -73,7 +73,7 @@ func runMachine(t *testing.T, diskCount int, test func(m *machine)) {
 }
 
 type machineFileSystem struct {
-	*memory.FileSystem
+	*memoryfilesystem.FileSystem
 	machine *machine
 }
 
@@ -150,7 +150,7 @@ func (m *machine) check(err error) {
 	}
 }
 
-func (m *machine) setFault(fault func(operation memory.Operation, path string) error) {
+func (m *machine) setFault(fault func(operation memoryfilesystem.Operation, path string) error) {
 	m.fault.Store(&fault)
 }
 

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/checksum"
-	"github.com/rivenmoor/chainstore/internal/codec"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/platform"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // reopenInterval is the time between attempts to open the directory of a missing disk.

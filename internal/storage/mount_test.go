@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const firstDirectory, secondDirectory = "/data/disk0", "/data/disk1"
@@ -31,7 +31,7 @@ func TestMissingDiskIsReopenedAndRecovered(t *testing.T) {
 	for name, hide := range map[string]func(m *machine, path string) (reveal func()){
 		"absent": (*machine).unmount,
 		"unreadable": func(m *machine, path string) func() {
-			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationList))
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memoryfilesystem.OperationList))
 			return m.clearFault
 		},
 	} {
@@ -52,7 +52,7 @@ func TestMissingDiskIsReopenedAndRecovered(t *testing.T) {
 					m.checkDiskStates(false, states...)
 
 					reveal()
-					m.setFault(failMatching(path+"/logs", syscall.EIO, math.MaxInt, memory.OperationList))
+					m.setFault(failMatching(path+"/logs", syscall.EIO, math.MaxInt, memoryfilesystem.OperationList))
 					waitForBackgroundTasks()
 					m.checkDiskStates(false, states...)
 
@@ -97,7 +97,7 @@ func TestWrongDirectoryIsNeitherReopenedNorModified(t *testing.T) {
 				m.startWithLog()
 				m.kill()
 				mount := m.unmount(secondDirectory)
-				m.setFault(failMatching(secondDirectory, syscall.EIO, math.MaxInt, memory.OperationSyncDirectory))
+				m.setFault(failMatching(secondDirectory, syscall.EIO, math.MaxInt, memoryfilesystem.OperationSyncDirectory))
 				m.config.FormatEmpty = true
 				m.start()
 				waitForBackgroundTasks()
@@ -124,10 +124,10 @@ func TestReopenedDiskIsMergedWithOneThatWasFormattedWithoutIt(t *testing.T) {
 			m.kill()
 			m.disks.Delete(secondDirectory)
 			m.config.FormatEmpty = true
-			m.setFault(failMatching(firstDirectory, syscall.EIO, math.MaxInt, memory.OperationRead))
+			m.setFault(failMatching(firstDirectory, syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 			m.start()
 			m.kill()
-			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memory.OperationRead))
+			m.setFault(failMatching(path, syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 			m.start()
 			m.clearFault()
 			waitForBackgroundTasks()
@@ -205,7 +205,7 @@ func TestDiskThatHangsInEveryOperationFails(t *testing.T) {
 		m.start()
 		release := make(chan struct{})
 		defer close(release)
-		m.setFault(func(_ memory.Operation, path string) error {
+		m.setFault(func(_ memoryfilesystem.Operation, path string) error {
 			if strings.HasPrefix(path, firstDirectory) && !strings.HasSuffix(path, "cluster-map") {
 				<-release
 				return fs.ErrClosed
@@ -225,7 +225,7 @@ func TestCatalogRebuildFindsAnotherCopyOfADroppedRange(t *testing.T) {
 		m.disks.Restore(path[:len(path)-len("00000000.log")]+"00000000.log", m.disks.Snapshot(path))
 		m.disks.Delete(path)
 		m.disks.Delete(m.findFiles(`\.idx$`)[0])
-		m.setFault(failMatching("/rows", syscall.EIO, 1, memory.OperationSync))
+		m.setFault(failMatching("/rows", syscall.EIO, 1, memoryfilesystem.OperationSync))
 		next := expected.addLog(1, 0)
 		m.writeLog(next)
 		m.CloseSegments(next.id)
@@ -241,7 +241,7 @@ func TestRestoreKeepsTheSegmentOfADiskThatWasBrieflyUnmounted(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		expected, log := m.startWithLog()
 		m.ReportDamage(log.id, log.batches[0].Range())
-		m.setFault(failMatching(`\.log$`, syscall.ENOENT, 1, memory.OperationOpen))
+		m.setFault(failMatching(`\.log$`, syscall.ENOENT, 1, memoryfilesystem.OperationOpen))
 		m.check(m.Restore(log.id, log.batches[0].Range(), log.newPeer(func(b *batch.Batch) bool { return b.Offset > 0 })))
 		m.checkComplete(expected)
 	})

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
 // patch is the known content of a log range. Its zero value covers nothing.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 // waitForReclamation advances virtual time beyond the first pass after a start.
@@ -104,7 +104,7 @@ func TestRestoresThatCannotWriteAnIndexKeepOneFile(t *testing.T) {
 		expected, log := m.startWithLog()
 		segmentCount, damaged := len(m.findFiles(`\.log$`)), log.batches[0].Range()
 		m.ReportDamage(log.id, damaged)
-		m.setFault(failMatching(`\.idx`, syscall.EIO, math.MaxInt, memory.OperationWrite))
+		m.setFault(failMatching(`\.idx`, syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
 		for range 5 {
 			if m.Restore(log.id, damaged, newFetch(log.data)) == nil {
 				m.t.Fatal("Restore succeeded without an index")

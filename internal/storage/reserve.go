@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // A program that fills a disk also takes the space that deleting the main reserve frees.

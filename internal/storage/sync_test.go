@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 // checkHeldRangesSurvivePowerLoss checks that the store holds no less of log after a power loss.
@@ -28,7 +28,7 @@ func (m *machine) checkHeldRangesSurvivePowerLoss(log *modelLog) {
 }
 
 func TestFailedWriteDoesNotHideTruncatedPadding(t *testing.T) {
-	for operation, err := range map[memory.Operation]error{memory.OperationSync: syscall.EIO, memory.OperationWrite: io.ErrShortWrite} {
+	for operation, err := range map[memoryfilesystem.Operation]error{memoryfilesystem.OperationSync: syscall.EIO, memoryfilesystem.OperationWrite: io.ErrShortWrite} {
 		for _, errorCount := range []int64{1, math.MaxInt} {
 			for _, isRestarted := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/error_count=%d/restart=%t", operation, errorCount, isRestarted), func(t *testing.T) {
@@ -58,7 +58,7 @@ func TestRecoveryAdoptsNothingFromAFileThatItCannotSync(t *testing.T) {
 		m.start()
 		m.check(m.Write(log.batches[:1]))
 		m.disks.Truncate(m.findFiles(`\.log$`)[0], int64(log.batches[1].Offset-1))
-		m.setFault(failMatching(`/logs/`, syscall.EIO, math.MaxInt, memory.OperationSync))
+		m.setFault(failMatching(`/logs/`, syscall.EIO, math.MaxInt, memoryfilesystem.OperationSync))
 		_ = m.Write(log.batches[1:]) // It extends the file in the page cache only.
 		m.restart()
 		if actual := m.State(log.id).Indexed; len(actual) > 0 || m.Health().HasAllDisks {
@@ -80,7 +80,7 @@ func TestFailedWriteDoesNotHideTruncatedPaddingOfAnEarlierBatch(t *testing.T) {
 		m.check(m.Write(log.batches[:2]))
 		path := m.findFiles(`\.log$`)[0]
 		m.disks.Truncate(path, int64(log.batches[1].Offset-1))
-		m.setFault(failMatching(path+"$", syscall.EIO, 1, memory.OperationSync))
+		m.setFault(failMatching(path+"$", syscall.EIO, 1, memoryfilesystem.OperationSync))
 		m.check(m.Write(log.batches[2:]))
 		m.verifyLog(log)
 		m.checkHeldRangesSurvivePowerLoss(log)

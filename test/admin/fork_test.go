@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // TestRebuildRecoversFromAForkedHistory starts a lagging server alone after a rollback of

@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
-	"github.com/rivenmoor/chainstore/internal/history"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func findReceiptChain(t *testing.T, file string) uint32 {

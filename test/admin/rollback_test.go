@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 // divergenceDuration covers an election and one registry poll of every server.

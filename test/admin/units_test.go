@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 // TestSystemdAcceptsUnits checks the units' settings. The other tests start their nodes

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/demo"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/ops/demo"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func (s *shell) checkDirectoryIsEmpty() {

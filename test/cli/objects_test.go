@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/testutil"
-	"github.com/rivenmoor/chainstore/internal/transfer"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestObjectCommands(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestSources(t *testing.T) {

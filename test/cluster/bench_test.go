@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/bench"
 	"github.com/rivenmoor/chainstore/internal/cli"
-	"github.com/rivenmoor/chainstore/internal/history"
-	"github.com/rivenmoor/chainstore/internal/scenario"
+	"github.com/rivenmoor/chainstore/internal/ops/bench"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
 )
 
 // runCommand runs a command line, and fails the test unless it has the expected exit code.

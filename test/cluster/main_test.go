@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/history"
-	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/scenario"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestMain(m *testing.M) {

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/bench"
-	"github.com/rivenmoor/chainstore/internal/history"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/scenario"
-	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
-	"github.com/rivenmoor/chainstore/internal/wait"
+	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/ops/bench"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var roles = []string{"head", "middle", "tail"}

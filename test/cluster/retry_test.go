@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/scenario"
-	"github.com/rivenmoor/chainstore/internal/scenario/faultproxy"
-	"github.com/rivenmoor/chainstore/internal/wait"
+	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {

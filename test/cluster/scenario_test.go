@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/scenario"
+	"github.com/rivenmoor/chainstore/internal/testing/scenario"
 )
 
 // TestScenario runs short versions of the scenarios, and ignores their speed targets.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 var archiveBytes = flag.Int64("archive-bytes", 50_000_000, "size of the archive that TestArchiveRoundTrip stores")

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 // mountFileSystem mounts a new filesystem of less than 300 MB at directory.

@@ -4,18 +4,18 @@ var uploadTest = testID{"test/http", "TestUploadIsStoredAsSentOrRefused"}
 
 var _ = registerMutants([]mutant{
 	{"R1", "An HTTP body is stored despite a false digest", uploadTest, []edit{
-		{"httpapi/digest.go", "!bytes.Equal(actual, stated.value)", "false && !bytes.Equal(actual, stated.value)"},
+		{"gateway/httpapi/digest.go", "!bytes.Equal(actual, stated.value)", "false && !bytes.Equal(actual, stated.value)"},
 	}},
 	{"R1", "An HTTP body without a length is stored as empty", uploadTest, []edit{
-		{"httpapi/upload.go", "x.request.ContentLength == 0 &&", "false &&"},
+		{"gateway/httpapi/upload.go", "x.request.ContentLength == 0 &&", "false &&"},
 	}},
 	{"R1", "An HTTP write ignores its query", uploadTest, []edit{
-		{"httpapi/routes.go", "accepted == nil && route.permission == access.Write", "false"},
+		{"gateway/httpapi/routes.go", "accepted == nil && route.permission == access.Write", "false"},
 	}},
-	{"access", "An expired token continues an HTTP transfer", testID{"internal/httpapi", "TestExpiryEndsRunningDownload"}, []edit{
-		{"httpapi/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
+	{"access", "An expired token continues an HTTP transfer", testID{"internal/gateway/httpapi", "TestExpiryEndsRunningDownload"}, []edit{
+		{"gateway/httpapi/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
 	}},
 	{"access", "An append token gets inline content", testID{"test/security", "TestAppendTokenRepeatsPutButReadsNoObject"}, []edit{
-		{"manifest/withhold.go", "return withheld", "return m"},
+		{"client/manifest/withhold.go", "return withheld", "return m"},
 	}},
 })

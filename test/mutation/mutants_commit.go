@@ -3,53 +3,53 @@ package main
 // Mutants of commits, receipts and write-once checks.
 var _ = registerMutants([]mutant{
 	{"R1", "The tail commits on its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "r.progress.Durable"},
+		{"server/replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "r.progress.Durable"},
 	}},
 	{"R1", "A member announces a batch before its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "min(r.received, r.upstreamDurable)"},
+		{"server/replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "min(r.received, r.upstreamDurable)"},
 	}},
 	{"R1", "A segment is not synced", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
 		{"storage/write.go", "err := writer.file.Sync(); err != nil || !isNew", "!isNew"},
 	}},
 	{"R1", "Uncommitted records are visible", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { return history.VisibleLength(log, 1<<62) }"},
+		{"server/lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { return history.VisibleLength(log, 1<<62) }"},
 	}},
 	{"R1", "The head does not verify the payload", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
-		{"head/head.go", "actual != w.Checksum", "false && actual != w.Checksum"},
+		{"server/head/head.go", "actual != w.Checksum", "false && actual != w.Checksum"},
 	}},
 	{"R1", "A successor does not verify the payloads", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
-		{"replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
+		{"server/replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
 	}},
 
 	{"R2", "A one-member epoch takes writes", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{
-		{"cluster/projection.go", "len(c.Members) >= 2", "len(c.Members) >= 1"},
+		{"format/cluster/projection.go", "len(c.Members) >= 2", "len(c.Members) >= 1"},
 	}},
 	{"R2", "A receipt always counts 3 copies", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{
-		{"head/head.go", "Copies: len(view.Projection.Members)", "Copies: 3"},
+		{"server/head/head.go", "Copies: len(view.Projection.Members)", "Copies: 3"},
 	}},
 	{"R2", "A redirect counts the owner's members", nameScript("TestR2RedirectDoesNotCountTheOwnersMembers"), []edit{
-		{"head/head.go", "if entry.Kind == protocol.KindRedirect", "if false"},
+		{"server/head/head.go", "if entry.Kind == protocol.KindRedirect", "if false"},
 	}},
 
 	{"R3", "The claim is released before the commit", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"head/conflicts.go", "return h.submitWrite(w)", "defer h.claims.release(w.claim); return h.submitWrite(w)"},
+		{"server/head/conflicts.go", "return h.submitWrite(w)", "defer h.claims.release(w.claim); return h.submitWrite(w)"},
 	}},
 	{"R3", "Only equal ranges exclude each other", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"head/claims.go", "other.claimed.Overlaps(claimed)", "other.claimed == claimed"},
+		{"server/head/claims.go", "other.claimed.Overlaps(claimed)", "other.claimed == claimed"},
 	}},
 	{"R3", "An object name is not claimed", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"head/conflicts.go", "claimKey{object: w.Name}", "claimKey{request: w.Record.Request}"},
+		{"server/head/conflicts.go", "claimKey{object: w.Name}", "claimKey{request: w.Record.Request}"},
 	}},
 	{"R3", "A written range is written again", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"head/conflicts.go", "case len(chunks) > 0:", "case false:"},
+		{"server/head/conflicts.go", "case len(chunks) > 0:", "case false:"},
 	}},
 	{"R3", "An object is created again", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{
-		{"head/conflicts.go", `protocol.Errorf(protocol.Written, "object %q exists", w.Name)`, "nil"},
+		{"server/head/conflicts.go", `protocol.Errorf(protocol.Written, "object %q exists", w.Name)`, "nil"},
 	}},
 	{"R3", "A write needs no reservation", nameScript("TestR3WriteMustLieInsideOneReservation"), []edit{
-		{"head/conflicts.go", "len(reservations) == 0 || !", "len(reservations) > 0 && !"},
+		{"server/head/conflicts.go", "len(reservations) == 0 || !", "len(reservations) > 0 && !"},
 	}},
 	{"R3", "A write may cross the end of a reservation", nameScript("TestR3WriteMustLieInsideOneReservation"), []edit{
-		{"head/conflicts.go", ".Contains(w.Range())", ".Overlaps(w.Range())"},
+		{"server/head/conflicts.go", ".Contains(w.Range())", ".Overlaps(w.Range())"},
 	}},
 })

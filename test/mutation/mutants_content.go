@@ -3,31 +3,31 @@ package main
 // Mutants of the comparison and the restoration of repeated writes.
 var _ = registerMutants([]mutant{
 	{"R4", "Equal checksums count as equal bytes", nameScript("TestR4RetryWithCollidingBytesIsRefused"), []edit{
-		{"lookup/compare.go", "lost == nil && !bytes.Equal(stored, offered)", "false && !bytes.Equal(stored, offered)"},
+		{"server/lookup/compare.go", "lost == nil && !bytes.Equal(stored, offered)", "false && !bytes.Equal(stored, offered)"},
 	}},
 	{"R4", "A redirect acknowledges bytes that nobody compared", nameScript("TestR4OnlyTheChainOfABlobAcknowledgesItsKey"), []edit{
-		{"head/head.go", "case entry.Kind == protocol.KindRedirect &&", "case false &&"},
+		{"server/head/head.go", "case entry.Kind == protocol.KindRedirect &&", "case false &&"},
 	}},
 	{"R4", "A forward gets the receipt of a blob", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"head/conflicts.go", "case w.IsForward:", "case false:"},
+		{"server/head/conflicts.go", "case w.IsForward:", "case false:"},
 	}},
 	{"R4", "The client adopts a bound blob without a comparison", testID{"client", "TestBoundKeyIsComparedWithItsBlob"}, []edit{
 		{"../client/keyed.go", "newBlobComparison(bound, k.request.payload)", "newBlobComparison(bound, nil)"},
 	}},
 	{"R4", "A checksum authenticates a lost block", nameScript("TestR4CollidingBytesDoNotReplaceALostBlock"), []edit{
-		{"lookup/compare.go", "case isAuthentic ||", "case true ||"},
+		{"server/lookup/compare.go", "case isAuthentic ||", "case true ||"},
 	}},
 	{"R4", "A lost block that nothing attests gets a receipt", nameScript("TestR4RepeatedKeyFailsIfEqualityIsUnprovable"), []edit{
-		{"lookup/compare.go", "return hasLostBlock, unproven", "_ = unproven; return hasLostBlock, nil"},
+		{"server/lookup/compare.go", "return hasLostBlock, unproven", "_ = unproven; return hasLostBlock, nil"},
 	}},
 	{"R4", "A lost block gets a receipt without being restored", nameScript("TestR4RepeatedKeyRestoresALostBlock"), []edit{
-		{"head/compare.go", "if !hasLostBlock {", "if true || !hasLostBlock {"},
+		{"server/head/compare.go", "if !hasLostBlock {", "if true || !hasLostBlock {"},
 	}},
 	{"R4", "A lost record blocks the other keys of its batch", nameScript("TestR4BlobsOfOneBatchAreRestoredOneAtATime"), []edit{
-		{"head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
+		{"server/head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
 	}},
 	{"R4", "A repeated put does not check that the blobs are readable", restoreTest, []edit{
-		{"head/compare.go", "return blob, h.finder.CheckPayload(blob)", "return blob, nil"},
+		{"server/head/compare.go", "return blob, h.finder.CheckPayload(blob)", "return blob, nil"},
 	}},
 	{"R4", "A repeated put vouches for bytes with another digest", restoreTest, []edit{
 		{"../client/recheck.go", "case difference != nil || !isEqual:", "case difference != nil:"},
@@ -36,7 +36,7 @@ var _ = registerMutants([]mutant{
 		{"server/compare.go", "if compare.IsDigestVerified {", "if false {"},
 	}},
 	{"access", "An append token can guess a short blob", testID{"test/security", "TestAppendTokenCannotGuessAShortBlob"}, []edit{
-		{"head/compare.go", "case !mayRead &&", "case false && !mayRead &&"},
+		{"server/head/compare.go", "case !mayRead &&", "case false && !mayRead &&"},
 	}},
 })
 

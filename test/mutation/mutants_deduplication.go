@@ -3,52 +3,52 @@ package main
 // Mutants of retries and idempotency keys.
 var _ = registerMutants([]mutant{
 	{"R4", "A retry is not looked up", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
-		{"head/head.go", "w.IsRetry || w.hasKey()", "w.hasKey()"},
+		{"server/head/head.go", "w.IsRetry || w.hasKey()", "w.hasKey()"},
 	}},
 	{"R4", "An idempotency key is not looked up", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
-		{"head/head.go", "w.IsRetry || w.hasKey()", "w.IsRetry"},
+		{"server/head/head.go", "w.IsRetry || w.hasKey()", "w.IsRetry"},
 	}},
 	{"R4", "A retry of a `Write` is `written`", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
-		{"head/conflicts.go", "chunks[0].Request == w.Record.Request", "false && chunks[0].Request == w.Record.Request"},
+		{"server/head/conflicts.go", "chunks[0].Request == w.Record.Request", "false && chunks[0].Request == w.Record.Request"},
 	}},
 	{"R4", "A retry of an object is `written`", nameScript("TestR4RetryReturnsTheOriginalReceiptAfterARestart"), []edit{
-		{"head/conflicts.go", "object.Request == w.Record.Request", "false && object.Request == w.Record.Request"},
+		{"server/head/conflicts.go", "object.Request == w.Record.Request", "false && object.Request == w.Record.Request"},
 	}},
 	{"R4", "An ID is accepted with other bytes", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
-		{"head/conflicts.go", " || original.Checksum != w.Checksum", ""},
-		{"head/conflicts.go", "h.confirmStored(w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
+		{"server/head/conflicts.go", " || original.Checksum != w.Checksum", ""},
+		{"server/head/conflicts.go", "h.confirmStored(w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
-		{"head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
+		{"server/head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
+		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"head/head.go", "h.attempts.retried.get(w.Record.Request)", "false && h.attempts.retried.get(w.Record.Request)"},
+		{"server/head/head.go", "h.attempts.retried.get(w.Record.Request)", "false && h.attempts.retried.get(w.Record.Request)"},
 	}},
 	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
-		{"head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
+		{"server/head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
 	}},
 	{"R4", "A forwarded key is stored once the chain has space", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
-		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
+		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
 	}},
 	{"R4", "A forward applies to every hop", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
-		{"protocol/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
+		{"wire/protocol/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
 	}},
 	{"R4", "A stored key is forwarded", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},
+		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},
 	}},
 	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
+		{"server/head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
 	}},
 	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
-		{"head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
+		{"server/head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
 	}},
 	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
-		{"head/compare.go", "log == view.Projection.ID()", "true"},
+		{"server/head/compare.go", "log == view.Projection.ID()", "true"},
 	}},
 	{"R4", "A member's index counts as its copy of the original", nameScript("TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack"), []edit{
-		{"repair/fill.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
+		{"server/repair/fill.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
 	}},
 })

@@ -3,22 +3,22 @@ package main
 // Mutants of lookups and proofs of absence.
 var _ = registerMutants([]mutant{
 	{"R8", "Absence needs no coverage", nameScript("TestR8IncompleteTailNeedsAPeerToProveAbsence"), []edit{
-		{"lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(provisional) == 0"},
+		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(provisional) == 0"},
 	}},
 	{"R8", "Coverage of the current log suffices", nameScript("TestR8IncompleteTailNeedsAPeerToProveAbsence"), []edit{
-		{"lookup/finder.go", "max(request.FromEpoch, 1)", "history.Length()"},
+		{"server/lookup/finder.go", "max(request.FromEpoch, 1)", "history.Length()"},
 	}},
 	{"R8", "A provisional seal proves absence", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(response.Gaps) == 0"},
+		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(response.Gaps) == 0"},
 	}},
 	{"R8", "The write-once check needs no proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"head/conflicts.go", "case err != nil:\n\t\treturn nil, err\n", ""},
+		{"server/head/conflicts.go", "case err != nil:\n\t\treturn nil, err\n", ""},
 	}},
 	{"R8", "Creating an object needs no proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"head/conflicts.go", "len(objects) == 0 {\n\t\treturn nil, err", "len(objects) == 0 {\n\t\treturn nil, nil"},
+		{"server/head/conflicts.go", "len(objects) == 0 {\n\t\treturn nil, err", "len(objects) == 0 {\n\t\treturn nil, nil"},
 	}},
 	{"R8", "A missing reservation needs no proof", nameScript("TestR8MissingReservationNeedsProof"), []edit{
-		{"head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},
+		{"server/head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},
 	}},
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
 		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.directory, err)
@@ -26,21 +26,21 @@ var _ = registerMutants([]mutant{
 	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"head/conflicts.go", `h.Node.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &protocol.Entry{}"},
+		{"server/head/conflicts.go", `h.Node.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &protocol.Entry{}"},
 	}},
 	{"R8", "A listing may name a stale map", nameScript("TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt"), []edit{
-		{"tail/tail.go", "list.MapVersion < required", "false && list.MapVersion < required"},
+		{"server/tail/tail.go", "list.MapVersion < required", "false && list.MapVersion < required"},
 	}},
 	{"R8", "A new chain does not wait for the older ones", nameScript("TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt"), []edit{
-		{"manager/proposal.go", "p.checkOlderChains()", "error(nil)"},
+		{"server/manager/proposal.go", "p.checkOlderChains()", "error(nil)"},
 	}},
 	{"R8", "A file of another history is `unwritten`", nameScript("TestR8FileOfAnotherHistoryIsNeverUnwritten"), []edit{
-		{"lookup/finder.go", " || !view.History.Contains(file.Epoch)", ""},
+		{"server/lookup/finder.go", " || !view.History.Contains(file.Epoch)", ""},
 	}},
 	{"R8", "A block is not verified on read", nameScript("TestR8DamagedBlockIsReadFromAPeerAndRepaired"), []edit{
-		{"lookup/payload.go", "checksum.Compute(block) != entry.BlockChecksum(payloadOffset/protocol.BlockBytes)", "false && checksum.Compute(block) != entry.BlockChecksum(payloadOffset/protocol.BlockBytes)"},
+		{"server/lookup/payload.go", "checksum.Compute(block) != entry.BlockChecksum(payloadOffset/protocol.BlockBytes)", "false && checksum.Compute(block) != entry.BlockChecksum(payloadOffset/protocol.BlockBytes)"},
 	}},
 	{"R8", "A damaged block is not repaired", nameScript("TestR8DamagedBlockIsReadFromAPeerAndRepaired"), []edit{
-		{"lookup/payload.go", "n.Store.ReportDamage(location.Log, location.Batch)", ""},
+		{"server/lookup/payload.go", "n.Store.ReportDamage(location.Log, location.Batch)", ""},
 	}},
 })

@@ -2,39 +2,39 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"R11", "Damaged copies are not merged before a seal", nameScript("TestR11DamagedCopiesAreMergedBeforeTheSeal"), []edit{
-		{"manager/fragments.go", "if len(ranges) == 0 {", "if true {"},
+		{"server/manager/fragments.go", "if len(ranges) == 0 {", "if true {"},
 	}},
-	{"R11", "Two copies of one block are not spliced", testID{"internal/batch", "TestMerge"}, []edit{
-		{"batch/merge.go", "if start == end {", "if true {"},
+	{"R11", "Two copies of one block are not spliced", testID{"internal/format/batch", "TestMerge"}, []edit{
+		{"format/batch/merge.go", "if start == end {", "if true {"},
 	}},
 	{"R11", "A batch that is corrupt everywhere ends the log", nameScript("TestR11MetadataThatIsCorruptEverywhereIsLostAndNotUnwritten"), []edit{
-		{"seal/seal.go", "} else if seal.IsFinal() {", "} else if false {"},
+		{"server/seal/seal.go", "} else if seal.IsFinal() {", "} else if false {"},
 	}},
 	{"R11", "A flipped bit among zeros counts as a torn write", nameScript("TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten"), []edit{
-		{"checksum/bitflip.go", "change == syndrome", "false && change == syndrome"},
+		{"base/checksum/bitflip.go", "change == syndrome", "false && change == syndrome"},
 	}},
 	{"R11", "The intact blocks of a corrupt batch are not served", nameScript("TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten"), []edit{
 		{"storage/fragments.go", "s.adoptBatches(stored, r.End)", "s.adoptBatches(stored, 0)"},
 	}},
 	{"R11", "A sector of zeros counts as corruption", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
-		{"batch/damage.go", "return bytes.Count(", "return false && bytes.Count("},
+		{"format/batch/damage.go", "return bytes.Count(", "return false && bytes.Count("},
 	}},
 	{"R11", "A sector of stale bytes counts as corruption", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
-		{"batch/damage.go", "equalCount <= sectorBytes/2", "equalCount < 0"},
+		{"format/batch/damage.go", "equalCount <= sectorBytes/2", "equalCount < 0"},
 	}},
 	{"R11", "One corrupt copy extends the log", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
-		{"seal/seal.go", "if len(remaining) < 2 {", "if len(remaining) < 4 {"},
+		{"server/seal/seal.go", "if len(remaining) < 2 {", "if len(remaining) < 4 {"},
 	}},
 	{"R12", "A member with a damaged copy counts as heard", nameScript("TestR12MemberWithADamagedCopyReportsAgain"), []edit{
-		{"seal/seal.go", "= addFragments(log.Held, log.Fragments)", "= log.Held"},
+		{"server/seal/seal.go", "= addFragments(log.Held, log.Fragments)", "= log.Held"},
 	}},
 	{"R12", "A member whose damaged copy was not fetched counts as heard", nameScript("TestR12MemberWhoseDamagedCopyIsNotFetchedIsNotHeard"), []edit{
-		{"manager/fragments.go", "report.HasAllDisks = false", ""},
+		{"server/manager/fragments.go", "report.HasAllDisks = false", ""},
 	}},
 	{"R12", "A member that cannot read its damaged copy counts as heard", nameScript("TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard"), []edit{
-		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
+		{"server/manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
 	}},
 	{"R15", "Damaged headers below the watermark are not merged", nameScript("TestR15DamagedHeadersOfARecordedBatchAreMerged"), []edit{
-		{"manager/report.go", "!indexed.Contains(recent)", "false && !indexed.Contains(recent)"},
+		{"server/manager/report.go", "!indexed.Contains(recent)", "false && !indexed.Contains(recent)"},
 	}},
 })

@@ -9,42 +9,42 @@ var _ = registerMutants([]mutant{
 		{"registry/embedded/mode.go", "emptyCount < len(o.peers)", "false && emptyCount < len(o.peers)"},
 	}},
 	{"R16", "A server with a newer stored epoch acts as the second server", nameScript("TestR16RestartedServerStopsAStaleTailAfterARollback"), []edit{
-		{"epoch/admission.go", " || view.History.Length() > id.Number", ""},
+		{"server/epoch/admission.go", " || view.History.Length() > id.Number", ""},
 	}},
 	{"R16", "Servers use an emptied registry", nameScript("TestR16EmptyRegistryIsNotUsed"), []edit{
-		{"node/node.go", "version == 0", "false && version == 0"},
+		{"server/node/node.go", "version == 0", "false && version == 0"},
 	}},
 	{"R16", "Epochs are not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
-		{"epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
+		{"server/epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
 	}},
 	{"R16", "The map is not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
-		{"node/node.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
+		{"server/node/node.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
 	}},
 	{"R16", "A conflict with the registry does not halt the chain", nameScript("TestR16ConflictWithTheRegistryHaltsTheChain"), []edit{
-		{"epoch/keeper.go", "k.Halt(err)", ""},
+		{"server/epoch/keeper.go", "k.Halt(err)", ""},
 	}},
 	{"R16", "A conflict with a peer does not halt the chain", nameScript("TestR16ConflictWithAPeerHaltsTheChain"), []edit{
-		{"manager/heartbeat.go", "view.History.Contradicts(heartbeat.Epoch)", "false && view.History.Contradicts(heartbeat.Epoch)"},
+		{"server/manager/heartbeat.go", "view.History.Contradicts(heartbeat.Epoch)", "false && view.History.Contradicts(heartbeat.Epoch)"},
 	}},
 	{"R16", "A frozen server keeps serving", nameScript("TestR16FrozenServerStopsServing"), []edit{
-		{"manager/report.go", "m.keeper.SealThrough(view.History.Length())", "_ = view"},
+		{"server/manager/report.go", "m.keeper.SealThrough(view.History.Length())", "_ = view"},
 	}},
 	{"R16", "A rebuild does not seal the servers", testID{"test/admin", "TestRebuildSealsEveryServerBeforeItStoresAnEpoch"}, []edit{
-		{"admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},
+		{"ops/admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},
 	}},
 	{"R16", "A rebuild does not hear every server", testID{"test/admin", "TestRegistryIsRebuilt"}, []edit{
-		{"admin/rebuild.go", "return listUsableServers(m)[len(m.Spares):] }", "return listUsableServers(m)[len(m.Spares):][:1] }"},
+		{"ops/admin/rebuild.go", "return listUsableServers(m)[len(m.Spares):] }", "return listUsableServers(m)[len(m.Spares):][:1] }"},
 	}},
-	{"R16", "A rebuild discards a branch with receipts", testID{"internal/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
-		{"admin/branches.go", "selected.history.Contradicts(last)", "false && selected.history.Contradicts(last)"},
+	{"R16", "A rebuild discards a branch with receipts", testID{"internal/ops/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
+		{"ops/admin/branches.go", "selected.history.Contradicts(last)", "false && selected.history.Contradicts(last)"},
 	}},
-	{"R16", "A rebuild ignores a commit that a member forgot", testID{"internal/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
-		{"admin/branches.go", "if hasCommit ||", "if false && hasCommit ||"},
+	{"R16", "A rebuild ignores a commit that a member forgot", testID{"internal/ops/admin", "TestPlanRestorationKeepsEveryReceipt"}, []edit{
+		{"ops/admin/branches.go", "if hasCommit ||", "if false && hasCommit ||"},
 	}},
 	{"R16", "A server discards an epoch with a commit", nameScript("TestR16EpochWithACommitIsNeverDiscarded"), []edit{
-		{"epoch/conflict.go", "len(committed) > 0", "false && len(committed) > 0"},
+		{"server/epoch/conflict.go", "len(committed) > 0", "false && len(committed) > 0"},
 	}},
 	{"R16", "A lagging server calls a receipt invalid", nameScript("TestR16ReceiptOfALostEpochIsUnavailableOnALaggingServer"), []edit{
-		{"lookup/finder.go", "len(view.Projection.Members) < cluster.ReplicaCount", "len(view.Projection.Members) < cluster.ReplicaCount-2"},
+		{"server/lookup/finder.go", "len(view.Projection.Members) < cluster.ReplicaCount", "len(view.Projection.Members) < cluster.ReplicaCount-2"},
 	}},
 })

@@ -3,39 +3,39 @@ package main
 // Mutants of repair and data loss.
 var _ = registerMutants([]mutant{
 	{"R14", "Only a member supplies log ranges", nameScript("TestR14ServerOutsideTheEpochSuppliesTheLastCopy"), []edit{
-		{"repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.keeper.View().IsServing():"},
+		{"server/repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.keeper.View().IsServing():"},
 	}},
 	{"R14", "A retiring server leaves before the others hold everything", nameScript("TestR14RetiringServerStaysUntilTheOthersHoldEverything"), []edit{
-		{"membership/replacement.go", " || *heartbeat.MissingBytes > 0", ""},
+		{"server/membership/replacement.go", " || *heartbeat.MissingBytes > 0", ""},
 	}},
 	{"R14", "A retiring server leaves although a provisional seal lists it", nameScript("TestR14RetiringServerStaysWhileAProvisionalSealListsIt"), []edit{
-		{"membership/replacement.go", "slices.Contains(seal.Unheard, name)", "false && slices.Contains(seal.Unheard, name)"},
+		{"server/membership/replacement.go", "slices.Contains(seal.Unheard, name)", "false && slices.Contains(seal.Unheard, name)"},
 	}},
 	{"R14", "A block is `data_lost` without all answers", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"lookup/payload.go", " && len(peers) == len(topology.Peers)", ""},
+		{"server/lookup/payload.go", " && len(peers) == len(topology.Peers)", ""},
 	}},
 	{"R14", "A block is `data_lost` although a disk is missing", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"lookup/payload.go", "isProven = isProven && err == nil", ""},
+		{"server/lookup/payload.go", "isProven = isProven && err == nil", ""},
 	}},
 	{"R14", "A block is `data_lost` after a local read error", nameScript("TestR14UnreadableLastCopyIsNotLost"), []edit{
-		{"lookup/payload.go", "isProven := err == nil && ", "isProven := (true || err == nil) && "},
+		{"server/lookup/payload.go", "isProven := err == nil && ", "isProven := (true || err == nil) && "},
 	}},
 	{"R14", "A block is `data_lost` after one search", nameScript("TestR14CopyThatMovesDuringTheSearchIsNotLost"), []edit{
-		{"lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) })", "f.searchCopies(entry, start, block)"},
+		{"server/lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) })", "f.searchCopies(entry, start, block)"},
 	}},
 	{"R14", "A log range is `data_lost` without all answers", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"lookup/finder.go", " && len(responses) == len(f.Node.Topology().Peers)+1", ""},
+		{"server/lookup/finder.go", " && len(responses) == len(f.Node.Topology().Peers)+1", ""},
 	}},
 	{"R14", "A log range is `data_lost` although a disk is missing", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"lookup/finder.go", " || !response.HasAllDisks", ""},
+		{"server/lookup/finder.go", " || !response.HasAllDisks", ""},
 	}},
 	{"R14", "Declaring a range lost also waives its proof", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"lookup/finder.go", " && lost.WaiveProof", ""},
+		{"server/lookup/finder.go", " && lost.WaiveProof", ""},
 	}},
 	{"R14", "Verify counts damage beyond the seal", nameScript("TestVerifyIgnoresDamageBeyondTheSeal"), []edit{
-		{"repair/scrub.go", "checked.Range.End = min(checked.Range.End, length)", ""},
+		{"server/repair/scrub.go", "checked.Range.End = min(checked.Range.End, length)", ""},
 	}},
 	{"R14", "Repair uses a connection to a machine that restarted", nameScript("TestRepairDoesNotUseConnectionsToAMachineThatRestarted"), []edit{
-		{"manager/heartbeat.go", "their next call.\n\t\tpeer.Disconnect()", "their next call."},
+		{"server/manager/heartbeat.go", "their next call.\n\t\tpeer.Disconnect()", "their next call."},
 	}},
 })

@@ -3,78 +3,78 @@ package main
 // Mutants of seals and epoch changes.
 var _ = registerMutants([]mutant{
 	{"R10", "A proposer seals without reading the registry", nameScript("TestR10NobodyIsSealedWhileTheRegistryIsUnreachable"), []edit{
-		{"manager/proposal.go", "p.keeper.SynchronizeWithRegistry()", "error(nil)"},
+		{"server/manager/proposal.go", "p.keeper.SynchronizeWithRegistry()", "error(nil)"},
 	}},
 	{"R10", "A seal request only reports", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
-		{"manager/report.go", "m.keeper.SealThrough(request.Epoch.Number)", ""},
+		{"server/manager/report.go", "m.keeper.SealThrough(request.Epoch.Number)", ""},
 	}},
 	{"R10", "A seal before adoption is ignored", nameScript("TestR10SealHoldsForAnEpochThatIsAdoptedLater"), []edit{
-		{"epoch/keeper.go", "k.sealedThrough < view.Projection.Epoch", "true"},
+		{"server/epoch/keeper.go", "k.sealedThrough < view.Projection.Epoch", "true"},
 	}},
 	{"R10", "A seal covers only the adopted epoch", nameScript("TestR10SealHoldsForAnEpochThatIsAdoptedLater"), []edit{
-		{"manager/report.go", "SealThrough(request.Epoch.Number)", "SealThrough(view.History.Length())"},
+		{"server/manager/report.go", "SealThrough(request.Epoch.Number)", "SealThrough(view.History.Length())"},
 	}},
 	{"R10", "A report omits the write in progress", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
-		{"manager/report.go", "!replica.WaitForWriter(writerTimeout)", "false && !replica.WaitForWriter(writerTimeout)"},
+		{"server/manager/report.go", "!replica.WaitForWriter(writerTimeout)", "false && !replica.WaitForWriter(writerTimeout)"},
 	}},
 	{"R10", "No member needs to be fenced", nameScript("TestR10EpochIsNotReplacedUntilAMemberIsFenced"), []edit{
-		{"seal/seal.go", "return slices.Contains(sealedNames", "return true || slices.Contains(sealedNames"},
+		{"server/seal/seal.go", "return slices.Contains(sealedNames", "return true || slices.Contains(sealedNames"},
 	}},
 	{"R10", "A member that was declared lost is not fenced", nameScript("TestR10EpochIsNotReplacedUntilAMemberIsFenced"), []edit{
-		{"seal/seal.go", " || chain.IsLost(member.Name)", ""},
+		{"server/seal/seal.go", " || chain.IsLost(member.Name)", ""},
 	}},
 	{"R10", "A sealed member never proposes", nameScript("TestR10SealedMemberProposesIfNoEpochFollows"), []edit{
-		{"membership/plan.go", "m.MeasureSince(state.SealedAt) >= sealedTimeout", "false && m.MeasureSince(state.SealedAt) >= sealedTimeout"},
+		{"server/membership/plan.go", "m.MeasureSince(state.SealedAt) >= sealedTimeout", "false && m.MeasureSince(state.SealedAt) >= sealedTimeout"},
 	}},
 	{"R10", "A server that does not answer the seal blocks the proposal", nameScript("TestR10ServerThatDoesNotAnswerTheSealIsOmitted"), []edit{
-		{"manager/proposal.go", "errors.Is(errs[index], protocol.WrongEpoch)", "errs[index] != nil"},
+		{"server/manager/proposal.go", "errors.Is(errs[index], protocol.WrongEpoch)", "errs[index] != nil"},
 	}},
 
 	{"R11", "A full member refuses the extension", nameScript("TestR11FullMembersTakeTheExtensionOfASeal"), []edit{
-		{"repair/fill.go", "Store.WriteIntoMargin", "Store.Write"},
+		{"server/repair/fill.go", "Store.WriteIntoMargin", "Store.Write"},
 	}},
 	{"R11", "The seal takes the shortest log", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
-		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "extension.End = held.ContiguousEnd(seal.Length); for _, report := range reports { extension.End = min(extension.End, report.Logs[index].Held.ContiguousEnd(seal.Length)) }"},
+		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "extension.End = held.ContiguousEnd(seal.Length); for _, report := range reports { extension.End = min(extension.End, report.Logs[index].Held.ContiguousEnd(seal.Length)) }"},
 	}},
 	{"R11", "The seal ignores the watermarks", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", ""},
+		{"server/seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", ""},
 	}},
-	{"R11", "The seal forgets its provisional length", testID{"internal/seal", "TestResolve"}, []edit{
-		{"seal/seal.go", "var held, corrupt rangeset.Set", "var held, corrupt rangeset.Set; seal.Length = 0"},
+	{"R11", "The seal forgets its provisional length", testID{"internal/server/seal", "TestResolve"}, []edit{
+		{"server/seal/seal.go", "var held, corrupt rangeset.Set", "var held, corrupt rangeset.Set; seal.Length = 0"},
 	}},
-	{"R11", "The seal extends across a gap", testID{"internal/seal", "TestResolve"}, []edit{
-		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "for _, part := range held { extension.End = max(extension.End, part.End) }"},
+	{"R11", "The seal extends across a gap", testID{"internal/server/seal", "TestResolve"}, []edit{
+		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "for _, part := range held { extension.End = max(extension.End, part.End) }"},
 	}},
-	{"R11", "A history accepts a shorter seal", testID{"internal/cluster", "TestHistoryExtend"}, []edit{
-		{"cluster/history.go", " || seal.Length < previous.Length", ""},
+	{"R11", "A history accepts a shorter seal", testID{"internal/format/cluster", "TestHistoryExtend"}, []edit{
+		{"format/cluster/history.go", " || seal.Length < previous.Length", ""},
 	}},
 	{"R11", "The extension is not copied", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
-		{"manager/proposal.go", "!member.Logs[logIndex].Held.Contains(part)", "false && !member.Logs[logIndex].Held.Contains(part)"},
+		{"server/manager/proposal.go", "!member.Logs[logIndex].Held.Contains(part)", "false && !member.Logs[logIndex].Held.Contains(part)"},
 	}},
 	{"R11", "A member that failed to store the extension stays", nameScript("TestR11ServerThatDoesNotStoreTheExtensionIsOmitted"), []edit{
-		{"manager/proposal.go", "failed = append(failed, member.Name)", ""},
+		{"server/manager/proposal.go", "failed = append(failed, member.Name)", ""},
 	}},
 	{"R11", "A proposer ignores a lost compare-and-swap", nameScript("TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner"), []edit{
-		{"manager/proposal.go", "!isCommitted", "false && !isCommitted"},
+		{"server/manager/proposal.go", "!isCommitted", "false && !isCommitted"},
 	}},
 	{"R11", "The registry overwrites an entry", testID{"internal/registry/etcdregistry", "TestExactlyOneRacingAppendWins"}, []edit{
 		{"registry/etcdregistry/registry.go", "Key: key, RangeEnd: end, Target", "Key: end, RangeEnd: end, Target"},
 	}},
 	{"R11", "A projection is used although it was not stored", nameScript("TestR11ProjectionIsStoredBeforeItIsUsed"), []edit{
-		{"epoch/keeper.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
+		{"server/epoch/keeper.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
 	}},
 	{"R11", "The parent checksum is not checked", nameScript("TestR11ProjectionWithAnotherParentIsRefused"), []edit{
-		{"cluster/history.go", "projection.Parent != next.Latest().ID()", "projection.Parent.Number != next.Length()"},
+		{"format/cluster/history.go", "projection.Parent != next.Latest().ID()", "projection.Parent.Number != next.Length()"},
 	}},
 
 	{"R12", "Two reports make a seal final", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"seal/seal.go", "; hasWitness {", "; hasWitness || len(reports) >= 2 {"},
+		{"server/seal/seal.go", "; hasWitness {", "; hasWitness || len(reports) >= 2 {"},
 	}},
 	{"R12", "A restarted process is a witness", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"manager/report.go", "report := protocol.LogReport{", "report := protocol.LogReport{IsWitness: true, "},
+		{"server/manager/report.go", "report := protocol.LogReport{", "report := protocol.LogReport{IsWitness: true, "},
 	}},
 	{"R12", "A damaged process is a witness", nameScript("TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional"), []edit{
-		{"manager/report.go", "report.IsWitness = ", "report.IsWitness = true || "},
+		{"server/manager/report.go", "report.IsWitness = ", "report.IsWitness = true || "},
 	}},
 	{"R12", "A witness does not read its log back", nameScript("TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional"), []edit{
 		{"storage/verify.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
@@ -83,57 +83,57 @@ var _ = registerMutants([]mutant{
 		{"storage/verify.go", "s.Health().RemovedExtentCount == removedCount", "true || s.Health().RemovedExtentCount == removedCount"},
 	}},
 	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
-		{"seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},
+		{"server/seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},
 	}},
 	{"R12", "A member beyond a gap causes endless epoch changes", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
-		{"membership/plan.go", "!slices.Contains(provisional.BeyondGap, name)", "true"},
+		{"server/membership/plan.go", "!slices.Contains(provisional.BeyondGap, name)", "true"},
 	}},
 	{"R12", "A witness does not make the seal final", nameScript("TestR12SurvivingProcessMakesTheSealFinal"), []edit{
-		{"seal/seal.go", "; hasWitness {", "; false && hasWitness {"},
+		{"server/seal/seal.go", "; hasWitness {", "; false && hasWitness {"},
 	}},
 	{"R12", "A member with a missing disk is heard", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"seal/seal.go", "if report.HasAllDisks {", "if true {"},
+		{"server/seal/seal.go", "if report.HasAllDisks {", "if true {"},
 	}},
 	{"R12", "A member does not report its missing disk", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"manager/report.go", "= health.HasAllDisks && health.IsCatalogReady", "= health.IsCatalogReady"},
-		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
-		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
+		{"server/manager/report.go", "= health.HasAllDisks && health.IsCatalogReady", "= health.IsCatalogReady"},
+		{"server/manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
+		{"server/manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
 	{"R12", "A disk that is read during the report counts", nameScript("TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount"), []edit{
-		{"manager/report.go", "initialHealth.HasAllDisks && ", ""},
+		{"server/manager/report.go", "initialHealth.HasAllDisks && ", ""},
 	}},
 	{"R12", "A catalog rebuild within the report is ignored", nameScript("TestR12ReportThatOverlapsACatalogRebuildDoesNotCount"), []edit{
-		{"manager/report.go", " && health.RemovedExtentCount == initialHealth.RemovedExtentCount", " && true"},
+		{"server/manager/report.go", " && health.RemovedExtentCount == initialHealth.RemovedExtentCount", " && true"},
 	}},
 	{"R12", "A seal forgets batches beyond a gap", nameScript("TestR12MembersWithDifferentBatchesThatNeverReportTogether"), []edit{
-		{"seal/seal.go", "if !isHeard || isBeyondGap {", "if !isHeard {"},
+		{"server/seal/seal.go", "if !isHeard || isBeyondGap {", "if !isHeard {"},
 	}},
 	{"R12", "A member that cannot read a batch is heard", nameScript("TestR12MemberThatCannotReadItsLastBatchIsNotHeard"), []edit{
-		{"manager/report.go", "len(unread) > 0 {\n\t\t\thasReadAll = false", "len(unread) > 0 {"},
-		{"manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
+		{"server/manager/report.go", "len(unread) > 0 {\n\t\t\thasReadAll = false", "len(unread) > 0 {"},
+		{"server/manager/report.go", "err)\n\t\t\thasReadAll = false", "err)"},
 	}},
 	{"R12", "A provisional seal is never extended", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "if seal.Epoch == history.Length() { extension.End = held.ContiguousEnd(seal.Length) }"},
-		{"seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", "if seal.Epoch == history.Length() { seal.Length = max(seal.Length, log.Watermark) }"},
-		{"seal/seal.go", "} else if seal.IsFinal() {", "} else if seal.IsFinal() && seal.Epoch == history.Length() {"},
+		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "if seal.Epoch == history.Length() { extension.End = held.ContiguousEnd(seal.Length) }"},
+		{"server/seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", "if seal.Epoch == history.Length() { seal.Length = max(seal.Length, log.Watermark) }"},
+		{"server/seal/seal.go", "} else if seal.IsFinal() {", "} else if seal.IsFinal() && seal.Epoch == history.Length() {"},
 	}},
 	{"R12", "A member that was declared lost stays unheard", nameScript("TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost"), []edit{
-		{"cluster/map.go", "return c.IsLost(name) || ", "return "},
+		{"format/cluster/map.go", "return c.IsLost(name) || ", "return "},
 	}},
-	{"R12", "A 2-member epoch does not wait for a member that left the map", testID{"internal/seal", "TestResolveDoesNotWaitForAServerThatLeftTheMap"}, []edit{
-		{"cluster/map.go", " && len(epoch.Members) > 2", ""},
+	{"R12", "A 2-member epoch does not wait for a member that left the map", testID{"internal/server/seal", "TestResolveDoesNotWaitForAServerThatLeftTheMap"}, []edit{
+		{"format/cluster/map.go", " && len(epoch.Members) > 2", ""},
 	}},
 
 	{"R13", "A lone survivor seals its whole log", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
-		{"seal/seal.go", "if memberCount >= 2 {", "if true {"},
+		{"server/seal/seal.go", "if memberCount >= 2 {", "if true {"},
 	}},
 	{"R13", "A lone survivor counts itself as heard", nameScript("TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt"), []edit{
-		{"seal/seal.go", "if memberCount >= 2 {", "if memberCount < 2 { seal = removeHeard(seal, heard) } else {"},
+		{"server/seal/seal.go", "if memberCount >= 2 {", "if memberCount < 2 { seal = removeHeard(seal, heard) } else {"},
 	}},
 	{"R13", "Records beyond a seal are visible", nameScript("TestR13LoneSurvivorExposesOnlyCommittedRecords"), []edit{
-		{"lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { if log != request.Epoch { return 1 << 62 }; return request.Watermark }"},
+		{"server/lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { if log != request.Epoch { return 1 << 62 }; return request.Watermark }"},
 	}},
 	{"R13", "Two servers cannot replace a lone survivor", nameScript("TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt"), []edit{
-		{"seal/seal.go", " || !base.IsWritable() && memberCount >= 2", ""},
+		{"server/seal/seal.go", " || !base.IsWritable() && memberCount >= 2", ""},
 	}},
 })

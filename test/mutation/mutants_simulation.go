@@ -1,18 +1,18 @@
 package main
 
-var simulationSeeds = testID{"internal/simulation", "TestSeedsUntilAViolation"}
+var simulationSeeds = testID{"internal/testing/simulation", "TestSeedsUntilAViolation"}
 
 // Mutants that check the simulation's invariants. The first two misbehave only where the
 // product's own log or an unrelated fault could be taken for an excuse.
 var _ = registerMutants([]mutant{
 	{"R4", "A keyed lookup fails in every even epoch", simulationSeeds, []edit{
-		{"lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (protocol.Digest{}) && view.Projection.Epoch%2 == 0 {
+		{"server/lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (protocol.Digest{}) && view.Projection.Epoch%2 == 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
 	}
 	err = repeatAfterLoss(func() (err error) {
 `},
 	}},
-	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/simulation", "TestSeedsWithReplacedDisks"}, []edit{
+	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 `},
 	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
-		{"head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},
+		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},
 	}},
 	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { _ = writer.file.Sync() }; if err != nil || !isNew {"},

@@ -12,20 +12,20 @@ var _ = registerMutants([]mutant{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if _ = writer.file.Sync(); !isNew {"},
 	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
-		{"replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
+		{"server/replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
 	}},
 	{"R5", "A member keeps serving after a write error", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
-		{"epoch/keeper.go", "k.SealThrough(projection.Epoch)", ""},
+		{"server/epoch/keeper.go", "k.SealThrough(projection.Epoch)", ""},
 	}},
 
 	{"R15", "Recovery stops at a damaged batch", testID{"internal/storage", "TestRecoveryScansPastDamage"}, []edit{
 		{"storage/recover.go", "if found.batch == nil {\n\t\t\tcontinue", "if !found.isIntact {\n\t\t\tbreak"},
 	}},
 	{"R15", "A report ignores the recorded watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
+		{"server/manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
 	}},
 	{"R15", "An idle chain does not record its watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"replication/builder.go", "b.buildBatch(nil, nil)", ""},
+		{"server/replication/builder.go", "b.buildBatch(nil, nil)", ""},
 	}},
 	{"R15", "Another cluster's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
 		{"storage/identity.go", "found.ClusterID != s.config.ClusterID || ", ""},
@@ -33,8 +33,8 @@ var _ = registerMutants([]mutant{
 	{"R15", "Another server's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
 		{"storage/identity.go", " || found.ServerName != s.config.ServerName", ""},
 	}},
-	{"R15", "Two processes may lock one directory", testID{"internal/filesystem", "TestImplementationsConform"}, []edit{
-		{"filesystem/os.go", "unix.LOCK_EX", "unix.LOCK_SH"},
+	{"R15", "Two processes may lock one directory", testID{"internal/base/filesystem", "TestImplementationsConform"}, []edit{
+		{"base/filesystem/os.go", "unix.LOCK_EX", "unix.LOCK_SH"},
 	}},
 	{"R15", "An empty directory is formatted without the flag", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"storage/identity.go", "if !formatEmpty {", "if false {"},

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/localcluster"
-	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 const (

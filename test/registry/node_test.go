@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/localcluster"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 var startModePattern = regexp.MustCompile(`msg="etcd started" .*mode=(\w+)`)

@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 func TestR1RecordCommitsOnlyAfterEveryMemberSynced(t *testing.T) {
@@ -209,8 +209,8 @@ func TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal(t *testing.T) {
 func TestR5SyncErrorEndsTheEpoch(t *testing.T) {
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.suspendEpochChanges()
-		member.injectDiskError = func(operation memory.Operation, path string) error {
-			if operation == memory.OperationSync && isLogPath(path) {
+		member.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationSync && isLogPath(path) {
 				return syscall.EIO
 			}
 			return nil

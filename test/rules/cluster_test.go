@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
-	"github.com/rivenmoor/chainstore/internal/seal"
-	"github.com/rivenmoor/chainstore/internal/simulation/network"
-	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/server/seal"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (

@@ -3,8 +3,8 @@ package rules
 import (
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestR6EveryRequestInAnOlderEpochIsRefused(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // leaveOnlyMargin fills the disks of machines, apart from the space that ordinary writes leave.
@@ -54,8 +54,8 @@ func (m *machine) fillDisks() {
 
 // exceedQuota makes every write of m fail, although its disks show free space.
 func (m *machine) exceedQuota() {
-	m.injectDiskError = func(operation memory.Operation, path string) error {
-		if operation == memory.OperationCreate && strings.HasSuffix(path, "space-test") || operation == memory.OperationWrite && isLogPath(path) {
+	m.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+		if operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, "space-test") || operation == memoryfilesystem.OperationWrite && isLogPath(path) {
 			return syscall.EDQUOT
 		}
 		return nil

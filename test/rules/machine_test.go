@@ -8,15 +8,15 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server"
-	"github.com/rivenmoor/chainstore/internal/simulation/network"
-	"github.com/rivenmoor/chainstore/internal/simulation/scheduler"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -32,7 +32,7 @@ type machine struct {
 	script *script
 	name   string
 	host   *network.Host
-	disks  *memory.FileSystem
+	disks  *memoryfilesystem.FileSystem
 	// server is nil until process has started.
 	process *scheduler.Process
 	server  *server.Server
@@ -41,7 +41,7 @@ type machine struct {
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
 	// injectDiskError, unless nil, returns the error of a filesystem operation.
-	injectDiskError func(operation memory.Operation, path string) error
+	injectDiskError func(operation memoryfilesystem.Operation, path string) error
 	// filterFrame, unless nil, may modify the body of an outgoing frame, and drops the
 	// frame by returning false. address is empty on an accepted connection.
 	filterFrame func(frameType protocol.Type, address string, body []byte) bool
@@ -50,7 +50,7 @@ type machine struct {
 func (m *machine) String() string { return m.name }
 
 func (s *script) addMachine(name string) *machine {
-	m := &machine{script: s, name: name, host: s.network.AddHost(name + ":1"), disks: memory.New()}
+	m := &machine{script: s, name: name, host: s.network.AddHost(name + ":1"), disks: memoryfilesystem.New()}
 	m.disks.Hook = m.simulateDisk
 	s.machines = append(s.machines, m)
 	m.startWithFormat()
@@ -136,9 +136,9 @@ func (m *machine) getStatus() protocol.ServerStatus {
 
 func isLogPath(path string) bool { return strings.Contains(path, "/logs/") }
 
-func (m *machine) simulateDisk(operation memory.Operation, path string) error {
+func (m *machine) simulateDisk(operation memoryfilesystem.Operation, path string) error {
 	m.script.sleep(10 * time.Microsecond)
-	for m.isSyncBlocked && operation == memory.OperationSync && isLogPath(path) {
+	for m.isSyncBlocked && operation == memoryfilesystem.OperationSync && isLogPath(path) {
 		m.script.sleep(pollInterval)
 	}
 	if m.injectDiskError != nil {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-func failSegmentReads(operation memory.Operation, path string) error {
-	if operation == memory.OperationRead && strings.HasSuffix(path, ".log") {
+func failSegmentReads(operation memoryfilesystem.Operation, path string) error {
+	if operation == memoryfilesystem.OperationRead && strings.HasSuffix(path, ".log") {
 		return syscall.EIO
 	}
 	return nil
@@ -50,8 +50,8 @@ func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
 		s.killAll()
 		s.suspendEpochChanges()
 		segmentPath, _ := s.c.findPayload("above the watermark")
-		s.c.injectDiskError = func(operation memory.Operation, path string) error {
-			if operation == memory.OperationSyncDirectory && strings.HasSuffix(path, "/logs") && !strings.HasPrefix(segmentPath, path) {
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationSyncDirectory && strings.HasSuffix(path, "/logs") && !strings.HasPrefix(segmentPath, path) {
 				return syscall.EIO
 			}
 			return nil
@@ -61,8 +61,8 @@ func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
 
 		// The disk is read completely while the report verifies the batch on the other one.
 		failRecovery := s.c.injectDiskError
-		s.c.injectDiskError = func(operation memory.Operation, path string) error {
-			if operation != memory.OperationRead || path != segmentPath {
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationRead || path != segmentPath {
 				return failRecovery(operation, path)
 			}
 			s.c.injectDiskError = nil
@@ -93,12 +93,12 @@ func TestR12ReportThatOverlapsACatalogRebuildDoesNotCount(t *testing.T) {
 		// the first epoch's extent, and ends while the report reads the last batch.
 		segmentPath, _ := s.c.findPayload("above the watermark")
 		hasCatalogFailed := false
-		s.c.injectDiskError = func(operation memory.Operation, path string) error {
-			if !hasCatalogFailed && operation == memory.OperationSync && strings.Contains(path, "/catalog-") {
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if !hasCatalogFailed && operation == memoryfilesystem.OperationSync && strings.Contains(path, "/catalog-") {
 				hasCatalogFailed = true
 				return syscall.EIO
 			}
-			if hasCatalogFailed && operation == memory.OperationRead && path == segmentPath {
+			if hasCatalogFailed && operation == memoryfilesystem.OperationRead && path == segmentPath {
 				s.c.injectDiskError = nil
 				s.sleep(100 * time.Millisecond)
 			}

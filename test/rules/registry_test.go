@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // memoryRegistry is the state of the registry's quorum. Entry number n is at index n-1.

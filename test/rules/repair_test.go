@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func (c *call) expectVerification(s *script) (response protocol.VerifyResponse) {
@@ -20,8 +20,8 @@ func (c *call) expectVerification(s *script) (response protocol.VerifyResponse) 
 func TestR14LostBatchDoesNotBlockTheRepairOfLaterSegments(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.appendBlob("lost everywhere")
-		s.c.injectDiskError = func(operation memory.Operation, path string) error {
-			if operation != memory.OperationWrite || !isLogPath(path) {
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationWrite || !isLogPath(path) {
 				return nil
 			}
 			s.c.injectDiskError = nil

@@ -6,11 +6,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestR10NobodyIsSealedWhileTheRegistryIsUnreachable(t *testing.T) {
@@ -120,7 +120,7 @@ func TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner(t *testing.T) {
 func TestR11ProjectionIsStoredBeforeItIsUsed(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
-		s.a.injectDiskError = func(_ memory.Operation, path string) error {
+		s.a.injectDiskError = func(_ memoryfilesystem.Operation, path string) error {
 			if strings.Contains(path, "/projections") {
 				return syscall.EIO
 			}

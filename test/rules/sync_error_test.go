@@ -4,7 +4,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/filesystem/memory"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 func TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError(t *testing.T) {
@@ -12,8 +12,8 @@ func TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError(t *testing.T) {
 		first, expectedEpoch := s.appendBlob("first"), s.readLatestProjection().Epoch
 		failedPath, _ := member.findPayload("first")
 		hasFailed := false
-		member.injectDiskError = func(operation memory.Operation, path string) error {
-			if operation != memory.OperationSync || path != failedPath || hasFailed {
+		member.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationSync || path != failedPath || hasFailed {
 				return nil
 			}
 			hasFailed = true

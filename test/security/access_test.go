@@ -23,17 +23,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/checksum"
-	"github.com/rivenmoor/chainstore/internal/cluster"
-	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
-	"github.com/rivenmoor/chainstore/internal/platform"
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
-	"github.com/rivenmoor/chainstore/internal/security"
-	"github.com/rivenmoor/chainstore/internal/testutil"
-	"github.com/rivenmoor/chainstore/internal/transport"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
@@ -225,7 +225,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 
 // listFrameTypes reads the declarations, so that a new type cannot go untested.
 func listFrameTypes(t *testing.T) (frameTypes []protocol.Type) {
-	file, err := parser.ParseFile(token.NewFileSet(), "../../internal/protocol/types.go", nil, 0)
+	file, err := parser.ParseFile(token.NewFileSet(), "../../internal/wire/protocol/types.go", nil, 0)
 	testutil.RequireNoError(t, err)
 	for node := range ast.Preorder(file) {
 		if literal, isLiteral := node.(*ast.BasicLit); isLiteral {

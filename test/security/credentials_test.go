@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/deployment/deploymenttest"
-	"github.com/rivenmoor/chainstore/internal/localcluster/clustertest"
-	"github.com/rivenmoor/chainstore/internal/security"
-	"github.com/rivenmoor/chainstore/internal/testutil"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 // findSecrets returns a distinctive part of each token and private key, by path.

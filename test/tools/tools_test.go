@@ -20,8 +20,8 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/rivenmoor/chainstore/internal/access"
-	"github.com/rivenmoor/chainstore/internal/localcluster"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/rivenmoor/chainstore/internal/wait"
+	"github.com/rivenmoor/chainstore/internal/base/wait"
 )
 
 const handshakeTimeout = 10 * time.Second

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"github.com/rivenmoor/chainstore/internal/dirlock"
+	"github.com/rivenmoor/chainstore/internal/base/dirlock"
 )
 
 // dataDirectory is a locked directory with these entries:

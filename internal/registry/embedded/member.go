@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"github.com/rivenmoor/chainstore/internal/base/wait"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
-	"github.com/rivenmoor/chainstore/internal/wait"
 )
 
 // replaceMember replaces the node's member with a new learner, through a node of

@@ -22,7 +22,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/wait"
+	"github.com/rivenmoor/chainstore/internal/base/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 )
 

@@ -6,9 +6,9 @@ import (
 	"math"
 	"strings"
 
-	"github.com/rivenmoor/chainstore/internal/batch"
-	"github.com/rivenmoor/chainstore/internal/codec"
-	"github.com/rivenmoor/chainstore/internal/protocol"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // table is the first byte of a catalog key.

@@ -3,8 +3,8 @@ package index
 import (
 	"fmt"
 
-	"github.com/rivenmoor/chainstore/internal/protocol"
-	"github.com/rivenmoor/chainstore/internal/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // ListEntries returns the records whose batches overlap logRange. file is the index file

@@ -1,0 +1,151 @@
+package manifest
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// memoryTree is a tree whose content blobs have Offset equal to their content offset,
+// and whose index blobs have Offset equal to their index in indexBlobs.
+type memoryTree struct {
+	root       Node
+	indexBlobs [][]byte
+	loadCount  int
+}
+
+func buildTree(t testing.TB, layout Layout, blobCount int) *memoryTree {
+	tree := &memoryTree{}
+	builder := Builder{Layout: layout, StoreIndex: func(encoded []byte) (Extent, error) {
+		tree.indexBlobs = append(tree.indexBlobs, encoded)
+		return Extent{Offset: uint64(len(tree.indexBlobs) - 1), Length: uint64(len(encoded))}, nil
+	}}
+	var err error
+	for index := range blobCount {
+		err = errors.Join(err, builder.Add(Extent{Offset: uint64(index * layout.BlobBytes), Length: uint64(layout.BlobBytes)}))
+	}
+	if err == nil {
+		tree.root, err = builder.Finish()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tree
+}
+
+func (tree *memoryTree) loadIndex(extent Extent) ([]byte, error) {
+	tree.loadCount++
+	return tree.indexBlobs[extent.Offset], nil
+}
+
+func (tree *memoryTree) checkWalk(t *testing.T, r rangeset.Range) {
+	t.Helper()
+	next := r.Start
+	err := tree.root.Walk(r, tree.loadIndex, func(blob Extent, part rangeset.Range) error {
+		if blob.Offset+part.Start != next || part.IsEmpty() || part.End > blob.Length {
+			t.Fatalf("range %v: visited %v of %+v, expected offset %d", r, part, blob, next)
+		}
+		next += part.Length()
+		return nil
+	})
+	if err != nil || next != r.End {
+		t.Fatalf("range %v: walk ended at %d with %v", r, next, err)
+	}
+}
+
+func TestWalkVisitsEveryRangeOfEveryShape(t *testing.T) {
+	layout := Layout{BlobBytes: 2, RootExtents: 2, IndexExtents: 3}
+	for blobCount := 1; blobCount <= 30; blobCount++ {
+		tree, size := buildTree(t, layout, blobCount), uint64(2*blobCount)
+		if len(tree.root.Extents) > layout.RootExtents || tree.root.Span() != size {
+			t.Fatalf("%d blobs: root = %+v", blobCount, tree.root)
+		}
+		for start := range size {
+			for end := start; end <= size; end++ {
+				tree.checkWalk(t, rangeset.Range{Start: start, End: end})
+			}
+		}
+	}
+}
+
+func TestSmallReadOfTerabytesLoadsTwoIndexBlobs(t *testing.T) {
+	tree := buildTree(t, DefaultLayout, 4<<40/DefaultLayout.BlobBytes)
+	tree.checkWalk(t, rangeset.Range{Start: 3 << 40, End: 3<<40 + 100})
+	if tree.loadCount != 2 {
+		t.Errorf("loaded %d index blobs, expected 2", tree.loadCount)
+	}
+}
+
+func TestLargestRootFitsFullChain(t *testing.T) {
+	summary := Summary{Size: protocol.MaxOffset, SHA256: [32]byte{1}, HasSourceTime: true}
+	file := protocol.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
+	extents := []Extent{{file, protocol.MaxOffset, protocol.MaxBlobBytes, 0, protocol.MaxOffset}}
+	for extentCount, metadata := range map[int]Metadata{DefaultLayout.RootExtents: nil, 32: {"k": strings.Repeat("v", MaxMetadataBytes-5)}} {
+		m := Manifest{Summary: summary, Metadata: metadata, Root: Node{9, slices.Repeat(extents, extentCount)}}
+		if actual := len(m.Encode()); actual > 4<<10 {
+			t.Errorf("manifest with %d extents has %d bytes, expected at most 4096", extentCount, actual)
+		}
+	}
+}
+
+func TestWalkRejectsIndexBlobOfAnotherSpan(t *testing.T) {
+	tree := buildTree(t, Layout{BlobBytes: 2, RootExtents: 2, IndexExtents: 3}, 4)
+	tree.indexBlobs[0] = tree.indexBlobs[1]
+	if err := tree.root.Walk(rangeset.Range{End: 1}, tree.loadIndex, nil); !errors.Is(err, protocol.DataLost) {
+		t.Errorf("error = %v, expected %v", err, protocol.DataLost)
+	}
+}
+
+func listExamples(t testing.TB) []*Manifest {
+	return []*Manifest{
+		{Inline: []byte{}},
+		{Summary: Summary{Size: 1, SHA256: [32]byte{1}, HasSourceTime: true}, Metadata: Metadata{"key": "value"}, Inline: []byte("A")},
+		{Summary: Summary{Size: 4, Checksum: 5, UnixNanos: -6}, Inline: []byte("ACGT")},
+		{Summary: Summary{Size: 8 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 8).root},
+		{Summary: Summary{Size: 65 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 65).root},
+	}
+}
+
+func TestDecodeAcceptsOnlyCompleteManifests(t *testing.T) {
+	for _, expected := range listExamples(t) {
+		encoded := expected.Encode()
+		if actual, err := Decode(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+		}
+		if actual, err := DecodeSummary(expected.Append(nil)); err != nil || actual != expected.Summary {
+			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected.Summary)
+		}
+		damaged := [][]byte{append([]byte{formatVersion + 1}, encoded[1:]...), append(expected.Encode(), 0)}
+		for length := range encoded {
+			damaged = append(damaged, encoded[:length])
+		}
+		for _, input := range damaged {
+			if _, err := Decode(input); err == nil {
+				t.Errorf("decoded %x, expected an error", input)
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, example := range listExamples(f) {
+		f.Add(example.Encode())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		_, _ = DecodeSummary(encoded)
+		expected, err := Decode(encoded)
+		if err != nil {
+			return
+		}
+		if actual, err := Decode(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("round trip gave %+v, %v; expected %+v", actual, err, expected)
+		}
+	})
+}

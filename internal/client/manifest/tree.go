@@ -1,0 +1,116 @@
+package manifest
+
+import (
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Layout sets the shape of new objects. Readers accept any.
+type Layout struct {
+	// InlineBytes is the largest inline content. It is below BlobBytes.
+	InlineBytes int
+	// BlobBytes is the size of every content blob but the last.
+	BlobBytes int
+	// RootExtents and IndexExtents bound the extents of the root and of an index blob.
+	RootExtents, IndexExtents int
+}
+
+// DefaultLayout keeps a manifest that is not inline within the 4 KiB that a full
+// chain still accepts. Heights 1, 2 and 3 hold 512 MiB, 512 GiB and 512 TiB.
+var DefaultLayout = Layout{InlineBytes: 64 << 10, BlobBytes: protocol.MaxBlobBytes, RootExtents: 64, IndexExtents: 1024}
+
+// Builder assembles the tree of an object from its content blobs. It holds one
+// partial node per height, whatever the object's size.
+type Builder struct {
+	Layout Layout
+	// StoreIndex stores an index blob and returns its extent, without a Span.
+	StoreIndex func(encoded []byte) (Extent, error)
+	// levels[i] holds the extents of height i+1 that are in no index blob yet.
+	levels [][]Extent
+}
+
+// Add appends the next content blob.
+func (b *Builder) Add(extent Extent) error {
+	extent.Span = extent.Length
+	return b.addToLevel(0, extent)
+}
+
+func (b *Builder) addToLevel(level int, extent Extent) error {
+	if level == len(b.levels) {
+		b.levels = append(b.levels, nil)
+	}
+	if len(b.levels[level]) == b.Layout.IndexExtents {
+		if err := b.flushLevel(level); err != nil {
+			return err
+		}
+	}
+	b.levels[level] = append(b.levels[level], extent)
+	return nil
+}
+
+func (b *Builder) flushLevel(level int) error {
+	node := Node{uint8(level + 1), b.levels[level]}
+	extent, err := b.StoreIndex(node.Append(nil))
+	if err != nil {
+		return err
+	}
+	extent.Span, b.levels[level] = node.Span(), nil
+	return b.addToLevel(level+1, extent)
+}
+
+// Finish stores the remaining index blobs and returns the root. At least one blob
+// must have been added.
+func (b *Builder) Finish() (Node, error) {
+	for level := 0; ; level++ {
+		if level == len(b.levels)-1 && len(b.levels[level]) <= b.Layout.RootExtents {
+			return Node{uint8(level + 1), b.levels[level]}, nil
+		}
+		if err := b.flushLevel(level); err != nil {
+			return Node{}, err
+		}
+	}
+}
+
+// Walk calls visit, in content order, for each content blob that overlaps r, with
+// the overlap relative to the start of the blob. It calls loadIndex only for the
+// index blobs on the way.
+func (n Node) Walk(r rangeset.Range, loadIndex func(Extent) ([]byte, error), visit func(blob Extent, part rangeset.Range) error) error {
+	var start uint64
+	for _, extent := range n.Extents {
+		overlap := r.Intersect(rangeset.Range{Start: start, End: start + extent.Span})
+		part := rangeset.Range{Start: overlap.Start - start, End: overlap.End - start}
+		start += extent.Span
+		var err error
+		switch {
+		case overlap.IsEmpty():
+		case n.Height == 1:
+			err = visit(extent, part)
+		default:
+			var child Node
+			if child, err = n.loadChild(extent, loadIndex); err == nil {
+				err = child.Walk(part, loadIndex, visit)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n Node) loadChild(extent Extent, loadIndex func(Extent) ([]byte, error)) (Node, error) {
+	encoded, err := loadIndex(extent)
+	if err != nil {
+		return Node{}, err
+	}
+	child, err := DecodeNode(encoded)
+	if err == nil && (child.Height != n.Height-1 || child.Span() != extent.Span) {
+		err = fmt.Errorf("height=%d span=%d, expected height=%d span=%d", child.Height, child.Span(), n.Height-1, extent.Span)
+	}
+	if err != nil {
+		return Node{}, protocol.Errorf(protocol.DataLost, "index blob at offset %d of file %v is malformed: %v", extent.Offset, extent.File, err)
+	}
+	return child, nil
+}

@@ -1,0 +1,207 @@
+// Package ordering turns repeated scans of a prefix into one stream that has each
+// blob once, in each writer's order. What exceeds its memory limit goes to temporary files.
+//
+// A scan is not a snapshot: it may list chain A before a writer's blob n arrives
+// there, and chain B after blob n+1 has. But n was acknowledged before n+1 was sent,
+// so the next scan contains n. A record is therefore released one scan after the one
+// that found it, together with every lower sequence of its writer that is known by
+// then. Blobs that a writer had in flight at the same time keep their sequence order
+// if they become visible at most one scan apart.
+//
+// Different writers are interleaved by time. A blob has the time of its earliest copy,
+// which lies within the call that stored it; a paused head may log an abandoned copy much
+// later. The next scan may also find an older blob of another writer, which must itself
+// wait a scan. Later records then wait with it, but only for that one scan, so that a
+// slow clock cannot stop the stream. With equal clocks, a blob thus follows every blob
+// that had its receipt before it was sent.
+package ordering
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/rivenmoor/chainstore/internal/base/spill"
+)
+
+// Merger orders and deduplicates the records of successive scans. For each scan, call
+// Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance or
+// Finish. It is not safe for concurrent use.
+type Merger struct {
+	memoryLimit int
+	format      spill.Format[Record]
+	// found holds the current scan, and pending what earlier scans have not released.
+	found, pending *spill.Sorter[Record]
+	// recent and older hold the last memoryLimit to 2*memoryLimit released blobs without
+	// a key. evicted holds each writer's highest sequence that has left them.
+	recent, older map[identity]bool
+	evicted       *spill.Map
+	// undecided holds the blobs of the current scan that may have been evicted. The
+	// value is true once an earlier scan is known to have a copy.
+	undecided map[identity]bool
+	// keyed is never evicted, because a key has no order that could rule out a copy.
+	// The value is the time of the earliest copy found, or keyTaken.
+	keyed *spill.Map
+	// deferredUnixNanos is the latest time of the records that the previous Advance
+	// deferred. The next one defers nothing up to that time.
+	deferredUnixNanos int64
+}
+
+// keyTaken marks a key of which one copy is pending or released. It is below every encoded time.
+const keyTaken = 1
+
+func encodeKeyTime(r *Record) uint64 { return uint64(max(r.UnixNanos, 0)) + keyTaken + 1 }
+
+// NewMerger returns a merger that keeps up to memoryLimit entries of each collection in memory.
+func NewMerger(memoryLimit int) *Merger {
+	m := &Merger{
+		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: map[identity]bool{},
+		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
+	}
+	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
+	return m
+}
+
+func (m *Merger) newSorter(compare func(a, b Record) int) *spill.Sorter[Record] {
+	return spill.NewSorter(m.format, compare, m.memoryLimit)
+}
+
+// Close deletes the temporary files.
+func (m *Merger) Close() {
+	m.found.Close()
+	m.pending.Close()
+	m.evicted.Close()
+	m.keyed.Close()
+}
+
+// Add takes a record that no earlier scan had. The scan must have begun after the
+// previous one ended.
+func (m *Merger) Add(r Record) error {
+	if r.hasKey() {
+		key := r.computeKeyedIdentity()
+		if earliest := m.keyed.Get(key); earliest != 0 && earliest <= encodeKeyTime(&r) {
+			return m.keyed.Err()
+		}
+		m.keyed.Set(key, encodeKeyTime(&r))
+	} else {
+		if m.recent[r.identity()] || m.older[r.identity()] {
+			return nil
+		}
+		if r.Request.Sequence <= m.evicted.Get(r.Request.Writer) {
+			m.undecided[r.identity()] = false
+		}
+	}
+	m.found.Add(r)
+	return cmp.Or(m.found.Err(), m.evicted.Err(), m.keyed.Err())
+}
+
+// NeedsEarlierScans reports whether the current scan may have a copy of an evicted
+// blob. The caller must then pass every record of the earlier scans to MarkEarlier.
+func (m *Merger) NeedsEarlierScans() bool { return len(m.undecided) > 0 }
+
+// MarkEarlier drops the copies of r from the current scan.
+func (m *Merger) MarkEarlier(r Record) {
+	if _, isUndecided := m.undecided[r.identity()]; isUndecided {
+		m.undecided[r.identity()] = true
+	}
+}
+
+// HasPending reports whether a record waits for another scan.
+func (m *Merger) HasPending() bool { return m.pending.Peek() != nil }
+
+// Advance ends the current scan and calls emit for the next part of the stream. After
+// an error only Close may be called.
+func (m *Merger) Advance(ctx context.Context, emit func(Record) error) error {
+	released := m.newSorter(compareTimes)
+	defer released.Close()
+	earliestPending, err := m.releaseRecords(ctx, released)
+	if err != nil {
+		return err
+	}
+	limitUnixNanos := max(earliestPending, m.deferredUnixNanos)
+	m.deferredUnixNanos = math.MinInt64
+	for released.Sort(); released.Peek() != nil; {
+		r := released.Pop()
+		if r.UnixNanos > limitUnixNanos {
+			m.pending.Add(r)
+			m.deferredUnixNanos = r.UnixNanos
+			continue
+		}
+		m.rememberBlob(&r)
+		if err := emit(r); err != nil {
+			return err
+		}
+	}
+	m.pending.Sort()
+	return cmp.Or(released.Err(), m.pending.Err(), m.evicted.Err())
+}
+
+// Finish is Advance for the last scan: it emits every record of the earlier scans.
+func (m *Merger) Finish(ctx context.Context, emit func(Record) error) error {
+	m.deferredUnixNanos = math.MaxInt64
+	return m.Advance(ctx, emit)
+}
+
+// releaseRecords merges found and pending. It adds the pending records and their
+// predecessors to released, and the other records become pending. It returns the
+// earliest time of those.
+func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Record]) (earliestPending int64, err error) {
+	earliestPending = math.MaxInt64
+	found, pending := m.found, m.pending
+	defer found.Close()
+	defer pending.Close()
+	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
+	var last Record // the last one that was kept
+	for found.Sort(); ctx.Err() == nil && (found.Peek() != nil || pending.Peek() != nil); {
+		source, nextPending := found, pending.Peek()
+		if nextPending != nil && (found.Peek() == nil || compareRequests(*nextPending, *found.Peek()) < 0) {
+			source = pending
+		}
+		isReleased := nextPending != nil && nextPending.Request.Writer == source.Peek().Request.Writer
+		r := source.Pop()
+		if source == found && m.checkCopy(&r) || !r.hasKey() && r.identity() == last.identity() {
+			continue
+		}
+		// The heads' clocks must not reorder one writer's blobs.
+		if isReleased && r.Request.Writer == last.Request.Writer {
+			r.UnixNanos = max(r.UnixNanos, last.UnixNanos)
+		}
+		if last = r; isReleased {
+			released.Add(r)
+		} else {
+			m.pending.Add(r)
+			earliestPending = min(earliestPending, r.UnixNanos)
+		}
+	}
+	clear(m.undecided)
+	return earliestPending, cmp.Or(ctx.Err(), found.Err(), pending.Err(), m.keyed.Err())
+}
+
+// checkCopy reports whether r is a copy that the window has not dropped, and records its key.
+func (m *Merger) checkCopy(r *Record) bool {
+	if !r.hasKey() {
+		return m.undecided[r.identity()]
+	}
+	key := r.computeKeyedIdentity()
+	if m.keyed.Get(key) != encodeKeyTime(r) {
+		return true
+	}
+	m.keyed.Set(key, keyTaken)
+	return false
+}
+
+// rememberBlob adds a released blob to the window.
+func (m *Merger) rememberBlob(r *Record) {
+	if r.hasKey() {
+		return
+	}
+	if len(m.recent) >= m.memoryLimit {
+		for old := range m.older {
+			if old.request.Sequence > m.evicted.Get(old.request.Writer) {
+				m.evicted.Set(old.request.Writer, old.request.Sequence)
+			}
+		}
+		m.older, m.recent = m.recent, make(map[identity]bool, m.memoryLimit)
+	}
+	m.recent[r.identity()] = true
+}

@@ -1,0 +1,102 @@
+package ordering
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/spill"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Record is a visible chunk, with only the fields that order it and locate it.
+type Record struct {
+	File      string
+	Offset    uint64
+	Length    uint64
+	Checksum  checksum.Sum
+	Request   protocol.RequestID
+	Key       protocol.Digest
+	UnixNanos int64
+}
+
+// NewRecord returns the record for a chunk of file.
+func NewRecord(file string, e *protocol.Entry) Record {
+	return Record{file, e.Offset, e.Length, e.Checksum, e.Request, e.Key, e.UnixNanos}
+}
+
+func (r *Record) hasKey() bool { return r.Key != protocol.Digest{} }
+
+// identity is equal for the copies of one blob that has no key.
+type identity struct {
+	request  protocol.RequestID
+	length   uint64
+	checksum checksum.Sum
+}
+
+func (r *Record) identity() identity { return identity{r.Request, r.Length, r.Checksum} }
+
+// computeKeyedIdentity returns what a record with a key shares with its copies.
+func (r *Record) computeKeyedIdentity() spill.Key {
+	content := codec.AppendUint64(codec.AppendUint64(nil, r.Length), uint64(r.Checksum))
+	return protocol.ComputeKey(string(r.Key[:]), string(content))
+}
+
+// compareSequences orders records by writer and sequence.
+func compareSequences(a, b *Record) int {
+	if a.Request.Writer != b.Request.Writer {
+		return bytes.Compare(a.Request.Writer[:], b.Request.Writer[:])
+	}
+	return cmp.Compare(a.Request.Sequence, b.Request.Sequence)
+}
+
+// compareRequests is a total order by writer and sequence, in which copies are adjacent,
+// the earliest first.
+func compareRequests(a, b Record) int {
+	if order := compareSequences(&a, &b); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Checksum, b.Checksum), cmp.Compare(a.Length, b.Length), cmp.Compare(a.UnixNanos, b.UnixNanos), CompareLocations(a, b))
+}
+
+func compareTimes(a, b Record) int {
+	if a.UnixNanos != b.UnixNanos {
+		return cmp.Compare(a.UnixNanos, b.UnixNanos)
+	}
+	return compareRequests(a, b)
+}
+
+// CompareLocations orders records by file and offset.
+func CompareLocations(a, b Record) int {
+	return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset))
+}
+
+// newRecordFormat returns an encoding for temporary files. It keeps the file names in memory.
+func newRecordFormat() spill.Format[Record] {
+	const digestBytes = len(protocol.Digest{})
+	var files []string
+	fileIndexes := map[string]uint32{}
+	return spill.Format[Record]{
+		SizeBytes: 2*4 + 4*8 + 2*digestBytes,
+		Append: func(data []byte, r *Record) []byte {
+			fileIndex, isKnown := fileIndexes[r.File]
+			if !isKnown {
+				fileIndex, files = uint32(len(files)), append(files, r.File)
+				fileIndexes[r.File] = fileIndex
+			}
+			data = codec.AppendUint32(codec.AppendUint32(data, fileIndex), uint32(r.Length))
+			for _, field := range [...]uint64{r.Offset, uint64(r.Checksum), r.Request.Sequence, uint64(r.UnixNanos)} {
+				data = codec.AppendUint64(data, field)
+			}
+			return append(append(data, r.Request.Writer[:]...), r.Key[:]...)
+		},
+		Decode: func(data []byte) (r Record) {
+			d := codec.NewDecoder(data)
+			r.File, r.Length = files[d.ReadUint32()], uint64(d.ReadUint32())
+			r.Offset, r.Checksum, r.Request.Sequence, r.UnixNanos = d.ReadUint64(), checksum.Sum(d.ReadUint64()), d.ReadUint64(), int64(d.ReadUint64())
+			r.Request.Writer, r.Key = protocol.Digest(d.Remaining()), protocol.Digest(d.Remaining()[digestBytes:])
+			return r
+		},
+	}
+}

@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+func TestRankFollowsWeightsAndSurvivesNewChain(t *testing.T) {
+	const nameCount = 40_000
+	chains := []cluster.Chain{{Weight: 1}, {Weight: 1}, {Weight: 2}, {Weight: 4}}
+	firstCounts := make([]float64, len(chains))
+	for index := range nameCount {
+		name := fmt.Appendf(nil, "instrument-%d", index)
+		ranking := Rank(chains, name)
+		firstCounts[ranking[0]]++
+		actual := slices.DeleteFunc(ranking, func(id uint32) bool { return id == 3 })
+		if expected := Rank(chains[:3], name); !slices.Equal(actual, expected) {
+			t.Fatalf("name %q: old chains are ranked %v, expected %v", name, actual, expected)
+		}
+	}
+	for id, chain := range chains {
+		if actual, expected := firstCounts[id]/nameCount, chain.Weight/8; math.Abs(actual-expected) > 0.01 {
+			t.Errorf("chain %d is first for a share of %.3f, expected %.3f", id, actual, expected)
+		}
+	}
+}
+
+func TestChoose(t *testing.T) {
+	healthy, impaired, degraded := Condition{}, Condition{IsImpaired: true}, Condition{IsDegraded: true}
+	busy, busier := Condition{InFlightBytes: spreadBytes}, Condition{InFlightBytes: 2 * spreadBytes}
+	testCases := []struct {
+		name       string
+		sizeBytes  int
+		conditions []Condition
+		expected   int
+	}{
+		{"first is healthy", 1, []Condition{healthy, healthy}, 0},
+		{"first two are impaired", 1, []Condition{impaired, impaired, degraded}, 2},
+		{"all are impaired", 1, []Condition{impaired, impaired}, 0},
+		{"first is degraded", 1, []Condition{degraded, healthy}, 1},
+		{"first two are degraded", 1, []Condition{degraded, degraded, healthy}, 0},
+		{"first is degraded and second impaired", 1, []Condition{degraded, impaired, healthy}, 0},
+		{"small blob on a busy chain", LargeBlobBytes - 1, []Condition{busier, healthy}, 0},
+		{"large blob on an idle chain", LargeBlobBytes, []Condition{healthy, healthy}, 0},
+		{"large blob on a busy chain", LargeBlobBytes, []Condition{busy, impaired, healthy}, 2},
+		{"large blob with all chains busy", LargeBlobBytes, []Condition{busier, busy, busier}, 1},
+	}
+	for _, testCase := range testCases {
+		actual := Choose(len(testCase.conditions), testCase.sizeBytes, func(index int) Condition { return testCase.conditions[index] })
+		if actual != testCase.expected {
+			t.Errorf("%s: index = %d, expected %d", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestCongestedChainIsLastResort(t *testing.T) {
+	impaired, congested := Condition{IsImpaired: true}, Condition{IsCongested: true}
+	for _, testCase := range []struct {
+		conditions []Condition
+		expected   int
+	}{{[]Condition{congested, impaired, {}}, 2}, {[]Condition{impaired, congested, congested}, 1}, {[]Condition{{IsDegraded: true}, congested}, 0}} {
+		if actual := Choose(len(testCase.conditions), 1, func(index int) Condition { return testCase.conditions[index] }); actual != testCase.expected {
+			t.Errorf("Choose(%+v) = %d, expected %d", testCase.conditions, actual, testCase.expected)
+		}
+	}
+}
+
+func TestStallTimerAdapts(t *testing.T) {
+	var timer StallTimer
+	expectTimeout := func(sizeBytes int, minimum, maximum time.Duration) {
+		t.Helper()
+		if actual := timer.Timeout(sizeBytes); actual < minimum*time.Millisecond || actual > maximum*time.Millisecond {
+			t.Errorf("timeout for %d bytes = %v, expected %d to %d ms", sizeBytes, actual, minimum, maximum)
+		}
+	}
+	timer.Observe(4096, time.Millisecond)
+	expectTimeout(4096, 100, 101)
+	expectTimeout(8<<20, 250, 300)
+	timer.Observe(4096, 2*time.Second)
+	timer.Observe(8<<20, 2*time.Second)
+	expectTimeout(4096, 100, 210)
+	for range 50 {
+		timer.Observe(4096, 300*time.Millisecond)
+	}
+	expectTimeout(4096, 1100, 1201)
+}
+
+func TestStallTimerFollowsPeakLatency(t *testing.T) {
+	var timer StallTimer
+	expectAfterReceipts := func(receiptCount int, latency, expected time.Duration) {
+		t.Helper()
+		for range receiptCount {
+			timer.Observe(1, latency)
+		}
+		if actual := timer.Timeout(1).Round(time.Millisecond); actual != expected {
+			t.Errorf("timeout after %d receipts in %v = %v, expected %v", receiptCount, latency, actual, expected)
+		}
+	}
+	expectAfterReceipts(1, 40*time.Millisecond, 100*time.Millisecond)
+	expectAfterReceipts(warmUpCount-2, time.Millisecond, 100*time.Millisecond)
+	expectAfterReceipts(1, time.Millisecond, 25*time.Millisecond)
+	expectAfterReceipts(1, 20*time.Millisecond, 40*time.Millisecond)
+	timer.ObserveFalseAlarm()
+	expectAfterReceipts(0, 0, 80*time.Millisecond)
+	timer.ObserveFalseAlarm()
+	expectAfterReceipts(0, 0, 100*time.Millisecond)
+	expectAfterReceipts(355, time.Millisecond, 50*time.Millisecond)
+	expectAfterReceipts(355, time.Millisecond, 25*time.Millisecond)
+	if actual := timer.Timeout(LargeBlobBytes); actual < 100*time.Millisecond {
+		t.Errorf("timeout of a large blob = %v, expected at least 100ms", actual)
+	}
+}
+
+func TestRetryBudgetRefills(t *testing.T) {
+	var budget RetryBudget
+	now := time.Unix(1000, 0)
+	expectTokens := func(expected int) {
+		t.Helper()
+		actual := 0
+		for budget.Withdraw(now) {
+			actual++
+		}
+		if actual != expected {
+			t.Errorf("tokens = %d, expected %d", actual, expected)
+		}
+	}
+	expectTokens(budgetCapacity)
+	for range 25 {
+		budget.Deposit()
+	}
+	expectTokens(2)
+	now = now.Add(6 * time.Second)
+	expectTokens(3)
+}

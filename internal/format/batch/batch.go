@@ -1,0 +1,245 @@
+// Package batch defines the unit of a log: the same bytes are replicated, written
+// and repaired. It does no I/O.
+//
+// Layout, little-endian:
+//
+//	offset  size  field
+//	0       4     magic "CSLB"
+//	4       4     format version, 1
+//	8       8     checksum of the bytes from offset 16 to the end of the metadata
+//	16      16    log: epoch number and epoch checksum
+//	32      8     log offset of the batch
+//	40      8     commit watermark known when the batch was built
+//	48      8     the head's wall clock, Unix nanoseconds
+//	56      4     chain
+//	60      4     length of the batch, a multiple of Alignment
+//	64      4     length of the metadata, including this header
+//	68      4     record count
+//	72            per record: protocol.Record, then its block checksums
+//	              the payloads in record order, then zeros
+package batch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// Alignment divides the offset and length of every batch, so that writing one
+	// never touches a sector of another.
+	Alignment = buffer.Alignment
+	// HeaderBytes is the size of the fixed header.
+	HeaderBytes = 72
+	// MaxBytes bounds the length of a batch.
+	MaxBytes = protocol.MaxBlobBytes + 2<<20
+
+	magicAndVersion = "CSLB\x01\x00\x00\x00"
+	checksumStart   = 16
+)
+
+// ErrCorrupt is wrapped by every error that reports invalid batch bytes.
+var ErrCorrupt = errors.New("corrupt batch")
+
+// Header is the position of a batch and the state of the head that built it.
+type Header struct {
+	Chain     uint32
+	Log       cluster.EpochID
+	Offset    uint64
+	Watermark uint64
+	UnixNanos int64
+}
+
+// Batch is a decoded batch. Its entries share no memory with Bytes.
+type Batch struct {
+	Header
+	Entries []protocol.Entry
+	Bytes   []byte
+
+	metadataBytes int
+}
+
+// Range returns the log range of b.
+func (b *Batch) Range() rangeset.Range {
+	return rangeset.Range{Start: b.Offset, End: b.Offset + uint64(len(b.Bytes))}
+}
+
+// Payload returns the bytes of one of b's entries.
+func (b *Batch) Payload(entry *protocol.Entry) []byte {
+	return b.Bytes[entry.Location.Position-b.Offset:][:entry.PayloadBytes()]
+}
+
+// Item is a record to be logged, with the results of protocol.ComputeChecksums.
+type Item struct {
+	Record         protocol.Record
+	BlockChecksums []checksum.Sum
+	Payload        []byte
+}
+
+// EstimateBytes returns an upper bound of the bytes that item adds to a batch.
+func (item *Item) EstimateBytes() int {
+	const fixedFieldBytes = 96
+	return fixedFieldBytes + len(item.Record.Name) + len(item.Record.Attributes) + 8*len(item.BlockChecksums) + len(item.Payload)
+}
+
+// Build encodes items. The batch is valid until the caller releases storage.
+func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
+	estimatedBytes, payloadBytes := HeaderBytes, 0
+	for index := range items {
+		estimatedBytes += items[index].EstimateBytes()
+		payloadBytes += len(items[index].Payload)
+	}
+	storage = buffer.GetContiguous(alignLength(estimatedBytes))
+	data := storage.Bytes[:HeaderBytes]
+	for index := range items {
+		data = items[index].Record.Append(data)
+		for _, sum := range items[index].BlockChecksums {
+			data = codec.AppendUint64(data, uint64(sum))
+		}
+	}
+	storage.Bytes = storage.Bytes[:alignLength(len(data)+payloadBytes)]
+	if len(storage.Bytes) > MaxBytes {
+		panic(fmt.Sprintf("batch: length %d exceeds %d", len(storage.Bytes), MaxBytes))
+	}
+	b = &Batch{Header: header, Entries: make([]protocol.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
+	b.encodeHeader()
+	for index := range items {
+		item := &items[index]
+		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, len(data))
+		data = append(data, item.Payload...)
+	}
+	clear(b.Bytes[len(data):])
+	return b, storage
+}
+
+func alignLength(length int) int { return (length + Alignment - 1) / Alignment * Alignment }
+
+func (b *Batch) encodeHeader() {
+	data := protocol.AppendEpoch(b.Bytes[:checksumStart], b.Log)
+	for _, field := range [...]uint64{b.Offset, b.Watermark, uint64(b.UnixNanos)} {
+		data = codec.AppendUint64(data, field)
+	}
+	for _, field := range [...]int{int(b.Chain), len(b.Bytes), b.metadataBytes, len(b.Entries)} {
+		data = codec.AppendUint32(data, uint32(field))
+	}
+	copy(data, magicAndVersion)
+	binary.LittleEndian.PutUint64(data[len(magicAndVersion):], uint64(checksum.Compute(b.Bytes[checksumStart:b.metadataBytes])))
+}
+
+func (b *Batch) newEntry(record protocol.Record, blockChecksums []checksum.Sum, payloadStart int) protocol.Entry {
+	location := protocol.Location{Log: b.Log, Batch: b.Range(), Position: b.Offset + uint64(payloadStart), BlockChecksums: blockChecksums}
+	return protocol.Entry{Record: record, UnixNanos: b.UnixNanos, Location: location}
+}
+
+type fixedHeader struct {
+	Header
+	checksum                          checksum.Sum
+	length, metadataBytes, entryCount int
+}
+
+func decodeFixedHeader(data []byte, log cluster.EpochID, offset uint64) (fixedHeader, error) {
+	var h fixedHeader
+	if len(data) < HeaderBytes || string(data[:len(magicAndVersion)]) != magicAndVersion {
+		return h, newCorruptError(log, offset, "no header of format version 1")
+	}
+	decoder := codec.NewDecoder(data[len(magicAndVersion):HeaderBytes])
+	h.checksum, h.Log = checksum.Sum(decoder.ReadUint64()), protocol.ReadEpoch(decoder)
+	h.Offset, h.Watermark, h.UnixNanos = decoder.ReadUint64(), decoder.ReadUint64(), int64(decoder.ReadUint64())
+	h.Chain = decoder.ReadUint32()
+	h.length, h.metadataBytes, h.entryCount = int(decoder.ReadUint32()), int(decoder.ReadUint32()), int(decoder.ReadUint32())
+	switch {
+	case h.Log != log || h.Offset != offset:
+		return h, newCorruptError(log, offset, "header names log %v offset %d", h.Log, h.Offset)
+	case h.length%Alignment != 0 || h.length > MaxBytes || h.metadataBytes < HeaderBytes || h.metadataBytes > h.length || h.Watermark > offset:
+		return h, newCorruptError(log, offset, "length=%d metadata_length=%d watermark=%d", h.length, h.metadataBytes, h.Watermark)
+	}
+	return h, nil
+}
+
+func newCorruptError(log cluster.EpochID, offset uint64, format string, arguments ...any) error {
+	return fmt.Errorf("%w at log %v offset %d: %s", ErrCorrupt, log, offset, fmt.Sprintf(format, arguments...))
+}
+
+// PeekLength returns the length of the batch at the start of data, which needs
+// only HeaderBytes. It checks the position but no checksum.
+func PeekLength(data []byte, log cluster.EpochID, offset uint64) (int, error) {
+	header, err := decodeFixedHeader(data, log, offset)
+	return header.length, err
+}
+
+// DecodeMetadata decodes the batch at the start of data, which must be the one at
+// offset of log. It does not verify the payloads.
+func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, error) {
+	header, err := decodeFixedHeader(data, log, offset)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) < header.length {
+		return nil, newCorruptError(log, offset, "%d of %d bytes are present", len(data), header.length)
+	}
+	if checksum.Compute(data[checksumStart:header.metadataBytes]) != header.checksum {
+		return nil, newCorruptError(log, offset, "metadata checksum mismatch")
+	}
+	const minimumRecordBytes = 32
+	b := &Batch{Header: header.Header, Bytes: data[:header.length], metadataBytes: header.metadataBytes}
+	b.Entries = make([]protocol.Entry, 0, min(header.entryCount, header.metadataBytes/minimumRecordBytes))
+	decoder, payloadStart := codec.NewDecoder(data[HeaderBytes:header.metadataBytes]), header.metadataBytes
+	for len(b.Entries) < header.entryCount && decoder.Err() == nil {
+		var record protocol.Record
+		record.Decode(decoder)
+		if record.PayloadBytes() > uint64(header.length-payloadStart) {
+			return nil, newCorruptError(log, offset, "payload of %d bytes exceeds the batch", record.Length)
+		}
+		var blockChecksums []checksum.Sum
+		for range protocol.CountBlocks(record.PayloadBytes()) {
+			blockChecksums = append(blockChecksums, checksum.Sum(decoder.ReadUint64()))
+		}
+		b.Entries = append(b.Entries, b.newEntry(record, blockChecksums, payloadStart))
+		payloadStart += int(record.PayloadBytes())
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, newCorruptError(log, offset, "%v", err)
+	}
+	return b, nil
+}
+
+// Decode is DecodeMetadata followed by VerifyPayloads.
+func Decode(data []byte, log cluster.EpochID, offset uint64) (*Batch, error) {
+	b, err := DecodeMetadata(data, log, offset)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.VerifyPayloads(); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// VerifyPayloads checks every payload checksum and block checksum, and the padding.
+func (b *Batch) VerifyPayloads() error {
+	end := b.metadataBytes
+	for index := range b.Entries {
+		entry := &b.Entries[index]
+		payload := b.Payload(entry)
+		end += len(payload)
+		if !entry.Kind.HasPayload() {
+			continue
+		}
+		if whole, blocks := protocol.ComputeChecksums(payload); whole != entry.Checksum || !slices.Equal(blocks, entry.Location.BlockChecksums) {
+			return newCorruptError(b.Log, b.Offset, "payload checksum mismatch in record %d", index)
+		}
+	}
+	if padding := b.Bytes[end:]; bytes.Count(padding, []byte{0}) != len(padding) {
+		return newCorruptError(b.Log, b.Offset, "padding is not zero")
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package batch
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// sectorBytes is the smallest unit in which a power loss tears a write.
+const sectorBytes = 512
+
+// Damage describes a batch that Merge cannot reconstruct.
+type Damage struct {
+	// Length is that of the batch. Without valid metadata it is the distance to the
+	// next header in any copy, or to the end of the longest copy.
+	Length int
+	// invalid holds the regions that no copy supplies.
+	invalid []region
+}
+
+// LocateDamage examines copies, at least one of which is not empty, after Merge has failed on them.
+func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
+	if b, storage, err := mergeMetadata(copies, log, offset); err == nil {
+		defer storage.Release()
+		return Damage{Length: len(b.Bytes), invalid: b.mergePayloads(copies)}
+	}
+	metadata, length := region{start: checksumStart, end: HeaderBytes}, 0
+	for _, source := range copies {
+		length = max(length, alignLength(len(source)))
+		if header, err := decodeFixedHeader(source, log, offset); err == nil {
+			metadata.end, metadata.expected = header.metadataBytes, header.checksum
+		}
+	}
+	for _, source := range copies {
+		for next := Alignment; next < min(length, len(source)); next += Alignment {
+			if _, err := PeekLength(source[next:], log, offset+uint64(next)); err == nil {
+				length = next
+			}
+		}
+	}
+	return Damage{Length: length, invalid: []region{metadata}}
+}
+
+// IsCorruption reports whether a torn write cannot explain the damage in source.
+// others are the copies of other servers.
+//
+// A torn write leaves a short file, or whole sectors of zeros or of stale bytes. So each
+// invalid region must have one flipped bit, or match another server's copy in every sector.
+func (d Damage) IsCorruption(source []byte, others [][]byte) bool {
+	for _, r := range d.invalid {
+		if len(source) < r.end {
+			return false
+		}
+		isMatch := func(other []byte) bool { return len(other) >= r.end && r.hasMatchingSectors(source, other) }
+		if !checksum.HasOneFlippedBit(source[r.start:r.end], r.expected) && !slices.ContainsFunc(others, isMatch) {
+			return false
+		}
+	}
+	return len(d.invalid) > 0
+}
+
+// hasMatchingSectors reports whether each sector that overlaps r is not zero in either
+// copy, and is equal in more than half of its bytes.
+func (r region) hasMatchingSectors(first, second []byte) bool {
+	isZero := func(sector []byte) bool { return bytes.Count(sector, []byte{0}) == len(sector) }
+	for start := r.start / sectorBytes * sectorBytes; start < r.end; start += sectorBytes {
+		end := start + sectorBytes
+		if end > min(len(first), len(second)) || isZero(first[start:end]) || isZero(second[start:end]) {
+			return false
+		}
+		equalCount := 0
+		for index := start; index < end; index++ {
+			if first[index] == second[index] {
+				equalCount++
+			}
+		}
+		if equalCount <= sectorBytes/2 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,172 @@
+package httpapi
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"html"
+	"io"
+	"iter"
+	"net/http"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const htmlContentType = "text/html; charset=utf-8"
+
+type indexedDirectory struct {
+	name string
+	// linkBase precedes each link. Without it links are relative, and so work behind a proxy.
+	linkBase string
+}
+
+// indexFormat renders a directory index as a stream.
+type indexFormat struct {
+	contentType       string
+	writeStart        func(w io.Writer, directory indexedDirectory) error
+	writeEntry        func(w io.Writer, directory indexedDirectory, entry client.Object) error
+	separator, ending string
+}
+
+var (
+	htmlIndex = indexFormat{htmlContentType, writeHTMLStart, writeHTMLEntry, "", "</table>\n"}
+	jsonIndex = indexFormat{"application/json", writeJSONStart, writeJSONEntry, ",", "\n]}\n"}
+)
+
+func (h *handler) listDirectory(x *exchange) error {
+	format := htmlIndex
+	switch name := x.query.Get("format"); {
+	case name == "json", name == "" && strings.Contains(x.request.Header.Get("Accept"), "application/json"):
+		format = jsonIndex
+	case name != "" && name != "html":
+		return protocol.Errorf(protocol.InvalidArgument, "query parameter format=%.100q is not html or json", name)
+	}
+	if err := x.memory.growTo(listingBytes); err != nil {
+		return err
+	}
+	return x.sendIndex(format, h.Client.ListObjects(x.ctx, x.name, client.Delimited()))
+}
+
+// sendIndex streams the index of the directory x.name. It has no pages, because
+// tools would take the first page for the whole directory.
+func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object, error]) error {
+	if !x.request.ProtoAtLeast(1, 1) {
+		return protocol.Errorf(protocol.InvalidArgument, "a directory index needs HTTP/1.1: in %s an aborted response looks complete", x.request.Proto)
+	}
+	x.header.Set("Content-Type", format.contentType)
+	x.header.Set("Content-Security-Policy", pagePolicy)
+	x.header.Set("Vary", "Accept")
+
+	directory := indexedDirectory{x.name, computeLinkBase(x.request.URL.Path)}
+
+	// A failure within the first buffer still gets a status code.
+	body := bufio.NewWriterSize(x, requestBytes)
+	if err := format.writeStart(body, directory); err != nil {
+		return err
+	}
+	isEmpty := true
+	for entry, err := range entries {
+		if err != nil || x.request.Method == http.MethodHead {
+			return err
+		}
+		if !isEmpty {
+			body.WriteString(format.separator) //nolint:errcheck // A bufio.Writer repeats its error on the next write.
+		}
+		isEmpty = false
+		if err := format.writeEntry(body, directory, entry); err != nil {
+			return err
+		}
+	}
+	if isEmpty && x.name != "" {
+		return protocol.Errorf(protocol.NotFound, "no object's name starts with %q", x.name)
+	}
+	body.WriteString(format.ending) //nolint:errcheck // Flush repeats the error.
+	return body.Flush()
+}
+
+func computeLinkBase(requestedPath string) string {
+	switch {
+	case strings.Contains(requestedPath, "/./"):
+		// See colonGuardPattern. rclone silently drops a link that does not resolve
+		// to the path that it requested, and only an encoded dot survives resolution.
+		return strings.ReplaceAll(escapePath(strings.TrimSuffix(requestedPath, "/")+"/"), "/./", "/%2E/")
+	case !strings.HasSuffix(requestedPath, "/"):
+		return escapePath(path.Base(requestedPath)) + "/"
+	}
+	return ""
+}
+
+// redirectToDirectory adds a slash to the path. The redirect is temporary because
+// an object of that name may be created later.
+func (h *handler) redirectToDirectory(x *exchange) error {
+	location := escapePath(path.Base(x.request.URL.Path)) + "/"
+	if len(x.query) > 0 {
+		location += "?" + x.query.Encode()
+	}
+	x.header.Set("Location", location)
+	x.status = http.StatusTemporaryRedirect
+	return nil
+}
+
+// htmlStart must contain no link or URL: rclone and fsspec take each for an entry.
+const htmlStart = `<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width">
+<title>/%[1]s</title>
+<style>
+:root { color-scheme: light dark; font: 15px/1.5 system-ui, sans-serif }
+body { margin: 2rem }
+h1 { font-size: 1.25rem }
+h1, a { white-space: pre-wrap; overflow-wrap: anywhere }
+th, td { padding: 0 2rem 0 0; text-align: left; font-variant-numeric: tabular-nums }
+tr > :nth-child(2) { text-align: right }
+</style>
+<h1>/%[1]s</h1>
+<table>
+<tr><th>Name<th>Bytes<th>Created (UTC)
+`
+
+func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
+	_, err := fmt.Fprintf(w, htmlStart, html.EscapeString(directory.name))
+	if err == nil && directory.name != "" {
+		_, err = io.WriteString(w, "<tr><td><a href=\"../\">../</a>\n")
+	}
+	return err
+}
+
+func writeHTMLEntry(w io.Writer, directory indexedDirectory, entry client.Object) error {
+	name := strings.TrimPrefix(entry.Name, directory.name)
+	link := directory.linkBase + escapePath(name)
+	if strings.HasPrefix(link, "http") {
+		// fsspec takes such a link for an absolute URL and drops it from the listing.
+		link = "%68" + link[1:]
+	}
+	var details string
+	if !entry.IsDirectory() {
+		details = fmt.Sprintf("<td>%d<td>%s", entry.Size, entry.Time.UTC().Format(time.DateTime))
+	}
+	_, err := fmt.Fprintf(w, "<tr><td><a href=\"%s\">%s</a>%s\n", link, html.EscapeString(name), details)
+	return err
+}
+
+func writeJSONStart(w io.Writer, _ indexedDirectory) error {
+	_, err := io.WriteString(w, `{"entries":[`)
+	return err
+}
+
+func writeJSONEntry(w io.Writer, _ indexedDirectory, entry client.Object) error {
+	var value any = entry
+	if entry.IsDirectory() {
+		value = map[string]string{"name": entry.Name}
+	}
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		_, err = fmt.Fprintf(w, "\n%s", encoded)
+	}
+	return err
+}

@@ -1,0 +1,211 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// maxPageLength is the default and the largest number of files in one response.
+	maxPageLength = 1000
+	// listingBytes is the memory charge for a listing: one page of the longest names.
+	listingBytes = 2 << 20
+)
+
+func (h *handler) appendBlob(x *exchange) error {
+	var options []client.AppendOption
+	if keys := x.request.Header.Values("Idempotency-Key"); len(keys) > 0 {
+		if keys[0] == "" {
+			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key is empty; send a key or omit the header")
+		}
+		if len(keys) > 1 {
+			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key has %d values, expected one", len(keys))
+		}
+		options = append(options, client.WithIdempotencyKey(keys[0]))
+	}
+	// The target of a POST request has no representation, so no If-Match holds.
+	if _, err := checkPreconditions(x.request, nil); err != nil {
+		return err
+	}
+	blob, err := x.readBlob()
+	if err != nil {
+		return err
+	}
+	defer blob.Release()
+	return x.sendReceipt(h.Client.Append(x.ctx, x.name, blob.Bytes, options...))
+}
+
+func (h *handler) reserveRange(x *exchange) error {
+	length, err := x.parseQueryInteger("length", 1, protocol.MaxOffset)
+	if err != nil {
+		return err
+	}
+	if hasHeader(x.request, "Idempotency-Key") {
+		return protocol.Errorf(protocol.InvalidArgument, "a reservation takes no Idempotency-Key: every request reserves a new range")
+	}
+	if _, err := checkPreconditions(x.request, nil); err != nil {
+		return err
+	}
+	if count, err := io.CopyN(io.Discard, x, 1); count > 0 {
+		return protocol.Errorf(protocol.InvalidArgument, "a reservation takes no body; write into it with PUT %sFILE?offset=N", filesPath)
+	} else if !errors.Is(err, io.EOF) {
+		return err
+	}
+	return x.sendReceipt(h.Client.Reserve(x.ctx, x.name, length))
+}
+
+func (h *handler) writeFile(x *exchange) error {
+	offset, err := x.parseQueryInteger("offset", 0, protocol.MaxOffset)
+	if err != nil {
+		return err
+	}
+	// A write succeeds only in a file that exists, and a file has no validators.
+	if _, err := checkPreconditions(x.request, &validators{}); err != nil {
+		return err
+	}
+	blob, err := x.readBlob()
+	if err != nil {
+		return err
+	}
+	defer blob.Release()
+	return x.sendReceipt(h.Client.Write(x.ctx, x.name, offset, blob.Bytes))
+}
+
+// sendReceipt answers with the result of a write.
+func (x *exchange) sendReceipt(receipt client.Receipt, err error) error {
+	if err != nil {
+		return err
+	}
+	return x.sendCreated(filesPath+escapePath(receipt.File), receipt)
+}
+
+// sendCreated answers a committed write.
+func (x *exchange) sendCreated(location string, value any) error {
+	// The write is stored, so the end of the token must no longer turn the answer into a refusal.
+	x.reauthorize = nil
+	x.header.Set("Location", location)
+	return x.sendJSON(http.StatusCreated, value)
+}
+
+// readFile serves ranges of a file. Unlike an object's, they are never clamped:
+// a range that is not wholly written is Unwritten.
+func (h *handler) readFile(x *exchange) error {
+	if _, err := protocol.ParseFileName(x.name); err != nil {
+		// No server can ever create this file, which proves that it is unwritten.
+		return protocol.Errorf(protocol.Unwritten, "%s", protocol.AsError(err).Message)
+	}
+	specs, err := selectRanges(x.request, validators{})
+	if err != nil {
+		return err
+	}
+	size, parts, err := h.resolveFileRanges(x, specs)
+	if err != nil {
+		return err
+	}
+
+	// A file has no validators, so only "*" matches. Unwritten takes precedence (RFC 9110, 13.2.1).
+	isNotModified, preconditionError := checkPreconditions(x.request, &validators{})
+	hasBody := x.request.Method == http.MethodGet && !isNotModified && preconditionError == nil
+	// ReadTo checks its own range, which covers the common case of one range.
+	if len(parts) > 1 || !hasBody {
+		if err := h.checkFileRanges(x, size, parts); err != nil {
+			return err
+		}
+	}
+	if preconditionError != nil {
+		return preconditionError
+	}
+	if isNotModified {
+		x.status = http.StatusNotModified
+		return nil
+	}
+	return x.sendContent(size, parts, func(destination io.Writer, part byteRange, windowBytes int) error {
+		return h.Client.ReadTo(x.ctx, destination, x.name, part.offset, part.length, client.BufferBytes(windowBytes))
+	})
+}
+
+// checkFileRanges checks that parts are written, or all size bytes if there are none.
+func (h *handler) checkFileRanges(x *exchange, size int64, parts []byteRange) error {
+	if len(parts) == 0 {
+		parts = []byteRange{{0, size}}
+	}
+	for _, part := range parts {
+		if err := h.Client.CheckRange(x.ctx, x.name, part.offset, part.length); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resolveFileRanges looks up the file's size only if the answer depends on it.
+func (h *handler) resolveFileRanges(x *exchange, specs []rangeSpec) (size int64, parts []byteRange, err error) {
+	size = unknownSize
+	if len(specs) == 0 || slices.ContainsFunc(specs, func(spec rangeSpec) bool { return !spec.isClosed() }) {
+		if size, err = h.Client.FileSize(x.ctx, x.name); err != nil {
+			return 0, nil, err
+		}
+		if size == 0 {
+			return 0, nil, protocol.Errorf(protocol.Unwritten, "file %q has no written bytes", x.name)
+		}
+	}
+	for _, spec := range specs {
+		part := spec.clamp(size)
+		if spec.isClosed() {
+			if err := protocol.ValidateRange(uint64(spec.first), uint64(spec.last-spec.first)+1); err != nil {
+				// No file can extend that far, which proves that the range is unwritten.
+				return 0, nil, protocol.Errorf(protocol.Unwritten, "%s", protocol.AsError(err).Message)
+			}
+			part = byteRange{spec.first, spec.last - spec.first + 1}
+		}
+		if part.length == 0 || size != unknownSize && part.offset+part.length > size {
+			return 0, nil, protocol.Errorf(protocol.Unwritten, "range %.100q is not within the %d bytes of file %q", x.request.Header.Get("Range"), size, x.name)
+		}
+		parts = append(parts, part)
+	}
+	return size, parts, nil
+}
+
+// filePage is one page of a file listing.
+type filePage struct {
+	Files []client.File `json:"files"`
+	// NextAfter is the "after" parameter of the next page. The last page omits it.
+	NextAfter string `json:"next_after,omitempty"`
+}
+
+func (h *handler) listFiles(x *exchange) (err error) {
+	prefix := x.query.Get("prefix")
+	if len(prefix) > 1 {
+		prefix = strings.TrimSuffix(prefix, "/")
+	}
+	if err := x.principal.AuthorizeName(prefix); err != nil {
+		return err
+	}
+	limit := int64(maxPageLength)
+	if x.query.Has("limit") {
+		if limit, err = x.parseQueryInteger("limit", 1, maxPageLength); err != nil {
+			return err
+		}
+	}
+	if err := x.memory.growTo(listingBytes); err != nil {
+		return err
+	}
+
+	page := filePage{Files: []client.File{}}
+	for file, err := range h.Client.ListFiles(x.ctx, prefix, client.StartAfter(x.query.Get("after"))) {
+		if err != nil {
+			return err
+		}
+		if int64(len(page.Files)) == limit {
+			page.NextAfter = page.Files[limit-1].Name
+			break
+		}
+		page.Files = append(page.Files, file)
+	}
+	return x.sendJSON(http.StatusOK, page)
+}

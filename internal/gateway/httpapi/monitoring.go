@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// serveHealth tells a load balancer whether this server can route requests, which
+// does not depend on its own chain. It needs no token, so it reveals nothing else.
+func (h *handler) serveHealth(x *exchange) error {
+	if h.ClusterMap() == nil {
+		return x.sendJSON(http.StatusServiceUnavailable, protocol.Errorf(protocol.Unavailable, "the server has no cluster map yet"))
+	}
+	return x.sendJSON(http.StatusOK, map[string]string{"status": "ok"})
+}
+
+func (h *handler) serveMetrics(x *exchange) error {
+	h.metricsHandler.ServeHTTP(responseAdapter{x}, x.request)
+	return nil
+}
+
+// responseAdapter lets an http.Handler answer through an exchange.
+type responseAdapter struct{ *exchange }
+
+func (a responseAdapter) Header() http.Header    { return a.header }
+func (a responseAdapter) WriteHeader(status int) { a.status = status }
+
+func (h *handler) serveStatusPage(x *exchange) error {
+	page, err := h.renderStatusPage(x)
+	if err != nil {
+		return err
+	}
+	x.header.Set("Content-Security-Policy", pagePolicy)
+	return x.sendBody(htmlContentType, page)
+}
+
+func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
+	if !x.query.Has("chain") {
+		return h.statusPage.RenderOverview()
+	}
+	chain, err := x.parseQueryInteger("chain", 0, cluster.MaxChainCount-1)
+	if err != nil {
+		return nil, err
+	}
+	if err := x.memory.growTo(smallRequestBytes); err != nil {
+		return nil, err
+	}
+	return h.statusPage.RenderChain(x.ctx, int(chain))
+}

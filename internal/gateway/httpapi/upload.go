@@ -1,0 +1,150 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httputil"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// blobGrowthFactor limits the buffer that a stalled caller holds to this
+	// multiple of the bytes that it has sent.
+	blobGrowthFactor = 16
+	// framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
+	framingSampleBytes = 4 << 10
+)
+
+// partialUploadHeaders mark a body as a part of something larger, in some protocol.
+var partialUploadHeaders = []string{"Content-Range", "Range", "X-Update-Range", "Upload-Offset", "Upload-Complete"}
+
+// upload reads a request body that is to be stored. It returns io.EOF only after a
+// complete body that matches every digest, because a wrong write cannot be undone.
+type upload struct {
+	exchange *exchange
+	digests  *digestVerifier
+	// framingSample is the start of the body. It stays empty in HTTP/1.1.
+	framingSample []byte
+}
+
+// openUpload refuses a request whose body is not the bytes to store.
+func (x *exchange) openUpload() (*upload, error) {
+	// net/http takes such a body for an empty one. It includes a chunked body in HTTP/1.0.
+	if x.request.ContentLength == 0 && x.request.Header.Get("Content-Length") == "" {
+		x.closeAfterResponse()
+		return nil, protocol.Errorf(lengthRequired, "an upload needs Content-Length, or HTTP/1.1 with Transfer-Encoding: chunked")
+	}
+	if err := checkContentHeaders(x.request.Header); err != nil {
+		return nil, err
+	}
+	digests, err := newDigestVerifier(x.request)
+	if err != nil {
+		return nil, err
+	}
+	return &upload{exchange: x, digests: digests}, nil
+}
+
+func checkContentHeaders(header http.Header) error {
+	for _, name := range partialUploadHeaders {
+		if value := strings.Join(header[name], ""); value != "" {
+			return protocol.Errorf(protocol.InvalidArgument, "%s %.100q: partial uploads are not supported", name, value)
+		}
+	}
+	for _, value := range header["Content-Encoding"] {
+		if value != "" && !strings.EqualFold(value, "identity") {
+			return protocol.Errorf(protocol.InvalidArgument, "Content-Encoding %.100q: the body is stored as it is sent", value)
+		}
+	}
+	for _, value := range header["Content-Type"] {
+		if strings.HasPrefix(strings.ToLower(value), "multipart/form-data") {
+			return protocol.Errorf(protocol.InvalidArgument, "Content-Type %.100q: the form's envelope would be stored; send the file as the body, with curl -T FILE or --data-binary @FILE", value)
+		}
+	}
+	return nil
+}
+
+func (u *upload) Read(destination []byte) (int, error) {
+	request := u.exchange.request
+	count, err := u.exchange.Read(destination)
+	u.digests.hashData(destination[:count])
+	if !request.ProtoAtLeast(1, 1) {
+		u.framingSample = append(u.framingSample, destination[:min(count, framingSampleBytes-len(u.framingSample))]...)
+	}
+	if !errors.Is(err, io.EOF) {
+		return count, err
+	}
+	// In HTTP/1.0, net/http deletes Transfer-Encoding and follows Content-Length, so
+	// only the bytes show the faulty framing of RFC 9112, 6.1.
+	if hasChunkedFraming(u.framingSample) {
+		u.exchange.closeAfterResponse()
+		return count, protocol.Errorf(protocol.InvalidArgument, "the %s body starts like the chunked transfer coding; send it with HTTP/1.1", request.Proto)
+	}
+	if err := u.digests.verifyBody(request.Trailer); err != nil {
+		return count, err
+	}
+	return count, io.EOF
+}
+
+// hasChunkedFraming reports whether sample starts with a chunk size and is valid in
+// the chunked coding as far as it goes.
+func hasChunkedFraming(sample []byte) bool {
+	if !bytes.Contains(sample, []byte("\r\n")) {
+		return false
+	}
+	_, err := io.Copy(io.Discard, httputil.NewChunkedReader(bytes.NewReader(sample)))
+	return err == nil || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// readBlob returns the complete, verified request body of at most MaxBlobBytes. The
+// caller releases it. Its buffer grows as the bytes arrive, since Content-Length
+// alone must not let a caller occupy the budget.
+func (x *exchange) readBlob() (*buffer.Buffer, error) {
+	body, err := x.openUpload()
+	if err != nil {
+		return nil, err
+	}
+	declaredBytes := x.request.ContentLength
+	if declaredBytes > protocol.MaxBlobBytes {
+		return nil, protocol.Errorf(protocol.TooLarge, "the blob has %d bytes, the limit is %d; store larger data as an object", declaredBytes, protocol.MaxBlobBytes)
+	}
+	// The extra byte leaves room for the read that returns io.EOF.
+	limitBytes := protocol.MaxBlobBytes + 1
+	if declaredBytes >= 0 {
+		limitBytes = int(declaredBytes) + 1
+	}
+
+	blob := buffer.Get(min(limitBytes, requestBytes))
+	for filledBytes := 0; ; {
+		count, err := body.Read(blob.Bytes[filledBytes:])
+		filledBytes += count
+		switch {
+		case filledBytes == limitBytes:
+			err = protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", protocol.MaxBlobBytes)
+		case errors.Is(err, io.EOF):
+			blob.Bytes = blob.Bytes[:filledBytes]
+			return blob, nil
+		case err == nil && filledBytes == len(blob.Bytes):
+			blob, err = x.growBuffer(blob, min(limitBytes, filledBytes*blobGrowthFactor))
+		}
+		if err != nil {
+			blob.Release()
+			return nil, err
+		}
+	}
+}
+
+// growBuffer replaces old with a buffer of sizeBytes. After an error it returns old.
+func (x *exchange) growBuffer(old *buffer.Buffer, sizeBytes int) (*buffer.Buffer, error) {
+	if err := x.memory.growTo(int64(sizeBytes)); err != nil {
+		return old, err
+	}
+	grown := buffer.Get(sizeBytes)
+	copy(grown.Bytes, old.Bytes)
+	old.Release()
+	return grown, nil
+}

@@ -1,0 +1,160 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func echoBlob(x *exchange) error {
+	blob, err := x.readBlob()
+	if err != nil {
+		return err
+	}
+	defer blob.Release()
+	return x.sendBody(storedContentType, blob.Bytes)
+}
+
+func formatUploadHead(declaredBytes int) string {
+	return fmt.Sprintf("PUT /test/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", declaredBytes)
+}
+
+func TestBlobSurvivesBufferGrowth(t *testing.T) {
+	server := startServer(t, newTestHandler(echoBlob))
+	data := make([]byte, protocol.MaxBlobBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, requestBytes * blobGrowthFactor, protocol.MaxBlobBytes} {
+		expected := data[:size]
+		// net/http knows the length of a bytes.Reader only, so the second body is chunked.
+		for _, body := range []io.Reader{bytes.NewReader(expected), io.MultiReader(bytes.NewReader(expected))} {
+			actual := sendRequest(t, server, "PUT", "/test/a", body, checksumHeader, checksum.Compute(expected).String())
+			if !bytes.Equal(actual.body, expected) {
+				t.Errorf("size=%d body=%T: status %d with %d bytes, expected the blob", size, body, actual.StatusCode, len(actual.body))
+			}
+		}
+	}
+}
+
+func TestBadUploadsAreRefused(t *testing.T) {
+	server := startServer(t, newTestHandler(echoBlob))
+	for _, testCase := range []struct {
+		name, value string
+		expected    protocol.Code
+	}{
+		{checksumHeader, "crc64nvme:0000000000000001", protocol.ChecksumMismatch},
+		{checksumHeader, "md5:00", protocol.InvalidArgument},
+		{checksumHeader, "", protocol.InvalidArgument},
+		{"Content-Range", "bytes 5-7/8", protocol.InvalidArgument},
+		{"Content-Encoding", "gzip", protocol.InvalidArgument},
+		{"Content-Type", "Multipart/form-data; boundary=x", protocol.InvalidArgument},
+	} {
+		actual := sendRequest(t, server, "PUT", "/test/a", strings.NewReader("abc"), testCase.name, testCase.value)
+		if actual.StatusCode != http.StatusBadRequest || actual.errorCode() != testCase.expected {
+			t.Errorf("%s %q: %d %s, expected 400 %s", testCase.name, testCase.value, actual.StatusCode, actual.body, testCase.expected)
+		}
+	}
+
+	expectStatus(t, "huge Content-Length without a body", readResponse(t, sendRaw(t, server, formatUploadHead(1<<40))), http.StatusRequestEntityTooLarge)
+	chunked := io.MultiReader(bytes.NewReader(make([]byte, protocol.MaxBlobBytes+1)))
+	expectStatus(t, "chunked body above the limit", sendRequest(t, server, "PUT", "/test/a", chunked), http.StatusRequestEntityTooLarge)
+}
+
+func TestIncompleteBodyIsNeverEndOfFile(t *testing.T) {
+	results := make(chan error, 1)
+	h := newTestHandler(func(x *exchange) error {
+		_, err := io.ReadAll(x)
+		results <- err
+		return err
+	})
+	h.stallTimeout = 200 * time.Millisecond
+	server := startServer(t, h)
+	for _, text := range []string{
+		formatUploadHead(10) + "abc",
+		"PUT /test/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n",
+	} {
+		for _, isClosed := range []bool{true, false} {
+			conn := sendRaw(t, server, text)
+			if isClosed {
+				_ = conn.CloseWrite()
+			}
+			if err := waitForValue(t, results); !errors.Is(err, protocol.InvalidArgument) || errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("request %q, closed=%t: read error = %v, expected only %v", text, isClosed, err, protocol.InvalidArgument)
+			}
+		}
+	}
+}
+
+func TestSlowUploadOutlastsStallTimeout(t *testing.T) {
+	h := newTestHandler(echoBlob)
+	h.stallTimeout = time.Second
+	const expected = "0123456789abcdefghijklmno"
+	conn := sendRaw(t, startServer(t, h), formatUploadHead(len(expected)))
+	for index := range len(expected) {
+		time.Sleep(h.stallTimeout / 10)
+		if _, err := conn.Write([]byte{expected[index]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if actual := readResponse(t, conn); string(actual.body) != expected {
+		t.Errorf("body = %q, expected %q", actual.body, expected)
+	}
+}
+
+func TestStalledUploadsDoNotOccupyBudget(t *testing.T) {
+	const stalledCount = 20
+	started := make(chan struct{}, stalledCount+1)
+	h := newTestHandler(func(x *exchange) error {
+		started <- struct{}{}
+		return echoBlob(x)
+	})
+	h.memory = newMemoryBudget(16 << 20)
+	server := startServer(t, h)
+	for range stalledCount {
+		sendRaw(t, server, formatUploadHead(protocol.MaxBlobBytes)+"abc")
+		waitForValue(t, started)
+	}
+	expectStatus(t, "largest blob", sendRequest(t, server, "PUT", "/test/a", bytes.NewReader(make([]byte, protocol.MaxBlobBytes))), http.StatusOK)
+}
+
+func TestBulkTransfersLeaveRoomForSmallRequests(t *testing.T) {
+	h := newTestHandler(echoBlob)
+	server := startServer(t, h)
+	var leases []*memoryLease
+	var totalBytes int
+	for {
+		lease := &memoryLease{budget: h.memory}
+		leases = append(leases, lease)
+		windowBytes, err := lease.acquireWindow(1 << 40)
+		if err != nil {
+			break
+		}
+		totalBytes += windowBytes
+	}
+	if len(leases) < 250 || totalBytes > memoryLimitBytes {
+		t.Errorf("%d streams got %d bytes, expected at least 250 within %d", len(leases), totalBytes, memoryLimitBytes)
+	}
+
+	refused := readResponse(t, sendRaw(t, server, formatUploadHead(4<<20)+strings.Repeat("x", 2*requestBytes)))
+	if refused.StatusCode != http.StatusTooManyRequests || refused.errorCode() != protocol.Overloaded || refused.Header.Get("Retry-After") == "" {
+		t.Errorf("large blob: %d %v %s, expected 429 with Retry-After", refused.StatusCode, refused.Header, refused.body)
+	}
+	expectStatus(t, "small blob", sendRequest(t, server, "PUT", "/test/a", strings.NewReader("abc")), http.StatusOK)
+
+	server.CloseClientConnections()
+	server.Close() // Close waits for the handlers.
+	for _, lease := range leases {
+		lease.release()
+	}
+	if h.memory.usedBytes != 0 || h.memory.streamCount != 0 {
+		t.Errorf("idle budget has usedBytes=%d streamCount=%d, expected zeros", h.memory.usedBytes, h.memory.streamCount)
+	}
+}

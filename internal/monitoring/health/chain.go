@@ -1,0 +1,166 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// lowSpaceFraction is the disk usage at which a server is reported.
+const lowSpaceFraction = 0.9
+
+// The labels of a chain's state, which docs/cli.md defines.
+const (
+	StateHealthy     = "healthy"
+	StateRepairing   = "repairing"
+	StateDegraded    = "degraded"
+	StateFull        = "full"
+	StateReadOnly    = "read-only"
+	StateUnavailable = "unavailable"
+)
+
+// States lists the labels from best to worst.
+var States = []string{StateHealthy, StateRepairing, StateDegraded, StateFull, StateReadOnly, StateUnavailable}
+
+// Chain is an assessed chain.
+type Chain struct {
+	client.ChainStatus
+	// State has one of States as its label.
+	State Condition
+	// Problems has the most severe first.
+	Problems []Problem
+	// UsedFraction is the disk usage of the fullest server.
+	UsedFraction float64
+}
+
+// chainConditions are in descending severity. The first one that occurs and has a state
+// sets the chain's. A failed or missing disk is an alarm. describe returns one text per occurrence.
+var chainConditions = []struct {
+	Condition
+	state    string
+	describe func(*Chain) []string
+}{
+	{Condition{StateUnavailable, SeverityCritical}, StateUnavailable, describeUnavailable},
+	{Condition{StateReadOnly, SeverityCritical}, StateReadOnly, describeReadOnly},
+	{Condition{StateFull, SeverityCritical}, StateFull, describeFull},
+	{Condition{"alarm", SeverityCritical}, StateDegraded, func(c *Chain) []string { return c.Alarms }},
+	{Condition{"provisional seal", SeverityCritical}, StateDegraded, describeSeals},
+	{Condition{StateDegraded, SeverityWarning}, StateDegraded, describeMissingMembers},
+	{Condition{"absent", SeverityWarning}, "", describeOtherAbsences},
+	{Condition{"low space", SeverityWarning}, "", describeLowSpace},
+	{Condition{StateRepairing, SeverityNotice}, StateRepairing, describeRepair},
+}
+
+// AssessChain classifies status. reports is the result of IndexReports.
+func AssessChain(status client.ChainStatus, reports map[string]*client.ServerStatus) Chain {
+	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}}
+	for _, member := range status.Members {
+		chain.addDiskUsage(reports[member.Name])
+	}
+	for _, name := range status.Absent {
+		chain.addDiskUsage(reports[name])
+	}
+	for _, condition := range chainConditions {
+		for _, text := range condition.describe(&chain) {
+			chain.Problems = append(chain.Problems, Problem{condition.Condition, text})
+			if chain.State.Label == StateHealthy && condition.state != "" {
+				chain.State = Condition{condition.state, condition.Severity}
+			}
+		}
+	}
+	return chain
+}
+
+func (c *Chain) addDiskUsage(report *client.ServerStatus) {
+	if report == nil {
+		return
+	}
+	var totalBytes, availableBytes uint64
+	for _, disk := range report.Disks {
+		totalBytes, availableBytes = totalBytes+disk.TotalBytes, availableBytes+disk.AvailableBytes
+	}
+	c.UsedFraction = max(c.UsedFraction, ComputeUsedFraction(totalBytes, availableBytes))
+}
+
+// describeIf returns one formatted text if hasOccurred, and otherwise none.
+func describeIf(hasOccurred bool, format string, arguments ...any) []string {
+	if !hasOccurred {
+		return nil
+	}
+	return []string{fmt.Sprintf(format, arguments...)}
+}
+
+func describeUnavailable(c *Chain) []string {
+	if c.Epoch == 0 {
+		return []string{"no epoch is known"}
+	}
+	hasSilentMember := slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return !member.Reachable })
+	return describeIf(!c.Writable && (hasSilentMember || !c.Full && len(c.Members) > 1), "not every member serves epoch %d", c.Epoch)
+}
+
+func describeReadOnly(c *Chain) []string {
+	return describeIf(len(c.Members) == 1, "one member remains, and appends need 2")
+}
+
+func describeFull(c *Chain) []string {
+	return describeIf(c.Full, "no space for blobs: add disks or chains")
+}
+
+func describeSeals(c *Chain) (texts []string) {
+	for _, seal := range c.ProvisionalSeals {
+		text := fmt.Sprintf("the seal of epoch %d is provisional, so listings and new objects may fail; ", seal.Epoch)
+		if len(seal.Commands) == 0 {
+			text += "every server is heard or declared lost, so a later epoch makes it final"
+		} else {
+			text += fmt.Sprintf("it waits for %s. Only if that data is permanently lost, run:\n%s", joinNames(seal.Unheard), strings.Join(seal.Commands, "\n"))
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}
+
+func (c *Chain) hasTwoMembers() bool {
+	return len(c.Members) > 1 && len(c.Members) < cluster.ReplicaCount
+}
+
+func describeMissingMembers(c *Chain) []string {
+	return describeIf(c.hasTwoMembers(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
+}
+
+func describeOtherAbsences(c *Chain) []string {
+	absences := formatAbsences(c)
+	return describeIf(!c.hasTwoMembers() && absences != "", "%s", absences)
+}
+
+func formatAbsences(c *Chain) string {
+	serverCount := len(c.Members) + len(c.Absent)
+	return strings.Join(slices.Concat(
+		describeIf(len(c.Absent) > 0, "not in the current epoch: %s", joinNames(c.Absent)),
+		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain until a spare replaces each lost one", serverCount, cluster.ReplicaCount),
+	), "; ")
+}
+
+func describeLowSpace(c *Chain) []string {
+	return describeIf(!c.Full && c.UsedFraction >= lowSpaceFraction, "a server's disks are %.0f%% full", 100*c.UsedFraction)
+}
+
+func describeRepair(c *Chain) (texts []string) {
+	for _, member := range c.Members {
+		text := member.Name + " is repairing"
+		if member.MissingBytes != nil && *member.MissingBytes > 0 {
+			text += fmt.Sprintf(", %s of %s missing", humanize.Bytes(*member.MissingBytes), humanize.Bytes(c.StoredBytes))
+			if c.RepairSeconds != nil {
+				text += ", about " + FormatSeconds(*c.RepairSeconds) + " left"
+			}
+		} else if member.Role != "repairing" {
+			continue
+		}
+		texts = append(texts, text)
+	}
+	return texts
+}

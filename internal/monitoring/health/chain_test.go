@@ -1,0 +1,48 @@
+package health
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestAssessChain(t *testing.T) {
+	type chain = client.ChainStatus
+	type report = client.ServerStatus
+	fill := func(c *chain, _ *report) { c.Writable, c.Full = false, true }
+	testCases := []struct {
+		name   string
+		modify func(*chain, *report)
+		// expected is the state and the labels of the problems.
+		expected string
+	}{
+		{"complete", func(*chain, *report) {}, "healthy []"},
+		{"no epoch", func(c *chain, _ *report) { *c = chain{Absent: []string{"a", "b", "c"}} }, "unavailable [unavailable absent]"},
+		{"sealed member", func(c *chain, _ *report) { c.Writable = false }, "unavailable [unavailable]"},
+		{"full", fill, "full [full]"},
+		{"full with a silent member", func(c *chain, r *report) { fill(c, r); c.Members[1].Reachable = false }, "unavailable [unavailable full]"},
+		{"one member", func(c *chain, _ *report) { c.Writable, c.Members, c.Absent = false, c.Members[:1], []string{"b", "c"} }, "read-only [read-only absent]"},
+		{"two members", func(c *chain, _ *report) { c.Members = c.Members[:2] }, "degraded [degraded]"},
+		{"alarm", func(c *chain, _ *report) { c.Alarms = []string{"a: text"} }, "degraded [alarm]"},
+		{"provisional seal", func(c *chain, _ *report) { c.ProvisionalSeals = []client.ProvisionalSeal{{}} }, "degraded [provisional seal]"},
+		{"missing bytes", func(c *chain, _ *report) { c.Members[0].MissingBytes = new(uint64(1)) }, "repairing [repairing]"},
+		{"low space", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 9}} }, "healthy [low space]"},
+	}
+	for _, testCase := range testCases {
+		status, first := chain{Epoch: 1, Writable: true}, &report{Name: "a"}
+		for _, name := range []string{"a", "b", "c"} {
+			status.Members = append(status.Members, client.MemberStatus{Name: name, Reachable: true})
+		}
+		testCase.modify(&status, first)
+		assessed := AssessChain(status, map[string]*report{"a": first})
+		var labels []string
+		for _, problem := range assessed.Problems {
+			labels = append(labels, problem.Label)
+		}
+		if actual := fmt.Sprint(assessed.State.Label, " ", labels); actual != testCase.expected {
+			t.Errorf("%s: assessment = %q, expected %q", testCase.name, actual, testCase.expected)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+)
+
+// checkUnused requires that server is running and has never been in a chain.
+func (s Snapshot) checkUnused(server cluster.Server) error {
+	if chain := s.Map.FindChain(server.Name); chain != nil {
+		if chain.FindServer(server.Name).State == cluster.ServerLost {
+			return refusef("server %s was declared lost, and its name is never reused: give the new machine a new name", server.Name)
+		}
+		return refusef("server %s already belongs to chain %d", server.Name, chain.ID)
+	}
+	switch status := s.Statuses[server.Name]; {
+	case status == nil:
+		return refusef("server %s of cluster %s does not answer at %s: format its disks and start it", server.Name, s.Map.ClusterID, server.Address)
+	case status.Projection != nil:
+		return refusef("server %s holds data of chain %d: erase its disks and give it a new name", server.Name, status.Projection.Chain)
+	}
+	return nil
+}
+
+// PlanAddSpares adds running, unused servers as spares.
+func PlanAddSpares(s Snapshot, servers []cluster.Server) (*Plan, error) {
+	plan := &Plan{Next: s.Map.Next()}
+	for _, server := range servers {
+		if err := s.checkUnused(server); err != nil {
+			return nil, err
+		}
+		if findSpare(plan.Next, server.Name) < 0 {
+			plan.Next.Spares = append(plan.Next.Spares, server)
+		}
+		plan.addEffect("%s is a spare; no chain's copies change", server.Name)
+	}
+	return plan.finish(s.Map)
+}
+
+// PlanAddChains forms new chains from spares or other running, unused servers.
+// Those that do not fit become spares. No data moves.
+func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
+	if len(servers) < cluster.ReplicaCount {
+		return nil, invalidf("a chain needs %d servers, but only %q were named", cluster.ReplicaCount, listNames(servers))
+	}
+	if plan := planRepeatedAddition(s, servers); plan != nil {
+		return plan, nil
+	}
+	for _, server := range servers {
+		if err := s.checkUnused(server); err != nil {
+			return nil, err
+		}
+	}
+	plan := &Plan{Next: s.Map.Next()}
+	chains, spares := deployment.PlaceChains(servers, 0)
+	var memberNames []string
+	for _, members := range chains {
+		chain := plan.Next.AddChain(members)
+		plan.addEffect("chain %d is new, with %d copies on %s; no data moves", chain.ID, len(members), strings.Join(listNames(members), ", "))
+		if domain := deployment.DescribeSharedDomain(members); domain != "" {
+			plan.addEffect("warning: %s holds more than one copy of chain %d", domain, chain.ID)
+		}
+		plan.watchedChains, memberNames = append(plan.watchedChains, chain.ID), append(memberNames, listNames(members)...)
+	}
+	for _, spare := range spares {
+		if findSpare(plan.Next, spare.Name) < 0 {
+			plan.Next.Spares = append(plan.Next.Spares, spare)
+		}
+		plan.addEffect("%s is a spare, because it does not complete a chain on separate hosts", spare.Name)
+	}
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(memberNames) }
+	return plan.finish(s.Map)
+}
+
+// planRepeatedAddition returns a plan without a change if servers are as PlanAddChains
+// leaves them: in chains, except for fewer spares than a chain needs. Otherwise it returns nil.
+func planRepeatedAddition(s Snapshot, servers []cluster.Server) *Plan {
+	plan := &Plan{}
+	var memberNames []string
+	for _, server := range servers {
+		if chain := s.Map.FindChain(server.Name); chain != nil && !chain.IsLost(server.Name) {
+			plan.addEffect("%s is already in chain %d", server.Name, chain.ID)
+			plan.watchedChains, memberNames = append(plan.watchedChains, chain.ID), append(memberNames, server.Name)
+		} else if findSpare(s.Map, server.Name) < 0 {
+			return nil
+		}
+	}
+	if len(memberNames) < cluster.ReplicaCount || len(servers)-len(memberNames) >= cluster.ReplicaCount {
+		return nil
+	}
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(memberNames) }
+	return plan
+}
+
+// PlanSpareDelay sets how long a server is away before a spare replaces it. Zero
+// disables automatic replacement.
+func PlanSpareDelay(s Snapshot, delay time.Duration) (*Plan, error) {
+	if delay < 0 || delay%time.Second != 0 {
+		return nil, invalidf("spare delay is %s, expected 0 or a positive whole number of seconds", delay)
+	}
+	plan := &Plan{Next: s.Map.Next()}
+	plan.Next.SpareDelaySeconds = uint64(delay / time.Second)
+	if delay == 0 {
+		plan.addEffect("spares replace no server automatically")
+	} else {
+		plan.addEffect("a spare replaces a server that has been away for %s (spares: %d)", delay, len(s.Map.Spares))
+	}
+	return plan.finish(s.Map)
+}
+
+// PlanRevoke makes every server refuse the token with this ID.
+func PlanRevoke(s Snapshot, tokenID string) (*Plan, error) {
+	plan := &Plan{Next: s.Map.Next()}
+	version := s.Map.Version
+	if !slices.Contains(s.Map.RevokedTokens, tokenID) {
+		plan.Next.RevokedTokens, version = append(plan.Next.RevokedTokens, tokenID), plan.Next.Version
+	}
+	plan.addEffect("token %s is revoked", tokenID)
+	plan.describePending = func(s Snapshot) string {
+		for _, server := range listUsableServers(s.Map) {
+			if status := s.Statuses[server.Name]; status != nil && status.MapVersion < version {
+				return server.Name + " has an older cluster map"
+			}
+		}
+		return ""
+	}
+	return plan.finish(s.Map)
+}

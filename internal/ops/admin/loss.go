@@ -1,0 +1,209 @@
+package admin
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// checkLastCopy refuses to abandon subject, which is the server called name or
+// one of its disks, if it may hold the only copy of an acknowledged append.
+// remaining lists the complete copies without it.
+func (s Snapshot) checkLastCopy(plan *Plan, chain *cluster.Chain, name, subject string, remaining []string, acceptsDataLoss bool) error {
+	return acceptRisk(plan, subject, s.describeLastCopyRisk(chain, name, remaining), acceptsDataLoss)
+}
+
+func (s Snapshot) describeLastCopyRisk(chain *cluster.Chain, name string, remaining []string) string {
+	if len(remaining) == 0 {
+		return fmt.Sprintf("no other server of chain %d is known to hold all of its data", chain.ID)
+	}
+	for _, seal := range s.findLatestProjection(chain).Seals {
+		if slices.Contains(seal.Unheard, name) {
+			return fmt.Sprintf("the seal of epoch %d of chain %d is provisional, so appends after log offset %d exist nowhere else if another member's disk was emptied or is old",
+				seal.Epoch, chain.ID, seal.Length)
+		}
+	}
+	return ""
+}
+
+func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {
+	switch {
+	case risk == "":
+	case acceptsDataLoss:
+		plan.addEffect("warning: %s may hold the last copy: %s. Afterwards `chainstore verify` names the lost files and objects", subject, risk)
+	default:
+		return refusef("%s may hold the last copy: %s. Bring it back or, if it is destroyed, pass --accept-data-loss", subject, risk)
+	}
+	return nil
+}
+
+// PlanDeclareServersLost abandons servers that are permanently powered off. They
+// then count as fenced and heard (R10, R12). A spare just leaves the map.
+func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*Plan, error) {
+	plan := &Plan{Next: s.Map.Next()}
+	var lostNames []string
+	for _, name := range names {
+		if index := findSpare(plan.Next, name); index >= 0 {
+			plan.Next.Spares = slices.Delete(plan.Next.Spares, index, index+1)
+			plan.addEffect("spare %s leaves the cluster map; no chain's copies change", name)
+			continue
+		}
+		_, server, err := findServer(s.Map, name)
+		switch {
+		case err != nil:
+			return nil, err
+		case server.State == cluster.ServerLost:
+			plan.addEffect("%s is already lost", name)
+		case s.Statuses[name] != nil:
+			return nil, refusef("server %s still answers at %s: power it off first, or use `chainstore admin replace`", name, server.Address)
+		default:
+			plan.Next.FindChain(name).FindServer(name).State, lostNames = cluster.ServerLost, append(lostNames, name)
+		}
+	}
+	predictedMap := plan.Next.Next()
+	for _, name := range lostNames {
+		chain := plan.Next.FindChain(name)
+		if len(chain.UsableServers()) == 0 {
+			return nil, refusef("chain %d would have no server left", chain.ID)
+		}
+		remaining := s.listCompleteCopies(chain)
+		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), predictReplacement(predictedMap, name))
+		if err := s.checkLastCopy(plan, chain, name, "server "+name, remaining, acceptsDataLoss); err != nil {
+			return nil, err
+		}
+	}
+	return plan.finish(s.Map)
+}
+
+// predictReplacement says how the chain of the lost server called name gets its next
+// server. If the chain takes a spare by itself, it assigns that spare in m.
+func predictReplacement(m *cluster.Map, name string) string {
+	chain := m.FindChain(name)
+	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
+	switch spares := m.SelectSpares(chain, name); {
+	case len(staying) >= cluster.ReplicaCount:
+		return "it already has a replacement"
+	case m.SpareDelaySeconds == 0:
+		return fmt.Sprintf("automatic replacement is off, so run `chainstore admin replace %s`", name)
+	case len(spares) > 0 && m.ReplaceServer(name, spares[0]) == nil:
+		return fmt.Sprintf("spare %s replaces it automatically", spares[0].Name)
+	}
+	return "no spare is on a host outside the chain: one that `chainstore admin add-spare` adds replaces it automatically"
+}
+
+// PlanDeclareDiskLost abandons a failed or missing disk of the server called
+// name. diskName is the disk's ID, its data directory, or the parent of that.
+func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool) (*Plan, error) {
+	chain, server, err := findServer(s.Map, name)
+	if err != nil {
+		return nil, err
+	}
+	plan, status := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}, s.Statuses[name]
+	if slices.Contains(server.LostDisks, diskName) {
+		plan.addEffect("disk %s of %s is already lost", diskName, name)
+		return plan.finish(s.Map)
+	}
+	if status == nil {
+		return nil, refusef("server %s does not answer, so the state of its disks is unknown", name)
+	}
+	disk, err := findDisk(status, diskName)
+	if err != nil {
+		return nil, err
+	}
+	if disk.ID == "" {
+		return nil, refusef("data directory %q of %s was never formatted: format it, or remove it from the server's configuration", disk.Path, name)
+	}
+	if !isDiskAbsent(disk) {
+		return nil, refusef("disk %s (%q) of %s is %s: restart the server without it first", disk.ID, disk.Path, name, disk.State)
+	}
+	nextServer := plan.Next.FindChain(name).FindServer(name)
+	nextServer.LostDisks = append(nextServer.LostDisks, disk.ID)
+	// A server may still count the bytes of a failed disk as held.
+	remaining := slices.DeleteFunc(s.listCompleteCopies(chain), func(other string) bool { return other == name && disk.State == protocol.DiskFailed })
+	plan.addEffect("%s abandons disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
+	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
+		return nil, err
+	}
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
+	return plan.finish(s.Map)
+}
+
+func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStatus, error) {
+	var matches []protocol.DiskStatus
+	var descriptions []string
+	for _, disk := range status.Disks {
+		if disk.ID == diskName || disk.Path == path.Clean(diskName) || path.Dir(disk.Path) == path.Clean(diskName) {
+			matches = append(matches, disk)
+		}
+		descriptions = append(descriptions, fmt.Sprintf("%s (%q, %s)", disk.ID, disk.Path, disk.State))
+	}
+	if len(matches) != 1 {
+		return protocol.DiskStatus{}, invalidf("%q matches %d disks of %s, expected one of: %s", diskName, len(matches), status.Name, strings.Join(descriptions, ", "))
+	}
+	return matches[0], nil
+}
+
+// PlanDeclareRangesLost abandons the log ranges that every server of a chain
+// reports missing or damaged, so that repair finishes. With waivesProof, servers
+// may also prove absence without any lost range of that chain (R14).
+func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan, error) {
+	if int(chainID) >= len(s.Map.Chains) {
+		return nil, invalidf("chain is %d, expected 0 to %d", chainID, len(s.Map.Chains)-1)
+	}
+	plan := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chainID}}
+	chain := &plan.Next.Chains[chainID]
+	commonLogs, err := s.intersectMissingRanges(chain)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range commonLogs {
+		for _, lost := range chain.LostRanges {
+			if lost.Epoch == log.Epoch {
+				log.Ranges = log.Ranges.Subtract(rangeset.Set{lost.Range})
+			}
+		}
+		for _, missing := range log.Ranges {
+			chain.LostRanges = append(chain.LostRanges, cluster.LostRange{Epoch: log.Epoch, Range: missing})
+		}
+	}
+	if len(chain.LostRanges) == 0 {
+		return nil, refusef("chain %d has no range that all of its servers lack, so repair can still finish", chainID)
+	}
+	for index := range chain.LostRanges {
+		lost := &chain.LostRanges[index]
+		lost.WaiveProof = lost.WaiveProof || waivesProof
+		consequence := "a request that depends on the absence of a record stays unavailable"
+		if lost.WaiveProof {
+			consequence = "its records count as never written, so their ranges and names can be written again"
+		}
+		plan.addEffect("range %s of the log of epoch %d of chain %d has 0 copies (%d bytes); repair skips it, and %s",
+			lost.Range, lost.Epoch, chainID, lost.Range.Length(), consequence)
+	}
+	return plan.finish(s.Map)
+}
+
+func (s Snapshot) intersectMissingRanges(chain *cluster.Chain) ([]protocol.LogRanges, error) {
+	var common []protocol.LogRanges
+	for index, server := range chain.UsableServers() {
+		if err := s.checkHeard(server); err != nil {
+			return nil, err
+		}
+		missing := s.Statuses[server.Name].Missing
+		if index == 0 {
+			common = slices.Clone(missing)
+		}
+		for logIndex, log := range common {
+			var ranges rangeset.Set
+			if match := slices.IndexFunc(missing, func(other protocol.LogRanges) bool { return other.Epoch == log.Epoch }); match >= 0 {
+				ranges = missing[match].Ranges
+			}
+			common[logIndex].Ranges = log.Ranges.Intersect(ranges)
+		}
+	}
+	return common, nil
+}

@@ -1,0 +1,164 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/deployment"
+)
+
+// minimumCopies is the number of members that a chain needs to accept writes (R2).
+const minimumCopies = 2
+
+// selectServers returns the names of the chain servers that have one of names or
+// run on a host that has. A host contributes only its active and drained servers.
+func selectServers(m *cluster.Map, names []string) ([]string, error) {
+	var selected []string
+	for _, name := range names {
+		isKnown := false
+		for _, server := range listUsableServers(m) {
+			isKnown = isKnown || server.Name == name || server.Host == name
+			if server.Name == name && server.State == cluster.ServerRetiring {
+				return nil, refusef("server %s is being replaced, and leaves its chain by itself", name)
+			}
+			if (server.Name == name || server.Host == name) && server.State != cluster.ServerRetiring &&
+				findSpare(m, server.Name) < 0 && !slices.Contains(selected, server.Name) {
+				selected = append(selected, server.Name)
+			}
+		}
+		if !isKnown {
+			return nil, invalidf("cluster map version %d has no server or host called %q that is not lost", m.Version, name)
+		}
+	}
+	return selected, nil
+}
+
+// planState sets the state of the servers and hosts called names.
+func planState(s Snapshot, names []string, state cluster.ServerState) (plan *Plan, selected []string, err error) {
+	if selected, err = selectServers(s.Map, names); err != nil {
+		return nil, nil, err
+	}
+	plan = &Plan{Next: s.Map.Next()}
+	for _, name := range selected {
+		chain := plan.Next.FindChain(name)
+		chain.FindServer(name).State = state
+		plan.watchedChains = append(plan.watchedChains, chain.ID)
+	}
+	if len(selected) == 0 {
+		plan.addEffect("%q has no server in a chain; no chain's copies change", names)
+	}
+	return plan, selected, nil
+}
+
+// PlanDrain takes the servers and hosts called names out of their chains. It
+// refuses to remove a member unless two complete copies stay in its chain.
+func PlanDrain(s Snapshot, names []string) (*Plan, error) {
+	plan, selected, err := planState(s, names, cluster.ServerDrained)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range selected {
+		chain := plan.Next.FindChain(name)
+		before, after := s.listCompleteCopies(chain), s.listCompleteCopies(chain, cluster.ServerDrained)
+		if len(after) < minimumCopies {
+			return nil, refusef("draining %s would leave chain %d with %s, and it needs %d to accept appends; see `chainstore status`",
+				name, chain.ID, formatCopies(after), minimumCopies)
+		}
+		plan.addEffect("%s leaves chain %d, which goes from %d to %s; it keeps its data", name, chain.ID, len(before), formatCopies(after))
+	}
+	plan.describePending = func(s Snapshot) string {
+		for _, name := range selected {
+			chain := s.Map.FindChain(name)
+			if chain == nil {
+				continue
+			}
+			if s.findLatestProjection(chain).FindMember(name) >= 0 {
+				return fmt.Sprintf("%s is still a member of chain %d", name, chain.ID)
+			}
+			if pending := s.describeUnadopted(chain); pending != "" {
+				return pending
+			}
+		}
+		return ""
+	}
+	return plan.finish(s.Map)
+}
+
+// PlanUndrain lets the servers and hosts called names rejoin their chains.
+func PlanUndrain(s Snapshot, names []string) (*Plan, error) {
+	plan, selected, err := planState(s, names, cluster.ServerActive)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range selected {
+		chain := plan.Next.FindChain(name)
+		plan.addEffect("%s rejoins chain %d, which has %s, and copies what it missed", name, chain.ID, formatCopies(s.listCompleteCopies(chain)))
+	}
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers(selected) }
+	return plan.finish(s.Map)
+}
+
+// PlanReplace assigns a spare to the chain of the server called name. If
+// spareName is empty, it selects a running spare in another failure domain. The
+// old server stays in the map until the others hold all that it holds (R14).
+func PlanReplace(s Snapshot, name, spareName string) (*Plan, error) {
+	chain, server, err := findServer(s.Map, name)
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}
+	remaining := slices.DeleteFunc(chain.UsableServers(), func(other cluster.Server) bool {
+		return other.Name == name || other.State == cluster.ServerRetiring
+	})
+	if len(remaining) >= cluster.ReplicaCount && (server.State == cluster.ServerLost || server.State == cluster.ServerRetiring) {
+		plan.addEffect("%s already has a replacement in chain %d", name, chain.ID)
+	} else {
+		spare, err := s.selectSpare(chain, name, spareName)
+		if err != nil {
+			return nil, err
+		}
+		if err := plan.Next.ReplaceServer(name, spare); err != nil {
+			return nil, err
+		}
+		remaining = append(remaining, spare)
+		plan.addEffect("%s joins chain %d, which has %s, and copies all of its data", spare.Name, chain.ID, formatCopies(s.listCompleteCopies(chain)))
+		if domain := deployment.DescribeSharedDomain(remaining); domain != "" {
+			plan.addEffect("warning: %s holds more than one copy of chain %d", domain, chain.ID)
+		}
+	}
+	if server.State != cluster.ServerLost {
+		plan.addEffect("%s leaves the cluster map once the other servers hold everything; keep its disks until then", name)
+	}
+	remaining = slices.DeleteFunc(remaining, func(other cluster.Server) bool { return other.State == cluster.ServerDrained })
+	plan.describePending = func(s Snapshot) string {
+		if pending := s.describePendingServers(listNames(remaining)); pending != "" {
+			return pending
+		}
+		if _, server, err := findServer(s.Map, name); err == nil && server.State != cluster.ServerLost {
+			return name + " is still in the cluster map"
+		}
+		return ""
+	}
+	return plan.finish(s.Map)
+}
+
+func (s Snapshot) selectSpare(chain *cluster.Chain, name, spareName string) (cluster.Server, error) {
+	if spareName != "" {
+		index := findSpare(s.Map, spareName)
+		if index < 0 {
+			return cluster.Server{}, invalidf("%q is not one of the spares %q: run `chainstore admin add-spare` first", spareName, listNames(s.Map.Spares))
+		}
+		return s.Map.Spares[index], s.checkUnused(s.Map.Spares[index])
+	}
+	for _, spare := range s.Map.SelectSpares(chain, name) {
+		if s.checkUnused(spare) == nil {
+			return spare, nil
+		}
+	}
+	if len(s.Map.Spares) == 0 {
+		return cluster.Server{}, refusef("the cluster has no spare: run `chainstore admin add-spare`")
+	}
+	return cluster.Server{}, refusef("none of the spares %q is running on a host outside chain %d: run `chainstore admin add-spare`, or choose one with --with",
+		listNames(s.Map.Spares), chain.ID)
+}

@@ -1,0 +1,193 @@
+package admin
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func buildServers(names ...string) []cluster.Server {
+	var servers []cluster.Server
+	for _, name := range names {
+		servers = append(servers, cluster.Server{Name: name, Address: name + ":1", Host: "host-" + name, State: cluster.ServerActive})
+	}
+	return servers
+}
+
+func buildProjection(parent *cluster.Projection, seals []cluster.Seal, memberNames ...string) *cluster.Projection {
+	configuration := cluster.Configuration{ClusterID: "test", Epoch: parent.ID().Number + 1, Parent: parent.ID(), Seals: seals, MapVersion: 1}
+	for _, name := range memberNames {
+		configuration.Members = append(configuration.Members, cluster.Member{Name: name, Incarnation: 1})
+	}
+	return cluster.NewProjection(configuration)
+}
+
+// buildSnapshot returns a healthy chain a, b, c, the spare s, and the running
+// servers x, y and z outside the map. Each server has the disk "1".
+func buildSnapshot() Snapshot {
+	s := Snapshot{Map: cluster.NewMap("test", [][]cluster.Server{buildServers("a", "b", "c")}), Statuses: map[string]*protocol.ServerStatus{}}
+	s.Map.Spares = buildServers("s")
+	for name := range strings.SplitSeq("abcsxyz", "") {
+		s.Statuses[name] = &protocol.ServerStatus{
+			Name: name, Incarnation: 1, MissingBytes: new(uint64(0)),
+			Disks: []protocol.DiskStatus{{ID: "1", Path: "/disk/" + name, State: protocol.DiskHealthy}},
+		}
+	}
+	commitEpoch(s, nil, "a", "b", "c")
+	return s
+}
+
+func commitEpoch(s Snapshot, seals []cluster.Seal, memberNames ...string) {
+	projection := buildProjection(s.findLatestProjection(&s.Map.Chains[0]), seals, memberNames...)
+	for _, name := range memberNames {
+		s.Statuses[name].Projection, s.Statuses[name].IsServing = projection, true
+	}
+}
+
+type fault func(Snapshot)
+
+func stopServer(name string) fault { return func(s Snapshot) { delete(s.Statuses, name) } }
+
+func restartServer(name string) fault { return func(s Snapshot) { s.Statuses[name].Incarnation++ } }
+
+func setState(name string, state cluster.ServerState) fault {
+	return func(s Snapshot) { s.Map.Chains[0].FindServer(name).State = state }
+}
+
+func unmountDisk(name string) fault {
+	return func(s Snapshot) { s.Statuses[name].Disks[0].State = protocol.DiskMissing }
+}
+
+func damageRange(name string, start, end uint64) fault {
+	return func(s Snapshot) {
+		s.Statuses[name].MissingBytes = new(end - start)
+		s.Statuses[name].Missing = []protocol.LogRanges{{Epoch: 1, Ranges: rangeset.Set{{Start: start, End: end}}}}
+	}
+}
+
+func sealProvisionally(s Snapshot) {
+	commitEpoch(s, []cluster.Seal{{Epoch: 1, Unheard: []string{"c"}}}, "a", "b")
+}
+
+type planner func(Snapshot) (*Plan, error)
+
+func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
+	drain := func(names ...string) planner { return func(s Snapshot) (*Plan, error) { return PlanDrain(s, names) } }
+	loseServers := func(acceptsDataLoss bool, names ...string) planner {
+		return func(s Snapshot) (*Plan, error) { return PlanDeclareServersLost(s, names, acceptsDataLoss) }
+	}
+	loseDisk := func(disk string) planner {
+		return func(s Snapshot) (*Plan, error) { return PlanDeclareDiskLost(s, "a", disk, false) }
+	}
+	loseRanges := func(s Snapshot) (*Plan, error) { return PlanDeclareRangesLost(s, 0, false) }
+	replace := func(spare string) planner {
+		return func(s Snapshot) (*Plan, error) { return PlanReplace(s, "a", spare) }
+	}
+	addSpare := func(name string) planner {
+		return func(s Snapshot) (*Plan, error) { return PlanAddSpares(s, buildServers(name)) }
+	}
+	addChain := func(names ...string) planner {
+		return func(s Snapshot) (*Plan, error) { return PlanAddChains(s, buildServers(names...)) }
+	}
+	rebuild := func(lost ...string) planner {
+		return func(s Snapshot) (*Plan, error) { return planRebuild(s, lost, false) }
+	}
+	for _, testCase := range []struct {
+		name   string
+		faults []fault
+		plan   planner
+		// Exactly one of these is set.
+		expectedEffect, expectedError string
+	}{
+		{"drain host", nil, drain("host-a"), "from 3 to 2 complete copies (b, c)", ""},
+		{"drain stopped server", []fault{stopServer("a")}, drain("a"), "from 2 to 2", ""},
+		{"drain two", nil, drain("a", "b"), "", "1 complete copy (c)"},
+		{"drain during another drain", []fault{setState("b", cluster.ServerDrained)}, drain("a"), "", "1 complete copy (c)"},
+		{"drain during repair", []fault{damageRange("b", 0, 1)}, drain("a"), "", "1 complete copy (c)"},
+		{"drain beside restarted server", []fault{restartServer("b")}, drain("a"), "", "1 complete copy (c)"},
+		{"drain retiring server", []fault{setState("a", cluster.ServerRetiring)}, drain("a"), "", "being replaced"},
+		{"drain unknown server", nil, drain("q"), "", `"q"`},
+
+		{"lose stopped server", []fault{stopServer("a")}, loseServers(false, "a"), "keeps 2 complete copies (b, c)", ""},
+		{"lose running server", nil, loseServers(true, "a"), "", "still answers"},
+		{"lose last copy", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(false, "a"), "", "last copy"},
+		{"lose last copy on request", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(true, "a"), "warning: server a may hold", ""},
+		{"lose unheard server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
+		{"lose whole chain", []fault{stopServer("a"), stopServer("b"), stopServer("c")}, loseServers(true, "a", "b", "c"), "", "no server left"},
+		{"lose spare", nil, loseServers(false, "s"), "spare s leaves", ""},
+
+		{"lose disk by mount point", []fault{unmountDisk("a"), damageRange("a", 0, 1)}, loseDisk("/disk/"), "2 complete copies (b, c)", ""},
+		{"lose healthy disk", nil, loseDisk("1"), "", "is healthy"},
+		{"lose unknown disk", nil, loseDisk("2"), "", `expected one of: 1 ("/disk/a", healthy)`},
+		{"lose disk with last copy", []fault{unmountDisk("a"), damageRange("a", 0, 1), stopServer("b"), stopServer("c")}, loseDisk("1"), "", "last copy"},
+
+		{"lose common range", []fault{damageRange("a", 0, 30), damageRange("b", 10, 40), damageRange("c", 0, 20)}, loseRanges, "range [10, 20)", ""},
+		{"lose range that has a copy", []fault{damageRange("a", 0, 30), damageRange("b", 10, 40)}, loseRanges, "", "no range"},
+		{"lose range while server is down", []fault{damageRange("a", 0, 9), damageRange("b", 0, 9), stopServer("c")}, loseRanges, "", "does not answer"},
+		{"lose range while disk is missing", []fault{damageRange("a", 0, 9), damageRange("b", 0, 9), damageRange("c", 0, 9), unmountDisk("c")}, loseRanges, "", "is missing"},
+
+		{"replace", nil, replace(""), "s joins chain 0, which has 3 complete copies", ""},
+		{"replace without running spare", []fault{stopServer("s")}, replace(""), "", "none of the spares"},
+		{"replace with other than a spare", nil, replace("x"), "", "add-spare"},
+
+		{"add spare", nil, addSpare("x"), "x is a spare", ""},
+		{"add stopped spare", []fault{stopServer("x")}, addSpare("x"), "", "does not answer"},
+		{"reuse lost name", []fault{setState("a", cluster.ServerLost)}, addSpare("a"), "", "never reused"},
+		{"reuse retired server", []fault{func(s Snapshot) { s.Statuses["x"].Projection = s.Statuses["a"].Projection }}, addSpare("x"), "", "holds data of chain 0"},
+		{"add chain", nil, addChain("x", "y", "z", "s"), "chain 1 is new, with 3 copies", ""},
+		{"add chain with member", nil, addChain("a", "y", "z"), "", "belongs to chain 0"},
+		{"add short chain", nil, addChain("x", "y"), "", "needs 3 servers"},
+		{"set fractional delay", nil, func(s Snapshot) (*Plan, error) { return PlanSpareDelay(s, time.Millisecond) }, "", "1ms"},
+
+		{"rebuild with lost server", []fault{stopServer("a"), stopServer("s")}, rebuild("a"), "a never joins again", ""},
+		{"rebuild with silent server", []fault{stopServer("a")}, rebuild(), "", "--lost a"},
+		{"rebuild with missing disk", []fault{unmountDisk("a")}, rebuild(), "", "is missing"},
+		{"rebuild with two lost servers", []fault{stopServer("a"), stopServer("b")}, rebuild("a", "b"), "", "could have formed an epoch"},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			snapshot := buildSnapshot()
+			for _, inject := range testCase.faults {
+				inject(snapshot)
+			}
+			expectedMap := snapshot.Map.Encode()
+			plan, err := testCase.plan(snapshot)
+			switch {
+			case !reflect.DeepEqual(snapshot.Map.Encode(), expectedMap):
+				t.Error("planning modified the current map")
+			case testCase.expectedError != "":
+				if err == nil || !strings.Contains(err.Error(), testCase.expectedError) {
+					t.Errorf("error = %v, expected %q", err, testCase.expectedError)
+				}
+			case err != nil || plan.Next == nil || !strings.Contains(strings.Join(plan.Effects, "\n"), testCase.expectedEffect):
+				t.Errorf("plan = %+v, %v; expected a change with effect %q", plan, err, testCase.expectedEffect)
+			}
+		})
+	}
+}
+
+func TestRepeatedPlanChangesNothing(t *testing.T) {
+	for name, plan := range map[string]planner{
+		"drain":   func(s Snapshot) (*Plan, error) { return PlanDrain(s, []string{"a"}) },
+		"replace": func(s Snapshot) (*Plan, error) { return PlanReplace(s, "a", "") },
+		"lose":    func(s Snapshot) (*Plan, error) { return PlanDeclareServersLost(s, []string{"a"}, false) },
+		"spare":   func(s Snapshot) (*Plan, error) { return PlanAddSpares(s, buildServers("x")) },
+		"chain":   func(s Snapshot) (*Plan, error) { return PlanAddChains(s, buildServers("x", "y", "z", "s")) },
+		"revoke":  func(s Snapshot) (*Plan, error) { return PlanRevoke(s, "id") },
+	} {
+		snapshot := buildSnapshot()
+		stopServer("a")(snapshot)
+		first, err := plan(snapshot)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		snapshot.Map = first.Next
+		if second, err := plan(snapshot); err != nil || second.Next != nil {
+			t.Errorf("%s: second plan = %+v, %v; expected no change", name, second, err)
+		}
+	}
+}

@@ -1,0 +1,286 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/server/membership"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// restoreConcurrency is the number of chains whose projections are stored at once.
+const restoreConcurrency = 32
+
+// Rebuild describes a rebuild of the registry.
+type Rebuild struct {
+	// Registry must be the one that the servers use. The previous one must be destroyed.
+	Registry registry.Registry
+	// LostServers are permanently powered off. They become lost in the restored map.
+	LostServers     []string
+	AcceptsDataLoss bool
+	// IsDryRun checks and describes the rebuild, but freezes and stores nothing.
+	IsDryRun bool
+	// Timeout bounds each registry request.
+	Timeout time.Duration
+}
+
+// RebuildRegistry fills an empty registry from the servers' projection stores
+// (R16). It seals every server that is not lost, stores each chain's history,
+// discards the branches without receipts that contradict it, and stores the newest
+// map last: servers ignore a registry without a map, so an interrupted rebuild
+// can be repeated. m is any version of the map.
+// The result's Next is the stored map, or nil if the registry already had one.
+func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, error) {
+	version, err := rebuild.Registry.LatestNumber(registry.MapStream, rebuild.Timeout)
+	if err != nil {
+		return nil, protocol.AsError(err)
+	}
+	if version > 0 {
+		return s.planNoRebuild(ctx, m, version)
+	}
+	// Freezing stops a chain until the rebuild ends, so every check runs before it,
+	// and again afterwards, when no server can learn anything new.
+	plan, restorations, err := s.collectState(ctx, m, rebuild)
+	if err != nil || rebuild.IsDryRun {
+		return plan, err
+	}
+	for frozenVersion := uint64(0); frozenVersion != plan.Next.Version; {
+		frozenVersion = plan.Next.Version
+		if err = s.freezeServers(ctx, plan.Next); err == nil {
+			plan, restorations, err = s.collectState(ctx, m, rebuild)
+		}
+		if err != nil {
+			return nil, describeInterruption(err)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(restoreConcurrency)
+	for chainID, restoration := range restorations {
+		group.Go(func() error { return restoreChain(ctx, rebuild, uint32(chainID), listProjections(restoration.history)) })
+	}
+	if err = group.Wait(); err == nil {
+		err = s.resolveConflicts(ctx, plan.Next, restorations)
+	}
+	if err == nil {
+		err = appendEntry(rebuild, registry.MapStream, registry.Entry{Number: plan.Next.Version, Value: plan.Next.Encode()})
+	}
+	if err != nil {
+		return nil, describeInterruption(err)
+	}
+	return plan, nil
+}
+
+// planNoRebuild describes a registry that holds a map. It fails if a chain needs a rebuild all the same.
+func (s *Session) planNoRebuild(ctx context.Context, m *cluster.Map, version uint64) (*Plan, error) {
+	snapshot, err := s.takeSnapshot(ctx, m, listChainServers)
+	if err != nil {
+		return nil, err
+	}
+	for _, server := range listChainServers(snapshot.Map) {
+		if status := snapshot.Statuses[server.Name]; status != nil && status.HasConflict {
+			return nil, refusef("a conflict of histories has halted %s, and the registry is not empty: "+
+				"stop every registry node, empty their data directories, start them, and repeat this command", server.Name)
+		}
+	}
+	return &Plan{Effects: []string{fmt.Sprintf("the registry holds cluster map version %d, so there is nothing to rebuild", version)}}, nil
+}
+
+func describeInterruption(err error) error {
+	return fmt.Errorf("%w; frozen servers refuse requests until this command is repeated and succeeds", err)
+}
+
+// collectState returns the map to restore and each chain's history.
+func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, []chainRestoration, error) {
+	snapshot, err := s.takeSnapshot(ctx, m, listUsableServers)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := planRebuild(snapshot, rebuild.LostServers, rebuild.AcceptsDataLoss)
+	if err != nil {
+		return nil, nil, err
+	}
+	servers := listChainServers(plan.Next)
+	branches := make([]branch, len(servers))
+	err = callInParallel(servers, func(index int) (err error) {
+		branches[index], err = s.fetchBranch(ctx, plan.Next, servers[index])
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	restorations, projectionCount := make([]chainRestoration, len(plan.Next.Chains)), uint64(0)
+	for chainID, chain := range plan.Next.Chains {
+		// The servers are in the order of their chains.
+		chainBranches := branches[:len(chain.UsableServers())]
+		branches = branches[len(chainBranches):]
+		if restorations[chainID], err = planRestoration(chainBranches); err != nil {
+			return nil, nil, refusef("chain %d: %w; to give up one history and its receipts, power off its servers and pass them to --lost", chainID, err)
+		}
+		projectionCount += restorations[chainID].history.Length()
+		for _, b := range chainBranches {
+			if replacement := restorations[chainID].replacements[b.server.Name]; replacement != nil {
+				plan.addEffect("%s discards its epochs %d to %d of chain %d, which conflict with the restored history and issued no receipt",
+					b.server.Name, replacement.Epoch, b.history.Length(), chainID)
+			}
+		}
+	}
+	plan.addEffect("the registry gets cluster map version %d and %d projections of %d chains from %d servers, which pause meanwhile; no data changes",
+		plan.Next.Version, projectionCount, len(restorations), len(servers))
+	return plan, restorations, nil
+}
+
+func listChainServers(m *cluster.Map) []cluster.Server { return listUsableServers(m)[len(m.Spares):] }
+
+// planRebuild returns the map to restore, after checking that every server that
+// could know a newer epoch is heard or lost.
+func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, error) {
+	plan, err := PlanDeclareServersLost(s, lostNames, acceptsDataLoss)
+	if err != nil {
+		return nil, err
+	}
+	if plan.Next == nil {
+		plan.Next = s.Map
+	}
+	for index, chain := range plan.Next.Chains {
+		if lostCount := len(s.Map.Chains[index].UsableServers()) - len(chain.UsableServers()); lostCount >= minimumCopies {
+			subject := fmt.Sprintf("one of the %d lost servers of chain %d", lostCount, chain.ID)
+			if err := acceptRisk(plan, subject, "they could have formed an epoch that no other server knows", acceptsDataLoss); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, server := range listChainServers(plan.Next) {
+		if s.Statuses[server.Name] == nil {
+			return nil, refusef("server %s at %s does not answer: start it, or power it off and pass --lost %s", server.Name, server.Address, server.Name)
+		}
+		if disk := findAbsentDisk(s.Statuses[server.Name]); disk != nil {
+			return nil, refusef("disk %s (%q) of server %s is %s: restore it, or replace it and restart the server with --format-empty", disk.ID, disk.Path, server.Name, disk.State)
+		}
+	}
+	plan.describePending = func(s Snapshot) string {
+		for index := range s.Map.Chains {
+			if pending := s.describeUnadopted(&s.Map.Chains[index]); pending != "" {
+				return pending
+			}
+		}
+		return ""
+	}
+	return plan, nil
+}
+
+func (s *Session) freezeServers(ctx context.Context, m *cluster.Map) error {
+	servers := listChainServers(m)
+	return callInParallel(servers, func(index int) error {
+		return s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID})
+	})
+}
+
+func (s *Session) freezeServer(ctx context.Context, server cluster.Server, request protocol.FreezeRequest) error {
+	var response protocol.FreezeResponse
+	if err := s.callServer(ctx, server.Address, protocol.TypeFreeze, request, &response); err != nil {
+		return err
+	}
+	if response.Name != server.Name || !response.HasAllDisks {
+		return refusef("the freeze was answered with name=%q has_all_disks=%t", response.Name, response.HasAllDisks)
+	}
+	if request.Replacement == nil {
+		return nil
+	}
+	var page protocol.HistoryResponse
+	if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: request.Replacement.Epoch}, &page); err != nil {
+		return err
+	}
+	if len(page.Projections) == 0 || page.Projections[0].ID() != request.Replacement.ID() {
+		return refusef("it did not adopt epoch %v: upgrade it", request.Replacement.ID())
+	}
+	return nil
+}
+
+// resolveConflicts replaces the branches that contradict the restored histories, and
+// then ends the halts that they caused.
+func (s *Session) resolveConflicts(ctx context.Context, m *cluster.Map, restorations []chainRestoration) error {
+	servers := listChainServers(m)
+	findRestoration := func(index int) chainRestoration { return restorations[m.FindChain(servers[index].Name).ID] }
+	err := callInParallel(servers, func(index int) error {
+		replacement := findRestoration(index).replacements[servers[index].Name]
+		if replacement == nil {
+			return nil
+		}
+		if err := s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID, Replacement: replacement}); err != nil {
+			return err
+		}
+		// A heartbeat in flight that announces a discarded epoch would halt its receiver again.
+		return wait.Sleep(ctx, 2*membership.AnswerTimeout)
+	})
+	if err != nil {
+		return err
+	}
+	return callInParallel(servers, func(index int) error {
+		return s.freezeServer(ctx, servers[index], protocol.FreezeRequest{ClusterID: m.ClusterID, RestoredEpochCount: findRestoration(index).history.Length()})
+	})
+}
+
+func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluster.Server) (branch, error) {
+	var projections []*cluster.Projection
+	var committedEpochs []uint64
+	for isComplete := false; !isComplete; {
+		var page protocol.HistoryResponse
+		if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: uint64(len(projections)) + 1}, &page); err != nil {
+			return branch{}, err
+		}
+		projections, committedEpochs = append(projections, page.Projections...), append(committedEpochs, page.CommittedEpochs...)
+		isComplete = len(page.Projections) < protocol.MaxHistoryPage
+	}
+	history, err := validateHistory(m, m.FindChain(server.Name).ID, projections)
+	if err != nil {
+		return branch{}, refusef("%w", err)
+	}
+	return branch{server, history, committedEpochs}, nil
+}
+
+// restoreChain appends the part of history that the registry lacks.
+func restoreChain(ctx context.Context, rebuild Rebuild, chainID uint32, history []*cluster.Projection) error {
+	stream := registry.ChainStream(chainID)
+	storedCount, err := rebuild.Registry.LatestNumber(stream, rebuild.Timeout)
+	if err != nil {
+		return protocol.AsError(err)
+	}
+	// Each projection contains its parent's checksum, so the last common entry
+	// stands for all earlier ones.
+	first := max(min(int(storedCount), len(history)), 1) - 1
+	for _, projection := range history[first:] {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := appendEntry(rebuild, stream, registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendEntry succeeds if the registry holds entry afterwards.
+func appendEntry(rebuild Rebuild, stream string, entry registry.Entry) error {
+	isStored, err := rebuild.Registry.Append(stream, entry, rebuild.Timeout)
+	if err != nil {
+		return protocol.AsError(err)
+	}
+	if isStored {
+		return nil
+	}
+	stored, err := rebuild.Registry.Read(stream, entry.Number, 1, rebuild.Timeout)
+	if err != nil {
+		return protocol.AsError(err)
+	}
+	if len(stored) == 0 || !slices.Equal(stored[0].Value, entry.Value) {
+		return refusef("entry %d of registry stream %s conflicts with the servers' copy", entry.Number, stream)
+	}
+	return nil
+}

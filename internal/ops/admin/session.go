@@ -1,0 +1,219 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// callTimeout is how long a server has to answer before it counts as down.
+	callTimeout = 3 * time.Second
+	// maxConcurrentCalls bounds the TLS handshakes in progress.
+	maxConcurrentCalls = 256
+	// maxCommitAttempts bounds how often a plan is recomputed after another change won.
+	maxCommitAttempts = 10
+	pollInterval      = 100 * time.Millisecond
+)
+
+// Session is an administrator's connection to a cluster.
+type Session struct {
+	config  client.Config
+	store   *client.Client
+	network platform.Network
+
+	mutex   sync.Mutex
+	servers map[string]*transport.Client // by address
+}
+
+// NewSession returns a session that connects on first use.
+func NewSession(config client.Config) (*Session, error) {
+	store, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{config: config, store: store, network: platform.TCP{}, servers: map[string]*transport.Client{}}
+	if config.TLS != nil {
+		session.network = platform.TLS{Client: func() *tls.Config { return config.TLS }}
+	}
+	return session, nil
+}
+
+// Close closes the connections. No other call may be in progress.
+func (s *Session) Close() error {
+	for _, server := range s.servers {
+		server.Disconnect()
+	}
+	return s.store.Close()
+}
+
+func (s *Session) callServer(ctx context.Context, address string, requestType protocol.Type, request, response any) error {
+	s.mutex.Lock()
+	server := s.servers[address]
+	if server == nil {
+		server = transport.NewClient(platform.System{}, s.network, address, s.config.Token)
+		s.servers[address] = server
+	}
+	s.mutex.Unlock()
+	return server.CallJSON(ctx, requestType, request, response, callTimeout)
+}
+
+// callInParallel runs call for every server and returns the first error by index.
+func callInParallel(servers []cluster.Server, call func(index int) error) error {
+	failures := make([]error, len(servers))
+	platform.RunParallel(platform.System{}, len(servers), maxConcurrentCalls, func(index int) { failures[index] = call(index) })
+	if index := slices.IndexFunc(failures, func(err error) bool { return err != nil }); index >= 0 {
+		return fmt.Errorf("server %s: %w", servers[index].Name, failures[index])
+	}
+	return nil
+}
+
+// FetchStatus returns the status of the server at address.
+func (s *Session) FetchStatus(ctx context.Context, address string) (*protocol.ServerStatus, error) {
+	status := &protocol.ServerStatus{}
+	return status, s.callServer(ctx, address, protocol.TypeStatus, nil, status)
+}
+
+// FetchClusterMap returns the newest map that a sample of the servers has.
+func (s *Session) FetchClusterMap(ctx context.Context) (*cluster.Map, error) {
+	return s.store.ClusterMap(ctx)
+}
+
+// takeSnapshot asks the servers that selectServers picks for their status, and
+// starts again whenever one of them has a map newer than m.
+func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServers func(*cluster.Map) []cluster.Server) (Snapshot, error) {
+	for {
+		servers := selectServers(m)
+		statuses := make([]*protocol.ServerStatus, len(servers))
+		err := callInParallel(servers, func(index int) error {
+			status, err := s.FetchStatus(ctx, servers[index].Address)
+			// A server that refuses the caller is running, and must not count as down.
+			if errors.Is(err, protocol.Unauthenticated) || errors.Is(err, protocol.PermissionDenied) {
+				return err
+			}
+			if err == nil && status.Name == servers[index].Name && status.ClusterID == m.ClusterID {
+				statuses[index] = status
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return Snapshot{}, err
+		}
+		snapshot, newest := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{}}, m
+		for index, status := range statuses {
+			if status == nil {
+				continue
+			}
+			snapshot.Statuses[status.Name] = status
+			if status.MapVersion > newest.Version {
+				if newest, err = s.fetchNewerMap(ctx, servers[index], newest); err != nil {
+					return Snapshot{}, err
+				}
+			}
+		}
+		if newest == m {
+			return snapshot, nil
+		}
+		m = newest
+	}
+}
+
+// fetchNewerMap returns the map of server, unless that is not newer than known.
+func (s *Session) fetchNewerMap(ctx context.Context, server cluster.Server, known *cluster.Map) (*cluster.Map, error) {
+	var topology protocol.TopologyResponse
+	if err := s.callServer(ctx, server.Address, protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known.Version}, &topology); err != nil {
+		return nil, fmt.Errorf("fetch cluster map from server %s: %w", server.Name, err)
+	}
+	if topology.Map == nil {
+		return known, nil
+	}
+	return topology.Map, topology.Map.Validate()
+}
+
+// Change describes one edit of the cluster map.
+type Change struct {
+	// Plan is called again if another change takes the map's next version.
+	Plan func(Snapshot) (*Plan, error)
+	// Candidates are servers outside the map whose status Plan needs.
+	Candidates []cluster.Server
+	IsDryRun   bool
+}
+
+// Apply plans change on a current snapshot and commits it.
+func (s *Session) Apply(ctx context.Context, change Change) (*Plan, error) {
+	for attempt := 1; ; attempt++ {
+		m, err := s.store.ClusterMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		snapshot, err := s.takeSnapshot(ctx, m, func(m *cluster.Map) []cluster.Server { return append(listUsableServers(m), change.Candidates...) })
+		if err != nil {
+			return nil, err
+		}
+		plan, err := change.Plan(snapshot)
+		if err != nil || plan.Next == nil || change.IsDryRun {
+			return plan, err
+		}
+		if err := s.store.ChangeClusterMap(ctx, plan.Next); !errors.Is(err, protocol.Written) || attempt == maxCommitAttempts {
+			return plan, err
+		}
+	}
+}
+
+// WaitUntilComplete returns once the servers have carried out a committed plan.
+// It calls reportProgress whenever the reason for waiting changes.
+func (s *Session) WaitUntilComplete(ctx context.Context, plan *Plan, timeout time.Duration, reportProgress func(pending string)) error {
+	if plan.describePending == nil {
+		return nil
+	}
+	m, err := s.store.ClusterMap(ctx)
+	if err != nil {
+		return err
+	}
+	lastPending := ""
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		snapshot, err := s.takeSnapshot(ctx, m, plan.listWatchedServers)
+		pending := ""
+		switch {
+		case err == nil:
+			m, pending = snapshot.Map, plan.describePending(snapshot)
+		case ctx.Err() != nil || protocol.AsError(err).Code != protocol.Unavailable:
+			return err
+		default:
+			pending = err.Error()
+		}
+		if pending == "" {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return protocol.Errorf(protocol.Unavailable, "the change is committed, but after %s %s", timeout, pending)
+		}
+		if pending != lastPending {
+			lastPending = pending
+			reportProgress(pending)
+		}
+	}
+}
+
+func (p *Plan) listWatchedServers(m *cluster.Map) []cluster.Server {
+	if len(p.watchedChains) == 0 {
+		return listUsableServers(m)
+	}
+	var servers []cluster.Server
+	for _, chain := range m.Chains {
+		if slices.Contains(p.watchedChains, chain.ID) {
+			servers = append(servers, chain.UsableServers()...)
+		}
+	}
+	return servers
+}

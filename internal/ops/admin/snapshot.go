@@ -1,0 +1,202 @@
+// Package admin implements the operator's changes to a running cluster.
+//
+// Each Plan function is pure: it checks a Snapshot and returns the next cluster
+// map with a description of its effect on the number of copies, or refuses. A
+// Session takes snapshots, commits plans and waits for the servers to follow.
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Snapshot is a cluster map and what the servers reported under it.
+type Snapshot struct {
+	Map *cluster.Map
+	// Statuses is indexed by server name, and lacks the servers that did not answer.
+	Statuses map[string]*protocol.ServerStatus
+}
+
+// Plan is a checked change of the cluster map.
+type Plan struct {
+	// Next is nil if the map already has the requested content.
+	Next *cluster.Map
+	// Effects describe the change, one sentence each.
+	Effects []string
+
+	// watchedChains are the chains whose servers describePending examines. If it
+	// is empty, it examines every server.
+	watchedChains []uint32
+	// describePending returns what the servers have yet to do, or "". It is nil
+	// if the change is complete once it is committed.
+	describePending func(Snapshot) string
+}
+
+func (p *Plan) addEffect(format string, arguments ...any) {
+	p.Effects = append(p.Effects, fmt.Sprintf(format, arguments...))
+}
+
+// finish drops Next if it changes nothing, and otherwise validates it.
+func (p *Plan) finish(current *cluster.Map) (*Plan, error) {
+	if slices.Equal(p.Next.Encode(), current.Next().Encode()) {
+		p.Next = nil
+		return p, nil
+	}
+	if err := current.ValidateSuccessor(p.Next); err != nil {
+		return nil, invalidf("%v", err)
+	}
+	return p, nil
+}
+
+func invalidf(format string, arguments ...any) error {
+	return protocol.Errorf(protocol.InvalidArgument, format, arguments...)
+}
+
+// refusef reports a change that is unsafe in the cluster's current state.
+func refusef(format string, arguments ...any) error {
+	return fmt.Errorf("refused: "+format, arguments...)
+}
+
+// findServer returns the chain server of m that is called name.
+func findServer(m *cluster.Map, name string) (*cluster.Chain, *cluster.Server, error) {
+	chain := m.FindChain(name)
+	if chain == nil {
+		return nil, nil, invalidf("server %q is in no chain of cluster map version %d: the name is wrong, or its replacement is complete", name, m.Version)
+	}
+	return chain, chain.FindServer(name), nil
+}
+
+func findSpare(m *cluster.Map, name string) int {
+	return slices.IndexFunc(m.Spares, func(spare cluster.Server) bool { return spare.Name == name })
+}
+
+// listUsableServers returns the spares and the chain servers that are not lost.
+func listUsableServers(m *cluster.Map) []cluster.Server {
+	servers := slices.Clone(m.Spares)
+	for _, chain := range m.Chains {
+		servers = append(servers, chain.UsableServers()...)
+	}
+	return servers
+}
+
+// findLatestProjection returns the newest projection that a server of chain
+// reported, or nil.
+func (s Snapshot) findLatestProjection(chain *cluster.Chain) *cluster.Projection {
+	var latest *cluster.Projection
+	for _, server := range chain.Servers {
+		if status := s.Statuses[server.Name]; status != nil && status.Projection.ID().Number > latest.ID().Number {
+			latest = status.Projection
+		}
+	}
+	return latest
+}
+
+// listCompleteCopies returns the servers of chain that are known to hold every
+// committed byte: processes of its latest epoch that lack nothing. Servers whose
+// state is lost or one of excludedStates do not count.
+func (s Snapshot) listCompleteCopies(chain *cluster.Chain, excludedStates ...cluster.ServerState) []string {
+	var names []string
+	latest := s.findLatestProjection(chain)
+	for _, server := range chain.UsableServers() {
+		status := s.Statuses[server.Name]
+		if status != nil && !slices.Contains(excludedStates, server.State) && status.Projection.ID() == latest.ID() &&
+			latest.HasProcess(server.Name, status.Incarnation) && status.MissingBytes != nil && *status.MissingBytes == 0 {
+			names = append(names, server.Name)
+		}
+	}
+	return names
+}
+
+// describeIncomplete says why the server called name is not yet a serving, full
+// member that lacks nothing. It returns "" if it is.
+func (s Snapshot) describeIncomplete(chain *cluster.Chain, name string) string {
+	status, latest := s.Statuses[name], s.findLatestProjection(chain)
+	switch {
+	case status == nil:
+		return name + " does not answer"
+	case !status.IsServing || status.Projection.ID() != latest.ID():
+		return fmt.Sprintf("%s is not serving in chain %d", name, chain.ID)
+	case status.MissingBytes == nil || *status.MissingBytes > 0 || latest.Members[latest.FindMember(name)].Repairing:
+		return name + " is repairing"
+	}
+	return ""
+}
+
+// describePendingServers is describeIncomplete for the servers called names, which
+// also waits until the other members of their chains have adopted the same epoch.
+func (s Snapshot) describePendingServers(names []string) string {
+	for _, name := range names {
+		chain := s.Map.FindChain(name)
+		if chain == nil {
+			return name + " is in no chain"
+		}
+		if pending := s.describeIncomplete(chain, name); pending != "" {
+			return pending
+		}
+		if pending := s.describeUnadopted(chain); pending != "" {
+			return pending
+		}
+	}
+	return ""
+}
+
+// describeUnadopted names a member that is not serving in the latest epoch of chain.
+func (s Snapshot) describeUnadopted(chain *cluster.Chain) string {
+	latest := s.findLatestProjection(chain)
+	if latest == nil {
+		return fmt.Sprintf("chain %d has no known epoch", chain.ID)
+	}
+	for _, member := range latest.Members {
+		if status := s.Statuses[member.Name]; status == nil || !status.IsServing || status.Projection.ID() != latest.ID() {
+			return fmt.Sprintf("%s is not serving in the latest epoch of chain %d", member.Name, chain.ID)
+		}
+	}
+	return ""
+}
+
+// findAbsentDisk returns a disk that is neither present nor declared lost, or nil.
+func findAbsentDisk(status *protocol.ServerStatus) *protocol.DiskStatus {
+	if index := slices.IndexFunc(status.Disks, isDiskAbsent); index >= 0 {
+		return &status.Disks[index]
+	}
+	return nil
+}
+
+func isDiskAbsent(disk protocol.DiskStatus) bool {
+	return disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed
+}
+
+// checkHeard requires that server answers and has each of its disks (R12).
+func (s Snapshot) checkHeard(server cluster.Server) error {
+	status := s.Statuses[server.Name]
+	if status == nil {
+		return refusef("server %s at %s does not answer: start it, or power it off and declare it lost", server.Name, server.Address)
+	}
+	if disk := findAbsentDisk(status); disk != nil {
+		return refusef("disk %s (%q) of server %s is %s: restore it, or declare it lost", disk.ID, disk.Path, server.Name, disk.State)
+	}
+	return nil
+}
+
+func listNames(servers []cluster.Server) []string {
+	var names []string
+	for _, server := range servers {
+		names = append(names, server.Name)
+	}
+	return names
+}
+
+// formatCopies returns, for example, "2 complete copies (a, b)".
+func formatCopies(names []string) string {
+	switch len(names) {
+	case 0:
+		return "no complete copy"
+	case 1:
+		return fmt.Sprintf("1 complete copy (%s)", names[0])
+	}
+	return fmt.Sprintf("%d complete copies (%s)", len(names), strings.Join(names, ", "))
+}

@@ -1,0 +1,200 @@
+// Package daemon assembles a storage server process: it connects the server to
+// the operating system's network and disks, the registry and the HTTP interface.
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/gateway/httpapi"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
+)
+
+// Config describes one server process.
+type Config struct {
+	ClusterID, Name string
+	// Address is the listen address of the binary protocol.
+	Address string
+	// HTTPAddress and ProfileAddress may be empty, which disables that listener.
+	HTTPAddress, ProfileAddress string
+
+	Directories []string
+	// FormatEmpty and IsFormatUnchecked are those of storage.Config.
+	FormatEmpty, IsFormatUnchecked bool
+	// ReserveBytes and SegmentBytes are as in storage.Config.
+	ReserveBytes, SegmentBytes uint64
+	ScrubBytesPerSecond        uint64
+
+	RegistryEndpoints []string
+	// RegistryTLS, if not nil, replaces Credentials toward the registry.
+	RegistryTLS *tls.Config
+	// Credentials, if not nil, enable TLS and authorization.
+	Credentials *security.Credentials
+	// Insecure permits listening beyond loopback without Credentials.
+	Insecure bool
+	Logger   *slog.Logger
+}
+
+// Validate checks the names and the listen addresses.
+func (c *Config) Validate() error {
+	if c.ClusterID == "" || c.Name == "" {
+		return errors.New("--cluster-id and --name must not be empty")
+	}
+	if c.Credentials != nil && c.Credentials.ClusterID() != c.ClusterID {
+		return fmt.Errorf("--credentials belong to cluster %q, not %q", c.Credentials.ClusterID(), c.ClusterID)
+	}
+	if c.ProfileAddress != "" && security.CheckListenAddress(c.ProfileAddress, false, false) != nil {
+		return fmt.Errorf("--pprof is %q, expected a loopback HOST:PORT", c.ProfileAddress)
+	}
+	if c.HTTPAddress != "" {
+		if err := security.CheckListenAddress(c.HTTPAddress, c.Credentials != nil, c.Insecure); err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
+	}
+	if err := security.CheckListenAddress(c.Address, c.Credentials != nil, c.Insecure); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	return nil
+}
+
+func (c *Config) network() platform.Network {
+	if c.Credentials != nil {
+		return c.Credentials.Network()
+	}
+	return platform.TCP{}
+}
+
+// OpenRegistry returns a client of the server's registry.
+func (c *Config) OpenRegistry() (*etcdregistry.Client, error) {
+	config := etcdregistry.Config{Endpoints: c.RegistryEndpoints, ClusterID: c.ClusterID, TLS: c.RegistryTLS}
+	if config.TLS == nil && c.Credentials != nil {
+		config.TLS = c.Credentials.ClientTLS()
+	}
+	store, err := etcdregistry.New(config)
+	if err != nil {
+		return nil, fmt.Errorf("--registry: %w", err)
+	}
+	return store, nil
+}
+
+// Run serves until ctx ends, which returns nil, or until a fatal error. A server
+// is crash-only: Run releases nothing, and the process must exit afterwards.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	configureRuntime()
+	failures := make(chan error, 1)
+	// serve runs a task that returns only on failure.
+	serve := func(task func() error) {
+		go func() {
+			if err := task(); err != nil {
+				failures <- err
+			}
+		}()
+	}
+	// Recovery blocks on a hung disk, which must not delay the exit.
+	serve(func() error { return startServices(config, serve) })
+	select {
+	case <-ctx.Done():
+		config.Logger.Info("server is exiting")
+		return nil
+	case err := <-failures:
+		return err
+	}
+}
+
+func startServices(config Config, serve func(task func() error)) error {
+	if config.ProfileAddress != "" {
+		listener, err := net.Listen("tcp", config.ProfileAddress)
+		if err != nil {
+			return fmt.Errorf("--pprof: %w", err)
+		}
+		serve(func() error { return newProfileServer().Serve(listener) })
+	}
+	descriptors, err := newDescriptorPool()
+	if err != nil {
+		return err
+	}
+	registryClient, err := config.OpenRegistry()
+	if err != nil {
+		return err
+	}
+	storageServer, err := openServer(config, registryClient, descriptors)
+	if err != nil {
+		return err
+	}
+	if config.HTTPAddress != "" {
+		serveHTTP, err := listenHTTP(config, storageServer, registryClient, descriptors)
+		if err != nil {
+			return fmt.Errorf("--http: %w", err)
+		}
+		serve(serveHTTP)
+	}
+	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "tls", config.Credentials != nil)
+	go adjustMemoryLimit(storageServer.ConnectionCount)
+	serve(storageServer.Run)
+	return nil
+}
+
+func openServer(config Config, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (*server.Server, error) {
+	serverConfig := server.Config{
+		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
+		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
+	}
+	if config.Credentials != nil {
+		serverConfig.Authenticate = config.Credentials.Authenticate
+	}
+	var err error
+	// The address and the directory locks each fence the previous process (R10).
+	if serverConfig.Listener, err = serverConfig.Network.Listen(config.Address); err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if serverConfig.Store, err = openStore(config); err != nil {
+		return nil, err
+	}
+	return server.New(serverConfig)
+}
+
+func openStore(config Config) (*storage.Store, error) {
+	return storage.Open(storage.Config{
+		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories,
+		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked,
+		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
+		SegmentBytes: config.SegmentBytes, ReserveBytes: config.ReserveBytes,
+	})
+}
+
+// listenHTTP binds the HTTP address and returns the function that serves it.
+func listenHTTP(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (serve func() error, err error) {
+	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
+	store, err := client.NewOnPlatform(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.HTTPAddress)
+	if err != nil {
+		return nil, err
+	}
+	httpConfig := httpapi.Config{Client: store, Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum, ClusterMap: storageServer.ClusterMap, Logger: config.Logger}
+	if config.Credentials != nil {
+		httpConfig.VerifyToken, httpConfig.CertificateExpiry = config.Credentials.VerifyToken, config.Credentials.Expiry
+		listener = tls.NewListener(listener, config.Credentials.ServerTLS())
+	}
+	httpServer := httpapi.NewServer(httpConfig)
+	httpServer.ConnState = limitConnections(descriptors)
+	return func() error { return httpServer.Serve(listener) }, nil
+}

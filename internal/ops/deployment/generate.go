@@ -1,0 +1,229 @@
+package deployment
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
+)
+
+// DefaultSpareDelay is how long a server is away before a spare replaces it.
+const DefaultSpareDelay = 4 * time.Hour
+
+// Result describes one run of Generate.
+type Result struct {
+	ClusterID string `json:"cluster_id"`
+	// FirstMap is nil once the registry was initialized.
+	FirstMap *cluster.Map `json:"first_map,omitempty"`
+	// CreatedNodes are new. UpdatedNodes have a changed configuration, which
+	// takes effect when they restart.
+	CreatedNodes []string `json:"created_nodes"`
+	UpdatedNodes []string `json:"updated_nodes"`
+	Warnings     []string `json:"warnings"`
+}
+
+// Generate creates the deployment directory, or brings it up to date with file.
+// It never replaces an authority or a credential, never moves a disk to another
+// server, and can be repeated after an interruption.
+func (d Directory) Generate(file *File) (*Result, error) {
+	previous, err := d.readOrCreateInventory(file)
+	if err != nil {
+		return nil, err
+	}
+	firstMap, err := d.ReadFirstMap()
+	if err != nil {
+		return nil, err
+	}
+	inventory := &Inventory{Format: inventoryFormat, ClusterID: previous.ClusterID, IsInsecure: file.isInsecure, Registry: file.registry}
+	for _, host := range file.hosts {
+		inventory.Servers = append(inventory.Servers, assignDisks(host, previous.Servers)...)
+	}
+	isInUse := len(previous.Servers) > 0 && firstMap == nil
+	if err := checkChange(previous, inventory, isInUse); err != nil {
+		return nil, err
+	}
+	result := &Result{ClusterID: inventory.ClusterID}
+	if !file.isInsecure {
+		if err := d.issueCredentials(inventory, len(previous.Servers) == 0); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.writeConfigurations(inventory, file.options, result); err != nil {
+		return nil, err
+	}
+	if !isInUse {
+		result.FirstMap = buildFirstMap(inventory, file.spareCount)
+		if err := security.WriteSecretFile(d.firstMapFile(), result.FirstMap.Encode()); err != nil {
+			return nil, err
+		}
+	}
+	result.Warnings = listWarnings(file, previous, inventory, result.FirstMap)
+	if err := d.writeEnvironment(inventory); err != nil {
+		return nil, err
+	}
+	return result, d.writeInventory(inventory)
+}
+
+// readOrCreateInventory starts a deployment with an inventory that has only the
+// cluster ID, so that an interrupted run continues with the same ID.
+func (d Directory) readOrCreateInventory(file *File) (*Inventory, error) {
+	inventory, err := d.ReadInventory()
+	if err == nil && inventory.ClusterID[:max(strings.LastIndexByte(inventory.ClusterID, '-'), 0)] != file.name {
+		return nil, fmt.Errorf("%s belongs to cluster %s, but the cluster file has name %q", d, inventory.ClusterID, file.name)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return inventory, err
+	}
+	if entries, _ := os.ReadDir(string(d)); len(entries) > 0 {
+		return nil, fmt.Errorf("output directory %s contains %q but no inventory.json: expected an empty directory or an earlier output", d, entries[0].Name())
+	}
+	if err := security.CreateSecretDirectory(string(d)); err != nil {
+		return nil, err
+	}
+	// The random suffix keeps two clusters with the same name from accepting each other's disks.
+	inventory = &Inventory{Format: inventoryFormat, ClusterID: file.name + "-" + strings.ToLower(rand.Text()[:8]), IsInsecure: file.isInsecure}
+	return inventory, d.writeInventory(inventory)
+}
+
+// assignDisks returns the servers of host. A server keeps the disks that it had,
+// an unused disk goes to the server with the fewest, and a server that is left
+// without one shares the least used disk.
+func assignDisks(host host, previous []Node) []Node {
+	if host.serverCount == 0 {
+		return nil
+	}
+	servers, userCounts := make([]Node, host.serverCount), map[string]int{}
+	addDisk := func(server *Node, disk string) {
+		server.Disks = append(server.Disks, disk)
+		userCounts[disk]++
+	}
+	for index := range servers {
+		server := &servers[index]
+		*server = Node{Name: host.formatServerName(index), Host: host.name, Rack: host.rack, Address: host.address, Port: host.port + portsPerNode*index}
+		for _, disk := range findNode(previous, server.Name).Disks {
+			if slices.Contains(host.disks, disk) {
+				addDisk(server, disk)
+			}
+		}
+	}
+	for _, disk := range host.disks {
+		if userCounts[disk] == 0 {
+			fewest := slices.MinFunc(servers, func(a, b Node) int { return cmp.Compare(len(a.Disks), len(b.Disks)) })
+			addDisk(&servers[(fewest.Port-host.port)/portsPerNode], disk)
+		}
+	}
+	for index := range servers {
+		if len(servers[index].Disks) == 0 {
+			addDisk(&servers[index], slices.MinFunc(host.disks, func(a, b string) int { return cmp.Compare(userCounts[a], userCounts[b]) }))
+		}
+	}
+	return servers
+}
+
+// findNode returns the node called name, or the zero Node.
+func findNode(nodes []Node, name string) Node {
+	if index := slices.IndexFunc(nodes, func(node Node) bool { return node.Name == name }); index >= 0 {
+		return nodes[index]
+	}
+	return Node{}
+}
+
+// checkChange refuses edits of the cluster file that the deployment cannot follow.
+func checkChange(previous, next *Inventory, isInUse bool) error {
+	if previous.IsInsecure != next.IsInsecure {
+		return fmt.Errorf("insecure is %t, but cluster %s was created with insecure = %t", next.IsInsecure, next.ClusterID, previous.IsInsecure)
+	}
+	for _, server := range next.Servers {
+		old := findNode(previous.Servers, server.Name)
+		if isInUse && old.Name != "" && old.FormatAddress() != server.FormatAddress() {
+			return fmt.Errorf("server %s would move from %s to %s, but a server's address is fixed: give its host a new name and run `chainstore admin replace`",
+				server.Name, old.FormatAddress(), server.FormatAddress())
+		}
+	}
+	return nil
+}
+
+func buildFirstMap(inventory *Inventory, spareCount int) *cluster.Map {
+	var servers []cluster.Server
+	for _, node := range inventory.Servers {
+		servers = append(servers, node.ToServer())
+	}
+	chains, spares := PlaceChains(servers, spareCount)
+	firstMap := cluster.NewMap(inventory.ClusterID, chains)
+	firstMap.Spares, firstMap.SpareDelaySeconds = spares, uint64(DefaultSpareDelay/time.Second)
+	return firstMap
+}
+
+func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.Map) []string {
+	var warnings []string
+	addWarning := func(format string, arguments ...any) { warnings = append(warnings, fmt.Sprintf(format, arguments...)) }
+	if file.isInsecure {
+		addWarning("insecure = true: everyone who can connect has full access, and nothing is encrypted")
+	}
+	if len(file.registry.Nodes) == 1 {
+		addWarning("the registry has 1 node: no chain can fail over while it is down")
+	}
+	for _, old := range previous.Servers {
+		if findNode(inventory.Servers, old.Name).Name == "" {
+			addWarning("server %s is no longer in the cluster file; its files and its entry in the cluster map are unchanged", old.Name)
+		}
+	}
+	if len(previous.Servers) > 0 && firstMap == nil && !slices.Equal(previous.Registry.Endpoints, file.registry.Endpoints) {
+		addWarning("the registry changed from %q to %q: see \"Move the registry\" in docs/runbook.md", previous.Registry.Endpoints, file.registry.Endpoints)
+	}
+	if firstMap == nil {
+		return warnings
+	}
+	if len(firstMap.Spares) > file.spareCount {
+		addWarning("the number of spares is %d instead of %d, because the extra servers do not complete a chain on separate hosts", len(firstMap.Spares), file.spareCount)
+	}
+	var domains []string
+	chainCounts := map[string]int{}
+	for _, chain := range firstMap.Chains {
+		if domain := DescribeSharedDomain(chain.Servers); domain != "" {
+			if chainCounts[domain]++; chainCounts[domain] == 1 {
+				domains = append(domains, domain)
+			}
+		}
+	}
+	for _, domain := range domains {
+		addWarning("%s holds more than one copy of %d of the %d chains", domain, chainCounts[domain], len(firstMap.Chains))
+	}
+	return warnings
+}
+
+// maxEndpointCount bounds CHAINSTORE_ENDPOINTS. One live server is enough to find the rest,
+// but every new client downloads the cluster map from one of them.
+const maxEndpointCount = 100
+
+func (d Directory) writeEnvironment(inventory *Inventory) error {
+	absolutePath, err := filepath.Abs(string(d))
+	if err != nil {
+		return err
+	}
+	var endpoints []string
+	endpointCount := min(len(inventory.Servers), maxEndpointCount)
+	for index := range endpointCount {
+		endpoints = append(endpoints, inventory.Servers[index*len(inventory.Servers)/endpointCount].FormatAddress())
+	}
+	var script strings.Builder
+	exportVariable := func(name, value string) {
+		fmt.Fprintf(&script, "export CHAINSTORE_%s='%s'\n", name, strings.ReplaceAll(value, "'", `'\''`))
+	}
+	exportVariable("DEPLOYMENT", absolutePath)
+	exportVariable("ENDPOINTS", strings.Join(endpoints, ","))
+	if !inventory.IsInsecure {
+		exportVariable("CA_FILE", filepath.Join(Directory(absolutePath).OperatorDirectory(), security.CAFileName))
+		exportVariable("TOKEN_FILE", Directory(absolutePath).AdminTokenFile())
+	}
+	return security.WriteSecretFile(d.EnvironmentFile(), []byte(script.String()))
+}

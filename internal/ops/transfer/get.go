@@ -1,0 +1,175 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// GetStream writes the object name to output.
+func (c *Copier) GetStream(ctx context.Context, name string, output io.Writer) (Result, error) {
+	reader, err := c.Client.OpenObject(ctx, name)
+	if err != nil {
+		return Result{}, err
+	}
+	c.setTotal(reader.Size)
+	return Result{Object: reader.Object}, c.writeObject(ctx, reader, output)
+}
+
+// GetFile copies the object name to target, or into it if it is a directory, a
+// pipe or a device.
+func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, error) {
+	if info, err := os.Stat(target); err == nil && info.IsDir() {
+		target = filepath.Join(target, path.Base(name))
+	} else if err == nil && !info.Mode().IsRegular() {
+		output, err := os.OpenFile(target, os.O_WRONLY, 0)
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := c.GetStream(ctx, name, output)
+		return result, errors.Join(err, output.Close())
+	}
+	object, err := c.Client.StatObject(ctx, name)
+	if err != nil {
+		return Result{}, err
+	}
+	root, err := os.OpenRoot(filepath.Dir(target))
+	if err != nil {
+		return Result{}, err
+	}
+	defer root.Close()
+	c.setTotal(object.Size)
+	return c.getObject(ctx, object, root, filepath.Base(target))
+}
+
+// GetTree copies each object whose name starts with name + "/" to its relative
+// path below directory, which it creates. An empty name selects all objects. It
+// follows no symbolic link out of directory.
+func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, error) {
+	namePrefix := strings.TrimSuffix(name, "/")
+	if namePrefix != "" {
+		namePrefix += "/"
+	}
+	// The directory is created once there is an object to put in it.
+	var root *os.Root
+	openRoot := sync.OnceValue(func() (err error) {
+		if err = os.MkdirAll(directory, 0o777); err == nil {
+			root, err = os.OpenRoot(directory)
+		}
+		return err
+	})
+	summary, err := c.runTasks(ctx, func(yield func(task, error) bool) {
+		for object, err := range markDirectoryConflicts(c.Client.ListObjects(ctx, namePrefix)) {
+			if err == nil {
+				err = openRoot()
+			}
+			if !yield(task{object.Size, func(ctx context.Context) (Result, error) {
+				if object.isAlsoDirectory {
+					return Result{}, protocol.Errorf(protocol.Written, "object %q is not copied, because other objects need its path as a directory; get it without -r", object.Name)
+				}
+				return c.getObject(ctx, object.Object, root, strings.TrimPrefix(object.Name, namePrefix))
+			}}, err) {
+				return
+			}
+		}
+	})
+	if err == nil && summary == (Summary{}) {
+		return summary, protocol.Errorf(protocol.NotFound, "no object name starts with %q", namePrefix)
+	}
+	if summary != (Summary{}) {
+		defer root.Close()
+	}
+	return summary, err
+}
+
+// getObject copies object to target in root.
+func (c *Copier) getObject(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
+	result, err := c.compareOrDownload(ctx, object, root, target)
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrExist) {
+		err = protocol.Errorf(protocol.Written, "another file or directory occupies the path %q: %v", filepath.Join(root.Name(), target), err)
+	}
+	return result, annotateError("get", object.Name, err)
+}
+
+func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
+	info, err := root.Lstat(target)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, false)
+	case err != nil:
+		return Result{}, err
+	case !info.Mode().IsRegular():
+		return Result{}, protocol.Errorf(protocol.Written, "%q exists as a directory, link or special file", filepath.Join(root.Name(), target))
+	}
+	existing, err := root.Open(target)
+	if err != nil {
+		return Result{}, err
+	}
+	defer existing.Close()
+	if info.Size() == object.Size {
+		if isEqual, err := c.Client.MatchObject(ctx, object, c.trackProgress(ctx, existing)); err != nil || isEqual {
+			return Result{Object: object, IsSkipped: true}, err
+		}
+	}
+	// Replacing an empty file, such as one from mktemp, loses nothing.
+	if !c.Overwrite && info.Size() > 0 {
+		return Result{}, protocol.Errorf(protocol.Written, "%q exists with other bytes; use --overwrite to replace it", existing.Name())
+	}
+	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, true)
+}
+
+// downloadFile creates target only once its content is verified and synced.
+func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, target string, mayReplace bool) error {
+	reader, err := c.Client.OpenObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := root.MkdirAll(path.Dir(target), 0o777); err != nil {
+		return err
+	}
+	temporaryPath := path.Join(path.Dir(target), fmt.Sprintf(".chainstore-%s.partial", rand.Text()))
+	file, err := root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Remove(temporaryPath) }() // It is gone after a rename.
+	if err = c.fillFile(ctx, reader, file); err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	// A link fails if target appeared meanwhile, whereas a rename would replace
+	// it. Some filesystems have no links.
+	if !mayReplace {
+		if err := root.Link(temporaryPath, target); err == nil || errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return root.Rename(temporaryPath, target)
+}
+
+func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, file *os.File) error {
+	if reader.Size < directThresholdBytes {
+		return c.writeObject(ctx, reader, file)
+	}
+	output := newDirectWriter(file, reader.Size)
+	return cmp.Or(c.writeObject(ctx, reader, output), output.Close())
+}
+
+func (c *Copier) writeObject(ctx context.Context, reader *client.ObjectReader, output io.Writer) error {
+	return reader.WriteRange(ctx, io.MultiWriter(output, progressWriter{ctx, c.Progress}), 0, reader.Size)
+}

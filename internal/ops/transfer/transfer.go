@@ -1,0 +1,166 @@
+// Package transfer copies local files and directory trees to named objects and
+// back. Transfers run in parallel within a fixed memory budget. Repeating one
+// skips what is already there, and fails for what is there with other bytes.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// budgetBytes bounds the total size of the files in flight. A larger file runs
+	// alone: the client buffers no more than this for it, and uses every chain.
+	budgetBytes = 96 << 20
+	// minimumWeightBytes allows 256 files in flight, enough to fill group commits.
+	minimumWeightBytes = budgetBytes / 256
+)
+
+// Progress observes a transfer. It must be safe for concurrent use.
+type Progress interface {
+	// SetTotal is called once the size of the whole transfer is known.
+	SetTotal(sizeBytes int64)
+	// Advance counts bytes that were copied or compared.
+	Advance(sizeBytes int64)
+}
+
+// Copier runs transfers. Only Client is required.
+type Copier struct {
+	Client *client.Client
+	// Overwrite lets a download replace a local file that has other bytes.
+	Overwrite bool
+	Progress  Progress
+	// OnFailure receives, one at a time, each failure that a tree transfer continues after.
+	OnFailure func(error)
+}
+
+// Result describes the transfer of one file.
+type Result struct {
+	client.Object
+	// IsSkipped is true if the destination already had these bytes.
+	IsSkipped bool `json:"skipped"`
+}
+
+// Summary describes the transfer of a tree.
+type Summary struct {
+	CopiedCount  int64 `json:"copied"`
+	CopiedBytes  int64 `json:"copied_bytes"`
+	SkippedCount int64 `json:"skipped"`
+	FailedCount  int64 `json:"failed"`
+}
+
+// task is one file of a tree.
+type task struct {
+	sizeBytes int64
+	run       func(context.Context) (Result, error)
+}
+
+// stoppingErrors would recur for the remaining files, many of them only after a timeout.
+var stoppingErrors = []error{
+	protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace,
+	protocol.Unauthenticated, protocol.PermissionDenied, syscall.ENOSPC,
+}
+
+// runTasks runs tasks in parallel, and stops at an error of the sequence or one of
+// stoppingErrors. It iterates over tasks twice if c.Progress is set.
+func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Summary, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if c.Progress != nil {
+		go c.reportTotal(ctx, tasks)
+	}
+	var (
+		group        sync.WaitGroup
+		mutex        sync.Mutex
+		summary      Summary
+		firstFailure error
+	)
+	budget := semaphore.NewWeighted(budgetBytes)
+	for next, err := range tasks {
+		weight := min(max(next.sizeBytes, minimumWeightBytes), budgetBytes)
+		if err == nil {
+			err = budget.Acquire(ctx, weight)
+		}
+		if err != nil {
+			stop(err)
+			break
+		}
+		group.Go(func() {
+			defer budget.Release(weight)
+			result, err := next.run(ctx)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case err == nil && result.IsSkipped:
+				summary.SkippedCount++
+			case err == nil:
+				summary.CopiedCount++
+				summary.CopiedBytes += result.Size
+			case ctx.Err() != nil || slices.ContainsFunc(stoppingErrors, func(target error) bool { return errors.Is(err, target) }):
+				stop(err)
+			default:
+				if summary.FailedCount++; firstFailure == nil {
+					firstFailure = err
+				}
+				if c.OnFailure != nil {
+					c.OnFailure(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if err := context.Cause(ctx); err != nil {
+		return summary, fmt.Errorf("%w; the transfer stopped, repeat it to resume", err)
+	}
+	if firstFailure != nil {
+		return summary, fmt.Errorf("%d of %d files failed, the first: %w",
+			summary.FailedCount, summary.FailedCount+summary.CopiedCount+summary.SkippedCount, firstFailure)
+	}
+	return summary, nil
+}
+
+func (c *Copier) reportTotal(ctx context.Context, tasks iter.Seq2[task, error]) {
+	var totalBytes int64
+	for next, err := range tasks {
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		totalBytes += next.sizeBytes
+	}
+	c.Progress.SetTotal(totalBytes)
+}
+
+func (c *Copier) setTotal(sizeBytes int64) {
+	if c.Progress != nil {
+		c.Progress.SetTotal(sizeBytes)
+	}
+}
+
+// progressWriter is a writer that discards its input, reports it as progress, and fails once ctx ends.
+type progressWriter struct {
+	ctx      context.Context
+	progress Progress
+}
+
+func (m progressWriter) Write(data []byte) (int, error) {
+	if m.progress != nil {
+		m.progress.Advance(int64(len(data)))
+	}
+	return len(data), m.ctx.Err()
+}
+
+// trackProgress returns a reader of content that reports progress, and fails once ctx ends.
+func (c *Copier) trackProgress(ctx context.Context, content io.Reader) io.Reader {
+	return io.TeeReader(content, progressWriter{ctx, c.Progress})
+}

@@ -1,0 +1,160 @@
+package head
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Compare answers an authorized comparison. mayRead is whether the caller may read data. It blocks.
+func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead bool) (protocol.Receipt, error) {
+	view, err := h.Keeper.Admit(request.Epoch)
+	if err != nil {
+		return protocol.Receipt{}, err
+	}
+	// A check of readability writes nothing, so a read-only epoch answers it too.
+	if request.Target != protocol.CompareReadability || !view.Replica.IsHead() {
+		if err := h.checkRole(view); err != nil {
+			return protocol.Receipt{}, err
+		}
+	}
+	if err := h.Keeper.Confirm(view); err != nil {
+		return protocol.Receipt{}, err
+	}
+	var entry *protocol.Entry
+	if request.Target == protocol.CompareInline {
+		entry, err = h.compareInline(view, request.Name, payload)
+	} else {
+		entry, err = h.compareBlob(view, request, payload, mayRead)
+	}
+	if errors.Is(err, lookup.ErrOtherBytes) {
+		err = protocol.Errorf(protocol.Written, "%q holds other bytes at offset %d", request.Name, request.Offset)
+	}
+	if err != nil {
+		return protocol.Receipt{}, err
+	}
+	receipt := newReceipt(view, entry)
+	receipt.Checksum = 0
+	return receipt, nil
+}
+
+// compareBlob takes only a whole blob: answers about its parts would let a caller
+// without read permission guess the blob byte by byte.
+func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*protocol.Entry, error) {
+	blob, err := h.finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
+	switch {
+	case err != nil:
+		return nil, err
+	case request.Target == protocol.CompareReadability:
+		return blob, h.finder.CheckPayload(blob)
+	case !mayRead && !isRepeatable(blob, request.Key):
+		return nil, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
+	}
+	return blob, h.confirmStored(view, blob, payload, request.IsDigestVerified)
+}
+
+// isRepeatable reports whether blob is one that a writer can repeat: that of key, or an
+// object's. Comparisons with any other would let a caller find a short record by guessing.
+// The blobs of a version 1 object have an ordinary prefix, so only their size marks them.
+func isRepeatable(blob *protocol.Entry, key protocol.Digest) bool {
+	if blob.Key != (protocol.Digest{}) {
+		return blob.Key == key
+	}
+	prefix, _ := protocol.SplitFileName(blob.Name)
+	return manifest.IsBlobPrefix(prefix) || blob.Length >= protocol.BlockBytes
+}
+
+func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*protocol.Entry, error) {
+	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
+	}
+	object, err := h.findObject(view, name)
+	if err != nil {
+		return nil, err
+	}
+	if object == nil {
+		return nil, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	}
+	summary, err := manifest.DecodeSummary(object.Attributes)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.DataLost, "attributes of object %q are malformed: %v", name, err)
+	}
+	hasDigest := !summary.SHA256.IsZero()
+	if summary.Size != uint64(len(content)) || summary.Checksum != checksum.Compute(content) || hasDigest && summary.SHA256 != sha256.Sum256(content) {
+		return nil, lookup.ErrOtherBytes
+	}
+	stored := make([]byte, object.Length)
+	readError := h.finder.ReadPayload(object, 0, stored)
+	if errors.Is(readError, protocol.DataLost) {
+		// The attributes and the content determine an inline manifest that has no metadata.
+		err := h.confirmStored(view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
+		if !errors.Is(err, lookup.ErrOtherBytes) {
+			return object, err
+		}
+	}
+	if readError != nil {
+		return nil, readError
+	}
+	decoded, err := manifest.Decode(stored)
+	switch {
+	case err != nil || decoded.Root.Height > 0:
+		return nil, protocol.Errorf(protocol.NotFound, "object %q has no inline content", name)
+	case !bytes.Equal(decoded.Inline, content):
+		return nil, lookup.ErrOtherBytes
+	}
+	return object, nil
+}
+
+// confirmStored returns once every member of view holds original, and its payload is
+// readable and equal to payload, from which it restores lost blocks. It returns
+// lookup.ErrOtherBytes if the payloads differ.
+func (h *Head) confirmStored(view *epoch.View, original *protocol.Entry, payload []byte, isAuthentic bool) error {
+	hasLostBlock, err := h.finder.ComparePayload(original, payload, isAuthentic)
+	if err != nil {
+		return err
+	}
+	if !hasLostBlock {
+		return h.confirmHeld(view, original, payload)
+	}
+	h.Node.Logger.Warn("restoring a lost blob from a repeated write", "name", original.Name, "range", original.Range())
+	if err := h.PatchMembers(view, original.Location, payload); err != nil {
+		// A member that lacks the whole batch can copy it from the patched ones.
+		return h.fillOriginal(view, original, payload)
+	}
+	return nil
+}
+
+// confirmHeld returns once every member of view holds original. payload is empty or original's.
+func (h *Head) confirmHeld(view *epoch.View, original *protocol.Entry, payload []byte) error {
+	log := original.Location.Log
+	if log == view.Projection.ID() {
+		h.Node.Logger.Debug("retry deduplicated", "epoch", log.Number)
+		return nil
+	}
+	if err := h.fillOriginal(view, original, payload); err != nil {
+		return err
+	}
+	h.Node.Logger.Debug("retry deduplicated across epochs", "epoch", log.Number)
+	return nil
+}
+
+func (h *Head) fillOriginal(view *epoch.View, original *protocol.Entry, payload []byte) error {
+	location := original.Location
+	err := h.FillMembers(view, protocol.LogRange{Log: location.Log, Range: location.Batch})
+	// A batch cannot be filled while another of its records is lost, but this record can be held.
+	if errors.Is(err, protocol.DataLost) && len(payload) > 0 {
+		err = h.PatchMembers(view, location, payload)
+	}
+	if err != nil {
+		return protocol.Errorf(protocol.Unavailable, "the original record is not on every member: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package head
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// admitAfterLookup holds a claim on w's target from before the lookup until w is
+// committed. Every competing record is therefore either committed and found, or
+// not yet admitted (R3).
+func (h *Head) admitAfterLookup(w *Write) error {
+	key, claimed := claimKey{request: w.Record.Request}, rangeset.Range{End: 1}
+	findOriginal := h.findOriginalAppend
+	switch {
+	case w.Kind == protocol.KindWrite:
+		key, claimed, findOriginal = claimKey{file: w.Name}, w.Range(), h.findOriginalWrite
+	case w.Kind == protocol.KindObject:
+		key, findOriginal = claimKey{object: w.Name}, h.findOriginalObject
+	case w.hasKey():
+		key, findOriginal = claimKey{key: w.Key}, h.findOriginalOfKey
+	}
+	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
+		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
+	}
+	original, err := findOriginal(w)
+	if original == nil && err == nil {
+		return h.submitWrite(w)
+	}
+	// The answer comes from the index instead of a commit, so it is a read (R7).
+	if err := h.Keeper.Confirm(w.view); err != nil {
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if err := h.confirmOriginal(w, original); err != nil {
+		return err
+	}
+	w.Complete(original, nil)
+	return nil
+}
+
+// confirmOriginal succeeds if original may answer w. A request with a payload gets a
+// receipt only from the chain that stores the bytes, after a comparison of them.
+func (h *Head) confirmOriginal(w *Write, original *protocol.Entry) error {
+	var payload []byte
+	switch {
+	case w.isForwardedBy(original):
+	case original.Length != w.Length || original.Checksum != w.Checksum:
+		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
+			original.Length, original.Checksum, w.Length, w.Checksum)
+	case w.IsForward:
+		// Every client answers this refusal by sending the blob again.
+		return protocol.Errorf(protocol.InvalidArgument, "the idempotency key has a blob, which a forward has no bytes to compare with")
+	case w.Kind == protocol.KindRedirect:
+		// If original is another blob than w's, the client compares with it.
+		return h.confirmHeld(w.view, original, nil)
+	case original.Kind.HasPayload():
+		payload = w.Payload
+	}
+	err := h.confirmStored(w.view, original, payload, false)
+	if errors.Is(err, lookup.ErrOtherBytes) {
+		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes with the same length=%d and checksum=%v", w.Length, w.Checksum)
+	}
+	return err
+}
+
+// findOriginalAppend returns the visible record of an earlier attempt of an
+// append or a reservation without a key, or nil.
+func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
+	// The first attempt takes no claim. If it has been admitted, it is committed
+	// after the wait. If it arrives later, it is refused.
+	h.mutex.Lock()
+	h.attempts.retried.set(w.Record.Request, true)
+	h.mutex.Unlock()
+	if err := w.view.Replica.WaitForSubmitted(); err != nil {
+		return nil, err
+	}
+	original := h.findRequest(w, protocol.Digest{}, func(entry protocol.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if original == nil && h.attempts.isAcknowledged(w.Record.Request) {
+		return nil, protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived after its writer had acknowledged it", w.Record.Request.Sequence)
+	}
+	return original, nil
+}
+
+// findOriginalOfKey returns the blob or the redirect of w's key, or else the forward of
+// w's hop, or nil. A chain thus decides once per hop whether it stores the blob, so
+// that every attempt follows the same path, on which only the last chain stores it.
+func (h *Head) findOriginalOfKey(w *Write) (*protocol.Entry, error) {
+	prefix := w.Name
+	if w.NamesFile() {
+		prefix, _ = protocol.SplitFileName(w.Name)
+	}
+	original := h.findRequest(w, w.Key, func(entry protocol.Entry) bool { return isInPrefix(entry, prefix) })
+	if original != nil || w.NamesFile() {
+		return original, nil
+	}
+	return h.findRequest(w, protocol.ComputeForwardKey(w.Key, w.Hop), func(entry protocol.Entry) bool {
+		return entry.Kind == protocol.KindRedirect && entry.Name == prefix
+	}), nil
+}
+
+func isInPrefix(entry protocol.Entry, prefix string) bool {
+	entryPrefix, _ := protocol.SplitFileName(entry.Name)
+	return entryPrefix == prefix
+}
+
+// findRequest returns the first visible record that matches and has key, or w's request ID
+// if key is zero. It returns nil if there is none, or if that is unprovable.
+func (h *Head) findRequest(w *Write, key protocol.Digest, matches func(protocol.Entry) bool) *protocol.Entry {
+	isOriginal := func(entry protocol.Entry) bool { return entry.Key == key && matches(entry) }
+	entries, err := h.finder.Find(w.view, lookup.Search{
+		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
+		FromEpoch:    1,
+		IsSufficient: func(entries []protocol.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
+	})
+	if err != nil {
+		// Ingest goes on without proof, at the price of a possible second copy (R8).
+		h.Node.Logger.Debug("deduplication miss is unproven", "error", err)
+	}
+	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
+		return &entries[index]
+	}
+	return nil
+}
+
+// findOriginalWrite returns the visible record of an earlier attempt of a write,
+// nil if its range is reserved and unwritten, or the reason to refuse it.
+func (h *Head) findOriginalWrite(w *Write) (*protocol.Entry, error) {
+	file, err := lookup.ResolveFile(w.view, w.Name)
+	if err != nil {
+		return nil, err
+	}
+	search := lookup.Search{
+		Query:     protocol.Query{Kind: protocol.QueryChunks, Name: w.Name, Range: w.Range(), Limit: 1},
+		FromEpoch: file.Epoch.Number, IsSufficient: lookup.HasEntry,
+	}
+	chunks, err := h.finder.Find(w.view, search)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(chunks) > 0 && chunks[0].Request == w.Record.Request && chunks[0].Kind == w.Kind && chunks[0].Offset == w.Offset:
+		return &chunks[0], nil
+	case len(chunks) > 0:
+		return nil, protocol.Errorf(protocol.Written, "range %v of file %q overlaps the written range %v", w.Range(), w.Name, chunks[0].Range())
+	}
+	search.Kind = protocol.QueryReservations
+	reservations, err := h.finder.Find(w.view, search)
+	if err == nil && (len(reservations) == 0 || !reservations[0].Range().Contains(w.Range())) {
+		err = protocol.Errorf(protocol.InvalidArgument, "range %v of file %q is not inside one reservation", w.Range(), w.Name)
+	}
+	return nil, err
+}
+
+// findOriginalObject returns the visible record of an earlier attempt to create
+// an object, nil if its name is free, or the reason to refuse it.
+func (h *Head) findOriginalObject(w *Write) (*protocol.Entry, error) {
+	object, err := h.findObject(w.view, w.Name)
+	if object == nil || object.Request == w.Record.Request {
+		return object, err
+	}
+	return nil, protocol.Errorf(protocol.Written, "object %q exists", w.Name)
+}
+
+// findObject returns the visible record of an object, or nil if there is provably none.
+func (h *Head) findObject(view *epoch.View, name string) (*protocol.Entry, error) {
+	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
+	objects, err := h.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	if err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	return &objects[0], nil
+}

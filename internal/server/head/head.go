@@ -1,0 +1,233 @@
+// Package head admits writes into the log: it enforces write-once ranges and
+// names (R3), and answers a retry with the original receipt (R4).
+package head
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// fullChainManifestBytes bounds the manifests that a full chain still takes.
+const fullChainManifestBytes = 4 << 10
+
+// minimumCopies is what every receipt guarantees (R2).
+const minimumCopies = 2
+
+// Config holds the dependencies of a Head.
+type Config struct {
+	Node   *node.Node
+	Keeper *epoch.Keeper
+	// SpaceLevel returns the level of the member with the least space.
+	SpaceLevel func() protocol.SpaceLevel
+	// FillMembers returns once every member of view holds a range of an earlier log.
+	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
+	// PatchMembers returns once every member of view holds payload at location.
+	PatchMembers func(view *epoch.View, location protocol.Location, payload []byte) error
+}
+
+// Head is safe for concurrent use.
+type Head struct {
+	Config
+	finder lookup.Finder
+	claims claimTable
+
+	// mutex orders each first attempt against the retries of the same request.
+	mutex    sync.Mutex
+	attempts attemptHistory
+}
+
+// New returns the write path of a server.
+func New(config Config) *Head {
+	return &Head{Config: config, finder: lookup.Finder{Node: config.Node}, claims: claimTable{runtime: config.Node.Runtime}}
+}
+
+// Write is one request on its way through the head.
+type Write struct {
+	protocol.WriteRequest
+	Request *transport.Request
+	// Payload is part of Request.Body.
+	Payload []byte
+
+	head    *Head
+	item    batch.Item
+	arrival time.Time
+	view    *epoch.View
+	claim   *claim
+}
+
+// Handle verifies an authorized write and replies to it asynchronously. It does not block.
+func (h *Head) Handle(w *Write) {
+	w.head, w.arrival, w.item = h, h.Node.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
+	if w.Kind.HasPayload() {
+		actual, blockChecksums := protocol.ComputeChecksums(w.Payload)
+		if actual != w.Checksum {
+			w.Request.Fail(protocol.Errorf(protocol.ChecksumMismatch, "the payload has checksum %v, expected %v", actual, w.Checksum))
+			return
+		}
+		w.item.BlockChecksums = blockChecksums
+	} else if w.IsForward {
+		w.item.Record.Key = protocol.ComputeForwardKey(w.Key, w.Hop)
+	}
+	if w.view = h.Keeper.TryAdmit(w.Epoch); w.view != nil && !w.needsLookup() {
+		w.failOnError(h.admitWrite(w))
+		return
+	}
+	h.Node.Runtime.Go(func() {
+		var err error
+		if w.view, err = h.Keeper.Admit(w.Epoch); err == nil {
+			err = h.admitWrite(w)
+		}
+		w.failOnError(err)
+	})
+}
+
+func (w *Write) hasKey() bool { return w.Key != protocol.Digest{} }
+
+// isForwardedBy reports whether entry, which answers w, is a forward instead of a receipt.
+func (w *Write) isForwardedBy(entry *protocol.Entry) bool { return entry.Key != w.Key }
+
+// needsLookup is false for the first attempt of a plain append or reservation,
+// which can conflict with nothing in the log.
+func (w *Write) needsLookup() bool {
+	return w.IsRetry || w.hasKey() || w.Kind == protocol.KindWrite || w.Kind == protocol.KindObject
+}
+
+// admitWrite submits w or answers it as a duplicate, unless it returns an error.
+// It blocks only if w needs a lookup.
+func (h *Head) admitWrite(w *Write) error {
+	if err := h.checkRole(w.view); err != nil {
+		return err
+	}
+	if err := checkSlot(w); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	h.attempts.recordAcknowledgment(&w.Record)
+	if w.needsLookup() {
+		h.mutex.Unlock()
+		return h.admitAfterLookup(w)
+	}
+	defer h.mutex.Unlock()
+	if h.attempts.retried.get(w.Record.Request) {
+		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
+	}
+	return h.submitWrite(w)
+}
+
+func (h *Head) checkRole(view *epoch.View) error {
+	projection := view.Projection
+	if !projection.IsWritable() {
+		return protocol.Errorf(protocol.Unavailable, "epoch %d of chain %d has one member and is read-only", projection.Epoch, projection.Chain)
+	}
+	if !view.Replica.IsHead() {
+		return view.NewWrongEpochError("%s is not the head", h.Node.Name)
+	}
+	return nil
+}
+
+func checkSlot(w *Write) error {
+	var slot uint32
+	switch {
+	case w.Kind == protocol.KindObject:
+		slot = cluster.ComputeSlot([]byte(w.Name))
+	case w.hasKey() && (w.Hop == 0 || w.NamesFile()):
+		slot = cluster.ComputeSlot(w.Key[:])
+	default:
+		return nil
+	}
+	if !w.view.Projection.Slots.Contains(slot) {
+		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of the name or key", w.view.Projection.Chain, slot)
+	}
+	return nil
+}
+
+func (h *Head) submitWrite(w *Write) error {
+	isSmallMetadata := w.Kind == protocol.KindRedirect || w.Kind == protocol.KindObject && w.Length <= fullChainManifestBytes
+	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
+		return err
+	}
+	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w})
+}
+
+func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
+	if level := h.SpaceLevel(); level == protocol.SpaceExhausted || level == protocol.SpaceFull && !isSmallMetadata {
+		return protocol.Errorf(protocol.NoSpace, "a member of chain %d has no disk space", view.Projection.Chain)
+	}
+	return nil
+}
+
+// CheckSpace returns the chain's ID if it would take a blob in epoch id. Clients
+// choose the target of a forward with it.
+func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
+	view, err := h.Keeper.Admit(id)
+	if err == nil {
+		err = cmp.Or(h.checkRole(view), h.checkSpaceLevel(view, false))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return view.Projection.Chain, h.Keeper.Confirm(view)
+}
+
+// ReleasePayload implements replication.Waiter.
+func (w *Write) ReleasePayload() {
+	w.Payload, w.item.Payload = nil, nil
+	w.Request.ReleaseBody()
+}
+
+// Complete implements replication.Waiter. entry is held by every member of w.view.
+func (w *Write) Complete(entry *protocol.Entry, err error) {
+	n := w.head.Node
+	w.head.claims.release(w.claim)
+	switch {
+	case errors.Is(err, replication.ErrSealed):
+		w.Request.Fail(w.head.Keeper.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
+	case err != nil:
+		w.Request.Fail(err)
+	case w.isForwardedBy(entry):
+		refusal := protocol.Errorf(protocol.NoSpace, "chain %d was full, and has forwarded the idempotency key to chain %d", w.view.Projection.Chain, entry.Offset)
+		refusal.NextChain = new(uint32(entry.Offset))
+		w.Request.Fail(refusal)
+	case entry.Kind == protocol.KindRedirect && w.Kind == protocol.KindAppend:
+		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
+	default:
+		receipt := newReceipt(w.view, entry)
+		n.Counters.Appends.Record(entry.PayloadBytes(), n.Runtime.Now().Sub(w.arrival))
+		var storage [256]byte
+		w.Request.Reply(receipt.Append(storage[:0]), nil)
+	}
+}
+
+func newReceipt(view *epoch.View, entry *protocol.Entry) protocol.Receipt {
+	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(view.Projection.Members)}
+	if entry.Kind == protocol.KindRedirect {
+		receipt.Copies = minimumCopies // Only the blob's chain knows the number.
+	}
+	return receipt
+}
+
+// newBoundKeyError sends a keyed append to the chain of the key's blob, which alone can
+// compare the bytes. A client that ignores BoundBlob follows it as a forward.
+func newBoundKeyError(blob protocol.Receipt) error {
+	file, _ := protocol.ParseFileName(blob.File) // It was validated before it was logged.
+	refusal := protocol.Errorf(protocol.NoSpace, "the idempotency key is bound to a blob on chain %d", file.Chain)
+	refusal.NextChain, refusal.BoundBlob = new(file.Chain), &blob
+	return refusal
+}
+
+func (w *Write) failOnError(err error) {
+	if err != nil {
+		w.Complete(nil, err)
+	}
+}

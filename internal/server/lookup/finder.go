@@ -1,0 +1,192 @@
+// Package lookup finds records and their bytes in the local store or a peer's,
+// and decides whether an absence is proven (R8, R14).
+package lookup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const peerTimeout = 2 * time.Second
+
+// Finder is safe for concurrent use.
+type Finder struct {
+	Node *node.Node
+}
+
+// Search is a query and the evidence that ends it.
+type Search struct {
+	protocol.Query
+	// FromEpoch is the first epoch whose log could hold a matching record.
+	FromEpoch uint64
+	// IsSufficient, if set, reports whether entries decide the request even if
+	// other records exist.
+	IsSufficient func(entries []protocol.Entry) bool
+}
+
+// HasEntry is a Search.IsSufficient for which any entry is enough.
+func HasEntry(entries []protocol.Entry) bool { return len(entries) > 0 }
+
+// Find returns entries that are sufficient or proven to be complete, as of a
+// time during the call. Otherwise it returns Unavailable or DataLost. view must
+// have a replica.
+func (f Finder) Find(view *epoch.View, search Search) (entries []protocol.Entry, err error) {
+	err = repeatAfterLoss(func() (err error) {
+		entries, err = f.findOnce(view, search)
+		return err
+	})
+	return entries, err
+}
+
+// repeatAfterLoss returns DataLost only if two successive searches do. The servers answer
+// at different times, so repair can move the last copy to one that has already answered.
+func repeatAfterLoss(search func() error) error {
+	if err := search(); !errors.Is(err, protocol.DataLost) {
+		return err
+	}
+	return search()
+}
+
+func (f Finder) findOnce(view *epoch.View, search Search) ([]protocol.Entry, error) {
+	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
+	isSufficient := func(entries []protocol.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
+	if search.IsSufficient != nil {
+		// A positive answer needs no coverage, whose cost grows with the number of epochs.
+		if entries, err := f.queryStore(view.History, request); err == nil && isSufficient(entries) {
+			return entries, nil
+		}
+	}
+	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return seal.Epoch < search.FromEpoch })
+	var responses []protocol.LookupResponse
+	for response := range f.queryServers(view.History, request) {
+		if isSufficient(response.Entries) || len(provisional) == 0 && len(response.Gaps) == 0 {
+			return response.Entries, nil
+		}
+		responses = append(responses, response)
+	}
+	if len(provisional) > 0 {
+		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q are heard", provisional[0].Epoch, provisional[0].Unheard)
+	}
+	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Node.Topology().Peers)+1 {
+		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)
+	}
+	return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
+}
+
+// findCommonGap returns log ranges that every response lacks, if all of them
+// come from servers whose disks are accounted for.
+func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
+	if len(responses) == 0 {
+		return nil
+	}
+	for _, common := range responses[0].Gaps {
+		for _, response := range responses {
+			index := slices.IndexFunc(response.Gaps, func(gap protocol.LogRanges) bool { return gap.Epoch == common.Epoch })
+			if index < 0 || !response.HasAllDisks {
+				common.Ranges = nil
+				break
+			}
+			common.Ranges = common.Ranges.Intersect(response.Gaps[index].Ranges)
+		}
+		if len(common.Ranges) > 0 {
+			return &common
+		}
+	}
+	return nil
+}
+
+// queryServers yields the local response, then those of the peers as they arrive.
+func (f Finder) queryServers(history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
+	return func(yield func(protocol.LookupResponse) bool) {
+		n := f.Node
+		if response, err := f.Answer(history, request); err == nil && !yield(response) {
+			return
+		}
+		var calls []*transport.Call
+		answered, start := n.Runtime.NewSignal(), n.Runtime.Now()
+		for _, peer := range n.Topology().ListAnsweringPeers() {
+			calls = append(calls, peer.Reads.Start(protocol.TypeLookup, transport.EncodeJSON(request), nil, answered))
+		}
+		for isNeeded := true; len(calls) > 0; {
+			index := slices.IndexFunc(calls, (*transport.Call).IsDone)
+			if index < 0 && isNeeded {
+				isNeeded = answered.Wait(context.Background(), peerTimeout-n.Runtime.Now().Sub(start))
+				continue
+			}
+			index = max(index, 0)
+			body, err := calls[index].Finish()
+			calls = slices.Delete(calls, index, index+1)
+			var response protocol.LookupResponse
+			if isNeeded && err == nil && json.Unmarshal(body.Bytes, &response) == nil {
+				if isNeeded = yield(response); !isNeeded {
+					n.Logger.Debug("lookup answered by a peer", "kind", request.Query.Kind, "entry_count", len(response.Entries))
+				}
+			}
+			body.Release()
+		}
+	}
+}
+
+// Answer runs a query on the local index and states what that index lacks.
+func (f Finder) Answer(history *cluster.History, request protocol.LookupRequest) (protocol.LookupResponse, error) {
+	if history.Latest().ID() != request.Epoch {
+		return protocol.LookupResponse{}, protocol.Errorf(protocol.WrongEpoch, "request_epoch=%d server_epoch=%d", request.Epoch.Number, history.Length())
+	}
+	// Coverage can grow through repair and shrink through a catalog rebuild, so it
+	// must hold both before and after the query.
+	response := protocol.LookupResponse{HasAllDisks: f.Node.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
+	var err error
+	if response.Entries, err = f.queryStore(history, request); len(response.Gaps) == 0 {
+		response.Gaps = f.findGaps(history, request)
+	}
+	return response, err
+}
+
+func (f Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]protocol.Entry, error) {
+	return f.Node.Store.Lookup(request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
+}
+
+// findGaps returns the visible log ranges that the local index does not cover
+// and whose proof no operator has waived.
+func (f Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
+	var gaps []protocol.LogRanges
+	for number := max(request.FromEpoch, 1); number <= history.Length(); number++ {
+		log := history.Find(number).ID()
+		missing := f.Node.Store.State(log).Indexed.Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
+		for _, lost := range f.Node.Topology().Chain.LostRanges {
+			if lost.Epoch == number && lost.WaiveProof {
+				missing = missing.Subtract(rangeset.Set{lost.Range})
+			}
+		}
+		if len(missing) > 0 {
+			gaps = append(gaps, protocol.LogRanges{Epoch: number, Ranges: missing})
+		}
+	}
+	return gaps
+}
+
+// ResolveFile parses a file name and checks that its epoch is in view's history,
+// because nothing can be proven about any other file (R8). After a rollback of the
+// registry, only a server outside view's epoch may know the file's epoch.
+func ResolveFile(view *epoch.View, name string) (protocol.FileName, error) {
+	file, err := protocol.ParseFileName(name)
+	if err == nil && (file.Chain != view.Projection.Chain || !view.History.Contains(file.Epoch)) {
+		code, scope := protocol.InvalidArgument, "of this cluster"
+		if file.Chain == view.Projection.Chain && len(view.Projection.Members) < cluster.ReplicaCount {
+			code, scope = protocol.Unavailable, "on its current members; an absent server may know it"
+		}
+		err = protocol.Errorf(code, "file %q names chain %d and epoch %v, which is not in the history of chain %d %s",
+			name, file.Chain, file.Epoch, view.Projection.Chain, scope)
+	}
+	return file, err
+}

@@ -1,0 +1,67 @@
+package manager
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+)
+
+// Open connections outlive a certificate, so heartbeats alone would keep a member that no
+// new client can reach. A server therefore checks its own certificate, and its peers check
+// each new one with their clock and their authorities.
+
+const (
+	certificateCheckInterval = time.Second
+	// handshakeTimeout is short, because a handshake delays the heartbeat that caused it.
+	handshakeTimeout = 300 * time.Millisecond
+)
+
+// certificateState is the result of the last check of this server's certificate.
+type certificateState struct {
+	id string
+	// failure is empty if the certificate is usable.
+	failure string
+}
+
+// runCertificateChecks never returns.
+func (m *Manager) runCertificateChecks(network platform.CertifiedNetwork) {
+	n := m.node
+	for ; ; platform.Sleep(n.Runtime, certificateCheckInterval) {
+		chain := n.Topology().Chain
+		if chain == nil || chain.FindServer(n.Name) == nil {
+			continue
+		}
+		id, err := network.CheckCertificate(chain.FindServer(n.Name).Address)
+		state := &certificateState{id: id}
+		if err != nil {
+			state.failure = err.Error()
+		}
+		previous := m.certificate.Swap(state)
+		if err != nil && (previous == nil || previous.failure == "") {
+			n.Logger.Error("the certificate is unusable, so this server leaves its chain; renew it with `chainstore admin renew-certificates`", "error", err)
+		}
+	}
+}
+
+// certificateVerifier makes a handshake with one peer whenever that presents a new certificate.
+type certificateVerifier struct {
+	network    platform.Network
+	address    string
+	verifiedID string
+}
+
+// verifyIfChanged fails only if the certificate is refused. After another failure, the next call tries again.
+func (v *certificateVerifier) verifyIfChanged(id string) error {
+	if id == v.verifiedID {
+		return nil
+	}
+	conn, err := v.network.Dial(v.address, handshakeTimeout)
+	if platform.IsCertificateError(err) {
+		return err
+	}
+	if err == nil {
+		v.verifiedID = id
+		_ = conn.Close() // Nothing was sent.
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/membership"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/seal"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	sealTimeout  = 2500 * time.Millisecond
+	adoptTimeout = time.Second
+	// registryRetryStagger applies per position in the proposed chain.
+	registryRetryStagger = 3 * time.Second
+)
+
+var errSuperseded = errors.New("another proposal was committed")
+
+// proposal is one attempt to follow base with a new epoch.
+type proposal struct {
+	*Manager
+	base  *epoch.View
+	chain *cluster.Chain
+	plan  *membership.Plan
+	// hasReadRegistry is false if the proposal failed because the registry did not answer.
+	hasReadRegistry bool
+	// reports holds the answer of every sealed server. members holds those of the
+	// servers that are still proposed.
+	reports, members []protocol.SealResponse
+}
+
+func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *membership.Plan) {
+	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
+	if err := p.changeEpoch(); err != nil {
+		m.node.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
+		if p.hasReadRegistry {
+			m.keeper.RequestCatchUp()
+		}
+		platform.Sleep(m.node.Runtime, proposalRetryDelay)
+	}
+}
+
+func (p *proposal) changeEpoch() error {
+	n := p.node
+	// Sealing without a reachable registry would stop a chain that could go on (R10).
+	start := n.Runtime.Now()
+	if err := p.keeper.SynchronizeWithRegistry(); err != nil {
+		// Later proposers wait longer, so that a registry that returns gets one proposal per chain.
+		rank := time.Duration(slices.Index(p.plan.Members, n.Name))
+		platform.Sleep(n.Runtime, min(rank, 2)*registryRetryStagger+epoch.DrawBackoff(n.Runtime, start)/4)
+		return err
+	}
+	p.hasReadRegistry = true
+	// With an older map, a server that joined since would be taken for one that left.
+	if p.keeper.View() != p.base || n.Topology().Chain != p.chain {
+		return errSuperseded
+	}
+	if err := p.checkOlderChains(); err != nil {
+		return err
+	}
+	if err := p.sealServers(); err != nil {
+		return err
+	}
+	resolution, err := p.resolveSeals()
+	if err != nil {
+		return err
+	}
+	p.adoptCorruptRanges(resolution)
+	next := cluster.NewProjection(cluster.Configuration{
+		ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
+		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
+		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Reason: p.plan.Reason, Time: n.Runtime.Now().UTC().Truncate(time.Millisecond),
+	})
+	isCommitted, err := n.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, node.RegistryTimeout)
+	if err != nil {
+		return fmt.Errorf("commit epoch %d: %w", next.Epoch, err)
+	}
+	if !isCommitted {
+		return errSuperseded
+	}
+	for _, peer := range n.Topology().ListAnsweringPeers() {
+		// A peer that misses this learns the epoch from the next heartbeat.
+		n.Runtime.Go(func() { _ = peer.Control.CallJSON(context.Background(), protocol.TypeAdopt, next, nil, adoptTimeout) })
+	}
+	return p.keeper.Adopt([]*cluster.Projection{next})
+}
+
+func (p *proposal) selectMapVersion() uint64 {
+	version := p.node.Topology().Map.ChainsVersion
+	if p.base.Projection != nil {
+		version = max(version, p.base.Projection.MapVersion)
+	}
+	return version
+}
+
+// checkOlderChains delays the first epoch of an added chain until every older
+// chain refuses listings that omit it (R8).
+func (p *proposal) checkOlderChains() error {
+	if p.base.Projection != nil {
+		return nil
+	}
+	for _, chain := range p.node.Topology().Map.Chains {
+		if chain.SinceVersion >= p.chain.SinceVersion {
+			continue
+		}
+		latest, err := p.keeper.ReadLatestProjection(chain.ID)
+		if err != nil {
+			return err
+		}
+		if latest == nil || latest.MapVersion < p.chain.SinceVersion {
+			return fmt.Errorf("chain %d has not committed an epoch with cluster map version %d", chain.ID, p.chain.SinceVersion)
+		}
+	}
+	return nil
+}
+
+func (p *proposal) sealServers() error {
+	n := p.node
+	request := protocol.SealRequest{ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
+	for _, open := range seal.ListOpenSeals(p.base.History) {
+		request.Logs = append(request.Logs, p.base.History.Find(open.Epoch).ID())
+	}
+	names := p.plan.Reporters
+	reports, errs := make([]protocol.SealResponse, len(names)), make([]error, len(names))
+	platform.RunParallel(n.Runtime, len(names), len(names), func(index int) {
+		if peer := n.Topology().FindPeer(names[index]); peer != nil {
+			errs[index] = peer.Control.CallJSON(context.Background(), protocol.TypeSeal, request, &reports[index], sealTimeout)
+		} else if names[index] == n.Name {
+			reports[index], errs[index] = p.Seal(request)
+		}
+	})
+	for index, report := range reports {
+		switch {
+		case errors.Is(errs[index], protocol.WrongEpoch):
+			return errs[index]
+		case errs[index] != nil || report.Name != names[index] || len(report.Logs) != len(request.Logs):
+			n.Logger.Warn("server omitted from the proposal", "server", names[index], "error", errs[index])
+		default:
+			if p.reports = append(p.reports, report); slices.Contains(p.plan.Members, report.Name) {
+				p.members = append(p.members, report)
+			}
+		}
+	}
+	return nil
+}
+
+// resolveSeals computes the seals and copies their extensions, and omits each
+// member that cannot store them (R11).
+func (p *proposal) resolveSeals() (seal.Resolution, error) {
+	var sealedNames []string
+	for _, report := range p.reports {
+		sealedNames = append(sealedNames, report.Name)
+	}
+	// The reports in members share their logs with those in reports.
+	if index := slices.Index(sealedNames, p.node.Name); index >= 0 && len(p.members) >= 2 {
+		p.mergeFragments(&p.reports[index])
+	}
+	for {
+		switch {
+		case !slices.ContainsFunc(p.members, func(report protocol.SealResponse) bool { return report.Name == p.node.Name }):
+			return seal.Resolution{}, errors.New("the proposer's own disk failed")
+		case !seal.IsFenced(p.base.Projection, p.chain, sealedNames, len(p.members)):
+			return seal.Resolution{}, fmt.Errorf("sealing %q does not fence the epoch for %d members", sealedNames, len(p.members))
+		case len(p.members) == 1 && p.base.IsServing():
+			return seal.Resolution{}, errors.New("no second server could join")
+		}
+		resolution := seal.Resolve(p.base.History, p.reports, p.chain, len(p.members))
+		failed, err := p.copyExtensions(resolution)
+		if err != nil || len(failed) == 0 {
+			return resolution, err
+		}
+		p.members = slices.DeleteFunc(p.members, func(report protocol.SealResponse) bool { return slices.Contains(failed, report.Name) })
+	}
+}
+
+// copyExtensions returns the members that failed to store an extension. It
+// returns an error if a source failed, because the reports are then out of date.
+func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, err error) {
+	errs := make([]error, len(p.members))
+	fillMember := func(index int) {
+		member := p.members[index]
+		for logIndex, extension := range resolution.Extensions {
+			for _, part := range resolution.Corrupt[logIndex].Gaps(extension) {
+				if errs[index] == nil && !member.Logs[logIndex].Held.Contains(part) {
+					log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
+					errs[index] = p.repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
+					p.node.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
+				}
+			}
+		}
+	}
+	platform.RunParallel(p.node.Runtime, len(p.members), len(p.members), fillMember)
+	for index, member := range p.members {
+		// A member may reach the source only through a member that now has a copy.
+		if errors.Is(errs[index], protocol.DataLost) {
+			errs[index] = nil
+			fillMember(index)
+		}
+		if errors.Is(errs[index], protocol.DataLost) {
+			return nil, errs[index]
+		}
+		if errs[index] != nil {
+			p.node.Logger.Warn("server omitted from the proposal", "server", member.Name, "error", errs[index])
+			failed = append(failed, member.Name)
+		}
+	}
+	return failed, nil
+}

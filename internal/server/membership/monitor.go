@@ -1,0 +1,214 @@
+// Package membership decides when a chain needs a new epoch and who its members
+// are. It does no I/O and reads no clock. Its decisions affect only liveness.
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// AnswerTimeout is how long a reply shows that a server is answering. A gap
+	// of that length between calls of Monitor.Tick is a pause of this process.
+	AnswerTimeout = time.Second
+	// removalTimeout is how long a member may be silent or have a hung disk.
+	removalTimeout = 5 * time.Second
+
+	// A disk is slow while its latency exceeds slowLatency and slowFactor times
+	// that of every other member. After slowTimeout the member is removed.
+	slowLatency = 250 * time.Millisecond
+	slowFactor  = 8
+	slowTimeout = 10 * time.Second
+
+	// Probation doubles with each removal, and resets after healthyPeriod as a member.
+	minimumProbation = 2 * time.Second
+	maximumProbation = time.Minute
+	healthyPeriod    = 10 * time.Minute
+
+	// recentEpochPeriod is how long an epoch change delays optional ones.
+	recentEpochPeriod = time.Minute
+)
+
+// observation is what a monitor knows about one server, itself included.
+type observation struct {
+	heartbeat protocol.Heartbeat
+	lastReply time.Time
+	// hasFailure is true if a heartbeat failed after lastReply, and isRefused if
+	// no process was listening.
+	hasFailure, isRefused bool
+	// slowSince and probationSince are zero while the condition does not hold.
+	slowSince, probationSince time.Time
+	admittedAt, lastMemberAt  time.Time
+	removalCount              int
+}
+
+// Monitor holds one server's observations of its chain. It is not safe for concurrent use.
+type Monitor struct {
+	name         string
+	observations map[string]*observation
+	now          time.Time
+	// resumedAt is the start of this process or the end of its last pause. No
+	// timer counts from earlier.
+	resumedAt  time.Time
+	projection *cluster.Projection
+	epochTimes []time.Time
+	// dueSince is when the pending change was first seen, or zero.
+	dueSince time.Time
+}
+
+// NewMonitor returns the monitor of the server called name.
+func NewMonitor(name string, now time.Time) *Monitor {
+	return &Monitor{name: name, observations: map[string]*observation{}, now: now, resumedAt: now}
+}
+
+// Tick sets the time for the calls that follow.
+func (m *Monitor) Tick(now time.Time) {
+	if gap := now.Sub(m.now); gap >= AnswerTimeout || gap < 0 {
+		m.resumedAt, m.dueSince = now, time.Time{}
+	}
+	m.now = now
+}
+
+// MeasureSince returns the time since start that this process was running, or
+// zero if start is zero. Another task may have read start after the last Tick.
+func (m *Monitor) MeasureSince(start time.Time) time.Duration {
+	if start.IsZero() {
+		return 0
+	}
+	return min(max(m.now.Sub(start), 0), m.now.Sub(m.resumedAt))
+}
+
+// IsStable reports whether every member answers and no change is pending, so
+// that no timer of Decide is about to expire.
+func (m *Monitor) IsStable() bool {
+	return m.dueSince.IsZero() && m.isMember(m.name) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
+		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
+		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency
+	})
+}
+
+func (m *Monitor) findObservation(name string) *observation {
+	if m.observations[name] == nil {
+		m.observations[name] = &observation{lastReply: m.now, lastMemberAt: m.now, hasFailure: true}
+	}
+	return m.observations[name]
+}
+
+// RecordReply records a peer's answer to a heartbeat, or this server's own state.
+func (m *Monitor) RecordReply(heartbeat protocol.Heartbeat) {
+	o := m.findObservation(heartbeat.Name)
+	if o.heartbeat.Incarnation != heartbeat.Incarnation {
+		o.slowSince, o.probationSince = time.Time{}, time.Time{}
+	}
+	o.heartbeat, o.lastReply, o.hasFailure, o.isRefused = heartbeat, m.now, false, false
+}
+
+// RecordFailure records a heartbeat without a response.
+func (m *Monitor) RecordFailure(name string, isRefused bool) {
+	o := m.findObservation(name)
+	o.hasFailure, o.isRefused = true, isRefused
+}
+
+// FindHeartbeat returns a server's last heartbeat, and whether it is answering.
+func (m *Monitor) FindHeartbeat(name string) (heartbeat protocol.Heartbeat, isAnswering bool) {
+	o := m.findObservation(name)
+	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout
+}
+
+// areLinked reports whether two servers reach each other in both directions.
+func (m *Monitor) areLinked(first, second string) bool {
+	return first == second || slices.Contains(m.findObservation(first).heartbeat.Reaches, second) &&
+		slices.Contains(m.findObservation(second).heartbeat.Reaches, first)
+}
+
+// isUsable reports whether a server answers and its disk makes progress.
+func (m *Monitor) isUsable(name string) bool {
+	heartbeat, isAnswering := m.FindHeartbeat(name)
+	return isAnswering && !heartbeat.HasFailed && heartbeat.DiskLatency < removalTimeout
+}
+
+// isMember reports whether the current epoch names the server's last known process.
+func (m *Monitor) isMember(name string) bool {
+	return m.projection.HasProcess(name, m.findObservation(name).heartbeat.Incarnation)
+}
+
+func (m *Monitor) listMembers() []cluster.Member {
+	if m.projection == nil {
+		return nil
+	}
+	return m.projection.Members
+}
+
+// observeEpoch counts the removals between the last observed epoch and next.
+func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
+	if next == m.projection {
+		return
+	}
+	for _, member := range m.listMembers() {
+		server, o := chain.FindServer(member.Name), m.findObservation(member.Name)
+		o.lastMemberAt = m.now
+		// A server that restarted into the next epoch, or was drained, was not removed.
+		if next.FindMember(member.Name) < 0 && server != nil && server.State != cluster.ServerDrained {
+			if m.now.Sub(o.admittedAt) >= healthyPeriod {
+				o.removalCount = 0
+			}
+			o.removalCount++
+		}
+	}
+	for _, server := range chain.Servers {
+		// A server that was due for admission and is absent could not store the seal's extension.
+		if m.hasPassedProbation(server.Name) && next.FindMember(server.Name) < 0 {
+			o := m.findObservation(server.Name)
+			o.removalCount++
+			o.probationSince = time.Time{}
+		}
+	}
+	for _, member := range next.Members {
+		if m.projection.FindMember(member.Name) < 0 {
+			m.findObservation(member.Name).admittedAt = m.now
+		}
+	}
+	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > recentEpochPeriod }), m.now)
+	m.projection, m.dueSince = next, time.Time{}
+}
+
+// updateTimers starts and stops a server's slowness and probation timers.
+func (m *Monitor) updateTimers(name string) {
+	o, isSlow, isLinked := m.findObservation(name), false, true
+	latencyLimit, chainSpace := slowLatency, protocol.SpaceAvailable
+	for _, member := range m.listMembers() {
+		if member.Name != name {
+			latencyLimit = max(latencyLimit, slowFactor*m.findObservation(member.Name).heartbeat.DiskLatency)
+			chainSpace = max(chainSpace, m.findObservation(member.Name).heartbeat.Space)
+			isLinked = isLinked && m.areLinked(name, member.Name)
+			isSlow = o.heartbeat.DiskLatency > latencyLimit
+		}
+	}
+	m.runTimer(&o.slowSince, isSlow)
+	// A server that can store no batch would add no copy, and would stop a chain that takes blobs.
+	canKeepUp := o.heartbeat.Space != protocol.SpaceExhausted || chainSpace != protocol.SpaceAvailable
+	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && isLinked && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
+}
+
+func (m *Monitor) runTimer(since *time.Time, isRunning bool) {
+	if !isRunning {
+		*since = time.Time{}
+	} else if since.IsZero() {
+		*since = m.now
+	}
+}
+
+// isSlow reports whether a server should be left out for its disk latency.
+func (m *Monitor) isSlow(name string) bool {
+	since := m.findObservation(name).slowSince
+	return !since.IsZero() && (!m.isMember(name) || m.MeasureSince(since) >= slowTimeout)
+}
+
+func (m *Monitor) hasPassedProbation(name string) bool {
+	o := m.findObservation(name)
+	probation := min(minimumProbation<<min(max(o.removalCount-1, 0), 5), maximumProbation)
+	return m.MeasureSince(o.probationSince) >= probation
+}

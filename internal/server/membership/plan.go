@@ -1,0 +1,264 @@
+package membership
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/seal"
+)
+
+const (
+	// sealedTimeout is how long a sealed member waits for another server's proposal.
+	sealedTimeout = time.Second
+	// commitTimeout replaces an epoch that commits nothing although every member looks healthy.
+	commitTimeout = 10 * time.Second
+
+	// Proposers wait one stagger per position in the proposed chain, and one
+	// groupDelay for a larger group of servers to go first.
+	requiredStagger = 100 * time.Millisecond
+	optionalStagger = time.Second
+	groupDelay      = 1500 * time.Millisecond
+	// outsideStagger is added for servers that are not members. They propose after a
+	// restart of the whole fleet, when the registry is slow.
+	outsideStagger = 3 * time.Second
+
+	// Each recent epoch beyond undelayedEpochCount delays optional changes by epochBackoff.
+	undelayedEpochCount = 4
+	epochBackoff        = 500 * time.Millisecond
+	maximumEpochBackoff = 8 * time.Second
+)
+
+// State is the part of a decision's input that heartbeats do not carry.
+type State struct {
+	History       *cluster.History
+	Chain         *cluster.Chain
+	ChainsVersion uint64
+	// SealedAt is when this server was sealed in the latest epoch, or zero.
+	SealedAt time.Time
+	// CommitPendingSince is when the watermark last moved while batches were
+	// waiting for it, or zero.
+	CommitPendingSince time.Time
+}
+
+// Plan is an epoch change that this server should propose now.
+type Plan struct {
+	// Members are in the map's order and include this server.
+	Members []string
+	// Reporters are the servers to seal, a superset of Members.
+	Reporters []string
+	Reason    string
+}
+
+// Decide returns the change that is due, or nil. The caller has recorded this
+// server's own heartbeat.
+func (m *Monitor) Decide(state State) *Plan {
+	m.observeEpoch(state.History.Latest(), state.Chain)
+	plan := &Plan{}
+	for _, server := range state.Chain.UsableServers() {
+		m.updateTimers(server.Name)
+		if m.isUsable(server.Name) {
+			plan.Reporters = append(plan.Reporters, server.Name)
+		}
+	}
+	plan.Members = m.selectMembers(state.Chain, plan.Reporters)
+
+	var delay time.Duration
+	if len(plan.Members) > 0 && seal.IsFenced(m.projection, state.Chain, plan.Reporters, len(plan.Members)) {
+		plan.Reason, delay = m.findReason(state, plan)
+	}
+	m.runTimer(&m.dueSince, plan.Reason != "")
+	isSealedRecently := !state.SealedAt.IsZero() && m.MeasureSince(state.SealedAt) < sealedTimeout
+	if plan.Reason == "" || m.now.Sub(m.dueSince) < delay || isSealedRecently {
+		return nil
+	}
+	return plan
+}
+
+// selectMembers returns the best group of usable servers that contains this one,
+// or nil if the change is left to others.
+func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) []string {
+	filter := func(names []string, keep func(name string) bool) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !keep(name) })
+	}
+	preferred := filter(usable, func(name string) bool {
+		return !m.isSlow(name) && chain.FindServer(name).State != cluster.ServerDrained
+	})
+	retained := filter(preferred, m.isMember)
+	if len(m.findLinkedGroup(retained, m.name)) >= 2 {
+		return m.findLinkedGroup(filter(preferred, func(name string) bool { return m.isMember(name) || m.hasPassedProbation(name) }), m.name)
+	}
+	if !slices.Contains(retained, m.name) && len(m.findLinkedGroup(retained, "")) >= 2 {
+		return nil
+	}
+	// Fewer than 2 members remain, so probation is waived.
+	if group := m.findLinkedGroup(preferred, m.name); len(group) >= 2 {
+		return group
+	}
+	if !slices.Contains(preferred, m.name) && len(m.findLinkedGroup(preferred, "")) >= 2 {
+		return nil
+	}
+	return m.findLinkedGroup(usable, m.name)
+}
+
+// findLinkedGroup returns the largest subset of names whose servers all reach
+// each other and that contains required, unless that is empty. Among subsets of
+// one size it prefers current members.
+func (m *Monitor) findLinkedGroup(names []string, required string) []string {
+	var best []string
+	bestScore := 0
+	for subset := uint(1); subset < 1<<len(names); subset++ {
+		var group []string
+		score, isLinked := bits.OnesCount(subset)*(len(names)+1), true
+		for index, name := range names {
+			if subset>>index&1 == 0 {
+				continue
+			}
+			for _, other := range group {
+				isLinked = isLinked && m.areLinked(name, other)
+			}
+			if group = append(group, name); m.isMember(name) {
+				score++
+			}
+		}
+		if isLinked && score > bestScore && (required == "" || slices.Contains(group, required)) {
+			best, bestScore = group, score
+		}
+	}
+	return best
+}
+
+// findReason returns why the epoch should change, or "", and how long this
+// server leaves the change to others.
+func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time.Duration) {
+	rank := time.Duration(slices.Index(plan.Members, m.name))
+	delay = rank * requiredStagger
+	if len(plan.Members) == 1 {
+		delay += groupDelay
+	}
+	if !m.isMember(m.name) {
+		delay += min(rank, 2) * outsideStagger
+		if len(plan.Members) < min(len(state.Chain.UsableServers()), cluster.ReplicaCount) {
+			delay += groupDelay
+		}
+		if slices.ContainsFunc(plan.Reporters, m.isMember) {
+			delay += groupDelay
+		}
+		return m.findOutsideReason(plan), delay
+	}
+	if reason := m.findRequiredReason(state, plan); reason != "" {
+		// After a pause, peers' heartbeats need a round to list this server again.
+		if m.now.Sub(m.resumedAt) < AnswerTimeout && len(plan.Members) < len(plan.Reporters) {
+			delay += AnswerTimeout
+		}
+		return reason, delay
+	}
+	recentEpochCount := 0
+	for _, at := range m.epochTimes {
+		if m.now.Sub(at) <= recentEpochPeriod {
+			recentEpochCount++
+		}
+	}
+	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(recentEpochCount-undelayedEpochCount, 0))*epochBackoff, maximumEpochBackoff)
+}
+
+// findOutsideReason lets a server that is not a member propose only if no server
+// that answers is in a working epoch.
+func (m *Monitor) findOutsideReason(plan *Plan) string {
+	for _, name := range plan.Reporters {
+		if heartbeat, _ := m.FindHeartbeat(name); heartbeat.IsServing {
+			return ""
+		}
+	}
+	if m.projection == nil {
+		return "first epoch"
+	}
+	return "no member is serving"
+}
+
+// findRequiredReason returns why the current epoch cannot take writes.
+func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
+	for _, member := range m.projection.Members {
+		o := m.findObservation(member.Name)
+		// Evidence against a process counts only if it is newer than its admission.
+		isCurrent := o.heartbeat.Epoch.Number >= m.projection.Epoch || o.lastReply.After(m.epochTimes[len(m.epochTimes)-1])
+		switch {
+		case state.Chain.FindServer(member.Name) == nil:
+			return member.Name + " left the cluster map"
+		case state.Chain.IsLost(member.Name):
+			return member.Name + " was declared lost"
+		case o.isRefused && (isCurrent || o.heartbeat.Incarnation == member.Incarnation):
+			return member.Name + " stopped"
+		case !o.hasFailure && isCurrent && o.heartbeat.Incarnation != member.Incarnation:
+			return member.Name + " restarted"
+		case min(m.MeasureSince(o.lastReply), m.MeasureSince(o.admittedAt)) >= removalTimeout:
+			return fmt.Sprintf("%s did not answer %s for %v", member.Name, m.name, removalTimeout)
+		case isCurrent && o.heartbeat.CertificateError != "":
+			return member.Name + " has an unusable certificate"
+		case isCurrent && o.heartbeat.HasFailed:
+			return member.Name + " had a write error"
+		case isCurrent && o.heartbeat.DiskLatency >= removalTimeout:
+			return fmt.Sprintf("the disk of %s made no progress for %v", member.Name, removalTimeout)
+		}
+	}
+	switch {
+	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
+		return m.name + " was sealed and no epoch followed"
+	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout:
+		return fmt.Sprintf("nothing was committed for %v", commitTimeout)
+	case !m.projection.IsWritable() && len(plan.Members) >= 2:
+		return "a second server is available"
+	}
+	return ""
+}
+
+// findOptionalReason returns how a working epoch could improve. While a member
+// is in doubt it returns "", because a change would remove that member early.
+func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
+	leastMissing := ^uint64(0)
+	for _, member := range m.projection.Members {
+		heartbeat, _ := m.FindHeartbeat(member.Name)
+		isUnlinked := func(other cluster.Member) bool { return !m.areLinked(member.Name, other.Name) }
+		if !m.isUsable(member.Name) || heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing || slices.ContainsFunc(m.projection.Members, isUnlinked) {
+			return ""
+		}
+		if !member.Repairing && heartbeat.MissingBytes != nil {
+			leastMissing = min(leastMissing, *heartbeat.MissingBytes)
+		}
+	}
+	for _, name := range plan.Members {
+		if !m.isMember(name) {
+			return name + " passed probation"
+		}
+	}
+	for _, member := range m.projection.Members {
+		heartbeat, _ := m.FindHeartbeat(member.Name)
+		switch isKept := slices.Contains(plan.Members, member.Name); {
+		case !isKept && m.isSlow(member.Name):
+			return "the disk of " + member.Name + " is much slower than its peers'"
+		case !isKept:
+			return member.Name + " is drained"
+		case member.Repairing && heartbeat.MissingBytes != nil && leastMissing != ^uint64(0) && *heartbeat.MissingBytes <= leastMissing:
+			return member.Name + " finished repair"
+		}
+	}
+	for _, provisional := range state.History.ProvisionalSeals() {
+		accounted := slices.DeleteFunc(slices.Clone(provisional.Unheard), func(name string) bool {
+			heartbeat, _ := m.FindHeartbeat(name)
+			canReport := slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks
+			return !canReport && !state.Chain.HasDeparted(name, state.History.Find(provisional.Epoch))
+		})
+		for _, name := range accounted {
+			// Another report of a member in BeyondGap helps only if it makes the seal final.
+			if len(plan.Members) >= 2 && (len(accounted) == len(provisional.Unheard) || !slices.Contains(provisional.BeyondGap, name)) {
+				return fmt.Sprintf("%s is accounted for in the seal of epoch %d", name, provisional.Epoch)
+			}
+		}
+	}
+	if m.projection.MapVersion < state.ChainsVersion {
+		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
+	}
+	return ""
+}

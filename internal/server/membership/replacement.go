@@ -1,0 +1,88 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// PlanMapChange returns the next cluster map if a retiring server of this chain
+// can leave it (R14) or must return to it, or a spare is due to replace an absent one, and nil
+// otherwise. It follows Decide on a serving member.
+func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) *cluster.Map {
+	chain := &current.Chains[m.projection.Chain]
+	if next := planRecall(current, chain, history); next != nil {
+		return next
+	}
+	spareDelay := time.Duration(current.SpareDelaySeconds) * time.Second
+	for index, server := range chain.Servers {
+		if server.State == cluster.ServerRetiring && m.isReplaced(server.Name, chain, history) {
+			next := current.Next()
+			next.Chains[chain.ID].Servers = slices.Delete(next.Chains[chain.ID].Servers, index, index+1)
+			return next
+		}
+	}
+	serverCount := 0
+	for _, server := range chain.Servers {
+		if server.State == cluster.ServerActive || server.State == cluster.ServerDrained {
+			serverCount++
+		}
+	}
+	if spareDelay == 0 || len(current.Spares) == 0 || len(chain.UsableServers()) >= cluster.MaxChainServers {
+		return nil
+	}
+	for _, server := range chain.Servers {
+		o := m.findObservation(server.Name)
+		isAway := server.State == cluster.ServerActive && m.projection.FindMember(server.Name) < 0 && m.now.Sub(o.lastMemberAt) >= spareDelay
+		if !isAway && (server.State != cluster.ServerLost || serverCount >= cluster.ReplicaCount) {
+			continue
+		}
+		if spares := current.SelectSpares(chain, server.Name); len(spares) > 0 {
+			if next := current.Next(); next.ReplaceServer(server.Name, spares[0]) == nil {
+				return next
+			}
+		}
+	}
+	return nil
+}
+
+// isReplaced reports whether the chain no longer needs the server called name:
+// no provisional seal lists it, and at least 2 active servers, all that there
+// are, hold everything.
+func (m *Monitor) isReplaced(name string, chain *cluster.Chain, history *cluster.History) bool {
+	if slices.ContainsFunc(history.ProvisionalSeals(), func(seal cluster.Seal) bool { return slices.Contains(seal.Unheard, name) }) {
+		return false
+	}
+	completeCount := 0
+	for _, server := range chain.Servers {
+		if server.State != cluster.ServerActive {
+			continue
+		}
+		heartbeat, isAnswering := m.FindHeartbeat(server.Name)
+		if !isAnswering || !heartbeat.IsServing || heartbeat.Epoch != m.projection.ID() || heartbeat.MissingBytes == nil || *heartbeat.MissingBytes > 0 {
+			return false
+		}
+		completeCount++
+	}
+	return completeCount >= 2
+}
+
+// planRecall puts a server back into the map, as retiring, if its removal raced with an
+// epoch whose seal now waits for it. It can then report, or be declared lost.
+func planRecall(current *cluster.Map, chain *cluster.Chain, history *cluster.History) *cluster.Map {
+	for _, seal := range history.ProvisionalSeals() {
+		sealed := history.Find(seal.Epoch)
+		for _, member := range sealed.Members {
+			if chain.FindServer(member.Name) != nil || chain.HasDeparted(member.Name, sealed) || !slices.Contains(seal.Unheard, member.Name) {
+				continue
+			}
+			next := current.Next()
+			next.Chains[chain.ID].Servers = append(next.Chains[chain.ID].Servers, cluster.Server{Name: member.Name, Address: member.Address, State: cluster.ServerRetiring})
+			if next.Validate() == nil {
+				return next
+			}
+		}
+	}
+	return nil
+}

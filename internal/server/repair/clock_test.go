@@ -1,0 +1,20 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+func TestPacerDelayIgnoresBackwardClockJumps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, start := &pacer{runtime: &testutil.ReversedClock{}}, time.Now()
+		p.waitAfter(batch.Alignment)
+		if actual := time.Since(start); actual > time.Second {
+			t.Errorf("delay = %v, expected at most 1s", actual)
+		}
+	})
+}

@@ -1,0 +1,135 @@
+// Package repair makes a server hold every visible log range: it copies what is
+// missing, rewrites what is damaged, scrubs, and serves the same to peers (R11, R14).
+package repair
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// checkInterval separates passes. One that repairs nothing doubles the delay up
+	// to maximumRetryDelay, which is therefore how soon new damage is noticed.
+	checkInterval     = 250 * time.Millisecond
+	maximumRetryDelay = time.Second
+)
+
+// Repairer is safe for concurrent use.
+type Repairer struct {
+	node   *node.Node
+	keeper *epoch.Keeper
+	pacer  *pacer
+	// deficit is the result of the last MeasureDeficit.
+	deficit atomic.Pointer[Deficit]
+}
+
+// Deficit is what a server lacks of the visible logs, apart from ranges that were declared lost.
+type Deficit struct {
+	Epoch        cluster.EpochID
+	VisibleBytes uint64
+	MissingBytes uint64
+	Missing      []protocol.LogRanges
+
+	measuredAt time.Time
+}
+
+// New returns a repairer that copies nothing until Run or Fill is called.
+func New(n *node.Node, keeper *epoch.Keeper) *Repairer {
+	return &Repairer{node: n, keeper: keeper, pacer: &pacer{runtime: n.Runtime, keeper: keeper}}
+}
+
+// findWatermark returns the highest known commit watermark of view's epoch. A
+// server outside the epoch learns it from heartbeats, so it copies committed
+// ranges during its probation.
+func (r *Repairer) findWatermark(view *epoch.View) uint64 {
+	if view.Replica != nil {
+		return view.Replica.Watermark()
+	}
+	watermark := r.node.Store.State(view.Projection.ID()).RecordedWatermark
+	for _, peer := range r.node.Topology().Peers {
+		if heartbeat := peer.LastHeartbeat(); heartbeat.Epoch == view.Projection.ID() {
+			watermark = max(watermark, heartbeat.Watermark)
+		}
+	}
+	return watermark
+}
+
+// MeasureDeficit compares the store with view's history.
+func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
+	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.node.Runtime.Now()}
+	watermark, chain := r.findWatermark(view), r.node.Topology().Chain
+	for number := uint64(1); number <= view.History.Length() && chain != nil; number++ {
+		log := view.History.Find(number).ID()
+		length := view.History.VisibleLength(log, watermark)
+		missing := r.Held(log).Gaps(rangeset.Range{End: length})
+		for _, lost := range chain.LostRanges {
+			if lost.Epoch == number {
+				missing = missing.Subtract(rangeset.Set{lost.Range})
+			}
+		}
+		if deficit.VisibleBytes += length; len(missing) > 0 {
+			deficit.MissingBytes += missing.Length()
+			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})
+		}
+	}
+	r.deficit.Store(deficit)
+	return deficit
+}
+
+// FindDeficit is MeasureDeficit with results reused for checkInterval.
+func (r *Repairer) FindDeficit(view *epoch.View) *Deficit {
+	if deficit := r.deficit.Load(); deficit != nil && deficit.Epoch == view.Projection.ID() && r.node.Runtime.Now().Sub(deficit.measuredAt).Abs() < checkInterval {
+		return deficit
+	}
+	return r.MeasureDeficit(view)
+}
+
+// BytesPerSecond returns the recent speed of background repair.
+func (r *Repairer) BytesPerSecond() float64 { return r.pacer.measureSpeed() }
+
+// Run repairs in the background. It never returns.
+func (r *Repairer) Run() {
+	epochChanged := r.keeper.Subscribe()
+	for delay := checkInterval; ; {
+		view := r.keeper.View()
+		deficit := r.FindDeficit(view)
+		if r.repairDeficit(view, deficit) {
+			delay = checkInterval
+		} else {
+			delay = min(2*delay, maximumRetryDelay)
+		}
+		if deficit.MissingBytes > 0 {
+			r.MeasureDeficit(r.keeper.View())
+		}
+		if epochChanged.Wait(context.Background(), delay) {
+			platform.Sleep(r.node.Runtime, checkInterval/10)
+		}
+	}
+}
+
+func (r *Repairer) repairDeficit(view *epoch.View, deficit *Deficit) (hasProgress bool) {
+	n := r.node
+	for _, missing := range deficit.Missing {
+		log := view.History.Find(missing.Epoch).ID()
+		err := r.fillRanges(log, missing.Ranges, r.pacer, r.node.Store.Write)
+		if missing.Ranges.Subtract(r.Held(log)).Length() < missing.Ranges.Length() {
+			hasProgress = true
+			if missing.Epoch < r.keeper.View().History.Length() {
+				n.Store.CloseSegments(log)
+			}
+		}
+		if err != nil {
+			n.Logger.Warn("repair failed", "epoch", missing.Epoch, "error", err)
+			break
+		}
+	}
+	return hasProgress
+}

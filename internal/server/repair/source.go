@@ -1,0 +1,72 @@
+package repair
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// Held returns the ranges of a log that this server holds.
+func (r *Repairer) Held(log cluster.EpochID) rangeset.Set {
+	state := r.node.Store.State(log)
+	return state.Indexed.Subtract(state.Damaged)
+}
+
+// ServeFetch answers a peer's request for log bytes. It blocks.
+func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRequest) {
+	if fetch.Mode != protocol.FetchAdopt {
+		fetch.Range.End = fetch.Range.Start + min(fetch.Range.Length(), batch.MaxBytes)
+	}
+	err := request.ReserveResponse(int(min(fetch.Range.Length(), batch.MaxBytes)))
+	var data *buffer.Buffer
+	if err == nil {
+		data, err = r.answerFetch(fetch)
+	}
+	if err != nil {
+		request.Fail(err)
+		return
+	}
+	request.Reply(nil, data)
+}
+
+func (r *Repairer) answerFetch(fetch protocol.FetchRequest) (data *buffer.Buffer, err error) {
+	switch {
+	case fetch.Range.IsEmpty():
+		err = protocol.Errorf(protocol.InvalidArgument, "range %v is empty", fetch.Range)
+	case fetch.Mode == protocol.FetchBlocks:
+		data, err = r.readBlocks(fetch.LogRange)
+	case fetch.Mode == protocol.FetchCopies:
+		data, err = r.readCopies(fetch.LogRange)
+	case fetch.Mode == protocol.FetchFragment:
+		data, err = r.node.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
+	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
+		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
+	case fetch.Mode == protocol.FetchCheck:
+		_, err = r.node.Store.Verify(fetch.Log, fetch.Range)
+	case fetch.Mode == protocol.FetchAdopt:
+		err = r.node.Store.AdoptCorrupt(fetch.Log, fetch.Range)
+	default:
+		data, err = r.node.Store.ReadRaw(fetch.Log, fetch.Range)
+	}
+	return data, err
+}
+
+func (r *Repairer) readBlocks(blocks protocol.LogRange) (*buffer.Buffer, error) {
+	data := buffer.Get(int(blocks.Range.Length()))
+	if err := r.node.Store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
+		data.Release()
+		return nil, err
+	}
+	return data, nil
+}
+
+func (r *Repairer) readCopies(block protocol.LogRange) (*buffer.Buffer, error) {
+	copies, err := r.node.Store.ReadCopies(block.Log, block.Range)
+	if err != nil {
+		return nil, err
+	}
+	return buffer.Copy(copies), nil
+}

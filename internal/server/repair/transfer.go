@@ -1,0 +1,163 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// fetchDepth is the number of chunks in flight, so that the source's reads, the
+// network and the local writes overlap.
+const fetchDepth = 4
+
+// errSourceFailed marks the failures after which another peer is tried.
+var errSourceFailed = errors.New("source failed")
+
+// transfer copies a range of whole batches from one peer. Chunks ignore batch
+// boundaries, so they can be requested before the previous ones have arrived.
+type transfer struct {
+	node  *node.Node
+	peer  *node.Peer
+	pacer *pacer
+	write batchWriter
+	// unwritten starts at a batch boundary. unrequested is a suffix of it.
+	unwritten   protocol.LogRange
+	unrequested rangeset.Range
+	fetches     []pendingFetch
+	// partial is nil, or holds the first partialBytes of the first unwritten batch.
+	partial      *buffer.Buffer
+	partialBytes int
+}
+
+// batchWriter is Store.Write or Store.WriteIntoMargin.
+type batchWriter func([]*batch.Batch) error
+
+type pendingFetch struct {
+	call   *transport.Call
+	done   platform.Signal
+	length uint64
+}
+
+// copyRange skips the batches that another task stores in the meantime.
+func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer, write batchWriter) error {
+	for previous := (rangeset.Range{}); ; {
+		if target.Range.Start = r.node.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start); target.Range.IsEmpty() {
+			return nil
+		}
+		if target.Range == previous {
+			return fmt.Errorf("%w: the first batch in range %v of log %v overlaps a stored one", errSourceFailed, target.Range, target.Log)
+		}
+		previous = target.Range
+		t := &transfer{node: r.node, peer: peer, pacer: pacer, write: write, unwritten: target, unrequested: target.Range}
+		if err := t.run(); err != nil {
+			return err
+		}
+		target = t.unwritten
+	}
+}
+
+// run copies until the end of the range, or until a batch that is stored already.
+func (t *transfer) run() error {
+	defer t.abandonFetches()
+	for t.startFetches(); len(t.fetches) > 0; t.startFetches() {
+		chunk, err := t.receiveChunk()
+		if err != nil {
+			return fmt.Errorf("%w: fetch range %v of log %v: %w", errSourceFailed, t.unwritten.Range, t.unwritten.Log, err)
+		}
+		sizeBytes, joinedBytes := len(chunk.Bytes), t.partialBytes
+		err = t.writeChunk(chunk.Bytes)
+		chunk.Release()
+		// The bytes of partial are counted when they are stored or discarded.
+		t.node.Counters.RepairedBytes.Add(uint64(joinedBytes + sizeBytes - t.partialBytes))
+		if err != nil {
+			return err
+		}
+		t.pacer.waitAfter(uint64(sizeBytes))
+	}
+	return nil
+}
+
+func (t *transfer) startFetches() {
+	gaps := t.node.Store.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
+	if len(gaps) == 0 || gaps[0].Start != t.unrequested.Start {
+		return
+	}
+	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), gaps[0].End)}
+		request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: t.unwritten.Log, Range: chunk}, Mode: protocol.FetchRaw}
+		done := t.node.Runtime.NewSignal()
+		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
+		t.unrequested.Start = chunk.End
+	}
+}
+
+func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
+	fetch := t.fetches[0]
+	t.fetches = t.fetches[1:]
+	fetch.done.Wait(context.Background(), fetchTimeout)
+	chunk, err := fetch.call.Finish()
+	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
+		defer chunk.Release()
+		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk.Bytes), fetch.length)
+	}
+	return chunk, err
+}
+
+func (t *transfer) abandonFetches() {
+	for _, fetch := range t.fetches {
+		chunk, _ := fetch.call.Finish()
+		chunk.Release()
+	}
+	t.node.Counters.RepairedBytes.Add(uint64(t.partialBytes))
+	t.partial.Release()
+}
+
+// writeChunk verifies and stores the batches that end in data, up to a damaged one.
+func (t *transfer) writeChunk(data []byte) error {
+	var batches []*batch.Batch
+	var corruption error
+	decodeBatch := func(encoded []byte) {
+		var decoded *batch.Batch
+		if decoded, corruption = batch.Decode(encoded, t.unwritten.Log, t.unwritten.Range.Start); corruption == nil {
+			batches, t.unwritten.Range.Start = append(batches, decoded), decoded.Range().End
+		}
+	}
+	if joined := t.partial; joined != nil {
+		count := copy(joined.Bytes[t.partialBytes:], data)
+		if data, t.partialBytes = data[count:], t.partialBytes+count; t.partialBytes == len(joined.Bytes) {
+			t.partial, t.partialBytes = nil, 0
+			defer joined.Release()
+			decodeBatch(joined.Bytes)
+		}
+	}
+	for len(data) > 0 && corruption == nil {
+		var length int
+		switch length, corruption = batch.PeekLength(data, t.unwritten.Log, t.unwritten.Range.Start); {
+		case corruption != nil:
+		case uint64(length) > t.unwritten.Range.Length():
+			corruption = fmt.Errorf("batch of %d bytes exceeds the range %v", length, t.unwritten.Range)
+		case length > len(data):
+			t.partial = buffer.Get(length)
+			t.partialBytes, data = copy(t.partial.Bytes, data), nil
+		default:
+			decodeBatch(data[:length])
+			data = data[length:]
+		}
+	}
+	if err := t.write(batches); err != nil || corruption == nil {
+		return err
+	}
+	// The source stops offering the batch once it has seen the damage itself.
+	suspect := protocol.LogRange{Log: t.unwritten.Log, Range: rangeset.Range{Start: t.unwritten.Range.Start, End: t.unwritten.Range.Start + batch.Alignment}}
+	body, _ := t.peer.Fetch(protocol.FetchRequest{LogRange: suspect, Mode: protocol.FetchCheck}, fetchTimeout)
+	body.Release()
+	return fmt.Errorf("%w: %w", errSourceFailed, corruption)
+}

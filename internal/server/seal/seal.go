@@ -1,0 +1,176 @@
+// Package seal computes the seals and the member order of the next epoch from
+// the reports of sealed servers (R10 to R13). It does no I/O.
+package seal
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// ListOpenSeals returns the seals that the epoch after history must state: the
+// provisional ones, and an initial one for the last epoch.
+func ListOpenSeals(history *cluster.History) []cluster.Seal {
+	base := history.Latest()
+	if base == nil {
+		return nil
+	}
+	initial := cluster.Seal{Epoch: base.Epoch}
+	if base.IsWritable() { // A one-member epoch has no log.
+		for _, member := range base.Members {
+			initial.Unheard = append(initial.Unheard, member.Name)
+		}
+	}
+	return append(history.ProvisionalSeals(), initial)
+}
+
+// IsFenced reports whether base can no longer commit or confirm once the servers
+// in sealedNames are sealed, so that an epoch with memberCount members may
+// follow it (R10). A process that answers to a member's name is that member or
+// its successor.
+func IsFenced(base *cluster.Projection, chain *cluster.Chain, sealedNames []string, memberCount int) bool {
+	if base == nil || !base.IsWritable() && memberCount >= 2 {
+		return memberCount >= 2
+	}
+	return slices.ContainsFunc(base.Members, func(member cluster.Member) bool {
+		return slices.Contains(sealedNames, member.Name) || chain.IsLost(member.Name)
+	})
+}
+
+// Resolution is the outcome of sealing.
+type Resolution struct {
+	Seals []cluster.Seal
+	// Extensions must be held by every member of the next epoch before it is
+	// committed (R11). They correspond to Seals, and may be empty.
+	Extensions []rangeset.Range
+	// Corrupt holds the part of each extension that no server can supply. It may have been
+	// acknowledged, so it must read as lost and never as unwritten.
+	Corrupt []rangeset.Set
+}
+
+// FindMergeRanges returns the ranges of a log of which reports have only damaged copies, unless
+// a witness holds all that was acknowledged. logIndex is the log's index in ListOpenSeals.
+func FindMergeRanges(reports []protocol.SealResponse, logIndex int) rangeset.Set {
+	var damaged, held rangeset.Set
+	for _, report := range reports {
+		log := report.Logs[logIndex]
+		if log.IsWitness {
+			return nil
+		}
+		damaged = addFragments(damaged, log.Fragments)
+		held = held.Union(log.Held)
+	}
+	return damaged.Subtract(held)
+}
+
+func addFragments(ranges rangeset.Set, fragments []protocol.Fragment) rangeset.Set {
+	for _, fragment := range fragments {
+		ranges = ranges.Add(fragment.Range)
+	}
+	return ranges
+}
+
+// findCorruptRanges returns the batches that were written completely and then damaged on two
+// members of epoch, or on the only one that remains. A single such copy beside a member
+// without one is evidence that the batch was never committed.
+func findCorruptRanges(epoch *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, logIndex int) rangeset.Set {
+	var onOneMember, onTwoMembers rangeset.Set
+	for _, report := range reports {
+		if corrupt := report.Logs[logIndex].Corrupt; epoch.FindMember(report.Name) >= 0 {
+			onTwoMembers = onTwoMembers.Union(onOneMember.Intersect(corrupt))
+			onOneMember = onOneMember.Union(corrupt)
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(epoch.Members), func(member cluster.Member) bool { return chain.HasDeparted(member.Name, epoch) })
+	if len(remaining) < 2 {
+		return onOneMember
+	}
+	return onTwoMembers
+}
+
+// Resolve computes the seals of an epoch with memberCount members that follows
+// history. The logs of each report correspond to ListOpenSeals.
+func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *cluster.Chain, memberCount int) Resolution {
+	var resolution Resolution
+	for index, seal := range ListOpenSeals(history) {
+		var held, corrupt rangeset.Set
+		hasWitness := false
+		heard := map[string]rangeset.Set{}
+		for _, report := range reports {
+			log := report.Logs[index]
+			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
+			seal.Length = max(seal.Length, log.Watermark)
+			if report.HasAllDisks {
+				heard[report.Name] = addFragments(log.Held, log.Fragments)
+			}
+		}
+		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
+		// A lone survivor exposes only what was committed, and counts no server as heard (R13).
+		if memberCount >= 2 {
+			extension.End = held.ContiguousEnd(seal.Length)
+			seal.Length = extension.End
+			seal.Unheard = slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
+			if seal = removeHeard(seal, heard); hasWitness {
+				seal.Unheard, seal.BeyondGap = nil, nil
+			} else if seal.IsFinal() {
+				// No further copy can appear, so the log now extends across the corrupt batches.
+				corrupt = findCorruptRanges(history.Find(seal.Epoch), chain, reports, index).Subtract(held)
+				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
+				seal.Length = extension.End
+			}
+		}
+		resolution.Seals = append(resolution.Seals, seal)
+		resolution.Extensions = append(resolution.Extensions, extension)
+		resolution.Corrupt = append(resolution.Corrupt, corrupt.Intersect(rangeset.Set{}.Add(extension)))
+	}
+	return resolution
+}
+
+// removeHeard returns seal without the members in heard, which maps each to the ranges
+// that it stores, intact or damaged. While any other member is unheard, one that stores more
+// than the seal covers stays listed: only a later report can make those batches visible.
+func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal {
+	next, isComplete := cluster.Seal{Epoch: seal.Epoch, Length: seal.Length}, true
+	for _, name := range seal.Unheard {
+		held, isHeard := heard[name]
+		isBeyondGap := len(held) > 0 && held[len(held)-1].End > seal.Length || !isHeard && slices.Contains(seal.BeyondGap, name)
+		if !isHeard || isBeyondGap {
+			next.Unheard = append(next.Unheard, name)
+		}
+		if isBeyondGap {
+			next.BeyondGap = append(next.BeyondGap, name)
+		}
+		isComplete = isComplete && isHeard
+	}
+	if isComplete {
+		next.Unheard, next.BeyondGap = nil, nil
+	}
+	return next
+}
+
+// OrderMembers returns the servers of reports, which are in the preferred order,
+// as members. A server that lacks more bytes than another goes behind the tail,
+// unless its process is already a full member of base. The order affects only
+// speed (R14).
+func OrderMembers(base *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, resolution Resolution) []cluster.Member {
+	missingBytes := make([]uint64, len(reports))
+	for index, report := range reports {
+		missingBytes[index] = report.MissingBytes
+		for logIndex, log := range report.Logs {
+			missingBytes[index] += log.Held.Gaps(rangeset.Range{End: resolution.Extensions[logIndex].Start}).Length()
+		}
+	}
+	var full, repairing []cluster.Member
+	for index, report := range reports {
+		member := cluster.Member{Name: report.Name, Incarnation: report.Incarnation, Address: chain.FindServer(report.Name).Address}
+		if missingBytes[index] == slices.Min(missingBytes) || base != nil && slices.Contains(base.Members, member) {
+			full = append(full, member)
+		} else {
+			member.Repairing = true
+			repairing = append(repairing, member)
+		}
+	}
+	return append(full, repairing...)
+}

@@ -1,0 +1,34 @@
+package tail
+
+import (
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// ReadIndex answers an authorized request for an index blob. It does not block. It
+// refuses every other blob, since the caller may lack the permission to read data.
+func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexRequest) {
+	arrival := t.node.Runtime.Now()
+	t.serveConfirmed(request, index.Epoch, func(view *epoch.View) error {
+		blob, err := t.finder.FindBlob(view, index.File, index.Range)
+		if err != nil {
+			return err
+		}
+		refusal := protocol.Errorf(protocol.NotFound, "range %v of file %q is not an index blob with checksum %v", index.Range, index.File, index.Checksum)
+		// A checksum of a keyed blob is no secret: a conflicting append reports it.
+		if blob.Checksum != index.Checksum || blob.Key != (protocol.Digest{}) {
+			return refusal
+		}
+		return t.replyWithData(request, blob.Length, arrival, func(data []byte) error {
+			if err := t.finder.ReadPayload(blob, 0, data); err != nil {
+				return err
+			}
+			if _, err := manifest.DecodeNode(data); err != nil {
+				return refusal
+			}
+			return nil
+		})
+	})
+}

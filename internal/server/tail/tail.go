@@ -1,0 +1,208 @@
+// Package tail serves reads and listings. Every answer that depends on the log,
+// including "unwritten", follows a confirmation of the epoch (R7).
+package tail
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// readConcurrency is the number of blobs of one request that are read at a time.
+	readConcurrency = 32
+	// listedEntryBytes is the memory that is reserved per entry of a listing.
+	listedEntryBytes = 2 << 10
+)
+
+// Tail is safe for concurrent use.
+type Tail struct {
+	node   *node.Node
+	keeper *epoch.Keeper
+	finder lookup.Finder
+}
+
+// New returns the read path of a server.
+func New(n *node.Node, keeper *epoch.Keeper) *Tail {
+	return &Tail{node: n, keeper: keeper, finder: lookup.Finder{Node: n}}
+}
+
+// serveConfirmed runs serve on its own task once this server is confirmed as the
+// tail of the epoch requested. serve replies unless it returns an error.
+func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
+	confirm := func(view *epoch.View) {
+		if !view.Replica.IsTail() {
+			request.Fail(view.NewWrongEpochError("%s is not the tail", t.node.Name))
+			return
+		}
+		t.keeper.StartConfirmation(view, func(err error) {
+			t.node.Runtime.Go(func() {
+				if err == nil {
+					platform.GrowStack()
+					err = serve(view)
+				}
+				if err != nil {
+					request.Fail(err)
+				}
+			})
+		})
+	}
+	if view := t.keeper.TryAdmit(requested); view != nil {
+		confirm(view)
+		return
+	}
+	t.node.Runtime.Go(func() {
+		if view, err := t.keeper.Admit(requested); err != nil {
+			request.Fail(err)
+		} else {
+			confirm(view)
+		}
+	})
+}
+
+// Read answers an authorized read request. It does not block. Unless mayReadContent,
+// a manifest is sent without the object's content.
+func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
+	arrival := t.node.Runtime.Now()
+	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
+		if read.Mode == protocol.ReadManifest {
+			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
+		}
+		file, err := lookup.ResolveFile(view, read.Name)
+		if err != nil {
+			return err
+		}
+		if read.Mode == protocol.ReadCheck {
+			return t.replyWithData(request, 0, arrival, func([]byte) error {
+				return t.visitChunks(view, file, read, func([]protocol.Entry) error { return nil })
+			})
+		}
+		return t.replyWithData(request, read.Length, arrival, func(data []byte) error {
+			return t.visitChunks(view, file, read, func(chunks []protocol.Entry) error { return t.readChunks(chunks, read.Offset, data) })
+		})
+	})
+}
+
+func (t *Tail) replyWithData(request *transport.Request, length uint64, arrival time.Time, fill func(data []byte) error) error {
+	return t.replyWithBuffer(request, length, arrival, func(data *buffer.Buffer) error { return fill(data.Bytes) })
+}
+
+// replyWithBuffer is replyWithData for a fill that may change the length.
+func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arrival time.Time, fill func(data *buffer.Buffer) error) error {
+	if err := request.ReserveResponse(int(length)); err != nil {
+		return err
+	}
+	data := buffer.Get(int(length))
+	if err := fill(data); err != nil {
+		data.Release()
+		return err
+	}
+	t.node.Counters.Reads.Record(length, t.node.Runtime.Now().Sub(arrival))
+	var field [protocol.ReadChecksumBytes]byte
+	request.Reply(codec.AppendUint64(field[:0], uint64(checksum.Compute(data.Bytes))), data)
+	return nil
+}
+
+// visitChunks calls visit with successive pages of the contiguous chunks that
+// cover the range of read, or returns Unwritten at the first proven hole.
+func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *protocol.ReadRequest, visit func(chunks []protocol.Entry) error) error {
+	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
+		coversStart := func(chunks []protocol.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
+		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
+		chunks, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		if err != nil {
+			return err
+		}
+		count := 0
+		for ; coversStart(chunks[count:]); count++ {
+			remaining.Start = chunks[count].Range().End
+		}
+		if count == 0 {
+			return protocol.Errorf(protocol.Unwritten, "offset %d of file %q is not written", remaining.Start, read.Name)
+		}
+		if err := visit(chunks[:count]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
+func (t *Tail) readChunks(chunks []protocol.Entry, dataOffset uint64, data []byte) error {
+	if len(chunks) > 1 {
+		t.node.Store.Prefetch(chunks)
+	}
+	errs := make([]error, len(chunks))
+	platform.RunParallel(t.node.Runtime, len(chunks), readConcurrency, func(index int) {
+		chunk := &chunks[index]
+		part := chunk.Range().Intersect(rangeset.Range{Start: dataOffset, End: dataOffset + uint64(len(data))})
+		errs[index] = t.finder.ReadPayload(chunk, part.Start-chunk.Offset, data[part.Start-dataOffset:part.End-dataOffset])
+	})
+	return errors.Join(errs...)
+}
+
+func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
+	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
+		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
+	}
+	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
+	objects, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	if err != nil {
+		return err
+	}
+	if len(objects) == 0 {
+		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	}
+	return t.replyWithBuffer(request, objects[0].Length, arrival, func(data *buffer.Buffer) error {
+		if err := t.finder.ReadPayload(&objects[0], 0, data.Bytes); err != nil || mayReadContent {
+			return err
+		}
+		decoded, err := manifest.Decode(data.Bytes)
+		if err != nil {
+			return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
+		}
+		// The placeholder can be longer than the content that it replaces.
+		data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
+		return nil
+	})
+}
+
+// List answers an authorized listing request. It does not block.
+func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
+	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
+		search := lookup.Search{Query: list.Query, FromEpoch: 1}
+		if list.Query.Kind == protocol.QueryChunks {
+			file, err := lookup.ResolveFile(view, list.Query.Name)
+			if err != nil {
+				return err
+			}
+			search.FromEpoch = file.Epoch.Number
+		} else if required := view.Projection.MapVersion; list.MapVersion < required {
+			refusal := protocol.AsError(view.NewWrongEpochError("the listing names cluster map version %d, but version %d added a chain", list.MapVersion, required))
+			refusal.MapVersion = required
+			return refusal
+		}
+		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
+			return err
+		}
+		entries, err := t.finder.Find(view, search)
+		if err != nil {
+			return err
+		}
+		response := protocol.ListResponse{Entries: entries}
+		request.Reply(response.Append(nil), nil)
+		return nil
+	})
+}

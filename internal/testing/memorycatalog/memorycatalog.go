@@ -1,0 +1,153 @@
+// Package memorycatalog implements storage.Catalog deterministically, for tests and the
+// simulation. All rows are in RAM, and Sync writes them to one checksummed file.
+package memorycatalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+const fileName = "rows"
+
+type row struct{ key, value []byte }
+
+func compareKey(r row, key []byte) int { return bytes.Compare(r.key, key) }
+
+type catalog struct {
+	runtime    platform.Runtime
+	fileSystem filesystem.FileSystem
+	directory  string
+	syncLock   platform.Lock
+
+	mutex sync.Mutex
+	// rows is sorted and copied on write.
+	rows    []row
+	isDirty bool
+}
+
+// NewOpener returns a function for storage.Config.OpenCatalog.
+func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(string, func(error)) (storage.Catalog, error) {
+	return func(directory string, _ func(error)) (storage.Catalog, error) {
+		c := &catalog{runtime: runtime, fileSystem: fileSystem, directory: directory}
+		data, err := filesystem.ReadFile(fileSystem, filepath.Join(directory, fileName))
+		if errors.Is(err, fs.ErrNotExist) {
+			return c, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		decoder := codec.NewDecoder(data)
+		if expected := checksum.Sum(decoder.ReadUint64()); checksum.Compute(decoder.Remaining()) != expected {
+			return nil, fmt.Errorf("checksum mismatch in %s", directory)
+		}
+		for len(decoder.Remaining()) > 0 {
+			c.rows = append(c.rows, row{decoder.ReadBytes(decoder.ReadVarint()), decoder.ReadBytes(decoder.ReadVarint())})
+		}
+		return c, decoder.Err()
+	}
+}
+
+func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rows, c.isDirty = slices.Clone(c.rows), true
+	for key, value := range rows {
+		inserted := row{bytes.Clone(key), bytes.Clone(value)}
+		if position, exists := slices.BinarySearchFunc(c.rows, key, compareKey); exists {
+			c.rows[position] = inserted
+		} else {
+			c.rows = slices.Insert(c.rows, position, inserted)
+		}
+	}
+	return nil
+}
+
+func (c *catalog) NewIterator() (index.Iterator, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &iterator{rows: c.rows}, nil
+}
+
+// swapDirty sets isDirty and returns the rows and its previous value.
+func (c *catalog) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasDirty, c.isDirty = c.isDirty, isDirty
+	return c.rows, wasDirty
+}
+
+func (c *catalog) Sync() error {
+	c.syncLock.Acquire(c.runtime)
+	defer c.syncLock.Release()
+	rows, wasDirty := c.swapDirty(false)
+	if !wasDirty {
+		return nil
+	}
+	err := c.writeRows(rows)
+	if err != nil {
+		c.swapDirty(true)
+	}
+	return err
+}
+
+func (c *catalog) writeRows(rows []row) error {
+	sizeBytes := 8
+	for _, r := range rows {
+		sizeBytes += len(r.key) + len(r.value) + 2*binary.MaxVarintLen16
+	}
+	data := make([]byte, 8, sizeBytes)
+	for _, r := range rows {
+		data = codec.AppendString(codec.AppendString(data, string(r.key)), string(r.value))
+	}
+	binary.LittleEndian.PutUint64(data, uint64(checksum.Compute(data[8:])))
+	if err := c.fileSystem.MakeDirectory(c.directory); err != nil {
+		return err
+	}
+	if err := c.fileSystem.SyncDirectory(filepath.Dir(c.directory)); err != nil {
+		return err
+	}
+	return filesystem.WriteFileAtomically(c.fileSystem, filepath.Join(c.directory, fileName), data)
+}
+
+func (c *catalog) Close() error { return nil }
+
+type iterator struct {
+	rows     []row
+	position int
+}
+
+func (i *iterator) moveTo(position int) bool {
+	i.position = position
+	return position >= 0 && position < len(i.rows)
+}
+
+func (i *iterator) SeekGE(key []byte) bool {
+	position, _ := slices.BinarySearchFunc(i.rows, key, compareKey)
+	return i.moveTo(position)
+}
+
+func (i *iterator) SeekLT(key []byte) bool {
+	i.SeekGE(key)
+	return i.Prev()
+}
+
+func (i *iterator) Next() bool    { return i.moveTo(i.position + 1) }
+func (i *iterator) Prev() bool    { return i.moveTo(i.position - 1) }
+func (i *iterator) Key() []byte   { return i.rows[i.position].key }
+func (i *iterator) Value() []byte { return i.rows[i.position].value }
+func (i *iterator) Error() error  { return nil }
+func (i *iterator) Close() error  { return nil }

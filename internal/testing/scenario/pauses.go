@@ -1,0 +1,94 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/ops/bench"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+)
+
+const (
+	flappingPause = 2 * time.Second
+	// epochsPerRemoval allows for the removal, the admission as a repairing member,
+	// the promotion, and one more for a seal that becomes final or a new order.
+	epochsPerRemoval = 4
+)
+
+func listFlappingCases() []Case {
+	return []Case{
+		{"every-minute", prepareFlapping(time.Minute, 2*time.Minute)},
+		{"every-5s", prepareFlapping(5*time.Second, time.Minute)},
+	}
+}
+
+// prepareFlapping returns a case in which a random server pauses once per period.
+func prepareFlapping(period, defaultDuration time.Duration) runFunc {
+	return func(ctx context.Context, options Options, report *Report) error {
+		chainCount, duration := cmp.Or(options.Chains, 20), cmp.Or(options.Duration, defaultDuration)
+		return RunTestbed(ctx, options, Layout{Chains: chainCount}, func(t *Testbed) error {
+			random, servers := rand.New(rand.NewPCG(options.Seed, 0)), t.listNodes(localcluster.KindServer)
+			pauseCount := 0
+			load := bench.Config{Profile: "4k", Connections: 30 * chainCount, Rate: 100 * float64(chainCount)}
+			measured, err := t.measureFaults(ctx, report, load, func() error {
+				for end := time.Now().Add(duration); time.Now().Before(end); pauseCount++ {
+					target := servers[random.IntN(len(servers))]
+					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
+						return err
+					}
+					if err := wait.Sleep(ctx, min(period-flappingPause, time.Until(end))); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+			report.add(newFigure("servers", len(servers)), newFigure("pauses", pauseCount),
+				newFigure("epoch_changes", measured.epochChanges).atMost(0),
+				newFigure("small_p99_ms", measured.SmallP99Milliseconds),
+				newFigure("small_p999_ms", measured.SmallP999Milliseconds).atMost(250).markSpeed(),
+				newFigure("small_max_ms", measured.SmallMaxMilliseconds))
+			return nil
+		})
+	}
+}
+
+// runPausesNearTimeout makes servers resume just as their peers decide to remove them.
+func runPausesNearTimeout(ctx context.Context, options Options, report *Report) error {
+	const shortestPause, longestPause, gap = 4500 * time.Millisecond, 5700 * time.Millisecond, 3 * time.Second
+	return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
+		random, servers := rand.New(rand.NewPCG(options.Seed, 0)), t.listServers(0)
+		pauseCount := 0
+		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
+			for end := time.Now().Add(cmp.Or(options.Duration, time.Minute)); time.Now().Before(end); pauseCount++ {
+				target, pause := servers[pauseCount%len(servers)], drawDuration(random, shortestPause, longestPause)
+				if err := holdFault(ctx, pause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
+					return err
+				}
+				if _, err := t.WaitForAppends(ctx); err != nil {
+					return err
+				}
+				if err := wait.Sleep(ctx, gap); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		report.add(newFigure("pauses", pauseCount),
+			newFigure("epoch_changes", measured.epochChanges).atMost(float64(epochsPerRemoval*pauseCount)),
+			newFigure("max_gap_ms", measured.MaxGapMilliseconds))
+		return nil
+	})
+}
+
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)))
+}

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// damageEveryCopy crashes a chain after a receipt, and flips a bit in a different part of its
+// last batch on each member. No copy is then intact, but every byte is intact on two members.
+func (s *simulation) damageEveryCopy(target *machine) {
+	s.startBurst(4)
+	if source := s.waitForEvent(eventReceipt, s.profile.maxHoldDuration); source != nil {
+		target = source
+	}
+	s.claimServers(s.pickGroup(target, maxMachineCount), func(group []*machine) {
+		isPowerLoss := s.DrawBool(0.5)
+		for _, m := range group {
+			s.stopServer(m, isPowerLoss)
+		}
+		for index, b := range s.findLastCopies(group) {
+			m, partBytes := group[index], b.fileRange.Length()/cluster.ReplicaCount
+			// Most of a small batch is padding, so its first bytes are favored.
+			if b.fileRange.Length() < protocol.BlockBytes {
+				partBytes = min(partBytes, 100)
+			}
+			offset := b.fileRange.Start + uint64(index)*partBytes + s.Random.Uint64N(partBytes)
+			damaged := rangeset.Range{Start: offset, End: offset + 1}
+			s.recordLoss(m, "bit flip in every copy", []any{b.path, damaged})
+			m.ledger.addCopy(b, s.Now())
+			m.ledger.damagedRanges[b.path] = m.ledger.damagedRanges[b.path].Add(damaged)
+			m.disks.FlipBit(b.path, int64(offset))
+			s.injection.lossEpochs[s.findChain(m).ID], s.injection.unmergedBatches[s.findChain(m).ID] = b.epoch, b.getID()
+		}
+		s.runConcurrently(len(group), func(index int) {
+			s.hold()
+			s.startServer(group[index])
+		})
+	})
+}
+
+// findLastCopies returns each machine's only copy of the last batch that all of group have. It
+// returns nil unless group is a whole chain of full members, without a loss in its latest epoch.
+func (s *simulation) findLastCopies(group []*machine) []storedBatch {
+	chain := s.findChain(group[0])
+	if chain == nil || len(chain.Servers) != cluster.ReplicaCount || len(group) != cluster.ReplicaCount || s.hasUnmergedBatch(chain) {
+		return nil
+	}
+	latest := s.registry.findLatestProjection(chain.ID)
+	if latest == nil || latest.Epoch <= s.injection.lossEpochs[chain.ID] {
+		return nil
+	}
+	logs, end := make([][]storedBatch, len(group)), uint64(math.MaxUint64)
+	for index, m := range group {
+		logs[index] = scanLog(m, latest.ID())
+		if m.isLeaving || latest.FindMember(m.name) < 0 || len(logs[index]) == 0 {
+			return nil
+		}
+		last := slices.MaxFunc(logs[index], func(a, b storedBatch) int { return cmp.Compare(a.logRange.End, b.logRange.End) })
+		end = min(end, last.logRange.End)
+	}
+	var copies []storedBatch
+	for _, stored := range logs {
+		stored = slices.DeleteFunc(stored, func(b storedBatch) bool { return b.logRange.End != end })
+		if len(stored) != 1 {
+			return nil
+		}
+		copies = append(copies, stored[0])
+	}
+	return copies
+}
+
+// hasUnmergedBatch reports whether a batch of chain exists only as damaged copies, all of which a merge may need.
+func (s *simulation) hasUnmergedBatch(chain *cluster.Chain) bool {
+	id, exists := s.injection.unmergedBatches[chain.ID]
+	if exists && slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool { return holdsBatch(s.findMachine(server.Name), id) }) {
+		delete(s.injection.unmergedBatches, chain.ID)
+		return false
+	}
+	return exists
+}

@@ -1,0 +1,286 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// monitor holds what the invariants remember. They catch a broken rule at once,
+// whereas a client notices only if the right faults follow.
+type monitor struct {
+	writes, arrivals frameDecoder
+	// requests are the data requests that have arrived at a server and have no response yet.
+	requests map[callKey]dataRequest
+	seals    map[callKey]sealRequest
+	// streamLogs holds the log of each replication stream, by the successor's end.
+	streamLogs map[*network.Conn]cluster.EpochID
+	// watermarks holds the highest one that was sent for each log.
+	watermarks map[cluster.EpochID]uint64
+	// initialEpochCount is the number of epochs before the first fault.
+	initialEpochCount int
+}
+
+func newMonitor() monitor {
+	return monitor{
+		writes: frameDecoder{}, arrivals: frameDecoder{},
+		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
+		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{},
+	}
+}
+
+type callKey struct {
+	conn   *network.Conn
+	callID uint64
+}
+
+type dataRequest struct {
+	chain uint32
+	// epoch is the request's, and committedEpoch the latest one when it arrived.
+	epoch, committedEpoch uint64
+	// write is nil for a read or a listing.
+	write *protocol.WriteRequest
+}
+
+type frame struct {
+	frameType protocol.Type
+	callID    uint64
+	body      []byte
+	// followingBytes is the length of the rest of the write.
+	followingBytes int
+}
+
+// frameDecoder holds the number of bytes that remain of each connection's current frame.
+type frameDecoder map[*network.Conn]int
+
+// decodeFrames splits one write. Only a batch may span writes, and its body is then cut short.
+func (d frameDecoder) decodeFrames(conn *network.Conn, data []byte) iter.Seq[frame] {
+	const headerBytes = 16
+	if remainingBytes := d[conn]; remainingBytes > 0 {
+		d[conn], data = max(remainingBytes-len(data), 0), data[min(remainingBytes, len(data)):]
+	}
+	return func(yield func(frame) bool) {
+		for len(data) > 0 {
+			end := headerBytes + int(binary.LittleEndian.Uint32(data[4:]))
+			if end > len(data) && protocol.Type(data[3]) == protocol.TypeBatch {
+				d[conn], end = end-len(data), len(data)
+			}
+			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end], len(data) - end}) {
+				return
+			}
+			data = data[end:]
+		}
+	}
+}
+
+var frameEvents = map[protocol.Type]event{
+	protocol.TypeBatch: eventBatch, protocol.TypeDurable: eventDurable, protocol.TypeWatermark: eventWatermark,
+	protocol.TypeConfirm: eventConfirm, protocol.TypeSeal: eventSeal, protocol.TypeFill: eventFill, protocol.TypeFetch: eventFetch,
+}
+
+// findOwner returns the machine at the local end of conn, or nil for a client.
+func (s *simulation) findOwner(conn *network.Conn) *machine {
+	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.host == conn.Host() }); index >= 0 {
+		return s.machines[index]
+	}
+	return nil
+}
+
+// observeArrival notes the requests that end in data[start:end].
+func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end int) {
+	decoder := s.monitor.arrivals
+	if end < len(data) {
+		decoder = frameDecoder{conn: decoder[conn]} // The next part decodes the same write again.
+	}
+	for f := range decoder.decodeFrames(conn, data) {
+		if frameEnd := len(data) - f.followingBytes; frameEnd <= start || frameEnd > end {
+			continue
+		}
+		var request dataRequest
+		switch f.frameType {
+		case protocol.TypeWrite:
+			request.write = &protocol.WriteRequest{}
+			_, _ = request.write.Decode(f.body) // The client sends only valid requests.
+			request.epoch = request.write.Epoch.Number
+			s.observeWriteRequest(request.write)
+		case protocol.TypeRead, protocol.TypeCompare:
+			request.epoch = protocol.ReadEpoch(codec.NewDecoder(f.body)).Number
+		case protocol.TypeList:
+			var list protocol.ListRequest
+			_ = json.Unmarshal(f.body, &list)
+			request.epoch = list.Epoch.Number
+		case protocol.TypeSpace:
+			var id cluster.EpochID
+			_ = json.Unmarshal(f.body, &id)
+			request.epoch = id.Number
+		case protocol.TypeReplicate:
+			s.monitor.streamLogs[conn] = protocol.ReadEpoch(codec.NewDecoder(f.body))
+			continue
+		case protocol.TypeSeal:
+			s.monitor.seals[callKey{conn, f.callID}] = s.observeSealRequest(s.findOwner(conn), f.body)
+			continue
+		default:
+			continue
+		}
+		if chain := s.findChain(s.findOwner(conn)); chain != nil {
+			request.chain, request.committedEpoch = chain.ID, uint64(len(s.registry.histories[chain.ID]))
+			s.monitor.requests[callKey{conn, f.callID}] = request
+		}
+	}
+}
+
+func (s *simulation) observeWrite(conn *network.Conn, data []byte) {
+	sender := s.findOwner(conn)
+	if sender == nil {
+		return
+	}
+	for f := range s.monitor.writes.decodeFrames(conn, data) {
+		if e, exists := frameEvents[f.frameType]; exists {
+			s.notifyEvent(e, sender)
+		}
+		if f.frameType == protocol.TypeWatermark {
+			log := s.monitor.streamLogs[conn]
+			watermark, _ := protocol.DecodeOffset(f.body) // Servers send only valid frames.
+			s.monitor.watermarks[log] = max(s.monitor.watermarks[log], watermark)
+			sender.replicatedLogs[log] = true
+		}
+		if f.frameType == protocol.TypeReplicate {
+			sender.replicatedLogs[protocol.ReadEpoch(codec.NewDecoder(f.body))] = true
+		}
+		key := callKey{conn, f.callID}
+		if request, exists := s.monitor.seals[key]; exists {
+			delete(s.monitor.seals, key)
+			if err := s.checkSealReport(sender, request, f); err != nil {
+				s.failf("report of %s on logs %v: %w", sender.name, request.logs, err)
+			}
+		}
+		if request, exists := s.monitor.requests[key]; exists {
+			delete(s.monitor.requests, key)
+			if err := s.checkResponse(sender, request, f); err != nil {
+				s.failf("response of %s to a request in epoch %d: %w", sender.name, request.epoch, err)
+			}
+		}
+	}
+}
+
+func (s *simulation) checkResponse(sender *machine, request dataRequest, response frame) error {
+	isServed := response.frameType == protocol.TypeReply
+	var refusal protocol.Error
+	if !isServed {
+		_ = json.Unmarshal(response.body, &refusal) // Servers send only valid frames.
+	}
+	if refusal.NextChain != nil && refusal.BoundBlob == nil {
+		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
+	}
+	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
+		s.counters["protocol: request in an old epoch"]++
+		if isServed || refusal.NextChain != nil || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {
+			return fmt.Errorf("P4: it was served, although it arrived after epoch %d was committed", request.committedEpoch)
+		}
+	}
+	if !isServed || request.write == nil {
+		return nil
+	}
+	s.notifyEvent(eventReceipt, sender)
+	var receipt protocol.Receipt
+	if err := receipt.Decode(response.body); err != nil {
+		return err
+	}
+	if file, err := protocol.ParseFileName(receipt.File); err == nil && file.Epoch.Number < request.epoch {
+		s.counters[fmt.Sprintf("protocol: receipt for a file of an earlier epoch, %s", describeWrite(request.write))]++
+	}
+	return s.checkCopies(request, receipt)
+}
+
+func describeWrite(write *protocol.WriteRequest) string {
+	switch {
+	case write.Kind == protocol.KindWrite:
+		return "positional write"
+	case write.Key != protocol.Digest{}:
+		return "repeated key"
+	}
+	return "deduplicated retry"
+}
+
+// checkCopies verifies that the record of a receipt is synced on as many servers as it claims (R1, R2).
+func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
+	batches := s.records.byReceipt[history.Extent{Name: receipt.File, Offset: receipt.Offset, Length: receipt.Length}]
+	var holders []string
+	for _, m := range s.machines {
+		isHeld := func(id batchID) bool {
+			return s.registry.projections[id.log].Chain == request.chain && (holdsBatch(m, id) || m.ledger.isLost(id, request.epoch))
+		}
+		if slices.ContainsFunc(batches, isHeld) {
+			holders = append(holders, m.name)
+		}
+	}
+	if len(holders) < max(receipt.Copies, 2) {
+		return fmt.Errorf("R1, R2: the record of receipt %+v is synced only on %v", receipt, holders)
+	}
+	return nil
+}
+
+// checkProjection verifies a new projection against its chain's history and disks, and counts its kind.
+func (s *simulation) checkProjection(next *cluster.Projection) error {
+	parent := s.registry.findLatestProjection(next.Chain)
+	if next.Parent != parent.ID() {
+		return fmt.Errorf("R11: epoch %d has parent %v, expected %v", next.Epoch, next.Parent, parent.ID())
+	}
+	s.counters[fmt.Sprintf("projection: %d members", len(next.Members))]++
+	if next.Tail() != next.Members[len(next.Members)-1] {
+		s.counters["projection: repairing member"]++
+	}
+	if parent == nil {
+		return nil
+	}
+	openSeals := append(slices.DeleteFunc(slices.Clone(parent.Seals), cluster.Seal.IsFinal), cluster.Seal{Epoch: parent.Epoch})
+	if !slices.EqualFunc(openSeals, next.Seals, func(previous, seal cluster.Seal) bool {
+		return previous.Epoch == seal.Epoch && previous.Length <= seal.Length
+	}) {
+		return fmt.Errorf("R11: seals %v do not extend the open seals %v", next.Seals, openSeals)
+	}
+	for index, seal := range next.Seals {
+		s.countSeal(openSeals[index], seal)
+		sealed, added := s.registry.histories[next.Chain][seal.Epoch-1], rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
+		uncommitted, uncopied := s.findMissing(sealed, sealed.ID(), added, 0), s.findMissing(next, sealed.ID(), added, parent.Epoch)
+		if len(uncommitted) > 0 {
+			s.counters["seal: includes uncommitted batches"]++
+		}
+		if uncommitted.Subtract(uncopied).Length() < uncommitted.Length() {
+			return fmt.Errorf("R11: seal %v includes the uncommitted ranges %v, but a new member lacks %v", seal, uncommitted, uncopied)
+		}
+	}
+	return nil
+}
+
+// findMissing returns the parts of a range of log that some member of projection lacks.
+// It ignores the copies that a fault corrupted, or removed in lossEpoch or later.
+func (s *simulation) findMissing(projection *cluster.Projection, log cluster.EpochID, r rangeset.Range, lossEpoch uint64) (missing rangeset.Set) {
+	for _, member := range projection.Members {
+		m := s.findMachine(member.Name)
+		held := collectRanges(scanLog(m, log))[log.Number].Union(m.ledger.collectLostRanges(log, lossEpoch))
+		missing = missing.Union(held.Gaps(r))
+	}
+	return missing
+}
+
+func (s *simulation) countSeal(previous, seal cluster.Seal) {
+	switch {
+	case previous.IsFinal() && !seal.IsFinal():
+		s.counters["seal: provisional"]++
+	case !previous.IsFinal() && seal.IsFinal():
+		s.counters["seal: provisional became final"]++
+	}
+	if !previous.IsFinal() && seal.Length > previous.Length {
+		s.counters["seal: provisional was extended"]++
+	}
+}

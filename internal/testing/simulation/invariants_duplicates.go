@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// A head may store a request or a key a second time only if it could not find the first
+// record (R4, R8). This file decides that from the registry, the disks and the injected faults.
+
+// recordIndex holds every record that a server has written to a segment.
+type recordIndex struct {
+	batches map[batchID]bool
+	// byIdentity holds the appends, reservations, redirects and forwards.
+	byIdentity map[recordIdentity][]loggedRecord
+	// byReceipt holds the batches of the records that a receipt can describe.
+	byReceipt map[history.Extent][]batchID
+	// arrivals holds the time at which a request first reached a server in an epoch.
+	arrivals map[attemptID]time.Duration
+	// forwardedKeys maps the digest of a forward to its idempotency key.
+	forwardedKeys map[protocol.Digest]protocol.Digest
+	// hiddenKeys and hiddenPayloads are the appends whose first record a fault hid from a later attempt.
+	hiddenKeys     map[protocol.Digest]bool
+	hiddenPayloads map[checksum.Sum]bool
+}
+
+func newRecordIndex() recordIndex {
+	return recordIndex{
+		batches: map[batchID]bool{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Extent][]batchID{},
+		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[protocol.Digest]protocol.Digest{},
+		hiddenKeys: map[protocol.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
+	}
+}
+
+// recordIdentity is equal for the records of one key on one chain, or else of one request.
+type recordIdentity struct {
+	chain   uint32
+	key     protocol.Digest
+	request protocol.RequestID
+}
+
+type attemptID struct {
+	request protocol.RequestID
+	epoch   uint64
+}
+
+type loggedRecord struct {
+	protocol.Record
+	batch batchID
+}
+
+func (s *simulation) observeWriteRequest(write *protocol.WriteRequest) {
+	attempt := attemptID{write.Request, write.Epoch.Number}
+	if _, exists := s.records.arrivals[attempt]; !exists {
+		s.records.arrivals[attempt] = s.Now()
+	}
+	if write.Key != (protocol.Digest{}) {
+		s.records.forwardedKeys[protocol.ComputeForwardKey(write.Key, write.Hop)] = write.Key
+	}
+}
+
+// observeBatch checks the records of b when the first server writes it.
+func (s *simulation) observeBatch(b *batch.Batch) {
+	id := batchID{b.Log, b.Range()}
+	if s.records.batches[id] {
+		return
+	}
+	s.records.batches[id] = true
+	for _, entry := range b.Entries {
+		receipt := history.Extent{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
+		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
+		if entry.Kind == protocol.KindWrite || entry.Kind == protocol.KindObject {
+			continue
+		}
+		identity := recordIdentity{chain: s.registry.projections[b.Log].Chain, key: cmp.Or(s.records.forwardedKeys[entry.Key], entry.Key)}
+		if identity.key == (protocol.Digest{}) {
+			identity.request = entry.Request
+		}
+		record := loggedRecord{entry.Record, id}
+		for _, other := range s.records.byIdentity[identity] {
+			if other.batch.log.Number > b.Log.Number {
+				s.checkRepetition(identity, record, other)
+			} else {
+				s.checkRepetition(identity, other, record)
+			}
+		}
+		s.records.byIdentity[identity] = append(s.records.byIdentity[identity], record)
+	}
+}
+
+// checkRepetition fails the run if second repeats first although its head could find first.
+// Records of one key with different digests are the steps of a forward, which the history checks.
+func (s *simulation) checkRepetition(identity recordIdentity, first, second loggedRecord) {
+	projection := s.registry.projections[second.batch.log]
+	seal, isAncestor := s.registry.findSealAt(projection, first.batch.log)
+	isBeyondSeal := first.batch.log != second.batch.log && first.batch.logRange.End > seal.Length
+	var cause string
+	switch {
+	case !isAncestor:
+		cause = "a forked history"
+	case isBeyondSeal && seal.IsFinal():
+		return
+	case isBeyondSeal:
+		cause = "a provisional seal"
+	case !s.canFindBatch(projection, first.batch, s.records.arrivals[attemptID{second.Request, projection.Epoch}]):
+		cause = "faults of the head and its peers"
+	case first.Key == second.Key:
+		s.failf("R4: epoch %d stores %+v, although its head could find %+v", projection.Epoch, second, first)
+		return
+	default:
+		return
+	}
+	s.counters["duplicate: first record hidden by "+cause]++
+	s.tracef("%+v is hidden from %+v by %s", first, second, cause)
+	if identity.key == (protocol.Digest{}) {
+		s.records.hiddenPayloads[second.Checksum] = true
+	} else {
+		s.records.hiddenKeys[identity.key] = true
+	}
+}
+
+// canFindBatch reports whether the head of projection, or a member that it could reach, had
+// an indexed and intact copy of id from start until now.
+func (s *simulation) canFindBatch(projection *cluster.Projection, id batchID, start time.Duration) bool {
+	hasCopy := func(member cluster.Member) bool {
+		m := s.findMachine(member.Name)
+		return m.hasIndexedCopy(id, start) && holdsBatch(m, id)
+	}
+	head := projection.Members[0]
+	if id.log == projection.ID() && !s.findMachine(head.Name).storageFaults.affects(start) || hasCopy(head) {
+		return true
+	}
+	// A peer answers only in the epoch that it has adopted.
+	if s.injection.networkFaults.affects(start) || s.registry.findLatestProjection(projection.Chain) != projection {
+		return false
+	}
+	isResponsive := func(member cluster.Member) bool {
+		m := s.findMachine(member.Name)
+		return !m.pauses.affects(start) && !m.outages.affects(start)
+	}
+	return isResponsive(head) && slices.ContainsFunc(projection.Members[1:], func(member cluster.Member) bool { return isResponsive(member) && hasCopy(member) })
+}
+
+// markHiddenAppends tells the history checker which appends may be stored twice.
+func (s *simulation) markHiddenAppends() {
+	for index := range s.operations {
+		o := &s.operations[index]
+		if o.Key != "" {
+			o.WasOriginalHidden = s.records.hiddenKeys[protocol.ComputeKey(o.Name, o.Key)]
+		} else if o.IsPinned {
+			o.WasOriginalHidden = s.records.hiddenPayloads[o.Checksum]
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// This file records what each server writes to its segments and what the faults do to
+// it. The invariants excuse a missing copy only from this record.
+
+// indexingTimeout bounds the time from the sync of a copy until lookups find it, on a healthy server.
+const indexingTimeout = 200 * time.Millisecond
+
+// batchID identifies a batch across chains and forked histories.
+type batchID struct {
+	log      cluster.EpochID
+	logRange rangeset.Range
+}
+
+// ledger is the history of the batches on one machine.
+type ledger struct {
+	// copies holds each copy whose write and sync succeeded, oldest first.
+	copies map[batchID][]syncedCopy
+	// damagedRanges holds, by segment path, the file ranges that a fault corrupted.
+	damagedRanges map[string]rangeset.Set
+	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
+	removalEpochs map[batchID]uint64
+}
+
+type syncedCopy struct {
+	path      string
+	fileRange rangeset.Range
+	syncTime  time.Duration
+}
+
+func newLedger() ledger {
+	return ledger{copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, removalEpochs: map[batchID]uint64{}}
+}
+
+func (l *ledger) addCopy(b storedBatch, syncTime time.Duration) {
+	l.copies[b.getID()] = append(l.copies[b.getID()], syncedCopy{b.path, b.fileRange, syncTime})
+}
+
+// isLost reports whether a fault destroyed a synced copy of id without the knowledge of the process
+// that epoch names: by corrupting it, or by removing it in that epoch or later.
+func (l *ledger) isLost(id batchID, epoch uint64) bool {
+	if removalEpoch, isRemoved := l.removalEpochs[id]; isRemoved && removalEpoch >= epoch {
+		return true
+	}
+	return slices.ContainsFunc(l.copies[id], func(c syncedCopy) bool {
+		return slices.ContainsFunc(l.damagedRanges[c.path], c.fileRange.Overlaps)
+	})
+}
+
+// collectLostRanges returns the ranges of log for which isLost is true.
+func (l *ledger) collectLostRanges(log cluster.EpochID, epoch uint64) (lost rangeset.Set) {
+	for id := range l.copies {
+		if id.log == log && l.isLost(id, epoch) {
+			lost = lost.Add(id.logRange)
+		}
+	}
+	return lost
+}
+
+// hasIndexedCopy reports whether m synced id early enough to have indexed it at time, and no fault interfered.
+func (m *machine) hasIndexedCopy(id batchID, time time.Duration) bool {
+	copies := m.ledger.copies[id]
+	if len(copies) == 0 || m.storageFaults.affects(time) {
+		return false
+	}
+	syncTime := copies[len(copies)-1].syncTime
+	return syncTime+indexingTimeout < time && !m.pauses.overlaps(syncTime, syncTime+indexingTimeout)
+}
+
+// observedDisks is the filesystem of one server process. It reports the writes to segments.
+type observedDisks struct {
+	filesystem.FileSystem
+	simulation *simulation
+	machine    *machine
+	// failedPaths are the segments on which a write or its sync has failed.
+	failedPaths map[string]bool
+}
+
+func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
+	file, err := d.FileSystem.Open(path, flags)
+	segmentPath := strings.TrimSuffix(path, ".tmp")
+	if err != nil || flags&filesystem.Create == 0 || classifyFile(segmentPath) != "segment" {
+		return file, err
+	}
+	return &observedSegment{File: file, disks: d, path: segmentPath}, nil
+}
+
+// observedSegment is a segment that is open for writing.
+type observedSegment struct {
+	filesystem.File
+	disks *observedDisks
+	// path is the segment's final one, also while it has a temporary name.
+	path     string
+	unsynced []storedBatch
+}
+
+func (g *observedSegment) WriteBuffers(buffers [][]byte, offset int64) error {
+	visitBatches(g.path, bytes.Join(buffers, nil), uint64(offset), func(stored storedBatch, b *batch.Batch) {
+		g.unsynced = append(g.unsynced, stored)
+		g.disks.simulation.observeBatch(b)
+	})
+	return g.runOperation("writes", func() error { return g.File.WriteBuffers(buffers, offset) })
+}
+
+func (g *observedSegment) Sync() error {
+	if err := g.runOperation("syncs", g.File.Sync); err != nil {
+		return err
+	}
+	for _, b := range g.unsynced {
+		g.disks.machine.ledger.addCopy(b, g.disks.simulation.Now())
+	}
+	g.unsynced = nil
+	return nil
+}
+
+// runOperation verifies that the segment is not used after an error, since a later
+// sync can succeed although the device lacks the earlier bytes (R5).
+func (g *observedSegment) runOperation(verb string, operation func() error) error {
+	if g.disks.failedPaths[g.path] {
+		g.disks.simulation.failf("R5: %s %s %s after a write or sync of it failed", g.disks.machine.name, verb, g.path)
+	}
+	err := operation()
+	if err != nil {
+		g.disks.simulation.counters["storage: segment write or sync failed"]++
+		g.disks.failedPaths[g.path] = true
+	}
+	return err
+}

@@ -1,0 +1,254 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	serverPort   = ":7100"
+	reserveBytes = 256 << 10
+	// restartDelay is how long a machine's service manager waits after the server exits.
+	restartDelay = 500 * time.Millisecond
+)
+
+// machine is a host with disks and at most one server process.
+type machine struct {
+	name        string
+	host        *network.Host
+	disks       *memoryfilesystem.FileSystem
+	directories []string
+
+	// process is nil while the server is down, and server is nil until it has started.
+	process *scheduler.Process
+	server  *server.Server
+	// store belongs to server, and initialBatches were on the disks when process started.
+	store          *storage.Store
+	initialBatches []storedBatch
+	// replicatedLogs are those for which process has opened or accepted a replication stream.
+	replicatedLogs map[cluster.EpochID]bool
+	// isClaimed is true while a fault controls the process and the directories.
+	isClaimed bool
+	// isDestroyed machines never start again.
+	isDestroyed bool
+	// isLeaving machines are being replaced, so their copies cannot be relied on.
+	isLeaving bool
+	// needsFormat is true from emptying a directory until the store has opened with all its disks.
+	needsFormat bool
+	ledger      ledger
+	// storageFaults are the disk faults and losses of data. pauses include clock jumps.
+	storageFaults, pauses, outages faultPeriods
+	// lostDuplicates are the batches that had several copies here when a fault destroyed one, since the process started.
+	lostDuplicates map[batchKey]bool
+	// newestSegments holds, by directory, the path of the last segment created. failedSegments are those whose
+	// directory then failed to sync. Their server may never have held them, even if another sync made them durable.
+	// A segment leaves both once it is opened for reading, which precedes every other deletion.
+	newestSegments map[string]string
+	failedSegments map[string]bool
+	// backup is an earlier state of the disks, or nil.
+	backup *memoryfilesystem.Snapshot
+
+	diskFault diskFault
+}
+
+// diskFault is the misbehavior of a machine's disks under one directory.
+type diskFault struct {
+	directory string
+	// fileClass, unless empty, limits the fault to the files for which classifyFile returns it.
+	fileClass    string
+	isHung       bool
+	extraLatency time.Duration
+	// failingOperations fail with errorProbability.
+	failingOperations []memoryfilesystem.Operation
+	errorProbability  float64
+}
+
+func formatServerName(index int) string { return fmt.Sprintf("server-%d", index) }
+
+// addServers starts count new machines.
+func (s *simulation) addServers(count int) []cluster.Server {
+	servers := make([]cluster.Server, count)
+	for index := range servers {
+		name := formatServerName(len(s.machines))
+		m := &machine{
+			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
+			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
+		}
+		for disk := range s.profile.diskCount {
+			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
+		}
+		m.disks.Hook = func(operation memoryfilesystem.Operation, path string) error {
+			return s.interceptOperation(m, operation, path)
+		}
+		s.machines = append(s.machines, m)
+		s.startServer(m)
+		servers[index] = cluster.Server{Name: name, Address: m.host.Address, State: cluster.ServerActive}
+	}
+	return servers
+}
+
+// findChain returns the chain of m in the latest map, or nil.
+func (s *simulation) findChain(m *machine) *cluster.Chain {
+	return s.registry.clusterMap.FindChain(m.name)
+}
+
+func (s *simulation) findMachine(name string) *machine {
+	return s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name })]
+}
+
+// startServer starts a process on m unless it has one. Like a service manager, it
+// starts another one if that exits.
+func (s *simulation) startServer(m *machine) {
+	if m.process != nil || m.isDestroyed {
+		return
+	}
+	s.tracef("%s starts", m.name)
+	process := s.NewProcess(m.name)
+	m.process, m.initialBatches, m.replicatedLogs = process, scanBatches(m.disks), map[cluster.EpochID]bool{}
+	clear(m.lostDuplicates)
+	sockets := m.host.Attach(process)
+	exit := func(err error) {
+		if m.process != process {
+			return
+		}
+		s.counters["process: exited by itself"]++
+		s.tracef("%s exits: %v", m.name, err)
+		s.killServer(m)
+		s.After(restartDelay, func() {
+			if !m.isClaimed {
+				s.startServer(m)
+			}
+		})
+	}
+	process.Go(func() { exit(s.runServer(m, sockets)) })
+}
+
+func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
+	logger := slog.New(logHandler{simulation: s, name: m.name})
+	listener, err := sockets.Listen(m.host.Address)
+	if err != nil {
+		return err
+	}
+	store, err := storage.Open(storage.Config{
+		ClusterID: clusterID, ServerName: m.name, Directories: m.directories, FormatEmpty: m.needsFormat,
+		Runtime: m.process, FileSystem: &observedDisks{m.disks, s, m, map[string]bool{}}, Logger: logger,
+		OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
+		SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes,
+	})
+	if err != nil {
+		return err
+	}
+	m.store, m.needsFormat = store, m.needsFormat && hasMissingDisk(store.Health().Disks)
+	m.server, err = server.New(server.Config{
+		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
+		Listener: listener, Store: store, Logger: logger,
+		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, Sizes: s.profile.sizes,
+	})
+	if err != nil {
+		return err
+	}
+	return m.server.Run()
+}
+
+func (m *machine) hasUnformattedDisk() bool {
+	return slices.ContainsFunc(m.directories, func(directory string) bool { return m.disks.Content(directory+"/identity") == nil })
+}
+
+func hasMissingDisk(disks []protocol.DiskStatus) bool {
+	return slices.ContainsFunc(disks, func(disk protocol.DiskStatus) bool { return disk.State == protocol.DiskMissing })
+}
+
+// killServer ends the process. Its connections close, and the page cache survives.
+func (s *simulation) killServer(m *machine) {
+	s.checkIndexCoverage(m)
+	if m.process != nil {
+		m.process.Kill()
+	}
+	m.process, m.server = nil, nil
+	m.host.CloseSockets()
+	m.disks.Restart()
+}
+
+// cutPower silences the host and loses any part of the unsynced data.
+func (s *simulation) cutPower(m *machine) {
+	m.host.PowerOff()
+	s.killServer(m)
+	m.disks.Crash(s.Random)
+}
+
+// interceptOperation is the hook of the disks of m.
+func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.Operation, path string) error {
+	err := s.simulateDisk(m, operation, path)
+	switch {
+	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
+		m.newestSegments[filepath.Dir(path)] = path
+	case operation == memoryfilesystem.OperationOpen && classifyFile(path) == "segment":
+		delete(m.failedSegments, path)
+		if m.newestSegments[filepath.Dir(path)] == path {
+			delete(m.newestSegments, filepath.Dir(path))
+		}
+	case operation == memoryfilesystem.OperationSyncDirectory && err != nil:
+		m.failedSegments[m.newestSegments[path]] = true
+	case operation == memoryfilesystem.OperationRemove && err == nil && classifyFile(path) == "segment" && !m.failedSegments[path]:
+		return s.checkRemoval(m, path)
+	}
+	return err
+}
+
+// simulateDisk gives a filesystem operation its latency and its injected error.
+func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operation, path string) error {
+	const hangPollInterval = 50 * time.Millisecond
+	s.ExitIfKilled()
+	latency := s.DrawDuration(0, s.profile.maxDiskLatency)
+	switch operation {
+	case memoryfilesystem.OperationSync:
+		s.notifyEvent(eventSync, m)
+	case memoryfilesystem.OperationCreate:
+		s.notifyEvent(eventFileCreated, m)
+	default:
+		if e, exists := segmentEvents[operation]; exists && classifyFile(path) == "segment" {
+			s.notifyEvent(e, m)
+		}
+		latency /= 10
+	}
+	s.Sleep(latency)
+	for m.diskFault.isHung && m.diskFault.covers(path) {
+		s.Sleep(hangPollInterval)
+	}
+	fault := m.diskFault
+	if !fault.covers(path) {
+		return nil
+	}
+	if operation == memoryfilesystem.OperationSync || operation == memoryfilesystem.OperationRead {
+		s.Sleep(fault.extraLatency)
+	}
+	if !slices.Contains(fault.failingOperations, operation) || !s.DrawBool(fault.errorProbability) {
+		return nil
+	}
+	s.counters["disk error: "+string(operation)]++
+	s.tracef("%s disk fails to %s %s", m.name, operation, path)
+	if operation == memoryfilesystem.OperationWrite && s.DrawBool(0.5) {
+		return errors.Join(syscall.EIO, io.ErrShortWrite)
+	}
+	return syscall.EIO
+}
+
+func (f *diskFault) covers(path string) bool {
+	return f.directory != "" && strings.HasPrefix(path, f.directory) && (f.fileClass == "" || classifyFile(path) == f.fileClass)
+}

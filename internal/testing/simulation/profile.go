@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+)
+
+// profile holds the parameters of one seed. Each seed enables only some kinds of
+// faults (swarm testing), because all of them together would keep a chain down
+// instead of driving it deep into any one recovery path.
+type profile struct {
+	chainCount, diskCount, clientCount int
+	hasSpare                           bool
+	segmentBytes                       uint64
+	sizes                              replication.Sizes
+	cacheBytes                         int
+	scrubBytesPerSecond                uint64
+
+	maxBlobBytes                     uint64
+	operationInterval, clientTimeout time.Duration
+
+	maxNetworkLatency, maxDiskLatency, maxTaskDelay time.Duration
+	taskDelayProbability                            float64
+	windowBytes                                     int
+
+	faultDuration, meanFaultGap, maxHoldDuration time.Duration
+	injectorCount                                int
+	faults                                       []*fault
+	// focus, unless empty, makes the faults frequent and takes most of them from these areas.
+	focus area
+	// triggerProbability is the chance that a fault waits for a protocol event.
+	triggerProbability float64
+	// isBenign limits the faults to short pauses, which must change no epoch.
+	isBenign bool
+	// isLossy allows faults that destroy synced data. It excludes a rollback of the
+	// registry (R16), and automatic replacement, which trusts unverified replicas (R14).
+	isLossy bool
+	// hasRollback allows a rollback of the registry, and so no replacement of a server (R16).
+	hasRollback bool
+}
+
+func drawProfile(s *scheduler.Scheduler) profile {
+	const kibibyte = 1 << 10
+	p := profile{
+		chainCount:          pick(s, 1, 1, 1, 2),
+		diskCount:           pick(s, 1, 2),
+		clientCount:         pick(s, 2, 3, 4),
+		segmentBytes:        pick[uint64](s, 16, 64, 256) * kibibyte,
+		sizes:               replication.Sizes{FileBytes: pick[uint64](s, 0, 16*kibibyte), PieceBytes: pick(s, 0, 3*kibibyte, 32*kibibyte)},
+		cacheBytes:          pick(s, 4*kibibyte, 1024*kibibyte),
+		scrubBytesPerSecond: pick[uint64](s, 0, 256*kibibyte),
+
+		maxBlobBytes:      pick[uint64](s, 2, 2, 16, 256) * kibibyte,
+		operationInterval: pick(s, 150*time.Millisecond, 400*time.Millisecond),
+		clientTimeout:     pick(s, time.Second, 4*time.Second, 30*time.Second),
+
+		maxNetworkLatency:    pick(s, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
+		maxDiskLatency:       pick(s, 100*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		maxTaskDelay:         pick(s, 100*time.Microsecond, 10*time.Millisecond),
+		taskDelayProbability: pick(s, 0, 0.01, 0.1),
+		windowBytes:          pick(s, 16*kibibyte, 1024*kibibyte),
+
+		faultDuration:      s.DrawDuration(5*time.Second, 25*time.Second),
+		meanFaultGap:       pick(s, 200*time.Millisecond, 200*time.Millisecond, time.Second, 3*time.Second),
+		injectorCount:      pick(s, 1, 2, 3, 5),
+		maxHoldDuration:    pick(s, time.Second, 12*time.Second, 12*time.Second, 12*time.Second),
+		triggerProbability: pick(s, 0.2, 0.8),
+		isBenign:           s.DrawBool(0.02),
+		isLossy:            s.DrawBool(0.6),
+	}
+	if p.isBenign {
+		p.faults, p.injectorCount = []*fault{&shortPauseFault}, 1
+		return p
+	}
+	if p.focus = pick(s, 0, 0, 0, 0, areaStorage, areaStorage, areaDevice, areaStorage|areaDevice, areaMembership, areaStorage|areaMembership); p.focus != 0 {
+		p.chainCount, p.isLossy = 1, p.isLossy || p.focus&areaStorage != 0
+		p.meanFaultGap, p.injectorCount = 200*time.Millisecond, pick(s, 2, 3, 5)
+		p.maxHoldDuration = pick(s, time.Second, 3*time.Second, 12*time.Second)
+	}
+	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
+	p.hasRollback = !p.isLossy && !p.hasSpare && s.DrawBool(0.3)
+	p.faults = drawFaults(s, &p)
+	if p.focus == 0 && s.DrawBool(0.2) {
+		// Keyed appends move only between full chains, and the workload issues few of them.
+		p.chainCount, p.diskCount, p.operationInterval, p.maxBlobBytes = pick(s, 2, 3), 1, 40*time.Millisecond, 2*kibibyte
+		p.meanFaultGap, p.injectorCount, p.maxHoldDuration = 200*time.Millisecond, pick(s, 2, 3), 3*time.Second
+		p.faults = append(p.faults, slices.Repeat([]*fault{&fullDiskFault}, 3*len(p.faults))...)
+	}
+	return p
+}

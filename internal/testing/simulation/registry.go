@@ -1,0 +1,224 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+var errRegistryTimeout = errors.New("registry request timed out")
+
+// registryStore is the state of the registry's quorum, which partitions treat as one host.
+type registryStore struct {
+	simulation *simulation
+	host       *network.Host
+	streams    map[string][]registry.Entry
+	// outageCount is the number of faults that leave it without a quorum.
+	outageCount int
+	// lossProbability is the chance that a request is delayed beyond its timeout or loses its reply.
+	lossProbability float64
+
+	// clusterMap and histories hold what was committed. Only a fork, not a rollback, shortens a history.
+	clusterMap *cluster.Map
+	histories  map[uint32][]*cluster.Projection
+	// projections holds every committed projection, including those that a fork replaced.
+	projections map[cluster.EpochID]*cluster.Projection
+	// hasForked is true once a number was committed again with another value, and hasStoppedChain
+	// if that halted a server. mayBreakFencing is true if a rollback voided P4 (R16).
+	hasForked, hasStoppedChain, mayBreakFencing bool
+}
+
+func newRegistryStore(s *simulation, clusterMap *cluster.Map) *registryStore {
+	return &registryStore{
+		simulation: s, host: s.network.AddHost("registry"), clusterMap: clusterMap, histories: map[uint32][]*cluster.Projection{},
+		projections: map[cluster.EpochID]*cluster.Projection{},
+		streams:     map[string][]registry.Entry{registry.MapStream: {{Number: clusterMap.Version, Value: clusterMap.Encode()}}},
+	}
+}
+
+func (r *registryStore) findLatestNumber(stream string) uint64 {
+	if entries := r.streams[stream]; len(entries) > 0 {
+		return entries[len(entries)-1].Number
+	}
+	return 0
+}
+
+// findLatestProjection returns the last committed projection of chain, or nil.
+func (r *registryStore) findLatestProjection(chain uint32) *cluster.Projection {
+	if projections := r.histories[chain]; len(projections) > 0 {
+		return projections[len(projections)-1]
+	}
+	return nil
+}
+
+// findSeal returns the latest seal of an epoch. The current epoch has none.
+func (r *registryStore) findSeal(chain uint32, epoch uint64) (seal cluster.Seal, exists bool) {
+	for _, projection := range slices.Backward(r.histories[chain]) {
+		if index := slices.IndexFunc(projection.Seals, func(seal cluster.Seal) bool { return seal.Epoch == epoch }); index >= 0 {
+			return projection.Seals[index], true
+		}
+	}
+	return cluster.Seal{}, false
+}
+
+// findSealAt returns the seal of log that applies in the epoch of projection, and whether
+// log is in that epoch's history. The epoch's own log has no seal.
+func (r *registryStore) findSealAt(projection *cluster.Projection, log cluster.EpochID) (seal cluster.Seal, isAncestor bool) {
+	for ; projection.Epoch > log.Number; projection = r.projections[projection.Parent] {
+		index := slices.IndexFunc(projection.Seals, func(candidate cluster.Seal) bool { return candidate.Epoch == log.Number })
+		if index >= 0 && seal.Epoch == 0 {
+			seal = projection.Seals[index]
+		}
+	}
+	return seal, projection.ID() == log
+}
+
+func (r *registryStore) appendEntry(proposer *machine, stream string, entry registry.Entry) bool {
+	if entry.Number <= r.findLatestNumber(stream) {
+		r.simulation.counters["registry: compare-and-swap lost"]++
+		return false
+	}
+	r.streams[stream] = append(r.streams[stream], entry)
+	commit := r.commitProjection
+	if stream == registry.MapStream {
+		commit = r.commitMap
+	}
+	if err := commit(entry.Value); err != nil {
+		r.simulation.failf("%s appended entry %d to stream %s: %w", proposer.name, entry.Number, stream, err)
+	}
+	r.simulation.notifyEvent(eventCommit, proposer)
+	return true
+}
+
+func (r *registryStore) commitMap(encoded []byte) error {
+	next, err := cluster.DecodeMap(encoded)
+	if err == nil {
+		r.simulation.tracef("registry commits map %s", encoded)
+		r.clusterMap = next
+	}
+	return err
+}
+
+func (r *registryStore) commitProjection(encoded []byte) error {
+	s := r.simulation
+	next, err := cluster.DecodeProjection(encoded)
+	if err != nil {
+		return err
+	}
+	s.tracef("registry commits chain %d epoch %v: members %s seals %v: %s", next.Chain, next.ID(), formatMembers(next), next.Seals, next.Reason)
+	r.projections[next.ID()] = cmp.Or(r.projections[next.ID()], next)
+	projections := r.histories[next.Chain]
+	switch {
+	case next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded):
+		s.counters["registry: projection restored"]++
+	case next.Epoch <= uint64(len(projections)):
+		s.counters["registry: history forked"]++
+		r.hasForked, r.mayBreakFencing = true, true
+		r.histories[next.Chain] = append(projections[:next.Epoch-1], next)
+	case r.hasForked:
+		r.histories[next.Chain] = append(projections, next)
+	default:
+		if err := s.checkProjection(next); err != nil {
+			return err
+		}
+		r.histories[next.Chain] = append(projections, next)
+		s.recorder.RecordEpoch(next.Chain, next.Epoch)
+	}
+	return nil
+}
+
+func formatMembers(projection *cluster.Projection) []string {
+	names := make([]string, len(projection.Members))
+	for index, member := range projection.Members {
+		names[index] = fmt.Sprintf("%s:%s", member.Name, projection.Role(index))
+	}
+	return names
+}
+
+// rollBack forgets the last entryCount projections of chain.
+func (r *registryStore) rollBack(chain uint32, entryCount int) {
+	stream := registry.ChainStream(chain)
+	entries := r.streams[stream]
+	remaining := max(len(entries)-entryCount, 0)
+	r.streams[stream] = slices.Clone(entries[:remaining])
+	for _, projection := range r.histories[chain][min(max(remaining-1, 0), len(r.histories[chain])):] {
+		r.mayBreakFencing = r.mayBreakFencing || !projection.IsWritable()
+	}
+}
+
+// registryClient implements registry.Registry for one machine.
+type registryClient struct {
+	simulation *simulation
+	machine    *machine
+}
+
+// call runs action at some instant, which may be after call has timed out, or never.
+func (c registryClient) call(timeout time.Duration, action func(store *registryStore)) error {
+	s, store, host := c.simulation, c.simulation.registry, c.machine.host
+	s.ExitIfKilled()
+	replied := s.NewSignal()
+	delay := s.network.DrawLatency(host, store.host) + s.DrawDuration(0, s.profile.maxDiskLatency)
+	if s.DrawBool(store.lossProbability) {
+		delay += s.DrawDuration(0, 3*time.Second)
+	}
+	if s.network.CanDeliver(host, store.host) {
+		s.After(delay, func() {
+			if store.outageCount > 0 {
+				return
+			}
+			action(store)
+			if s.network.CanDeliver(store.host, host) && !s.DrawBool(store.lossProbability) {
+				s.After(s.network.DrawLatency(store.host, host), replied.Notify)
+			}
+		})
+	}
+	if !replied.WaitFor(timeout) {
+		return errRegistryTimeout
+	}
+	return nil
+}
+
+func (c registryClient) LatestNumber(stream string, timeout time.Duration) (uint64, error) {
+	var number uint64
+	if err := c.call(timeout, func(store *registryStore) { number = store.findLatestNumber(stream) }); err != nil {
+		return 0, err
+	}
+	return number, nil
+}
+
+func (c registryClient) Read(stream string, from uint64, limit int, timeout time.Duration) ([]registry.Entry, error) {
+	var entries []registry.Entry
+	err := c.call(timeout, func(store *registryStore) {
+		for _, entry := range store.streams[stream] {
+			if entry.Number >= from && len(entries) < limit {
+				entries = append(entries, entry)
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+func (c registryClient) Append(stream string, entry registry.Entry, timeout time.Duration) (bool, error) {
+	var isStored bool
+	entry.Value = bytes.Clone(entry.Value)
+	c.simulation.notifyEvent(eventProposal, c.machine)
+	if err := c.call(timeout, func(store *registryStore) { isStored = store.appendEntry(c.machine, stream, entry) }); err != nil {
+		return false, err
+	}
+	return isStored, nil
+}
+
+func (c registryClient) ListNodes(time.Duration) []protocol.RegistryNode {
+	return []protocol.RegistryNode{{Name: "registry", Role: "voter"}}
+}

@@ -1,0 +1,214 @@
+// Package simulation runs the real client, server and storage code on a simulated
+// scheduler, network, disk and registry. A seed determines a whole run: the shape
+// of the cluster, the mix of faults, the workload and every interleaving.
+//
+// A run injects faults under load, then stops them and requires the cluster to
+// recover. It fails on any violation of P1 to P5 in the clients' history, of an
+// invariant that it observes on the wire, on the disks or in the registry, or of
+// the bounds on recovery.
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+)
+
+const (
+	clusterID = "simulation"
+	// runTimeout bounds the virtual time of a run.
+	runTimeout = 10 * time.Minute
+	// pollInterval is how often the simulation evaluates a condition that it waits for.
+	pollInterval = 100 * time.Millisecond
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Err describes the first violation, and is nil if there was none.
+	Err error
+	// TraceHash is equal for two runs that executed the same tasks at the same times.
+	TraceHash uint64
+	// Counters count faults, operation outcomes, kinds of projections and log messages.
+	Counters map[string]int
+	// Duration is the virtual time that passed.
+	Duration time.Duration
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	*scheduler.Scheduler
+	profile  profile
+	trace    io.Writer
+	counters map[string]int
+
+	// control runs the clients and the faults. It is never paused or killed.
+	control  *scheduler.Process
+	network  *network.Network
+	registry *registryStore
+	machines []*machine
+	clients  []*clientHost
+
+	recorder   *history.Recorder
+	workload   *history.Workload
+	operations []history.Operation
+	// workerCount is the number of Workload.Run calls that have not returned.
+	workerCount int
+
+	injection injectionState
+	monitor   monitor
+	records   recordIndex
+}
+
+// clientHost is one client instance on its own host.
+type clientHost struct {
+	host     *network.Host
+	client   *client.Client
+	recorded *history.Client
+}
+
+// Run simulates seed. If trace is not nil, it receives a line for every fault, log
+// message, projection and operation. Tracing does not change the run.
+func Run(seed uint64, trace io.Writer) Result { return runWithProfile(seed, trace, drawProfile) }
+
+func runWithProfile(seed uint64, trace io.Writer, createProfile func(*scheduler.Scheduler) profile) Result {
+	s := &simulation{Scheduler: scheduler.New(seed), trace: trace, counters: map[string]int{}}
+	s.profile = createProfile(s.Scheduler)
+	s.tracef("profile %+v", s.profile)
+	s.control = s.NewProcess("control")
+	s.control.Go(func() { s.Stop(s.runPhases()) })
+	s.After(runTimeout, func() { s.failf("run did not end within %v", runTimeout) })
+	err := s.Run()
+	// A wrong answer explains more than a failure to recover, so it is reported first.
+	if historyErr := s.checkHistory(err == nil); historyErr != nil {
+		err = historyErr
+	}
+	return Result{Err: err, TraceHash: s.TraceHash(), Counters: s.counters, Duration: s.Elapsed()}
+}
+
+func (s *simulation) runPhases() error {
+	if err := s.startCluster(); err != nil {
+		return err
+	}
+	ctx, stopWorkload := context.WithCancel(context.Background())
+	defer stopWorkload()
+	for _, c := range s.clients {
+		s.startWorker(ctx, c)
+	}
+	s.injectFaults()
+	return s.checkRecovery(stopWorkload)
+}
+
+func (s *simulation) startCluster() error {
+	s.DelayProbability, s.MaxDelay = s.profile.taskDelayProbability, s.profile.maxTaskDelay
+	s.network = network.New(s.Scheduler)
+	s.network.MaxLatency, s.network.WindowBytes = s.profile.maxNetworkLatency, s.profile.windowBytes
+	s.network.OnWrite, s.network.OnArrival = s.observeWrite, s.observeArrival
+	s.monitor, s.records = newMonitor(), newRecordIndex()
+	s.recorder = history.NewRecorder(s.control, s.recordOperation)
+	s.workload = history.NewWorkload(history.WorkloadConfig{
+		Runtime: s.control, Prefix: "load", MaxBlobBytes: s.profile.maxBlobBytes, Interval: s.profile.operationInterval,
+	})
+
+	groups := make([][]cluster.Server, s.profile.chainCount)
+	for index := range groups {
+		groups[index] = s.addServers(cluster.ReplicaCount)
+	}
+	clusterMap := cluster.NewMap(clusterID, groups)
+	if s.profile.hasSpare {
+		clusterMap.Spares, clusterMap.SpareDelaySeconds = s.addServers(1), 3
+	}
+	s.registry = newRegistryStore(s, clusterMap)
+	for range s.profile.clientCount {
+		if _, err := s.addClient(s.profile.clientTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *simulation) addClient(timeout time.Duration) (*clientHost, error) {
+	config := client.Config{Timeout: timeout}
+	// The endpoints include future machines, because every initial one may be replaced.
+	for index := range maxMachineCount {
+		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
+	}
+	host := s.network.AddHost(fmt.Sprintf("client-%d", len(s.clients)))
+	c, err := client.NewOnPlatform(config, s.control, host.Attach(s.control))
+	if err != nil {
+		return nil, err
+	}
+	s.clients = append(s.clients, &clientHost{host, c, s.recorder.Wrap(host.Address, c)})
+	return s.clients[len(s.clients)-1], nil
+}
+
+func (s *simulation) startWorker(ctx context.Context, c *clientHost) {
+	s.workerCount++
+	s.control.Go(func() {
+		s.workload.Run(ctx, c.recorded)
+		s.workerCount--
+	})
+}
+
+func (s *simulation) recordOperation(operation history.Operation) {
+	s.operations = append(s.operations, operation)
+	if s.trace != nil && operation.Kind != history.KindEpoch {
+		s.tracef("operation after %v: %v", time.Duration(operation.End-operation.Start), &operation)
+	}
+}
+
+// checkHistory returns the violations in the clients' history. An incomplete one
+// lacks the writes in flight, so only omissions and stale answers are certain in it.
+func (s *simulation) checkHistory(isComplete bool) error {
+	s.markHiddenAppends()
+	report, reported := history.Check(s.operations, 0), history.Report{}
+	for outcome, count := range report.Outcomes {
+		s.counters["operation: "+outcome] += count
+	}
+	s.counters["history: periods checked for P5"] += report.RecoveryCount
+	for _, violation := range report.Violations {
+		switch {
+		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
+		case violation.Promise == "P4" && s.registry.mayBreakFencing:
+		case violation.Promise == "P5" && s.registry.hasStoppedChain:
+		default:
+			reported.Violations = append(reported.Violations, violation)
+		}
+	}
+	return reported.Err()
+}
+
+// failf ends the run with a violation.
+func (s *simulation) failf(format string, arguments ...any) {
+	s.Stop(fmt.Errorf("at %v: %w", s.Elapsed(), fmt.Errorf(format, arguments...)))
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%11.6f %s\n", s.Elapsed().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// waitUntil polls check until it returns nil or timeout elapses, and returns its last result.
+func (s *simulation) waitUntil(timeout time.Duration, check func() error) error {
+	for deadline := s.Now() + timeout; ; s.Sleep(pollInterval) {
+		if err := check(); err == nil || s.Now() > deadline {
+			return err
+		}
+	}
+}
+
+// runConcurrently calls task(0) to task(count-1) at once and waits for them.
+func (s *simulation) runConcurrently(count int, task func(index int)) {
+	platform.RunParallel(s.control, count, count, task)
+}
+
+// pick returns a random element of values.
+func pick[T any](s *scheduler.Scheduler, values ...T) T { return values[s.Random.IntN(len(values))] }

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+)
+
+const defaultSeedCount = 400
+
+var (
+	firstSeed = flag.Uint64("seed", 0, "first seed")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds")
+	isTraced  = flag.Bool("trace-seed", false, "run only -seed and print its trace")
+)
+
+// rarePaths are counters that the default seeds must all reach.
+var rarePaths = []string{
+	"duplicate: first record hidden by a provisional seal",
+	"history: periods checked for P5",
+	"log: batches merged from damaged copies",
+	"log: block read from a peer",
+	"log: damaged segment restored",
+	"log: epoch confirmed through the registry",
+	"log: log repaired from several sources",
+	"log: lookup answered by a peer",
+	"log: rebuilding a damaged index",
+	"log: rebuilding the catalog",
+	"log: retry deduplicated across epochs",
+	"log: seal extension copied",
+	"log: server omitted from the proposal",
+	"log: server wedged",
+	"loss: bit flip in every copy",
+	"loss: empty disk",
+	"loss: lost disk",
+	"loss: missing directory",
+	"loss: old disk",
+	"operation: append no_space",
+	"operation: put_object written",
+	"operation: read unwritten",
+	"operation: write written",
+	"projection: 1 members",
+	"projection: repairing member",
+	"protocol: key forwarded at hop 0",
+	"protocol: request in an old epoch",
+	"recovery: key repeated with a colliding payload",
+	"registry: compare-and-swap lost",
+	"registry: projection restored",
+	"seal: includes uncommitted batches",
+	"seal: provisional became final",
+	"seal: provisional was extended",
+	"seal: report checked against the disks",
+	"storage: index coverage checked",
+	"storage: segment removal checked",
+	"storage: segment write or sync failed",
+}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // The live heap is small, and most of a seed's time would go to collection.
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	if *isTraced {
+		if err := Run(*firstSeed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var mutex sync.Mutex
+	var virtualTime time.Duration
+	totals, seedCounts := map[string]int{}, map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			result := Run(seed, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if result.Err != nil {
+				t.Errorf("seed=%d: %v", seed, result.Err)
+			}
+			virtualTime += result.Duration
+			for name, count := range result.Counters {
+				totals[name] += count
+				seedCounts[name] += min(count, 1)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+
+	var table strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Fprintf(&table, "\n%10d %7d  %s", totals[name], seedCounts[name], name)
+	}
+	t.Logf("%d seeds simulated %v; counters by total and by seeds:%s", *seedCount, virtualTime.Round(time.Second), table.String())
+	for _, name := range rarePaths {
+		if totals[name] == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+// TestSeedsUntilAViolation is a short run for the mutants of the simulation's invariants.
+func TestSeedsUntilAViolation(t *testing.T) {
+	for seed := range uint64(defaultSeedCount / 5) {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
+// TestSeedsWithReplacedDisks checks the receipts of servers that have lost data, which few other seeds have for long.
+func TestSeedsWithReplacedDisks(t *testing.T) {
+	createProfile := func(s *scheduler.Scheduler) profile {
+		p := drawProfile(s)
+		p.diskCount, p.isLossy, p.isBenign, p.hasSpare, p.hasRollback = 2, true, false, false, false
+		p.faults = []*fault{{name: "restart with an empty disk", inject: newOutage(1, (*simulation).emptyDisks)}}
+		return p
+	}
+	for seed := range uint64(defaultSeedCount / 10) {
+		if err := runWithProfile(seed, nil, createProfile).Err; err != nil {
+			t.Fatalf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
+func TestSeedDeterminesTheRun(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
+		expected, actual := Run(seed, nil), Run(seed, io.Discard)
+		if actual.TraceHash != expected.TraceHash || !maps.Equal(actual.Counters, expected.Counters) {
+			t.Errorf("seed=%d: trace hash = %x, expected %x", seed, actual.TraceHash, expected.TraceHash)
+		}
+	}
+}
+
+func TestRunLeaksNoGoroutine(t *testing.T) {
+	expected := runtime.NumGoroutine()
+	Run(*firstSeed, nil)
+	if actual := runtime.NumGoroutine(); actual > expected {
+		t.Errorf("goroutine count = %d, expected at most %d", actual, expected)
+	}
+}

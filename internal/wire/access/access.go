@@ -1,0 +1,100 @@
+// Package access decides what an authenticated caller may do. It does no I/O.
+package access
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Role is a set of permissions.
+type Role string
+
+// The roles. A token carries one of the first three. RoleMember needs a server certificate.
+const (
+	RoleAppend Role = "append"
+	RoleRead   Role = "read"
+	RoleAdmin  Role = "admin"
+	RoleMember Role = "member"
+)
+
+// Permission is a class of requests.
+type Permission string
+
+// The permissions.
+const (
+	// Discover covers the cluster map and the current projection.
+	Discover Permission = "discover the cluster"
+	// Write covers appends, reservations, writes and new objects.
+	Write Permission = "write"
+	// Read covers data and listings.
+	Read Permission = "read"
+	// Describe covers one object's manifest without its content, which a writer compares to resume an upload.
+	Describe Permission = "describe objects"
+	// Monitor covers status, metrics and epoch history, which contain no user names.
+	Monitor Permission = "monitor"
+	// Administer covers changes of the cluster map and verification.
+	Administer Permission = "administer"
+	// Replicate covers every request between servers.
+	Replicate Permission = "replicate"
+)
+
+var rolePermissions = map[Role][]Permission{
+	RoleAppend: {Discover, Write, Describe},
+	RoleRead:   {Discover, Read, Describe, Monitor},
+	RoleAdmin:  {Discover, Write, Read, Describe, Monitor, Administer},
+	RoleMember: {Discover, Write, Read, Describe, Monitor, Administer, Replicate},
+}
+
+// Principal is an authenticated caller. The zero value may do nothing.
+type Principal struct {
+	Role Role
+	// Scope limits names to itself and those below it. Empty means every name.
+	Scope string
+	// TokenID is empty for a member.
+	TokenID string
+	// Expiry is zero if the credential does not expire.
+	Expiry time.Time
+}
+
+// CheckExpiry checks that p is still valid at now. A connection can outlive its token.
+func (p Principal) CheckExpiry(now time.Time) error {
+	if !p.Expiry.IsZero() && now.After(p.Expiry) {
+		return protocol.Errorf(protocol.Unauthenticated, "token %s expired at %s", p.TokenID, p.Expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Authorize checks that p has permission and was not revoked.
+func (p Principal) Authorize(permission Permission, revokedTokens []string) error {
+	switch {
+	case p.Role == "":
+		return protocol.Errorf(protocol.Unauthenticated, "no valid token or server certificate was presented")
+	case p.TokenID != "" && slices.Contains(revokedTokens, p.TokenID):
+		return protocol.Errorf(protocol.Unauthenticated, "token %s is revoked", p.TokenID)
+	case !slices.Contains(rolePermissions[p.Role], permission):
+		return protocol.Errorf(protocol.PermissionDenied, "role %s may not %s", p.Role, permission)
+	case permission == Administer && p.Scope != "":
+		return protocol.Errorf(protocol.PermissionDenied, "a token with scope %q may not %s", p.Scope, permission)
+	}
+	return nil
+}
+
+// AuthorizeName checks that a prefix or an object name is in p's scope. The scope
+// "lab1" contains "lab1" and "lab1/run", but not "lab10".
+func (p Principal) AuthorizeName(name string) error {
+	if name == p.Scope {
+		return nil
+	}
+	return p.AuthorizeListing(name)
+}
+
+// AuthorizeListing checks that every name that starts with namePrefix is in p's scope.
+func (p Principal) AuthorizeListing(namePrefix string) error {
+	if p.Scope != "" && !strings.HasPrefix(namePrefix, p.Scope+"/") {
+		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's scope %q", namePrefix, p.Scope+"/")
+	}
+	return nil
+}

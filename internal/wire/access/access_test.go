@@ -1,0 +1,69 @@
+package access
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestAuthorizeChecksRole(t *testing.T) {
+	for permission, allowedRoles := range map[Permission][]Role{
+		Discover:   {RoleAppend, RoleRead, RoleAdmin, RoleMember},
+		Describe:   {RoleAppend, RoleRead, RoleAdmin, RoleMember},
+		Write:      {RoleAppend, RoleAdmin, RoleMember},
+		Read:       {RoleRead, RoleAdmin, RoleMember},
+		Monitor:    {RoleRead, RoleAdmin, RoleMember},
+		Administer: {RoleAdmin, RoleMember},
+		Replicate:  {RoleMember},
+	} {
+		for _, role := range []Role{RoleAppend, RoleRead, RoleAdmin, RoleMember, "unknown", ""} {
+			var expected error = protocol.PermissionDenied
+			if role == "" {
+				expected = protocol.Unauthenticated
+			} else if slices.Contains(allowedRoles, role) {
+				expected = nil
+			}
+			if actual := (Principal{Role: role}).Authorize(permission, nil); !errors.Is(actual, expected) {
+				t.Errorf("role=%q permission=%q: error = %v, expected %v", role, permission, actual, expected)
+			}
+		}
+	}
+}
+
+func TestAuthorizeChecksRevocationAndScope(t *testing.T) {
+	for principal, expected := range map[Principal]error{
+		{Role: RoleAdmin, TokenID: "valid"}:                nil,
+		{Role: RoleAdmin, TokenID: "revoked"}:              protocol.Unauthenticated,
+		{Role: RoleAdmin, TokenID: "valid", Scope: "lab1"}: protocol.PermissionDenied,
+		{Role: RoleMember}:                                 nil,
+	} {
+		if actual := principal.Authorize(Administer, []string{"revoked", ""}); !errors.Is(actual, expected) {
+			t.Errorf("principal=%+v: error = %v, expected %v", principal, actual, expected)
+		}
+	}
+}
+
+func TestScopeMatchesWholeSegments(t *testing.T) {
+	for _, testCase := range []struct {
+		scope, name                     string
+		isNameAllowed, isListingAllowed bool
+	}{
+		{"", "", true, true},
+		{"", "lab1", true, true},
+		{"lab1", "lab1", true, false}, // The listing would include lab10.
+		{"lab1", "lab1/run", true, true},
+		{"lab1", "lab10", false, false},
+		{"lab1", "lab10/run", false, false},
+		{"lab1", "lab", false, false},
+		{"lab1", "", false, false},
+		{"lab1/run", "lab1/", false, false},
+	} {
+		principal := Principal{Role: RoleRead, Scope: testCase.scope}
+		nameError, listingError := principal.AuthorizeName(testCase.name), principal.AuthorizeListing(testCase.name)
+		if (nameError == nil) != testCase.isNameAllowed || (listingError == nil) != testCase.isListingAllowed {
+			t.Errorf("errors = %v, %v; expected %+v", nameError, listingError, testCase)
+		}
+	}
+}

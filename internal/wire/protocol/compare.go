@@ -1,0 +1,110 @@
+package protocol
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// CompareTarget selects what a CompareRequest examines.
+type CompareTarget uint8
+
+const (
+	// CompareBlob compares the payload with the whole blob at Offset of the file Name.
+	CompareBlob CompareTarget = iota
+	// CompareReadability has no payload. It succeeds if that blob can be read.
+	CompareReadability
+	// CompareInline compares the payload with the inline content of the object Name.
+	// Offset is ignored.
+	CompareInline
+)
+
+// CompareRequest asks the head whether it stores the payload, which follows the request in
+// the frame, and to restore lost blocks from it. Written means that it stores other bytes,
+// and DataLost that equality cannot be established. The response is the record's Receipt
+// without its Checksum, which would reveal a blob of up to 8 bytes.
+type CompareRequest struct {
+	Epoch  cluster.EpochID
+	Target CompareTarget
+	// IsDigestVerified states that the payload is part of content whose SHA-256 equals
+	// its object's. Only a caller that may administer the cluster can set it.
+	IsDigestVerified bool
+	Name             string
+	Offset           uint64
+	Length           uint64
+	// Key is the blob's idempotency key, if it has one.
+	Key Digest
+}
+
+// Append appends the binary form of r, without the payload, to data.
+func (r *CompareRequest) Append(data []byte) []byte {
+	data = codec.AppendFlags(append(AppendEpoch(data, r.Epoch), byte(r.Target)), r.IsDigestVerified)
+	data = append(data, r.Key[:]...)
+	return codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.Name), r.Offset), r.Length)
+}
+
+// Decode reads and validates a request, and returns the part of body that is its payload.
+func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
+	decoder := codec.NewDecoder(body)
+	r.Epoch, r.Target = ReadEpoch(decoder), CompareTarget(decoder.ReadUint8())
+	decoder.ReadFlags(&r.IsDigestVerified)
+	copy(r.Key[:], decoder.ReadBytes(uint64(len(r.Key))))
+	r.Name, r.Offset, r.Length = decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint()
+	if r.Target != CompareReadability {
+		payload = decoder.ReadBytes(r.Length)
+	}
+	if err := finishDecoding(decoder, "compare request"); err != nil {
+		return nil, err
+	}
+	switch {
+	case r.Target > CompareInline:
+		return nil, Errorf(InvalidArgument, "compare target %d is unknown", r.Target)
+	case r.Target == CompareInline:
+		return payload, ValidateName(r.Name)
+	}
+	if _, err := ParseFileName(r.Name); err != nil {
+		return nil, err
+	}
+	return payload, ValidateRange(r.Offset, r.Length)
+}
+
+// PatchRequest asks a server to hold the bytes that follow the request in the frame at
+// Position of a log. The sender has established that they are the original ones.
+type PatchRequest struct {
+	// Batch is the batch that contains the bytes.
+	Batch    LogRange
+	Position uint64
+}
+
+// Append appends the binary form of r, without the bytes, to data.
+func (r *PatchRequest) Append(data []byte) []byte {
+	data = codec.AppendVarint(AppendEpoch(data, r.Batch.Log), r.Batch.Range.Start)
+	return codec.AppendVarint(codec.AppendVarint(data, r.Batch.Range.End), r.Position)
+}
+
+// Decode reads and validates a request, and returns the part of body that is its bytes.
+func (r *PatchRequest) Decode(body []byte) (payload []byte, err error) {
+	decoder := codec.NewDecoder(body)
+	r.Batch = LogRange{ReadEpoch(decoder), rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()}}
+	r.Position = decoder.ReadVarint()
+	payload = decoder.ReadBytes(uint64(len(decoder.Remaining())))
+	if err := finishDecoding(decoder, "patch request"); err != nil {
+		return nil, err
+	}
+	patched := rangeset.Range{Start: r.Position, End: r.Position + uint64(len(payload))}
+	if patched.IsEmpty() || !r.Batch.Range.Contains(patched) {
+		return nil, Errorf(InvalidArgument, "patched range %v is empty or outside the batch %v", patched, r.Batch.Range)
+	}
+	return payload, nil
+}
+
+// IndexRequest asks the tail for one index blob of an object. It lets a caller that may
+// not read data find the object's blobs, in order to compare them.
+type IndexRequest struct {
+	Epoch cluster.EpochID `json:"epoch"`
+	File  string          `json:"file"`
+	Range rangeset.Range  `json:"range"`
+	// Checksum shows that the caller has the extent that points to the blob.
+	Checksum checksum.Sum `json:"checksum"`
+}

@@ -1,0 +1,189 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// HelloRequest authenticates a connection. A client with a token sends it first
+// and need not wait for the response. After a failure every request of that
+// connection is answered with Unauthenticated.
+type HelloRequest struct {
+	Token string `json:"token"`
+}
+
+// TopologyRequest asks any server for its cluster map and projection.
+type TopologyRequest struct {
+	KnownMapVersion uint64 `json:"known_map_version"`
+}
+
+// TopologyResponse answers a TopologyRequest.
+type TopologyResponse struct {
+	ClusterID string `json:"cluster_id"`
+	// Map is nil unless it is newer than KnownMapVersion.
+	Map *cluster.Map `json:"map,omitempty"`
+	// Projection is the latest one of the server's chain, if it knows one.
+	Projection *cluster.Projection `json:"projection,omitempty"`
+}
+
+// MaxHistoryPage bounds the projections of one HistoryResponse.
+const MaxHistoryPage = 256
+
+// HistoryRequest asks a server for its chain's projections, starting at FromEpoch.
+type HistoryRequest struct {
+	FromEpoch uint64 `json:"from_epoch"`
+}
+
+// HistoryResponse holds consecutive projections. Fewer than MaxHistoryPage end the history.
+type HistoryResponse struct {
+	Projections []*cluster.Projection `json:"projections"`
+	// CommittedEpochs numbers those of Projections in whose log the server has seen a commit.
+	CommittedEpochs []uint64 `json:"committed_epochs,omitempty"`
+}
+
+// FreezeRequest seals a server in every epoch that it knows, for a rebuild of the registry.
+type FreezeRequest struct {
+	ClusterID string `json:"cluster_id"`
+	// Replacement, unless nil, replaces the epoch that contradicts it and all later ones.
+	Replacement *cluster.Projection `json:"replacement,omitempty"`
+	// RestoredEpochCount, unless zero, is the length of the rebuilt history. A server that
+	// a conflict of histories has halted may then serve in later epochs.
+	RestoredEpochCount uint64 `json:"restored_epoch_count,omitempty"`
+}
+
+// FreezeResponse reports the state of a frozen server.
+type FreezeResponse struct {
+	Name  string          `json:"name"`
+	Epoch cluster.EpochID `json:"epoch"`
+	// HasAllDisks is true if each disk is present or declared lost (R12).
+	HasAllDisks bool `json:"has_all_disks"`
+}
+
+// LogPosition is an offset in the log of one epoch.
+type LogPosition struct {
+	Epoch  uint64 `json:"epoch"`
+	Offset uint64 `json:"offset"`
+}
+
+// VerifyRequest asks a server to read, check and repair a bounded part of its
+// replica, starting at Cursor. The first request has the zero Cursor.
+type VerifyRequest struct {
+	Cursor LogPosition `json:"cursor"`
+}
+
+// VerifyResponse reports one step of a verification.
+type VerifyResponse struct {
+	Next   LogPosition `json:"next"`
+	IsDone bool        `json:"is_done"`
+	// CheckedBytes were examined. DamagedBytes of them were missing, damaged or had
+	// a damaged index, and UnrepairedBytes of those still are.
+	CheckedBytes    uint64 `json:"checked_bytes"`
+	DamagedBytes    uint64 `json:"damaged_bytes"`
+	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+}
+
+// RegistryNode is the state of one etcd member.
+type RegistryNode struct {
+	Name string `json:"name"`
+	// Role is "voter", "learner" or "unreachable".
+	Role string `json:"role"`
+	// IsLeaderless is true if the node answered and knows no leader.
+	IsLeaderless bool `json:"is_leaderless,omitempty"`
+	// IsFull is true while etcd's NOSPACE alarm refuses every write.
+	IsFull bool `json:"is_full,omitempty"`
+	// SizeBytes is the size of the node's database, and QuotaBytes its limit. Each is zero if unknown.
+	SizeBytes  uint64 `json:"size_bytes,omitempty"`
+	QuotaBytes uint64 `json:"quota_bytes,omitempty"`
+}
+
+// DiskState is the condition of a data directory.
+type DiskState string
+
+const (
+	// DiskHealthy disks are read and written.
+	DiskHealthy DiskState = "healthy"
+	// DiskFull disks have only their reserve left.
+	DiskFull DiskState = "full"
+	// DiskFailed disks keep returning I/O errors.
+	DiskFailed DiskState = "failed"
+	// DiskMissing disks belong to the server but were not found at start-up, and have not been read since.
+	DiskMissing DiskState = "missing"
+)
+
+// DiskStatus describes one disk that was not declared lost.
+type DiskStatus struct {
+	ID             string    `json:"id"`
+	Path           string    `json:"path"`
+	State          DiskState `json:"state"`
+	TotalBytes     uint64    `json:"total_bytes"`
+	AvailableBytes uint64    `json:"available_bytes"`
+}
+
+// LogRanges is a set of offsets in the log of one epoch.
+type LogRanges struct {
+	Epoch  uint64       `json:"epoch"`
+	Ranges rangeset.Set `json:"ranges"`
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	// Appends and AppendedBytes count the writes that this server acknowledged as head.
+	Appends       uint64 `json:"appends"`
+	AppendedBytes uint64 `json:"appended_bytes"`
+	Reads         uint64 `json:"reads"`
+	ReadBytes     uint64 `json:"read_bytes"`
+	Overloads     uint64 `json:"overloads"`
+	Wedges        uint64 `json:"wedges"`
+	// RepairedBytes were fetched from peers for repair and for seals. A batch
+	// counts once it is stored or discarded.
+	RepairedBytes uint64 `json:"repaired_bytes"`
+	ScrubbedBytes uint64 `json:"scrubbed_bytes"`
+	// ChecksumErrors counts damage that reads, transfers and scrubbing found.
+	ChecksumErrors   uint64 `json:"checksum_errors"`
+	RegistryRequests uint64 `json:"registry_requests"`
+}
+
+// LatencyBucketCount is the number of buckets in a LatencyHistogram.
+const LatencyBucketCount = 18
+
+// LatencyBucketBound returns the inclusive upper bound of a bucket. The last
+// bucket also counts every longer duration.
+func LatencyBucketBound(index int) time.Duration { return 125 * time.Microsecond << index }
+
+// LatencyHistogram counts durations since the process started. Buckets are not cumulative.
+type LatencyHistogram struct {
+	Buckets [LatencyBucketCount]uint64 `json:"buckets"`
+	Sum     time.Duration              `json:"sum_ns"`
+}
+
+// ServerStatus is one server's view of itself.
+type ServerStatus struct {
+	Name        string `json:"name"`
+	ClusterID   string `json:"cluster_id"`
+	Incarnation uint64 `json:"incarnation"`
+	MapVersion  uint64 `json:"map_version"`
+	// Projection is the latest that the server knows. It is nil for a spare.
+	Projection *cluster.Projection `json:"projection,omitempty"`
+	// IsServing is true if Projection names this process and it is not sealed.
+	IsServing bool `json:"is_serving"`
+	// IsFull is true if the server has no space for blobs.
+	IsFull bool `json:"is_full"`
+	// StoredBytes is the visible length of all of the chain's logs.
+	StoredBytes uint64 `json:"stored_bytes"`
+	// MissingBytes of them are absent or damaged here. It is nil while unknown.
+	MissingBytes *uint64 `json:"missing_bytes"`
+	// Missing holds the ranges of the first logs that MissingBytes counts.
+	Missing              []LogRanges `json:"missing,omitempty"`
+	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
+	// HasConflict is true if a conflict of histories has halted the server.
+	HasConflict bool `json:"has_conflict,omitempty"`
+	// Alarms are conditions that need an operator.
+	Alarms          []string         `json:"alarms,omitempty"`
+	Disks           []DiskStatus     `json:"disks"`
+	ConnectionCount int              `json:"connection_count"`
+	Counters        Counters         `json:"counters"`
+	AppendLatency   LatencyHistogram `json:"append_latency"`
+	ReadLatency     LatencyHistogram `json:"read_latency"`
+}

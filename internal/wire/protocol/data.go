@@ -1,0 +1,181 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// AppendEpoch appends id in 16 bytes.
+func AppendEpoch(data []byte, id cluster.EpochID) []byte {
+	return codec.AppendUint64(codec.AppendUint64(data, id.Number), id.Checksum)
+}
+
+// ReadEpoch reads a field written by AppendEpoch.
+func ReadEpoch(decoder *codec.Decoder) cluster.EpochID {
+	return cluster.EpochID{Number: decoder.ReadUint64(), Checksum: decoder.ReadUint64()}
+}
+
+func finishDecoding(decoder *codec.Decoder, messageName string) error {
+	if err := decoder.Finish(); err != nil {
+		return Errorf(InvalidArgument, "malformed %s: %v", messageName, err)
+	}
+	return nil
+}
+
+// WriteRequest asks the head to log one record. Its payload follows it in the frame.
+type WriteRequest struct {
+	// Epoch with a zero Checksum is compared by number only, for diagnosis. The
+	// same holds in ReadRequest and ListRequest.
+	Epoch cluster.EpochID
+	// IsRetry must be set if this request ID was sent to this chain before.
+	IsRetry bool
+	// Hop counts the forwards that a keyed append has followed. At hop 0 the chain must
+	// own the key's slot.
+	Hop uint64
+	// IsForward marks a KindRedirect that sends the key's appends at Hop to another chain,
+	// unless this chain already has the key's blob or a forward for Hop.
+	IsForward bool
+	Record
+}
+
+// Append appends the binary form of r, without the payload, to data.
+func (r *WriteRequest) Append(data []byte) []byte {
+	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1, r.Hop > 1, r.IsForward)
+	if r.Hop > 1 {
+		data = codec.AppendVarint(data, r.Hop)
+	}
+	return r.Record.Append(data)
+}
+
+// Decode reads and validates a request, and returns the part of body that is its payload.
+func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
+	decoder := codec.NewDecoder(body)
+	r.Epoch = ReadEpoch(decoder)
+	var isFirstHop, hasHop bool
+	decoder.ReadFlags(&r.IsRetry, &isFirstHop, &hasHop, &r.IsForward)
+	if r.Hop = 0; hasHop {
+		r.Hop = decoder.ReadVarint()
+	} else if isFirstHop {
+		r.Hop = 1
+	}
+	r.Record.Decode(decoder)
+	if decoder.Err() == nil {
+		if err := r.Validate(); err != nil {
+			return nil, err
+		}
+	}
+	payload = decoder.ReadBytes(r.PayloadBytes())
+	return payload, finishDecoding(decoder, "write request")
+}
+
+// Validate checks the name and the limits.
+func (r *WriteRequest) Validate() error {
+	limit, hasKey := uint64(MaxBlobBytes), r.Key != Digest{}
+	if r.Kind == KindReserve {
+		limit = MaxReservationBytes
+	}
+	switch {
+	case r.Length == 0:
+		return Errorf(InvalidArgument, "length is 0, expected 1 to %d bytes", limit)
+	case r.Length > limit:
+		return Errorf(TooLarge, "length is %d bytes, the limit is %d", r.Length, limit)
+	case len(r.Attributes) > MaxAttributeBytes || len(r.Attributes) > 0 && r.Kind != KindObject:
+		return Errorf(InvalidArgument, "record of kind %d has %d attribute bytes", r.Kind, len(r.Attributes))
+	case r.Request.Sequence <= r.Acknowledged:
+		return Errorf(InvalidArgument, "sequence %d is not above the acknowledged sequence %d", r.Request.Sequence, r.Acknowledged)
+	case hasKey && r.Kind != KindAppend && r.Kind != KindRedirect, !hasKey && r.Kind == KindRedirect:
+		return Errorf(InvalidArgument, "record of kind %d has has_key=%t", r.Kind, hasKey)
+	case r.IsForward:
+		if r.Kind != KindRedirect || r.Offset > math.MaxUint32 {
+			return Errorf(InvalidArgument, "a forward cannot have kind=%d chain=%d", r.Kind, r.Offset)
+		}
+	case r.NamesFile():
+		if _, err := ParseFileName(r.Name); err != nil {
+			return err
+		}
+		return ValidateRange(r.Offset, r.Length)
+	case r.Offset != 0:
+		return Errorf(InvalidArgument, "record of kind %d has offset %d, expected 0", r.Kind, r.Offset)
+	}
+	return ValidateName(r.Name)
+}
+
+// NamesFile reports whether Name is a file, not a prefix or an object.
+func (r *WriteRequest) NamesFile() bool {
+	return r.Kind == KindWrite || r.Kind == KindRedirect && !r.IsForward
+}
+
+// Receipt proves that a record is durable on Copies servers.
+type Receipt struct {
+	// File is the object name for KindObject.
+	File     string
+	Offset   uint64
+	Length   uint64
+	Checksum checksum.Sum
+	Copies   int
+}
+
+// Append appends the binary form of r to data.
+func (r *Receipt) Append(data []byte) []byte {
+	data = codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.File), r.Offset), r.Length)
+	return append(codec.AppendUint64(data, uint64(r.Checksum)), byte(r.Copies))
+}
+
+// Decode reads the binary form into r.
+func (r *Receipt) Decode(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	*r = Receipt{decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint(), checksum.Sum(decoder.ReadUint64()), int(decoder.ReadUint8())}
+	return finishDecoding(decoder, "receipt")
+}
+
+// ReadMode selects what a ReadRequest returns.
+type ReadMode uint8
+
+const (
+	// ReadData returns a range of the file Name, of at most MaxBlobBytes.
+	ReadData ReadMode = iota
+	// ReadCheck returns no data. It succeeds if a range of any length is wholly written.
+	ReadCheck
+	// ReadManifest returns the manifest of the object Name, or NotFound. Offset and
+	// Length are ignored.
+	ReadManifest
+)
+
+// ReadChecksumBytes is the size of the checksum that precedes the data of a read
+// response and covers exactly that data.
+const ReadChecksumBytes = 8
+
+// ReadRequest asks the tail for bytes.
+type ReadRequest struct {
+	Epoch  cluster.EpochID
+	Mode   ReadMode
+	Name   string
+	Offset uint64
+	Length uint64
+}
+
+// Append appends the binary form of r to data.
+func (r *ReadRequest) Append(data []byte) []byte {
+	data = codec.AppendString(append(AppendEpoch(data, r.Epoch), byte(r.Mode)), r.Name)
+	return codec.AppendVarint(codec.AppendVarint(data, r.Offset), r.Length)
+}
+
+// Decode reads and validates a request. The caller parses the file name.
+func (r *ReadRequest) Decode(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	*r = ReadRequest{ReadEpoch(decoder), ReadMode(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint()}
+	switch err := finishDecoding(decoder, "read request"); {
+	case err != nil:
+		return err
+	case r.Mode > ReadManifest:
+		return Errorf(InvalidArgument, "read mode %d is unknown", r.Mode)
+	case r.Mode == ReadManifest:
+		return ValidateName(r.Name)
+	case r.Mode == ReadData && r.Length > MaxBlobBytes:
+		return Errorf(TooLarge, "read length is %d bytes, the limit per request is %d", r.Length, MaxBlobBytes)
+	}
+	return ValidateRange(r.Offset, r.Length)
+}

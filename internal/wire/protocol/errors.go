@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// Code classifies an Error. A Code is itself an error, so that
+// errors.Is(err, Unwritten) matches every Error with that code.
+type Code string
+
+// The error codes. After WrongEpoch or Unavailable a write may still become
+// visible. Any other code means that this attempt stored nothing.
+const (
+	InvalidArgument  Code = "invalid_argument"
+	ChecksumMismatch Code = "checksum_mismatch"
+	Unauthenticated  Code = "unauthenticated"
+	PermissionDenied Code = "permission_denied"
+	NotFound         Code = "not_found"
+	Unwritten        Code = "unwritten"
+	Written          Code = "written"
+	TooLarge         Code = "too_large"
+	Overloaded       Code = "overloaded"
+	WrongEpoch       Code = "wrong_epoch"
+	Unavailable      Code = "unavailable"
+	NoSpace          Code = "no_space"
+	DataLost         Code = "data_lost"
+)
+
+func (c Code) Error() string { return strings.ReplaceAll(string(c), "_", " ") }
+
+// Error is a failure with a code. It is the body of an error frame.
+type Error struct {
+	Code    Code   `json:"error"`
+	Message string `json:"message"`
+	// Projection is the server's latest projection, if Code is WrongEpoch and it
+	// has one.
+	Projection *cluster.Projection `json:"projection,omitempty"`
+	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map.
+	MapVersion uint64 `json:"map_version,omitempty"`
+	// NextChain is set, with NoSpace, if a keyed append must go to that chain as its next hop.
+	NextChain *uint32 `json:"next_chain,omitempty"`
+	// BoundBlob is set, with NextChain, if the key is bound to that blob of the same length and checksum.
+	BoundBlob *Receipt `json:"bound_blob,omitempty"`
+}
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Code.Error() + ": " + e.Message }
+
+// Unwrap returns the code.
+func (e *Error) Unwrap() error { return e.Code }
+
+// AsError returns the Error in err's chain. Any other failure, such as a broken
+// connection, becomes Unavailable.
+func AsError(err error) *Error {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded
+	}
+	return &Error{Code: Unavailable, Message: err.Error()}
+}

@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// SpaceLevel is how little disk space a server has.
+type SpaceLevel uint8
+
+const (
+	// SpaceAvailable admits every write.
+	SpaceAvailable SpaceLevel = iota
+	// SpaceFull admits only small manifests and redirects.
+	SpaceFull
+	// SpaceExhausted admits no write: one recently failed for lack of space.
+	SpaceExhausted
+)
+
+// Heartbeat is the state that the servers of a chain exchange.
+type Heartbeat struct {
+	ClusterID   string          `json:"cluster_id"`
+	Chain       uint32          `json:"chain"`
+	Name        string          `json:"name"`
+	Incarnation uint64          `json:"incarnation"`
+	MapVersion  uint64          `json:"map_version"`
+	Epoch       cluster.EpochID `json:"epoch"`
+	// IsServing is true if Epoch names this process and it is not sealed.
+	IsServing bool `json:"is_serving,omitempty"`
+	// Watermark is the commit watermark of Epoch, if IsServing.
+	Watermark uint64 `json:"watermark,omitempty"`
+	// Reaches lists the servers that are answering this one's heartbeats.
+	Reaches []string `json:"reaches,omitempty"`
+	// DiskLatency is the duration of a recent or still running write and sync.
+	DiskLatency time.Duration `json:"disk_latency,omitempty"`
+	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.
+	HasFailed bool `json:"has_failed,omitempty"`
+	// CertificateID identifies the certificate that new connections get, and CertificateError
+	// says why the server itself finds it unusable. Both are empty without TLS.
+	CertificateID    string `json:"certificate_id,omitempty"`
+	CertificateError string `json:"certificate_error,omitempty"`
+	// IsProbeValid is true if a test write succeeded recently.
+	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
+	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
+	Space        SpaceLevel `json:"space,omitempty"`
+	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
+	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
+}
+
+// ConfirmResponse answers a read confirmation for one epoch (R7).
+type ConfirmResponse uint8
+
+const (
+	// ConfirmSuperseded means that the server has sealed the epoch or knows a newer one.
+	ConfirmSuperseded ConfirmResponse = iota
+	// ConfirmNotSealed means that it has not, but is not serving in the epoch.
+	ConfirmNotSealed
+	// ConfirmServing means that it is an unsealed member of the epoch.
+	ConfirmServing
+)
+
+// DecodeEpoch decodes a body that is only an epoch.
+func DecodeEpoch(body []byte) (cluster.EpochID, error) {
+	decoder := codec.NewDecoder(body)
+	id := ReadEpoch(decoder)
+	return id, finishDecoding(decoder, "epoch")
+}
+
+// DecodeOffset decodes a body that is only a log offset.
+func DecodeOffset(body []byte) (uint64, error) {
+	decoder := codec.NewDecoder(body)
+	offset := decoder.ReadUint64()
+	return offset, finishDecoding(decoder, "log offset")
+}
+
+// SealRequest seals a server in Epoch and every earlier epoch (R10).
+type SealRequest struct {
+	ClusterID string          `json:"cluster_id"`
+	Chain     uint32          `json:"chain"`
+	Epoch     cluster.EpochID `json:"epoch"`
+	// Logs are the logs without a final seal, in epoch order.
+	Logs []cluster.EpochID `json:"logs"`
+}
+
+// LogReport is what a sealed server has of one log.
+type LogReport struct {
+	// Held is verified and synced.
+	Held      rangeset.Set `json:"held,omitempty"`
+	Watermark uint64       `json:"watermark"`
+	// IsWitness is true if the log's epoch names this process, and it still holds
+	// everything that it synced above its in-memory watermark (R12).
+	IsWitness bool `json:"is_witness,omitempty"`
+	// Fragments are the stored bytes above Watermark that are not Held, and recent ones below it
+	// that are not indexed. A witness lists none.
+	Fragments []Fragment `json:"fragments,omitempty"`
+	// Corrupt is set by the proposer. It holds the batches in Fragments that cannot be
+	// merged, and whose damage on this server is not that of a torn write.
+	Corrupt rangeset.Set `json:"-"`
+}
+
+// Fragment is a log range that one segment file stores, torn or damaged. It starts at a batch boundary.
+type Fragment struct {
+	Segment uint64         `json:"segment"`
+	Range   rangeset.Range `json:"range"`
+}
+
+// SealResponse is a sealed server's report.
+type SealResponse struct {
+	Name        string `json:"name"`
+	Incarnation uint64 `json:"incarnation"`
+	HasAllDisks bool   `json:"has_all_disks"`
+	// MissingBytes counts what the server lacks of the logs with a final seal.
+	MissingBytes uint64 `json:"missing_bytes"`
+	// Logs correspond to SealRequest.Logs.
+	Logs []LogReport `json:"logs"`
+}
+
+// LogRange is a range of one log.
+type LogRange struct {
+	Log   cluster.EpochID `json:"log"`
+	Range rangeset.Range  `json:"range"`
+}
+
+// FillRequest asks a server to hold whole batches, copying what it lacks from its
+// peers. DataLost means that no peer supplied them.
+type FillRequest struct {
+	LogRange
+}
+
+// FetchMode selects how a FetchRequest is served.
+type FetchMode string
+
+const (
+	// FetchCheck returns no bytes. The server verifies the batches that start in
+	// the range, and records their damage.
+	FetchCheck FetchMode = "check"
+	// FetchRaw returns an unverified prefix of an aligned range.
+	FetchRaw FetchMode = "raw"
+	// FetchBlocks returns an unverified range within one batch.
+	FetchBlocks FetchMode = "blocks"
+	// FetchCopies returns every unverified copy of a range of at most BlockBytes,
+	// concatenated. It fails unless the server can prove that it has no other.
+	FetchCopies FetchMode = "copies"
+	// FetchFragment returns the unverified bytes of a range of one Fragment.
+	FetchFragment FetchMode = "fragment"
+	// FetchAdopt returns no bytes. The server indexes the damaged batches in the range.
+	FetchAdopt FetchMode = "adopt"
+)
+
+// FetchRequest asks for log bytes. It needs no membership (R14).
+type FetchRequest struct {
+	LogRange
+	Mode FetchMode `json:"mode"`
+	// Segment names the file for FetchFragment.
+	Segment uint64 `json:"segment,omitempty"`
+}
+
+// LookupRequest runs a query on a peer's index, with the records visible that
+// are below the seals of Epoch or below Watermark in Epoch's own log.
+type LookupRequest struct {
+	Epoch     cluster.EpochID `json:"epoch"`
+	Watermark uint64          `json:"watermark"`
+	// FromEpoch is the first epoch whose log could hold a matching record.
+	FromEpoch uint64 `json:"from_epoch"`
+	Query     Query  `json:"query"`
+}
+
+// LookupResponse is the result of a query and its coverage (R8).
+type LookupResponse struct {
+	Entries []Entry `json:"entries,omitempty"`
+	// Gaps are the visible log ranges that the index does not cover.
+	Gaps        []LogRanges `json:"gaps,omitempty"`
+	HasAllDisks bool        `json:"has_all_disks"`
+}

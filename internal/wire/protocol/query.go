@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// MaxQueryLimit bounds the entries of one page.
+const MaxQueryLimit = 1000
+
+// QueryKind selects an index.
+type QueryKind string
+
+const (
+	// QueryChunks returns the appends and writes of the file Name that overlap
+	// Range, in offset order.
+	QueryChunks QueryKind = "chunks"
+	// QueryReservations returns the reservations of the file Name that overlap
+	// Range, in offset order.
+	QueryReservations QueryKind = "reservations"
+	// QueryFiles returns, in byte order, the files whose names start with Name and
+	// are greater than After. An entry has only Name and Length, the end of the
+	// last written chunk.
+	QueryFiles QueryKind = "files"
+	// QueryObjects returns, in byte order, the objects whose names start with Name
+	// and are greater than After. With Delimited, all names that have a "/" after
+	// Name collapse into one entry that has only a Name, ending at that "/". It is
+	// listed if that Name is greater than After.
+	QueryObjects QueryKind = "objects"
+	// QueryObject returns the object called Name.
+	QueryObject QueryKind = "object"
+	// QueryRequest returns, in log order, the records with Key, or with Request if
+	// Key is zero. It may omit records that their writer has acknowledged.
+	QueryRequest QueryKind = "request"
+)
+
+// Query is a lookup in one chain's index. It sees visible records only.
+type Query struct {
+	Kind      QueryKind      `json:"kind"`
+	Name      string         `json:"name,omitempty"`
+	Range     rangeset.Range `json:"range,omitzero"`
+	After     string         `json:"after,omitempty"`
+	Delimited bool           `json:"delimited,omitempty"`
+	Request   RequestID      `json:"request,omitzero"`
+	Key       Digest         `json:"key,omitzero"`
+	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
+	Limit int `json:"limit"`
+}
+
+// HasValidLimit reports whether Limit is in range.
+func (q *Query) HasValidLimit() bool { return q.Limit >= 1 && q.Limit <= MaxQueryLimit }
+
+// ListRequest asks the tail for one page of QueryChunks, QueryFiles or QueryObjects.
+type ListRequest struct {
+	Epoch cluster.EpochID `json:"epoch"`
+	// MapVersion is the version of the client's cluster map. It is ignored for QueryChunks.
+	MapVersion uint64 `json:"map_version"`
+	Query      Query  `json:"query"`
+}
+
+// ListResponse is a complete page. Its entries have no Location.
+type ListResponse struct {
+	Entries []Entry
+}
+
+// Append appends the binary form of r to data: each entry's record and time.
+func (r *ListResponse) Append(data []byte) []byte {
+	for _, entry := range r.Entries {
+		entry.Kind = max(entry.Kind, KindAppend) // A file or a directory has no kind.
+		data = codec.AppendUint64(entry.Append(data), uint64(entry.UnixNanos))
+	}
+	return data
+}
+
+// Decode reads the binary form into r.
+func (r *ListResponse) Decode(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
+		var entry Entry
+		entry.Decode(decoder)
+		entry.UnixNanos = int64(decoder.ReadUint64())
+		r.Entries = append(r.Entries, entry)
+	}
+	return finishDecoding(decoder, "list response")
+}

@@ -1,0 +1,256 @@
+package transport
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// dialTimeout is short because the kernel's SYN retransmission backs off beyond
+// the recovery budget.
+const dialTimeout = 2 * time.Second
+
+// ErrTimeout reports that no response arrived in time. The request may still take effect.
+var ErrTimeout = errors.New("no response before the timeout")
+
+// Client sends pipelined requests to one address. It connects on first use and
+// again after a failure, and never resends a request. It is safe for concurrent use.
+type Client struct {
+	runtime platform.Runtime
+	network platform.Network
+	address string
+	token   string
+
+	mutex      sync.Mutex
+	session    *session
+	lastCallID uint64
+}
+
+// session is one connection attempt and its calls. Client.mutex guards it.
+type session struct {
+	conn         *Conn   // nil while dialing
+	unsent       []Frame // queued while dialing
+	calls        map[uint64]*Call
+	lastResponse time.Time
+}
+
+// Call is one request in flight.
+type Call struct {
+	client  *Client
+	session *session
+	id      uint64
+	done    platform.Signal
+
+	// Client.mutex guards these fields.
+	isDone bool
+	body   *buffer.Buffer
+	err    error
+}
+
+// NewClient returns a client for address that presents token, unless it is empty.
+func NewClient(runtime platform.Runtime, network platform.Network, address, token string) *Client {
+	return &Client{runtime: runtime, network: network, address: address, token: token}
+}
+
+// Start sends a request whose body is prefix followed by payload, and never
+// blocks. It copies prefix and takes over one reference to payload, which may be
+// nil. It notifies done when the call ends; several calls may share a signal.
+// The caller must end with Call.Finish.
+func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) *Call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session == nil {
+		s := &session{calls: map[uint64]*Call{}, lastResponse: c.runtime.Now()}
+		c.session = s
+		c.runtime.Go(func() { c.endSession(s, c.runSession(s)) })
+	}
+	c.lastCallID++
+	call := &Call{client: c, session: c.session, id: c.lastCallID, done: done}
+	c.session.calls[call.id] = call
+	if c.session.conn != nil {
+		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
+	} else {
+		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
+	}
+	return call
+}
+
+// IsDone reports whether the call has a result.
+func (call *Call) IsDone() bool {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	return call.isDone
+}
+
+// Finish returns the response body, which the caller releases, or abandons a
+// call that has no result and returns ErrTimeout. A refusal by the server is a
+// *protocol.Error; any other error is a transport failure. Call it once.
+func (call *Call) Finish() (*buffer.Buffer, error) {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	if !call.isDone {
+		delete(call.session.calls, call.id)
+		return nil, fmt.Errorf("server %s: %w", call.client.address, ErrTimeout)
+	}
+	return call.body, call.err
+}
+
+// Call is Start, a wait of at most timeout, and Finish. After a timeout it
+// drops the connection if that has been silent for as long.
+func (c *Client) Call(ctx context.Context, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, timeout time.Duration) (*buffer.Buffer, error) {
+	done := c.runtime.NewSignal()
+	call := c.Start(requestType, prefix, payload, done)
+	isDone := done.Wait(ctx, timeout)
+	body, err := call.Finish()
+	if !isDone && ctx.Err() == nil {
+		c.DisconnectIfSilent(timeout)
+	}
+	return body, err
+}
+
+// CallJSON is Call with JSON bodies. request and response may be nil.
+func (c *Client) CallJSON(ctx context.Context, requestType protocol.Type, request, response any, timeout time.Duration) error {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return fmt.Errorf("encode request of type %d: %w", requestType, err)
+	}
+	body, err := c.Call(ctx, requestType, encoded, nil, timeout)
+	if err != nil {
+		return err
+	}
+	defer body.Release()
+	if response == nil {
+		return nil
+	}
+	if err := json.Unmarshal(body.Bytes, response); err != nil {
+		return fmt.Errorf("decode response from server %s: %w", c.address, err)
+	}
+	return nil
+}
+
+// DisconnectIfSilent fails every call in flight if no response arrived for
+// duration. A new connection recovers from a partition at once, whereas TCP's
+// retransmission backoff grows to minutes.
+func (c *Client) DisconnectIfSilent(duration time.Duration) {
+	c.mutex.Lock()
+	s := c.session
+	isSilent := s != nil && c.runtime.Now().Sub(s.lastResponse) >= duration
+	c.mutex.Unlock()
+	if isSilent {
+		c.endSession(s, ErrTimeout)
+	}
+}
+
+// Disconnect fails every call in flight. A later call connects again.
+func (c *Client) Disconnect() {
+	c.mutex.Lock()
+	s := c.session
+	c.mutex.Unlock()
+	if s != nil {
+		c.endSession(s, errClosed)
+	}
+}
+
+func (c *Client) runSession(s *session) error {
+	stream, err := c.network.Dial(c.address, dialTimeout)
+	if err != nil {
+		return err
+	}
+	conn := NewConn(c.runtime, stream)
+	defer conn.Close()
+	if !c.attachConn(s, conn) {
+		return errClosed
+	}
+	for {
+		header, body, err := conn.ReadFrame()
+		if err != nil {
+			return errors.New(protocol.AsError(err).Message) // A malformed response is not a refusal by the server.
+		}
+		if err = DecodeResponse(header, body); err != nil {
+			body = nil
+		}
+		// Call ID 0 answers the hello, or reports why the server closes the connection.
+		if header.CallID == 0 && err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		s.lastResponse = c.runtime.Now()
+		if call := s.calls[header.CallID]; call != nil {
+			call.complete(body, err)
+		} else {
+			body.Release()
+		}
+		c.mutex.Unlock()
+	}
+}
+
+func (c *Client) attachConn(s *session, conn *Conn) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session != s {
+		return false
+	}
+	if c.token != "" {
+		hello, _ := json.Marshal(protocol.HelloRequest{Token: c.token}) // A string always encodes.
+		conn.Send(Frame{Type: protocol.TypeHello, Prefix: hello})
+	}
+	for _, frame := range s.unsent {
+		conn.Send(frame)
+	}
+	s.conn, s.unsent = conn, nil
+	return true
+}
+
+// DecodeResponse returns nil for a reply. For any other frame it releases body
+// and returns the error that the frame carries.
+func DecodeResponse(header Header, body *buffer.Buffer) error {
+	if header.Type == protocol.TypeReply {
+		return nil
+	}
+	defer body.Release()
+	refusal := &protocol.Error{}
+	if header.Type != protocol.TypeError || json.Unmarshal(body.Bytes, refusal) != nil {
+		return fmt.Errorf("response of type %d with %d bytes is malformed", header.Type, header.BodyBytes)
+	}
+	return refusal
+}
+
+func (call *Call) complete(body *buffer.Buffer, err error) {
+	delete(call.session.calls, call.id)
+	call.isDone, call.body, call.err = true, body, err
+	call.done.Notify()
+}
+
+func (c *Client) endSession(s *session, cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session != s {
+		return
+	}
+	c.session = nil
+	if s.conn != nil {
+		s.conn.Close()
+	}
+	for _, frame := range s.unsent {
+		frame.Payload.Release()
+	}
+	if _, isRefusal := errors.AsType[*protocol.Error](cause); !isRefusal {
+		cause = fmt.Errorf("server %s: %w", c.address, cause)
+	}
+	callIDs := make([]uint64, 0, len(s.calls))
+	for id := range s.calls {
+		callIDs = append(callIDs, id)
+	}
+	slices.Sort(callIDs) // Keeps the simulation deterministic.
+	for _, id := range callIDs {
+		s.calls[id].complete(nil, cause)
+	}
+}

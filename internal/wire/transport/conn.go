@@ -1,0 +1,286 @@
+// Package transport carries pipelined requests and responses over a byte stream.
+//
+// Frame layout, little-endian:
+//
+//	offset  size  field
+//	0       2     magic "CS"
+//	2       1     protocol version, 1
+//	3       1     protocol.Type
+//	4       4     body length
+//	8       8     call ID, which a response repeats
+//	16            body
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// MaxBodyBytes bounds the body of any frame.
+	MaxBodyBytes = 16 << 20
+
+	headerBytes     = 16
+	magicAndVersion = "CS\x01"
+	// readBufferBytes lets one read system call return a whole 4 KiB append.
+	readBufferBytes = 4864
+	// immediateBytes bounds the frames that Send writes itself.
+	immediateBytes = 128 << 10
+	// writeTimeout closes a connection whose peer accepts no frames.
+	writeTimeout = 20 * time.Second
+)
+
+// Header is the fixed part of a frame.
+type Header struct {
+	Type      protocol.Type
+	BodyBytes int
+	CallID    uint64
+}
+
+func (h Header) append(data []byte) []byte {
+	data = append(append(data, magicAndVersion...), byte(h.Type))
+	return codec.AppendUint64(codec.AppendUint32(data, uint32(h.BodyBytes)), h.CallID)
+}
+
+func decodeHeader(data []byte) (Header, error) {
+	if string(data[:len(magicAndVersion)]) != magicAndVersion {
+		return Header{}, protocol.Errorf(protocol.InvalidArgument, "the peer speaks another protocol: it sent %q, expected a frame that starts with %q (version 1)",
+			data, magicAndVersion)
+	}
+	header := Header{protocol.Type(data[3]), int(binary.LittleEndian.Uint32(data[4:])), binary.LittleEndian.Uint64(data[8:])}
+	if header.BodyBytes > MaxBodyBytes {
+		return header, protocol.Errorf(protocol.TooLarge, "frame body has %d bytes, the limit is %d", header.BodyBytes, MaxBodyBytes)
+	}
+	return header, nil
+}
+
+// Frame is an outgoing frame whose body is Prefix followed by Payload.
+type Frame struct {
+	Type   protocol.Type
+	CallID uint64
+	// Prefix is copied by Send.
+	Prefix []byte
+	// Payload may be nil. Send takes over one reference to it.
+	Payload *buffer.Buffer
+	// IsImmediate means that no other frame is expected soon. Send then tries to
+	// write the frame itself, which saves waking a task.
+	IsImmediate bool
+	// Sent may be nil. It is called once the frame is written or dropped.
+	Sent func()
+}
+
+// queuedFrame is a frame, or a piece of one.
+type queuedFrame struct {
+	prefix, payload *buffer.Buffer
+	sent            func()
+	// The bytes [start, end) of prefix followed by payload remain to be written.
+	start, end int
+}
+
+func newQueuedFrame(frame Frame) queuedFrame {
+	header := Header{frame.Type, len(frame.Prefix), frame.CallID}
+	if frame.Payload != nil {
+		header.BodyBytes += len(frame.Payload.Bytes)
+	}
+	prefix := buffer.Get(headerBytes + len(frame.Prefix))
+	prefix.Bytes = append(header.append(prefix.Bytes[:0]), frame.Prefix...)
+	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, end: headerBytes + header.BodyBytes}
+}
+
+// appendUnwritten appends the parts of f that remain to be written.
+func (f queuedFrame) appendUnwritten(buffers [][]byte) [][]byte {
+	prefixBytes := len(f.prefix.Bytes)
+	if f.start < prefixBytes {
+		buffers = append(buffers, f.prefix.Bytes[f.start:])
+	}
+	if f.payload != nil {
+		buffers = append(buffers, f.payload.Bytes[max(f.start-prefixBytes, 0):f.end-prefixBytes])
+	}
+	return buffers
+}
+
+func (f queuedFrame) release() {
+	f.prefix.Release()
+	f.payload.Release()
+	if f.sent != nil {
+		f.sent()
+	}
+}
+
+func releaseFrames(frames []queuedFrame) {
+	for _, frame := range frames {
+		frame.release()
+	}
+}
+
+// Conn exchanges frames. One task reads; Send and Close are safe for concurrent
+// use and never block. The caller bounds the bytes that it has queued.
+type Conn struct {
+	runtime platform.Runtime
+	stream  platform.Conn
+	reader  *bufio.Reader
+	// nonblocking is stream, or nil if it has no such method.
+	nonblocking platform.NonblockingWriter
+
+	mutex      sync.Mutex
+	queue      []queuedFrame
+	isFlushing bool
+	isClosed   bool
+	// While hasPartialFrame is true, whole frames wait in deferred.
+	hasPartialFrame bool
+	deferred        []queuedFrame
+
+	// The flushing task owns these fields while isFlushing is true.
+	flushQueue    []queuedFrame
+	flushBuffers  [][]byte
+	writeDeadline time.Time
+}
+
+// NewConn returns a Conn that owns stream.
+func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
+	nonblocking, _ := stream.(platform.NonblockingWriter)
+	return &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking}
+}
+
+// ReadHeader reads the next frame's header. The caller must consume its body next.
+func (c *Conn) ReadHeader() (Header, error) {
+	data, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return Header{}, err
+	}
+	header, err := decodeHeader(data)
+	_, _ = c.reader.Discard(headerBytes) // Cannot fail after Peek.
+	return header, err
+}
+
+// ReadFrame reads the next frame. The caller releases body.
+func (c *Conn) ReadFrame() (header Header, body *buffer.Buffer, err error) {
+	if header, err = c.ReadHeader(); err != nil {
+		return header, nil, err
+	}
+	body = buffer.Get(header.BodyBytes)
+	if err := c.ReadBody(body.Bytes); err != nil {
+		body.Release()
+		return header, nil, err
+	}
+	return header, body, nil
+}
+
+// ReadBody fills destination with the next bytes of the current frame's body.
+func (c *Conn) ReadBody(destination []byte) error {
+	if _, err := io.ReadFull(c.reader, destination); err != nil {
+		return fmt.Errorf("read %d bytes of a frame body: %w", len(destination), err)
+	}
+	return nil
+}
+
+// Send queues frame. A write failure closes the connection, which the reader observes.
+func (c *Conn) Send(frame Frame) {
+	queued := newQueuedFrame(frame)
+	c.mutex.Lock()
+	if c.hasPartialFrame && !c.isClosed {
+		c.deferred = append(c.deferred, queued)
+		c.mutex.Unlock()
+		return
+	}
+	isQueued := c.enqueue(queued, frame.IsImmediate)
+	c.mutex.Unlock()
+	if !isQueued {
+		queued.release()
+	}
+}
+
+// SendPiece sends the bytes [start, end) of the body of a frame, and retains body for
+// that. The pieces of a frame must be consecutive, and those of two frames must not
+// interleave. Whole frames wait until the last piece is sent.
+func (c *Conn) SendPiece(frameType protocol.Type, body *buffer.Buffer, start, end int) {
+	piece := newQueuedFrame(Frame{Type: frameType, Payload: body.Retain()})
+	if piece.end = headerBytes + end; start > 0 {
+		piece.start = headerBytes + start
+	}
+	frames := []queuedFrame{piece}
+	c.mutex.Lock()
+	if c.hasPartialFrame = end < len(body.Bytes); !c.hasPartialFrame {
+		frames, c.deferred = append(frames, c.deferred...), nil
+	}
+	frames = slices.DeleteFunc(frames, func(frame queuedFrame) bool { return c.enqueue(frame, true) })
+	c.mutex.Unlock()
+	releaseFrames(frames)
+}
+
+// enqueue returns false if frame is already written or dropped. The caller holds mutex.
+func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
+	writtenBytes, needsFlush := 0, false
+	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
+		c.extendWriteDeadline()
+		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
+		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
+		clear(c.flushBuffers)
+	}
+	if frame.start += writtenBytes; c.isClosed || frame.start == frame.end && !needsFlush {
+		return false
+	}
+	if c.queue = append(c.queue, frame); !c.isFlushing {
+		c.isFlushing = true
+		c.runtime.Go(c.flushFrames)
+	}
+	return true
+}
+
+// flushFrames writes all queued frames with one system call, until none is left.
+func (c *Conn) flushFrames() {
+	for {
+		c.mutex.Lock()
+		c.queue, c.flushQueue = c.flushQueue[:0], c.queue
+		c.isFlushing = len(c.flushQueue) > 0
+		isIdle := !c.isFlushing
+		c.mutex.Unlock()
+		if isIdle {
+			return
+		}
+		c.flushBuffers = c.flushBuffers[:0]
+		for _, frame := range c.flushQueue {
+			c.flushBuffers = frame.appendUnwritten(c.flushBuffers)
+		}
+		c.extendWriteDeadline()
+		if c.stream.WriteBuffers(c.flushBuffers) != nil {
+			c.Close()
+		}
+		releaseFrames(c.flushQueue)
+		clear(c.flushQueue)
+		clear(c.flushBuffers)
+	}
+}
+
+// extendWriteDeadline moves the deadline once per half timeout, since that modifies a timer.
+func (c *Conn) extendWriteDeadline() {
+	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout/2 {
+		c.writeDeadline = now.Add(writeTimeout)
+		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
+	}
+}
+
+// Close drops the queued frames and interrupts the reader.
+func (c *Conn) Close() {
+	c.mutex.Lock()
+	wasClosed, deferred := c.isClosed, c.deferred
+	c.isClosed, c.deferred = true, nil
+	c.mutex.Unlock()
+	releaseFrames(deferred)
+	if !wasClosed {
+		_ = c.stream.Close() // A socket has nothing to report on close.
+	}
+}
+
+var errClosed = fmt.Errorf("connection was closed locally: %w", net.ErrClosed)

@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+type emptyReplySession struct{}
+
+func (emptyReplySession) Screen(Header) (bool, error) { return false, nil }
+func (emptyReplySession) Handle(request *Request)     { request.Reply(nil, nil) }
+
+func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
+	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	address := listener.(interface{ Addr() net.Addr }).Addr().String()
+	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
+	go func() {
+		_ = server.Serve(listener, semaphore.NewWeighted(1), func(platform.Conn) Session { return emptyReplySession{} })
+	}()
+
+	for _, step := range []struct {
+		requestType protocol.Type
+		expected    error
+	}{{protocol.TypeStatus, nil}, {protocol.TypeStatus, protocol.Overloaded}, {protocol.TypeReplicate, nil}} {
+		client := NewClient(platform.System{}, platform.TCP{}, address, "")
+		defer client.Disconnect()
+		if actual := client.CallJSON(t.Context(), step.requestType, nil, nil, time.Minute); !errors.Is(actual, step.expected) {
+			t.Fatalf("request of type %d: error = %v, expected %v", step.requestType, actual, step.expected)
+		}
+	}
+}
+
+// Refusing the requests of a queue that advances makes a head with 19,000 writers collapse.
+func TestSmallRequestsWaitLongerWhileTheirQueueAdvances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budgets := budgetPair{small: buffer.NewBudget(platform.System{}, 1)}
+		expectTimeout := func(expected time.Duration) {
+			t.Helper()
+			if _, actual := budgets.selectBudget(1); actual != expected {
+				t.Errorf("timeout = %v, expected %v", actual, expected)
+			}
+		}
+		budgets.small.Acquire(1, 0)
+		go budgets.small.Acquire(1, time.Hour)
+		synctest.Wait()
+		expectTimeout(smallBudgetTimeout)
+		budgets.small.Release(1)
+		expectTimeout(largeBudgetTimeout)
+		time.Sleep(smallBudgetTimeout)
+		expectTimeout(smallBudgetTimeout)
+	})
+}
