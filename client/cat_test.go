@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -84,7 +85,7 @@ func TestScanSearchesForCopiesOutsideWindow(t *testing.T) {
 		// Sequence 2 is hidden for now, like a write whose seal is provisional.
 		source, other := m.chains[first], m.chains[1-first]
 		late := slices.Clone(source.entries[:2])
-		source.entries[1].Kind = protocol.KindReserve
+		source.entries[1].Kind = record.KindReserve
 		scanner, merger := newPrefixScanner(c, "camera"), ordering.NewMerger(2)
 		defer merger.Close()
 		scanTwice := func() (released []ordering.Record) {

@@ -30,12 +30,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	// MaxBlobBytes bounds the data of one Append or Write.
-	MaxBlobBytes = protocol.MaxBlobBytes
+	MaxBlobBytes = record.MaxBlobBytes
 	// DefaultTimeout applies if Config.Timeout is zero.
 	DefaultTimeout = 30 * time.Second
 )
@@ -113,7 +114,7 @@ func NewOnPlatform(config Config, runtime platform.Runtime, network platform.Net
 	if config.Timeout == 0 {
 		config.Timeout = DefaultTimeout
 	}
-	var writer protocol.Digest
+	var writer record.Digest
 	binary.LittleEndian.PutUint64(writer[:], runtime.Uint64())
 	binary.LittleEndian.PutUint64(writer[8:], runtime.Uint64())
 	pool := &connectionPool{runtime: runtime, network: network, token: config.Token}
@@ -149,7 +150,7 @@ func (c *Client) Direct(address string, epoch uint64) *Client {
 // Invariant: every write with a sequence at or below acknowledged has returned,
 // and returned holds the higher sequences that have.
 type sequencer struct {
-	writer protocol.Digest
+	writer record.Digest
 
 	mutex        sync.Mutex
 	last         uint64
@@ -158,11 +159,11 @@ type sequencer struct {
 }
 
 // assign gives record the next request ID. The caller must end with finish.
-func (s *sequencer) assign(record *protocol.Record) {
+func (s *sequencer) assign(logRecord *record.Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.last++
-	record.Request, record.Acknowledged = protocol.RequestID{Writer: s.writer, Sequence: s.last}, s.acknowledged
+	logRecord.Request, logRecord.Acknowledged = record.RequestID{Writer: s.writer, Sequence: s.last}, s.acknowledged
 }
 
 // finish records that the write with sequence will not be retried.

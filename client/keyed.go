@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -37,7 +38,7 @@ func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bo
 		return false, nil
 	}
 	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
-	redirect.Kind, redirect.Name, redirect.Offset = protocol.KindRedirect, r.receipt.File, r.receipt.Offset
+	redirect.Kind, redirect.Name, redirect.Offset = record.KindRedirect, r.receipt.File, r.receipt.Offset
 	_, err = o.callChain(owner, redirect)
 	if err == nil && !isSameBlob(redirect.receipt, r.receipt) {
 		err = k.adoptBlob(redirect.receipt)
@@ -97,7 +98,7 @@ func (k *keyedAppend) forwardKey() error {
 		return err
 	}
 	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
-	forward.Kind, forward.Offset = protocol.KindRedirect, uint64(space.chainID)
+	forward.Kind, forward.Offset = record.KindRedirect, uint64(space.chainID)
 	if _, err := k.callChain(k.chainID, forward); err != nil {
 		return err
 	}

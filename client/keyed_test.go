@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -20,7 +21,7 @@ type keyedFixture struct {
 
 func runKeyedFixture(t *testing.T, steps func(k keyedFixture)) {
 	runMock(t, 3, func(m *mockCluster, _ *Client) {
-		key := protocol.ComputeKey("camera", "frame-1")
+		key := record.ComputeKey("camera", "frame-1")
 		k := keyedFixture{mockCluster: m, owner: m.chains[m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:]))]}
 		for _, id := range placement.Rank(m.clusterMap.Chains, key[:]) {
 			if m.chains[id] != k.owner {
@@ -65,7 +66,7 @@ func (k keyedFixture) expectOneBlob(expected *mockChain, fullChains ...*mockChai
 	var holders []*mockChain
 	for _, chain := range k.chains {
 		for _, entry := range chain.entries {
-			if entry.Kind == protocol.KindAppend {
+			if entry.Kind == record.KindAppend {
 				holders = append(holders, chain)
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -109,7 +110,7 @@ func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOp
 		if c.direct == nil && !manifest.IsBlobPrefix(prefix) {
 			return c.listStreamFiles(ctx, query, emit)
 		}
-		return c.listNames(ctx, query, func(entry *protocol.Entry) error { return emit(File{entry.Name, int64(entry.Length)}) })
+		return c.listNames(ctx, query, func(entry *record.Entry) error { return emit(File{entry.Name, int64(entry.Length)}) })
 	})
 }
 
@@ -120,7 +121,7 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var entries []protocol.Entry
+	var entries []record.Entry
 	for range 2 {
 		err := c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
 			entries, err = c.listPage(ctx, first.chain, m.Version, protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1})
@@ -148,14 +149,14 @@ func (c *Client) ListChunks(ctx context.Context, file string) iter.Seq2[Chunk, e
 		if err != nil {
 			return err
 		}
-		return c.listChunks(ctx, whole, func(entry *protocol.Entry) error {
+		return c.listChunks(ctx, whole, func(entry *record.Entry) error {
 			return emit(Chunk{int64(entry.Offset), int64(entry.Length), entry.Checksum, time.Unix(0, entry.UnixNanos).UTC()})
 		})
 	})
 }
 
 // listChunks emits the chunks that overlap r.
-func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*protocol.Entry) error) error {
+func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*record.Entry) error) error {
 	query := protocol.Query{Kind: protocol.QueryChunks, Name: r.file, Limit: protocol.MaxQueryLimit}
 	for query.Range = (rangeset.Range{Start: r.offset, End: r.offset + r.length}); !query.Range.IsEmpty(); {
 		entries, err := c.listPage(ctx, r.chain, 0, query)
@@ -196,7 +197,7 @@ func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map
 }
 
 // listNames emits the union of all chains' results for query, in name order.
-func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(*protocol.Entry) error) error {
+func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(*record.Entry) error) error {
 	return c.runWithCurrentMap(ctx, func(m *cluster.Map) error {
 		var cursors []*nameCursor
 		for _, chain := range m.Chains {
@@ -205,7 +206,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 				cursors = append(cursors, &nameCursor{chain: chain.ID, query: query})
 			}
 		}
-		return c.mergeNames(ctx, m.Version, cursors, func(entry *protocol.Entry) error {
+		return c.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
 			query.After = entry.Name // A newer map resumes from here.
 			return emit(entry)
 		})
@@ -217,12 +218,12 @@ type nameCursor struct {
 	chain uint32
 	// query.After is the last name that was fetched.
 	query       protocol.Query
-	entries     []protocol.Entry
+	entries     []record.Entry
 	isExhausted bool
 }
 
 // mergeNames emits the entries of all cursors in name order, each name once.
-func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*nameCursor, emit func(*protocol.Entry) error) error {
+func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*nameCursor, emit func(*record.Entry) error) error {
 	limit := min(max(mergeBufferEntries/len(cursors), minPageEntries), protocol.MaxQueryLimit)
 	for isFinished := false; !isFinished; {
 		due := slices.DeleteFunc(slices.Clone(cursors), func(cursor *nameCursor) bool { return cursor.isExhausted || len(cursor.entries) > limit/2 })
@@ -239,7 +240,7 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 		if err != nil {
 			return err
 		}
-		var ready []*protocol.Entry
+		var ready []*record.Entry
 		ready, isFinished = takeReadyEntries(cursors)
 		for _, entry := range ready {
 			if err := emit(entry); err != nil {
@@ -251,7 +252,7 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 }
 
 // takeReadyEntries removes and sorts the entries that no later page can precede.
-func takeReadyEntries(cursors []*nameCursor) (ready []*protocol.Entry, isFinished bool) {
+func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished bool) {
 	var bound string
 	isFinished = true
 	for _, cursor := range cursors {
@@ -264,12 +265,12 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*protocol.Entry, isFinishe
 			ready, cursor.entries = append(ready, &cursor.entries[0]), cursor.entries[1:]
 		}
 	}
-	slices.SortFunc(ready, func(a, b *protocol.Entry) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(ready, func(a, b *record.Entry) int { return cmp.Compare(a.Name, b.Name) })
 	// Several chains report the same directory.
-	return slices.CompactFunc(ready, func(a, b *protocol.Entry) bool { return a.Name == b.Name }), isFinished
+	return slices.CompactFunc(ready, func(a, b *record.Entry) bool { return a.Name == b.Name }), isFinished
 }
 
-func (c *Client) listPage(ctx context.Context, chainID uint32, mapVersion uint64, query protocol.Query) ([]protocol.Entry, error) {
+func (c *Client) listPage(ctx context.Context, chainID uint32, mapVersion uint64, query protocol.Query) ([]record.Entry, error) {
 	r := &listRequest{ListRequest: protocol.ListRequest{MapVersion: mapVersion, Query: query}}
 	_, err := c.startOperation(ctx).callChain(chainID, r)
 	return r.response.Entries, err

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -53,7 +54,7 @@ func (p *countingProcess) Go(task func()) {
 type mockChain struct {
 	servers    []*mockServer
 	projection *cluster.Projection
-	entries    []protocol.Entry
+	entries    []record.Entry
 	payloads   [][]byte
 	// writes holds every write request that arrived.
 	writes    []protocol.WriteRequest
@@ -264,13 +265,13 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 	if err := s.checkEpoch(write.Epoch, projection.Head()); err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(chain.entries, func(e protocol.Entry) bool {
-		return write.IsRetry && e.Key == write.Key && (e.Request == write.Request || write.Key != protocol.Digest{})
+	index := slices.IndexFunc(chain.entries, func(e record.Entry) bool {
+		return write.IsRetry && e.Key == write.Key && (e.Request == write.Request || write.Key != record.Digest{})
 	})
-	entry := protocol.Entry{Record: write.Record, UnixNanos: s.process.Now().UnixNano()}
-	forwardKey := protocol.ComputeForwardKey(write.Key, write.Hop)
+	entry := record.Entry{Record: write.Record, UnixNanos: s.process.Now().UnixNano()}
+	forwardKey := record.ComputeForwardKey(write.Key, write.Hop)
 	if index < 0 && !write.NamesFile() {
-		index = slices.IndexFunc(chain.entries, func(e protocol.Entry) bool { return e.Key == forwardKey })
+		index = slices.IndexFunc(chain.entries, func(e record.Entry) bool { return e.Key == forwardKey })
 	}
 	if write.IsForward {
 		entry.Key = forwardKey
@@ -280,12 +281,12 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		entry = chain.entries[index]
 	case !projection.IsWritable():
 		return nil, protocol.Errorf(ErrUnavailable, "the epoch has one member")
-	case chain.isFull && write.Kind != protocol.KindRedirect && (write.Kind != protocol.KindObject || write.Length > 4<<10):
+	case chain.isFull && write.Kind != record.KindRedirect && (write.Kind != record.KindObject || write.Length > 4<<10):
 		return nil, protocol.Errorf(ErrNoSpace, "the chain is full")
-	case write.Kind == protocol.KindObject && chain.findObject(write.Name) >= 0:
+	case write.Kind == record.KindObject && chain.findObject(write.Name) >= 0:
 		return nil, protocol.Errorf(ErrWritten, "the object exists")
 	default:
-		if write.Kind == protocol.KindAppend || write.Kind == protocol.KindReserve {
+		if write.Kind == record.KindAppend || write.Kind == record.KindReserve {
 			entry.Name = protocol.FileName{Prefix: write.Name, Chain: projection.Chain, Epoch: projection.ID()}.String()
 			for _, e := range chain.entries {
 				if e.Name == entry.Name {
@@ -299,10 +300,10 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		return nil, &Error{Code: ErrNoSpace, NextChain: new(uint32(entry.Offset))}
 	}
 	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(projection.Members)}
-	if entry.Kind == protocol.KindRedirect {
+	if entry.Kind == record.KindRedirect {
 		receipt.Copies = 2
 	}
-	if file, _ := protocol.ParseFileName(entry.Name); entry.Kind == protocol.KindRedirect && write.Kind == protocol.KindAppend {
+	if file, _ := protocol.ParseFileName(entry.Name); entry.Kind == record.KindRedirect && write.Kind == record.KindAppend {
 		return nil, &Error{Code: ErrNoSpace, NextChain: &file.Chain, BoundBlob: &receipt}
 	}
 	return receipt.Append(nil), nil
@@ -314,7 +315,7 @@ func (s *mockServer) serveCompare(body []byte) ([]byte, error) {
 	if err := cmp.Or(err, s.checkEpoch(compare.Epoch, s.chain.projection.Head())); err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(s.chain.entries, func(e protocol.Entry) bool {
+	index := slices.IndexFunc(s.chain.entries, func(e record.Entry) bool {
 		return isChunk(&e) && e.Name == compare.Name && e.Offset == compare.Offset
 	})
 	if compare.Target == protocol.CompareInline {
@@ -339,11 +340,11 @@ func (s *mockServer) serveCompare(body []byte) ([]byte, error) {
 }
 
 func (c *mockChain) findObject(name string) int {
-	return slices.IndexFunc(c.entries, func(e protocol.Entry) bool { return e.Kind == protocol.KindObject && e.Name == name })
+	return slices.IndexFunc(c.entries, func(e record.Entry) bool { return e.Kind == record.KindObject && e.Name == name })
 }
 
-func isChunk(e *protocol.Entry) bool {
-	return e.Kind == protocol.KindAppend || e.Kind == protocol.KindWrite
+func isChunk(e *record.Entry) bool {
+	return e.Kind == record.KindAppend || e.Kind == record.KindWrite
 }
 
 func (s *mockServer) serveRead(body []byte) ([]byte, error) {
@@ -361,7 +362,7 @@ func (s *mockServer) serveRead(body []byte) ([]byte, error) {
 	}
 	for read.Mode != protocol.ReadManifest && uint64(len(data)) < read.Length {
 		offset := read.Offset + uint64(len(data))
-		index := slices.IndexFunc(s.chain.entries, func(e protocol.Entry) bool {
+		index := slices.IndexFunc(s.chain.entries, func(e record.Entry) bool {
 			return isChunk(&e) && e.Name == read.Name && e.Offset <= offset && offset < e.Range().End
 		})
 		if index < 0 {
@@ -386,22 +387,22 @@ func (s *mockServer) serveList(request *transport.Request) ([]byte, error) {
 	if query.Kind != protocol.QueryChunks && list.MapVersion < version {
 		return nil, &Error{Code: ErrWrongEpoch, MapVersion: version}
 	}
-	var entries []protocol.Entry
+	var entries []record.Entry
 	for _, e := range s.chain.entries {
 		isNameListed := strings.HasPrefix(e.Name, query.Name) && e.Name > query.After
 		switch {
 		case query.Kind == protocol.QueryChunks && isChunk(&e) && e.Name == query.Name && e.Range().Overlaps(query.Range):
 			entries = append(entries, e)
 		case query.Kind == protocol.QueryFiles && isChunk(&e) && isNameListed:
-			entries = append(entries, protocol.Entry{Record: protocol.Record{Name: e.Name, Length: e.Range().End}})
-		case query.Kind == protocol.QueryObjects && e.Kind == protocol.KindObject && isNameListed:
+			entries = append(entries, record.Entry{Record: record.Record{Name: e.Name, Length: e.Range().End}})
+		case query.Kind == protocol.QueryObjects && e.Kind == record.KindObject && isNameListed:
 			entries = append(entries, e)
 		}
 	}
-	slices.SortFunc(entries, func(a, b protocol.Entry) int {
+	slices.SortFunc(entries, func(a, b record.Entry) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Offset, b.Offset), cmp.Compare(b.Length, a.Length))
 	})
-	entries = slices.CompactFunc(entries, func(a, b protocol.Entry) bool { return a.Name == b.Name && a.Offset == b.Offset })
+	entries = slices.CompactFunc(entries, func(a, b record.Entry) bool { return a.Name == b.Name && a.Offset == b.Offset })
 	return (&protocol.ListResponse{Entries: entries[:min(len(entries), query.Limit)]}).Append(nil), nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -75,7 +76,7 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 		if err != nil {
 			return err
 		}
-		return c.listNames(ctx, query, func(entry *protocol.Entry) error {
+		return c.listNames(ctx, query, func(entry *record.Entry) error {
 			if directory := (Object{Name: entry.Name}); directory.IsDirectory() {
 				return emit(directory)
 			}

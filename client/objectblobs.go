@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -72,7 +73,7 @@ func (c *Client) listStreamFiles(ctx context.Context, query protocol.Query, emit
 		group = nil
 		return groups.submit(func(ctx context.Context) ([]File, error) { return c.dropObjectFiles(ctx, prefix, files) })
 	}
-	err := c.listNames(ctx, query, func(entry *protocol.Entry) (err error) {
+	err := c.listNames(ctx, query, func(entry *record.Entry) (err error) {
 		prefix, _ := protocol.SplitFileName(entry.Name)
 		if manifest.IsBlobPrefix(prefix) {
 			return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -68,7 +69,7 @@ func (b *blobRecheck) release() {
 }
 
 func (b *blobRecheck) checkBlobs(ctx context.Context) error {
-	depth := min(max(b.bufferBytes/2/protocol.MaxBlobBytes, 1), maxUploadDepth)
+	depth := min(max(b.bufferBytes/2/record.MaxBlobBytes, 1), maxUploadDepth)
 	checks := newPipeline(ctx, b.client.runtime, depth, b.retainIfLost)
 	defer checks.close()
 	loadIndex := func(extent manifest.Extent) ([]byte, error) { return b.existing.loadIndexToCompare(ctx, extent) }

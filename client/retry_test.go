@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -362,14 +363,14 @@ func TestDamagedResponsesAreRetried(t *testing.T) {
 
 func TestAcknowledgedStaysBelowOutstandingWrites(t *testing.T) {
 	var s sequencer
-	var record protocol.Record
+	var logRecord record.Record
 	for range 4 {
-		s.assign(&record)
+		s.assign(&logRecord)
 	}
 	for _, step := range []struct{ finished, expected uint64 }{{2, 0}, {4, 0}, {1, 2}, {3, 4}} {
 		s.finish(step.finished)
-		if s.assign(&record); record.Acknowledged != step.expected {
-			t.Errorf("after sequence %d returned, acknowledged = %d, expected %d", step.finished, record.Acknowledged, step.expected)
+		if s.assign(&logRecord); logRecord.Acknowledged != step.expected {
+			t.Errorf("after sequence %d returned, acknowledged = %d, expected %d", step.finished, logRecord.Acknowledged, step.expected)
 		}
 	}
 }

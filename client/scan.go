@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -67,7 +68,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 			query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, index)}
 			cursors[index] = &nameCursor{chain: uint32(index), query: query}
 		}
-		return s.client.mergeNames(ctx, m.Version, cursors, func(entry *protocol.Entry) error {
+		return s.client.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
 			if prefix, _ := protocol.SplitFileName(entry.Name); prefix != s.prefix {
 				return nil
 			}
@@ -101,7 +102,7 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 	found := make([][]rangeset.Range, len(parts))
 	return found, runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
 		part := parts[index]
-		return s.client.listChunks(ctx, part, func(entry *protocol.Entry) error {
+		return s.client.listChunks(ctx, part, func(entry *record.Entry) error {
 			if entry.Offset < part.offset {
 				return nil
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -133,7 +134,7 @@ func (u *upload) fillPending(ctx context.Context, sizeBytes int) error {
 }
 
 func (u *upload) selectBlobBytes() int {
-	return min(u.client.objectLayout.BlobBytes, u.bufferBytes/minUploadDepth/protocol.BlockBytes*protocol.BlockBytes)
+	return min(u.client.objectLayout.BlobBytes, u.bufferBytes/minUploadDepth/record.BlockBytes*record.BlockBytes)
 }
 
 // readBlob returns the next blob, which the caller releases, or nil at the end.
@@ -202,7 +203,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 // object too and later reads use every chain.
 func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.Extent, error) {
 	settings := appendOptions{placementName: u.name + "/" + strconv.Itoa(blobIndex)}
-	receipt, err := u.client.writeRecord(ctx, protocol.Record{Kind: protocol.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
+	receipt, err := u.client.writeRecord(ctx, record.Record{Kind: record.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
 	if err != nil {
 		return manifest.Extent{}, err
 	}
@@ -219,8 +220,8 @@ func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, erro
 	}
 	m.Summary = summary
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
-	record := protocol.Record{Kind: protocol.KindObject, Name: u.name, Attributes: m.Append(nil)}
-	_, err = u.client.writeBytes(ctx, record, m.Encode(), appendOptions{})
+	logRecord := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
+	_, err = u.client.writeBytes(ctx, logRecord, m.Encode(), appendOptions{})
 	if err == nil {
 		return newObject(u.name, m.Summary), nil
 	}

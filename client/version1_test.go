@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -15,8 +16,8 @@ import (
 // one size have the same checksum for every seed.
 func generateCollidingContent(seed byte, sizeBytes int) (content []byte) {
 	for len(content) < sizeBytes {
-		record := bytes.Repeat([]byte{seed}, 1016)
-		content = append(content, binary.LittleEndian.AppendUint64(record, uint64(ComputeChecksum(record)))...)
+		logRecord := bytes.Repeat([]byte{seed}, 1016)
+		content = append(content, binary.LittleEndian.AppendUint64(logRecord, uint64(ComputeChecksum(logRecord)))...)
 	}
 	return content
 }
@@ -46,7 +47,7 @@ func (m *mockCluster) putVersion1Object(c *Client, name string, content []byte, 
 }
 
 func (m *mockCluster) storeManifest(c *Client, name string, attributes, encoded []byte) {
-	_, err := c.writeBytes(m.t.Context(), protocol.Record{Kind: protocol.KindObject, Name: name, Attributes: attributes}, encoded, appendOptions{})
+	_, err := c.writeBytes(m.t.Context(), record.Record{Kind: record.KindObject, Name: name, Attributes: attributes}, encoded, appendOptions{})
 	m.requireSuccess(err)
 }
 

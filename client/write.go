@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -63,14 +64,14 @@ func (c *Client) Append(ctx context.Context, prefix string, data []byte, options
 	for _, option := range options {
 		settings = option(settings)
 	}
-	record := protocol.Record{Kind: protocol.KindAppend, Name: prefix}
+	logRecord := record.Record{Kind: record.KindAppend, Name: prefix}
 	if settings.hasKey {
 		if settings.key == "" {
 			return Receipt{}, protocol.Errorf(ErrInvalidArgument, "the idempotency key is empty")
 		}
-		record.Key = protocol.ComputeKey(prefix, settings.key)
+		logRecord.Key = record.ComputeKey(prefix, settings.key)
 	}
-	return c.writeBytes(ctx, record, data, settings)
+	return c.writeBytes(ctx, logRecord, data, settings)
 }
 
 // Reserve sets length bytes aside in a file under prefix, for later calls of Write.
@@ -81,8 +82,8 @@ func (c *Client) Reserve(ctx context.Context, prefix string, length int64) (Rece
 	if err := refuseBlobPrefix(prefix); err != nil {
 		return Receipt{}, err
 	}
-	record := protocol.Record{Kind: protocol.KindReserve, Name: prefix, Length: uint64(length)}
-	return c.writeRecord(ctx, record, nil, appendOptions{})
+	logRecord := record.Record{Kind: record.KindReserve, Name: prefix, Length: uint64(length)}
+	return c.writeRecord(ctx, logRecord, nil, appendOptions{})
 }
 
 // Write stores data atomically at offset of file, inside one reservation. It fails
@@ -91,23 +92,23 @@ func (c *Client) Write(ctx context.Context, file string, offset int64, data []by
 	if offset < 0 {
 		return Receipt{}, protocol.Errorf(ErrInvalidArgument, "offset %d is negative", offset)
 	}
-	record := protocol.Record{Kind: protocol.KindWrite, Name: file, Offset: uint64(offset)}
-	return c.writeBytes(ctx, record, data, appendOptions{})
+	logRecord := record.Record{Kind: record.KindWrite, Name: file, Offset: uint64(offset)}
+	return c.writeBytes(ctx, logRecord, data, appendOptions{})
 }
 
 // writeBytes copies data, because an abandoned attempt may be sent after the call returns.
-func (c *Client) writeBytes(ctx context.Context, record protocol.Record, data []byte, settings appendOptions) (Receipt, error) {
+func (c *Client) writeBytes(ctx context.Context, logRecord record.Record, data []byte, settings appendOptions) (Receipt, error) {
 	if len(data) > MaxBlobBytes {
 		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
 	}
 	payload := buffer.Copy(data)
 	defer payload.Release()
-	return c.writeRecord(ctx, record, payload, settings)
+	return c.writeRecord(ctx, logRecord, payload, settings)
 }
 
 // writeRecord completes record from payload, which may be nil, and stores it.
-func (c *Client) writeRecord(ctx context.Context, record protocol.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
-	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: record}, payload: payload}
+func (c *Client) writeRecord(ctx context.Context, logRecord record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
+	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: logRecord}, payload: payload}
 	c.sequencer.assign(&r.Record)
 	defer c.sequencer.finish(r.Request.Sequence)
 	if payload != nil {
@@ -134,12 +135,12 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	switch {
 	case err != nil:
 		return false, err
-	case r.Kind == protocol.KindWrite:
+	case r.Kind == record.KindWrite:
 		file, _ := protocol.ParseFileName(r.Name) // Validate has parsed it.
 		return o.callChain(file.Chain, r)
-	case r.Kind == protocol.KindObject:
+	case r.Kind == record.KindObject:
 		return o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(r.Name))), r)
-	case r.Key != protocol.Digest{}:
+	case r.Key != record.Digest{}:
 		return o.appendKeyed(m, r)
 	}
 	ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
@@ -164,7 +165,7 @@ func (r *writeRequest) describe() (protocol.Type, *buffer.Buffer, int) {
 
 func (r *writeRequest) encode(epoch cluster.EpochID, isRetry bool) []byte {
 	// Another client may have sent the same key before.
-	r.Epoch, r.IsRetry = epoch, isRetry || r.Key != protocol.Digest{}
+	r.Epoch, r.IsRetry = epoch, isRetry || r.Key != record.Digest{}
 	return r.Append(r.encoding[:0])
 }
 
@@ -187,9 +188,9 @@ func (r *writeRequest) matchesReceipt() bool {
 	}
 	prefix, _ := protocol.SplitFileName(receipt.File)
 	switch {
-	case r.Kind == protocol.KindAppend || r.Kind == protocol.KindReserve || r.IsForward:
+	case r.Kind == record.KindAppend || r.Kind == record.KindReserve || r.IsForward:
 		return prefix == r.Name
-	case r.Kind == protocol.KindRedirect:
+	case r.Kind == record.KindRedirect:
 		// The owner returns the first receipt that was bound to the key.
 		expectedPrefix, _ := protocol.SplitFileName(r.Name)
 		return prefix == expectedPrefix

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -33,9 +34,9 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 	return map[protocol.Type]route{
 		protocol.TypeHello:          {"", smallRequestBytes, true, (*session).handleHello},
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, answerJSON(s.describeTopology)},
-		protocol.TypeWrite:          {access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
+		protocol.TypeWrite:          {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
 		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONLater(s.head.CheckSpace)},
-		protocol.TypeCompare:        {access.Write, protocol.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
+		protocol.TypeCompare:        {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
 		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
@@ -57,7 +58,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, s.handleFetch},
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
 		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.listHoldings)},
-		protocol.TypePatch:     {access.Replicate, protocol.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
+		protocol.TypePatch:     {access.Replicate, record.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/manager"
@@ -79,7 +80,7 @@ func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
 	return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
 }
 
-func (s *Server) patchMembers(view *epoch.View, location protocol.Location, payload []byte) error {
+func (s *Server) patchMembers(view *epoch.View, location record.Location, payload []byte) error {
 	request := protocol.PatchRequest{Batch: protocol.LogRange{Log: location.Log, Range: location.Batch}, Position: location.Position}
 	return s.runPerMember(view, func(name string) error { return s.repairer.PatchServer(name, request, payload) })
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func openBenchmarkStore(b *testing.B) *storage.Store {
@@ -23,7 +23,7 @@ func openBenchmarkStore(b *testing.B) *storage.Store {
 
 // BenchmarkWrite includes building each batch.
 func BenchmarkWrite(b *testing.B) {
-	for _, size := range [][2]int{{tinyBlobBytes, 1000}, {4096, 256}, {protocol.MaxBlobBytes, 1}} {
+	for _, size := range [][2]int{{tinyBlobBytes, 1000}, {4096, 256}, {record.MaxBlobBytes, 1}} {
 		blobBytes, blobsPerBatch := size[0], size[1]
 		b.Run(fmt.Sprintf("blob_bytes=%d", blobBytes), func(b *testing.B) {
 			store, w := openBenchmarkStore(b), newWorkload(1, 450, blobBytes)

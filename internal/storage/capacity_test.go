@@ -26,6 +26,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -66,7 +67,7 @@ func newLogID(epoch uint64) cluster.EpochID {
 
 func newWorkload(epoch uint64, fileCount, blobBytes int) *workload {
 	w := &workload{log: newLogID(epoch), payload: bytes.Repeat([]byte{byte(epoch)}, blobBytes)}
-	w.sum, w.blocks = protocol.ComputeChecksums(w.payload)
+	w.sum, w.blocks = record.ComputeChecksums(w.payload)
 	for number := range fileCount {
 		w.files = append(w.files, formatFileName(epoch, number))
 	}
@@ -78,9 +79,9 @@ func (w *workload) buildBatch(blobCount int) (*batch.Batch, *buffer.Buffer) {
 	for position := range items {
 		file, ordinal := w.blobCount%len(w.files), uint64(w.blobCount/len(w.files))
 		sequence := w.log.Number<<20 + ordinal
-		items[position] = batch.Item{Payload: w.payload, BlockChecksums: w.blocks, Record: protocol.Record{
-			Kind: protocol.KindAppend, Name: w.files[file], Offset: ordinal * uint64(len(w.payload)), Length: uint64(len(w.payload)), Checksum: w.sum,
-			Request: protocol.RequestID{Writer: protocol.Digest{byte(file), byte(file >> 8)}, Sequence: sequence + 1}, Acknowledged: sequence,
+		items[position] = batch.Item{Payload: w.payload, BlockChecksums: w.blocks, Record: record.Record{
+			Kind: record.KindAppend, Name: w.files[file], Offset: ordinal * uint64(len(w.payload)), Length: uint64(len(w.payload)), Checksum: w.sum,
+			Request: record.RequestID{Writer: record.Digest{byte(file), byte(file >> 8)}, Sequence: sequence + 1}, Acknowledged: sequence,
 		}}
 		w.blobCount++
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -205,7 +206,7 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 			}
 			// Earlier segments move from RAM to the catalog meanwhile.
 			for _, earlier := range log.batches[max(0, count-12):min(count+1, 55)] {
-				if entry := earlier.Entries[0]; entry.Kind == protocol.KindAppend {
+				if entry := earlier.Entries[0]; entry.Kind == record.KindAppend {
 					actual, err := store.Lookup(protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range(), Limit: 2}, expected.visibleLength)
 					if err != nil || describeEntries(actual) != describeEntries(earlier.Entries[:1]) {
 						t.Errorf("Lookup = %+v, %v; expected %+v", actual, err, entry)

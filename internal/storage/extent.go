@@ -11,8 +11,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -259,7 +259,7 @@ const extentTable = index.FirstUnusedTable
 
 // encodeExtentRow returns the catalog row that records the coverage of e (R8).
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	key = binary.BigEndian.AppendUint64(protocol.AppendEpoch([]byte{extentTable}, e.segment.log), e.Start)
+	key = binary.BigEndian.AppendUint64(record.AppendLog([]byte{extentTable}, e.segment.log), e.Start)
 	value = codec.AppendFlags(codec.AppendString(nil, e.segment.disk.ID), e.isWholeFile)
 	for _, field := range [...]uint64{e.End, e.segment.start, e.segment.id, watermark} {
 		value = codec.AppendVarint(value, field)
@@ -275,7 +275,7 @@ func (s *Store) decodeExtentRow(key, value []byte) (e *extent, watermark uint64,
 	if len(key) != keyBytes {
 		return nil, 0, fmt.Errorf("extent key has %d bytes, expected %d", len(key), keyBytes)
 	}
-	e = &extent{segment: segment{log: protocol.ReadEpoch(codec.NewDecoder(key[1:]))}}
+	e = &extent{segment: segment{log: record.ReadLog(codec.NewDecoder(key[1:]))}}
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
 	decoder.ReadFlags(&e.isWholeFile)

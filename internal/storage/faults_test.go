@@ -20,6 +20,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -453,7 +454,7 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	}
 	entry, isIndexed := b.Entries[0], store.State(log.id).Indexed.Contains(b.Range())
 	entries, err := store.Lookup(protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)
-	if err == nil && entry.Kind == protocol.KindAppend && isIndexed && store.State(log.id).Indexed.Contains(b.Range()) && describeEntries(entries) != describeEntries(b.Entries[:1]) {
+	if err == nil && entry.Kind == record.KindAppend && isIndexed && store.State(log.id).Indexed.Contains(b.Range()) && describeEntries(entries) != describeEntries(b.Entries[:1]) {
 		return fmt.Errorf("Lookup = %s, expected the first record of %v", describeEntries(entries), b.Range())
 	}
 	return nil

@@ -10,8 +10,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func FuzzDecodeMetadata(f *testing.F) {
@@ -44,8 +44,8 @@ func FuzzScanSegment(f *testing.F) {
 	var original []byte
 	var ranges []rangeset.Range
 	for _, length := range []int{1, 9000, 70_000, 5} {
-		item := batch.Item{Record: protocol.Record{Kind: protocol.KindAppend, Name: "file", Length: uint64(length)}, Payload: bytes.Repeat([]byte{1}, length)}
-		item.Record.Checksum, item.BlockChecksums = protocol.ComputeChecksums(item.Payload)
+		item := batch.Item{Record: record.Record{Kind: record.KindAppend, Name: "file", Length: uint64(length)}, Payload: bytes.Repeat([]byte{1}, length)}
+		item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
 		b, _ := batch.Build(batch.Header{Offset: uint64(len(original))}, []batch.Item{item})
 		original, ranges = append(original, b.Bytes...), append(ranges, b.Range())
 	}

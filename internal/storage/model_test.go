@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -22,7 +23,7 @@ type model struct {
 	random *rand.Rand
 	logs   []*modelLog
 	// freeSlots are reserved ranges without a visible write.
-	freeSlots []protocol.Record
+	freeSlots []record.Record
 	sequence  uint64
 }
 
@@ -67,42 +68,42 @@ func (m *model) addLog(batchCount, invisibleCount int) *modelLog {
 func (m *model) drawItem(log *modelLog, fileLengths map[string]uint64, isVisible bool) batch.Item {
 	const slotBytes = 100
 	m.sequence++
-	record := protocol.Record{Kind: protocol.KindAppend, Name: fmt.Sprintf("%s/%d", m.drawName(), log.id.Number), Length: 1 + m.random.Uint64N(900)}
+	logRecord := record.Record{Kind: record.KindAppend, Name: fmt.Sprintf("%s/%d", m.drawName(), log.id.Number), Length: 1 + m.random.Uint64N(900)}
 	switch choice := m.random.IntN(100); {
 	case choice < 1:
-		record.Length += protocol.BlockBytes
+		logRecord.Length += record.BlockBytes
 	case choice < 8:
-		record.Kind, record.Length = protocol.KindReserve, 4*slotBytes
+		logRecord.Kind, logRecord.Length = record.KindReserve, 4*slotBytes
 	case choice < 20 && len(m.freeSlots) > 0:
 		position := m.random.IntN(len(m.freeSlots))
-		if record = m.freeSlots[position]; isVisible {
+		if logRecord = m.freeSlots[position]; isVisible {
 			m.freeSlots = slices.Delete(m.freeSlots, position, position+1)
 		}
-		record.Length = 1 + m.random.Uint64N(slotBytes)
+		logRecord.Length = 1 + m.random.Uint64N(slotBytes)
 	case choice < 28:
-		record.Kind, record.Name, record.Attributes = protocol.KindObject, fmt.Sprint(m.drawName(), m.random.IntN(4)), []byte("attributes")
+		logRecord.Kind, logRecord.Name, logRecord.Attributes = record.KindObject, fmt.Sprint(m.drawName(), m.random.IntN(4)), []byte("attributes")
 	case choice < 31:
-		record.Kind, record.Key = protocol.KindRedirect, protocol.Digest{1, byte(m.random.IntN(20))}
+		logRecord.Kind, logRecord.Key = record.KindRedirect, record.Digest{1, byte(m.random.IntN(20))}
 	case choice < 40:
-		record.Key = protocol.Digest{1, byte(m.random.IntN(20))}
+		logRecord.Key = record.Digest{1, byte(m.random.IntN(20))}
 	}
-	if record.Kind == protocol.KindAppend || record.Kind == protocol.KindReserve {
-		record.Offset = fileLengths[record.Name]
-		fileLengths[record.Name] += record.Length
+	if logRecord.Kind == record.KindAppend || logRecord.Kind == record.KindReserve {
+		logRecord.Offset = fileLengths[logRecord.Name]
+		fileLengths[logRecord.Name] += logRecord.Length
 	}
-	for offset := record.Offset; isVisible && record.Kind == protocol.KindReserve && offset < record.Range().End; offset += slotBytes {
-		m.freeSlots = append(m.freeSlots, protocol.Record{Kind: protocol.KindWrite, Name: record.Name, Offset: offset})
+	for offset := logRecord.Offset; isVisible && logRecord.Kind == record.KindReserve && offset < logRecord.Range().End; offset += slotBytes {
+		m.freeSlots = append(m.freeSlots, record.Record{Kind: record.KindWrite, Name: logRecord.Name, Offset: offset})
 	}
 	// Writer 0 acknowledges nothing, so all of its requests must be found.
-	record.Request = protocol.RequestID{Writer: protocol.Digest{byte(m.random.IntN(3))}, Sequence: m.sequence}
-	if record.Request.Writer[0] != 0 {
-		record.Acknowledged = m.sequence - 1
+	logRecord.Request = record.RequestID{Writer: record.Digest{byte(m.random.IntN(3))}, Sequence: m.sequence}
+	if logRecord.Request.Writer[0] != 0 {
+		logRecord.Acknowledged = m.sequence - 1
 	}
-	item := batch.Item{Record: record, Payload: make([]byte, record.PayloadBytes())}
+	item := batch.Item{Record: logRecord, Payload: make([]byte, logRecord.PayloadBytes())}
 	for position := range item.Payload {
 		item.Payload[position] = byte(m.random.Uint32())
 	}
-	item.Record.Checksum, item.BlockChecksums = protocol.ComputeChecksums(item.Payload)
+	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
 	return item
 }
 
@@ -110,7 +111,7 @@ func (m *model) visibleLength(log cluster.EpochID) uint64 { return m.logs[log.Nu
 
 // compare checks that store holds what it acknowledged, and answers queries exactly.
 func (m *model) compare(store *storage.Store) error {
-	var visible []protocol.Entry
+	var visible []record.Entry
 	for _, log := range m.logs {
 		state := store.State(log.id)
 		if missing := log.acknowledged.Subtract(state.Indexed); len(missing) > 0 || len(state.Damaged) > 0 {
@@ -145,8 +146,8 @@ func (m *model) compare(store *storage.Store) error {
 	return nil
 }
 
-func describeEntries(entries []protocol.Entry) string {
-	encoded, _ := json.Marshal(append([]protocol.Entry{}, entries...))
+func describeEntries(entries []record.Entry) string {
+	encoded, _ := json.Marshal(append([]record.Entry{}, entries...))
 	return string(encoded)
 }
 
@@ -164,7 +165,7 @@ func (m *model) drawQuery() protocol.Query {
 	case choice < 6:
 		query.Kind = protocol.QueryObject
 	case choice < 7:
-		query.Kind, query.Key, query.Request, query.Limit = protocol.QueryRequest, sample.Key, protocol.RequestID{Sequence: sample.Request.Sequence}, 100
+		query.Kind, query.Key, query.Request, query.Limit = protocol.QueryRequest, sample.Key, record.RequestID{Sequence: sample.Request.Sequence}, 100
 	default:
 		query.Kind, query.Name = protocol.QueryFiles, sample.Name[:m.random.IntN(3)]
 		if choice < 9 {
@@ -175,26 +176,26 @@ func (m *model) drawQuery() protocol.Query {
 	return query
 }
 
-func answerQuery(query protocol.Query, visible []protocol.Entry) (result []protocol.Entry) {
-	byName := map[string]protocol.Entry{}
+func answerQuery(query protocol.Query, visible []record.Entry) (result []record.Entry) {
+	byName := map[string]record.Entry{}
 	for _, entry := range visible {
-		isChunk := entry.Kind == protocol.KindAppend || entry.Kind == protocol.KindWrite
+		isChunk := entry.Kind == record.KindAppend || entry.Kind == record.KindWrite
 		isListed := strings.HasPrefix(entry.Name, query.Name) && entry.Name > query.After
 		switch {
-		case query.Kind == protocol.QueryChunks && isChunk, query.Kind == protocol.QueryReservations && entry.Kind == protocol.KindReserve:
+		case query.Kind == protocol.QueryChunks && isChunk, query.Kind == protocol.QueryReservations && entry.Kind == record.KindReserve:
 			if entry.Name == query.Name && entry.Range().Overlaps(query.Range) {
 				result = append(result, entry)
-				slices.SortFunc(result, func(a, b protocol.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
+				slices.SortFunc(result, func(a, b record.Entry) int { return cmp.Compare(a.Offset, b.Offset) })
 			}
 		case query.Kind == protocol.QueryRequest:
-			if hasKey := query.Key != (protocol.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
+			if hasKey := query.Key != (record.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
 				result = append(result, entry)
 			}
 		case query.Kind == protocol.QueryFiles && isChunk && isListed:
-			byName[entry.Name] = protocol.Entry{Record: protocol.Record{Name: entry.Name, Length: max(byName[entry.Name].Length, entry.Range().End)}}
-		case entry.Kind == protocol.KindObject && (query.Kind == protocol.QueryObjects && isListed || query.Kind == protocol.QueryObject && entry.Name == query.Name):
+			byName[entry.Name] = record.Entry{Record: record.Record{Name: entry.Name, Length: max(byName[entry.Name].Length, entry.Range().End)}}
+		case entry.Kind == record.KindObject && (query.Kind == protocol.QueryObjects && isListed || query.Kind == protocol.QueryObject && entry.Name == query.Name):
 			if directory, _, isNested := strings.Cut(entry.Name[len(query.Name):], "/"); query.Delimited && isNested {
-				entry = protocol.Entry{Record: protocol.Record{Name: query.Name + directory + "/"}}
+				entry = record.Entry{Record: record.Record{Name: query.Name + directory + "/"}}
 			}
 			if _, exists := byName[entry.Name]; !exists && entry.Name > query.After {
 				byName[entry.Name] = entry

@@ -2,7 +2,7 @@ package storage
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 // Prefetch starts to load the small payloads of entries for ReadAt, which reports any
 // error. One task thereby fills the device's queue, and the kernel's read-ahead, which
 // would load other files' blobs, is not triggered. See journal/cold-reads.md.
-func (s *Store) Prefetch(entries []protocol.Entry) {
+func (s *Store) Prefetch(entries []record.Entry) {
 	for len(entries) > 0 {
 		first := &entries[0].Location
 		view, err := s.viewExtent(first.Log, first.Position)
@@ -32,10 +32,10 @@ func (s *Store) Prefetch(entries []protocol.Entry) {
 
 // joinSmallPayloads returns the ranges that cover the payloads of at most one block,
 // in a segment that starts at log offset segmentStart.
-func joinSmallPayloads(entries []protocol.Entry, segmentStart uint64) (ranges []rangeset.Range) {
+func joinSmallPayloads(entries []record.Entry, segmentStart uint64) (ranges []rangeset.Range) {
 	for position := range entries {
 		entry := &entries[position]
-		if entry.Length > protocol.BlockBytes {
+		if entry.Length > record.BlockBytes {
 			continue
 		}
 		start := entry.Location.Position - segmentStart

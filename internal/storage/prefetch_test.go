@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // observedFileSystem records the ranges that are read and prefetched in any file.
@@ -52,8 +52,8 @@ func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
 		observer, log := m.startObserved()
 		type ranges = []rangeset.Range
 		var adjacent ranges
-		for offset := uint64(0); offset < 576<<10; offset += protocol.BlockBytes {
-			adjacent = append(adjacent, rangeset.Range{Start: offset, End: offset + protocol.BlockBytes})
+		for offset := uint64(0); offset < 576<<10; offset += record.BlockBytes {
+			adjacent = append(adjacent, rangeset.Range{Start: offset, End: offset + record.BlockBytes})
 		}
 		for _, testCase := range []struct {
 			name               string
@@ -63,12 +63,12 @@ func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
 			{"larger gap", ranges{{Start: 10, End: 20}, {Start: 16405, End: 16500}}, ranges{{Start: 10, End: 20}, {Start: 16405, End: 16500}}},
 			{"descending", ranges{{Start: 30, End: 40}, {Start: 10, End: 20}}, ranges{{Start: 30, End: 40}, {Start: 10, End: 20}}},
 			{"size limit", adjacent, ranges{{End: 512 << 10}, {Start: 512 << 10, End: 576 << 10}}},
-			{"large payload", ranges{{End: protocol.BlockBytes + 1}}, nil},
+			{"large payload", ranges{{End: record.BlockBytes + 1}}, nil},
 			{"not stored", ranges{{Start: log.length(), End: log.length() + 10}, {End: 10}}, ranges{{End: 10}}},
 		} {
-			var entries []protocol.Entry
+			var entries []record.Entry
 			for _, payload := range testCase.payloads {
-				entries = append(entries, protocol.Entry{Record: protocol.Record{Length: payload.Length()}, Location: protocol.Location{Log: log.id, Batch: payload, Position: payload.Start}})
+				entries = append(entries, record.Entry{Record: record.Record{Length: payload.Length()}, Location: record.Location{Log: log.id, Batch: payload, Position: payload.Start}})
 			}
 			observer.prefetches = nil
 			if m.Prefetch(entries); !slices.Equal(observer.prefetches, testCase.expected) {
@@ -84,9 +84,9 @@ func TestPrefetchUsesTheOffsetsOfEachSegment(t *testing.T) {
 		m.config.FileSystem, m.config.SegmentBytes = observer, 1
 		m.start()
 		m.writeLog(log)
-		var entries []protocol.Entry
+		var entries []record.Entry
 		for _, b := range log.batches {
-			entries = append(entries, protocol.Entry{Record: protocol.Record{Length: 5}, Location: protocol.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + 100}})
+			entries = append(entries, record.Entry{Record: record.Record{Length: 5}, Location: record.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + 100}})
 		}
 		expected := []rangeset.Range{{Start: 100, End: 105}, {Start: 100, End: 105}}
 		if m.Prefetch(entries); !slices.Equal(observer.prefetches, expected) {

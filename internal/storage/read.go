@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -20,7 +21,7 @@ const transferBytes = 16 << 20
 // Lookup answers query from everything that is Indexed at the time of the call, or
 // fails. A record is visible if its batch ends at or below visibleLength of its log,
 // which must not block. The entries have no Acknowledged field.
-func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]protocol.Entry, error) {
+func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error) {
 	if query.Limit <= 0 {
 		query.Limit = protocol.MaxQueryLimit
 	}

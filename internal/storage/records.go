@@ -6,13 +6,13 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // ListRecords returns, in log order, the records of a non-empty prefix of r, which starts
 // at a batch boundary, and the end of that prefix. It reads the batch's metadata, or the
 // index if that is damaged. isKnown is false if it has neither.
-func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []protocol.Entry, end uint64, isKnown bool) {
+func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool) {
 	view, err := s.viewExtent(log, r.Start)
 	if err != nil {
 		if indexed := s.State(log).Indexed.Intersect(rangeset.Set{r}); len(indexed) > 0 && indexed[0].Start > r.Start {
@@ -30,6 +30,6 @@ func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []pr
 	if err == nil {
 		entries, err = summary.ListEntries(encoded, found.Range)
 	}
-	slices.SortFunc(entries, func(a, b protocol.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
+	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
 	return entries, found.End, err == nil
 }

@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestBlobs(t *testing.T) {
@@ -33,7 +33,7 @@ func TestBlobs(t *testing.T) {
 }
 
 func testSizes(t *testing.T, writer, reader *client.Client) {
-	const block = protocol.BlockBytes
+	const block = record.BlockBytes
 	for _, size := range []int{1, 2, 4095, 4096, 4097, block - 1, block, block + 1, 1<<20 + 3, client.MaxBlobBytes - 1, client.MaxBlobBytes} {
 		expected := generateData(uint64(size), size)
 		receipt := appendBlob(t, writer, "sizes/é 1.x", expected)

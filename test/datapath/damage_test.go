@@ -16,10 +16,10 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // damagedIndex is the byte of the blob that the tests damage on disk.
@@ -152,7 +152,7 @@ func TestDamageOnEveryReplicaIsDataLost(t *testing.T) {
 			t.Errorf("read = %d bytes, %v; expected %q after only correct bytes", len(actual), err, client.ErrDataLost)
 		}
 	})
-	checkRead(t, f.store, f.receipt.File, f.receipt.Offset, f.blob[:protocol.BlockBytes])
+	checkRead(t, f.store, f.receipt.File, f.receipt.Offset, f.blob[:record.BlockBytes])
 	_, err := f.runCommand(t, "verify")
 	checkError(t, "verify", err, client.ErrDataLost)
 }

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // damageEveryCopy inverts length bytes of every stored copy of content, from index on.
@@ -88,8 +88,8 @@ func TestVerifyAndDeclareLostNameFilesAndObjects(t *testing.T) {
 	f.damageEveryCopy(t, f.blob, damagedIndex, 1)
 	f.damageEveryCopy(t, contents["lab/inline"], 0, 1)
 	f.damageEveryCopy(t, contents["lab/large"], 100_000, 1)
-	lostOffset := f.receipt.Offset + damagedIndex/protocol.BlockBytes*protocol.BlockBytes
-	expected := []string{fmt.Sprintf("file %q offset %d length %d", f.receipt.File, lostOffset, protocol.BlockBytes), `object "lab/inline"`, `object "lab/large"`}
+	lostOffset := f.receipt.Offset + damagedIndex/record.BlockBytes*record.BlockBytes
+	expected := []string{fmt.Sprintf("file %q offset %d length %d", f.receipt.File, lostOffset, record.BlockBytes), `object "lab/inline"`, `object "lab/large"`}
 	for _, arguments := range [][]string{{"verify"}, {"admin", "declare-lost", "range", "0", "--dry-run"}} {
 		var output []byte
 		testutil.WaitUntilTrue(t, "the servers report their damage", func() bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -65,8 +66,8 @@ func TestBadInputOnSockets(t *testing.T) {
 
 	t.Run("invalid requests get an error", func(t *testing.T) {
 		encodeWrite := func(name string, length uint64, sum client.Checksum, payload []byte) []byte {
-			request := protocol.WriteRequest{Epoch: projection.ID(), Record: protocol.Record{
-				Kind: protocol.KindAppend, Name: name, Length: length, Checksum: sum, Request: protocol.RequestID{Writer: protocol.Digest{1}, Sequence: 1}}}
+			request := protocol.WriteRequest{Epoch: projection.ID(), Record: record.Record{
+				Kind: record.KindAppend, Name: name, Length: length, Checksum: sum, Request: record.RequestID{Writer: record.Digest{1}, Sequence: 1}}}
 			return encodeFrame(protocol.TypeWrite, append(request.Append(nil), payload...))
 		}
 		encodeRead := func(file string, offset, length uint64) []byte {

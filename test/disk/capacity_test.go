@@ -29,6 +29,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
@@ -67,9 +68,9 @@ func writeArchiveLog(t *testing.T, store *storage.Store, log cluster.EpochID) (l
 	for number := range blobCount {
 		file, ordinal := number%filesPerEpoch, uint64(number/filesPerEpoch)
 		sequence := log.Number<<20 + ordinal
-		items = append(items, batch.Item{Payload: tinyBlob, Record: protocol.Record{
-			Kind: protocol.KindAppend, Name: files[file], Offset: ordinal * uint64(len(tinyBlob)), Length: uint64(len(tinyBlob)), Checksum: sum,
-			Request: protocol.RequestID{Writer: protocol.Digest{byte(file), byte(file >> 8)}, Sequence: sequence + 1}, Acknowledged: sequence,
+		items = append(items, batch.Item{Payload: tinyBlob, Record: record.Record{
+			Kind: record.KindAppend, Name: files[file], Offset: ordinal * uint64(len(tinyBlob)), Length: uint64(len(tinyBlob)), Checksum: sum,
+			Request: record.RequestID{Writer: record.Digest{byte(file), byte(file >> 8)}, Sequence: sequence + 1}, Acknowledged: sequence,
 		}})
 		if len(items) == blobsPerBatch || number == blobCount-1 {
 			built, data := batch.Build(batch.Header{Log: log, Offset: length, Watermark: length}, items)

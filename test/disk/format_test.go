@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
@@ -164,7 +165,7 @@ func TestWriteArchive(t *testing.T) {
 		for number := range 5 {
 			key := fmt.Sprintf("key-%d-%d", round, number)
 			description.Receipts[key] = appendKeyed(t, store, key)
-			digest := protocol.ComputeKey(archivePrefix, key)
+			digest := record.ComputeKey(archivePrefix, key)
 			name, _ := protocol.ParseFileName(description.Receipts[key].File)
 			if clusterMap, err := store.ClusterMap(ctx); err == nil && clusterMap.SlotOwner(cluster.ComputeSlot(digest[:])) != name.Chain {
 				redirectCount++

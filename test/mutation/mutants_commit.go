@@ -28,7 +28,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/head.go", "Copies: len(view.Projection.Members)", "Copies: 3"},
 	}},
 	{"R2", "A redirect counts the owner's members", nameScript("TestR2RedirectDoesNotCountTheOwnersMembers"), []edit{
-		{"server/head/head.go", "if entry.Kind == protocol.KindRedirect", "if false"},
+		{"server/head/head.go", "if entry.Kind == record.KindRedirect", "if false"},
 	}},
 
 	{"R3", "The claim is released before the commit", nameScript("TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits"), []edit{

@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/compare.go", "lost == nil && !bytes.Equal(stored, offered)", "false && !bytes.Equal(stored, offered)"},
 	}},
 	{"R4", "A redirect acknowledges bytes that nobody compared", nameScript("TestR4OnlyTheChainOfABlobAcknowledgesItsKey"), []edit{
-		{"server/head/head.go", "case entry.Kind == protocol.KindRedirect &&", "case false &&"},
+		{"server/head/head.go", "case entry.Kind == record.KindRedirect &&", "case false &&"},
 	}},
 	{"R4", "A forward gets the receipt of a blob", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
 		{"server/head/conflicts.go", "case w.IsForward:", "case false:"},

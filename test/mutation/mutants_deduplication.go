@@ -34,7 +34,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
 	}},
 	{"R4", "A forward applies to every hop", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
-		{"wire/protocol/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
+		{"format/record/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
 	}},
 	{"R4", "A stored key is forwarded", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
 		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},

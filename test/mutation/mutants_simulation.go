@@ -6,7 +6,7 @@ var simulationSeeds = testID{"internal/testing/simulation", "TestSeedsUntilAViol
 // product's own log or an unrelated fault could be taken for an excuse.
 var _ = registerMutants([]mutant{
 	{"R4", "A keyed lookup fails in every even epoch", simulationSeeds, []edit{
-		{"server/lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (protocol.Digest{}) && view.Projection.Epoch%2 == 0 {
+		{"server/lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (record.Digest{}) && view.Projection.Epoch%2 == 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
 	}
 	err = repeatAfterLoss(func() (err error) {

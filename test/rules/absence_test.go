@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -14,7 +15,7 @@ func TestR8IncompleteTailNeedsAPeerToProveAbsence(t *testing.T) {
 		var receipt protocol.Receipt
 		s.runWithoutC(func() {
 			receipt = s.appendBlob("missed")
-			s.sendWrite(s.newWrite(protocol.KindObject, "name", 0, "manifest")).expectReceipt()
+			s.sendWrite(s.newWrite(record.KindObject, "name", 0, "manifest")).expectReceipt()
 		})
 		s.reorderMembers(s.a, s.b, s.c)
 		restoreLookups := s.c.dropFrames(protocol.TypeLookup)
@@ -33,7 +34,7 @@ func TestR8IncompleteHeadNeedsAPeerToProveAbsence(t *testing.T) {
 	runScript(t, func(s *script) {
 		file := s.reserveRange(100).File
 		newWrites := func() []write {
-			return []write{s.newWrite(protocol.KindWrite, file, 0, "range"), s.newWrite(protocol.KindObject, "name", 0, "manifest")}
+			return []write{s.newWrite(record.KindWrite, file, 0, "range"), s.newWrite(record.KindObject, "name", 0, "manifest")}
 		}
 		s.runWithoutC(func() {
 			for _, w := range newWrites() {
@@ -62,7 +63,7 @@ func TestR8MissingReservationNeedsProof(t *testing.T) {
 		s.c.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
 			return dropRepair(frameType, address, body) && !bytes.Contains(body, []byte(protocol.QueryReservations))
 		}
-		s.sendWrite(s.newWrite(protocol.KindWrite, file, 0, "range")).expectError(protocol.Unavailable)
+		s.sendWrite(s.newWrite(record.KindWrite, file, 0, "range")).expectError(protocol.Unavailable)
 	})
 }
 

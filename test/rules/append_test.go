@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -58,7 +59,7 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind, redirect.Name, redirect.payload = protocol.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
 	})
@@ -68,8 +69,8 @@ func TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits(t *testing.T) {
 	runScript(t, func(s *script) {
 		file := s.reserveRange(100).File
 		for _, writes := range [][2]write{
-			{s.newWrite(protocol.KindWrite, file, 0, "winner"), s.newWrite(protocol.KindWrite, file, 5, "loser")},
-			{s.newWrite(protocol.KindObject, "name", 0, "winner"), s.newWrite(protocol.KindObject, "name", 0, "loser")},
+			{s.newWrite(record.KindWrite, file, 0, "winner"), s.newWrite(record.KindWrite, file, 5, "loser")},
+			{s.newWrite(record.KindObject, "name", 0, "winner"), s.newWrite(record.KindObject, "name", 0, "loser")},
 		} {
 			s.c.isSyncBlocked = true
 			winner := s.sendWrite(writes[0]).expectPending()
@@ -85,9 +86,9 @@ func TestR3WriteMustLieInsideOneReservation(t *testing.T) {
 	runScript(t, func(s *script) {
 		file := s.reserveRange(4).File
 		s.reserveRange(4)
-		s.sendWrite(s.newWrite(protocol.KindWrite, file, 2, "both")).expectError(protocol.InvalidArgument)
-		s.sendWrite(s.newWrite(protocol.KindWrite, file, 8, "none")).expectError(protocol.InvalidArgument)
-		s.sendWrite(s.newWrite(protocol.KindWrite, file, 4, "last")).expectReceipt()
+		s.sendWrite(s.newWrite(record.KindWrite, file, 2, "both")).expectError(protocol.InvalidArgument)
+		s.sendWrite(s.newWrite(record.KindWrite, file, 8, "none")).expectError(protocol.InvalidArgument)
+		s.sendWrite(s.newWrite(record.KindWrite, file, 4, "last")).expectReceipt()
 	})
 }
 
@@ -96,7 +97,7 @@ func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
 		keyed := s.newKeyedAppend("key", "keyed")
 		writes := []write{
 			s.newAppend("plain"), keyed,
-			s.newWrite(protocol.KindWrite, s.reserveRange(100).File, 0, "write"), s.newWrite(protocol.KindObject, "name", 0, "object"),
+			s.newWrite(record.KindWrite, s.reserveRange(100).File, 0, "write"), s.newWrite(record.KindObject, "name", 0, "object"),
 		}
 		var expected []protocol.Receipt
 		for _, w := range writes {
@@ -106,7 +107,7 @@ func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
 		for index, w := range writes {
 			expectEqual(s, "receipt of the retry", s.sendWrite(w.asRetry()).expectReceipt(), expected[index])
 		}
-		keyed.Request.Writer = protocol.Digest{2}
+		keyed.Request.Writer = record.Digest{2}
 		expectEqual(s, "receipt of another writer with the key", s.sendWrite(keyed).expectReceipt(), expected[1])
 	})
 }
@@ -186,12 +187,12 @@ func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
 
 func TestR4StaleHeadDoesNotAnswerFromItsIndex(t *testing.T) {
 	runScript(t, func(s *script) {
-		original, stale := s.newWrite(protocol.KindObject, "name", 0, "first"), s.readLatestProjection().ID()
+		original, stale := s.newWrite(record.KindObject, "name", 0, "first"), s.readLatestProjection().ID()
 		s.sendWrite(original).expectReceipt()
 		s.isolate(s.a)
 		s.waitForMembers(s.b, s.c)
 		s.sendWriteTo(s.a, stale, original.asRetry()).expectError(protocol.WrongEpoch)
-		s.sendWriteTo(s.a, stale, s.newWrite(protocol.KindObject, "name", 0, "second")).expectError(protocol.WrongEpoch)
+		s.sendWriteTo(s.a, stale, s.newWrite(record.KindObject, "name", 0, "second")).expectError(protocol.WrongEpoch)
 	})
 }
 

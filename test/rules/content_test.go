@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -28,7 +29,7 @@ func (m *machine) overwritePayload(marker string, offset int, replacement string
 
 // storeKeyed returns a committed keyed append whose payload starts with key and has three blocks.
 func (s *script) storeKeyed(key string) (write, protocol.Receipt) {
-	w := s.newKeyedAppend(key, key+strings.Repeat("0123456789abcdef", 2*protocol.BlockBytes/16))
+	w := s.newKeyedAppend(key, key+strings.Repeat("0123456789abcdef", 2*record.BlockBytes/16))
 	defer s.sleep(settleDuration)
 	return w, s.sendWrite(w).expectReceipt()
 }
@@ -45,7 +46,7 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 		payload := strings.Repeat("payload ", 10_000)
 		writes := []write{
 			s.newAppend(payload), s.newKeyedAppend("key", payload),
-			s.newWrite(protocol.KindWrite, s.reserveRange(100_000).File, 0, payload), s.newWrite(protocol.KindObject, "name", 0, payload),
+			s.newWrite(record.KindWrite, s.reserveRange(100_000).File, 0, payload), s.newWrite(record.KindObject, "name", 0, payload),
 		}
 		for _, w := range writes {
 			s.c.isSyncBlocked = true
@@ -66,7 +67,7 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind, redirect.Name, redirect.payload = protocol.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
 		s.sendWrite(redirect).expectReceipt()
 		s.sendWrite(s.newKeyedAppend("key", "blob")).expectNextChain(1)
 	})
@@ -74,8 +75,8 @@ func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 
 func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
 	for name, selectDamage := range map[string]func(serverIndex int) (offset int, replacement string){
-		"the same byte":     func(int) (int, string) { return protocol.BlockBytes + 100, "!" },
-		"different sectors": func(index int) (int, string) { return protocol.BlockBytes + 8192*index, strings.Repeat("\x00", 4096) },
+		"the same byte":     func(int) (int, string) { return record.BlockBytes + 100, "!" },
+		"different sectors": func(index int) (int, string) { return record.BlockBytes + 8192*index, strings.Repeat("\x00", 4096) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -96,7 +97,7 @@ func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
 
 func TestR4CollidingBytesDoNotReplaceALostBlock(t *testing.T) {
 	runScript(t, func(s *script) {
-		const damagedOffset = protocol.BlockBytes + 100
+		const damagedOffset = record.BlockBytes + 100
 		w, receipt := s.storeKeyed("attacked")
 		for _, m := range s.machines {
 			m.overwritePayload(w.payload, damagedOffset, "!")

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -35,7 +36,7 @@ func TestR11FullMembersTakeTheExtensionOfASeal(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		s.leaveOnlyMargin(s.b, s.c)
-		manifest := s.newWrite(protocol.KindObject, "name", 0, "only on the head")
+		manifest := s.newWrite(record.KindObject, "name", 0, "only on the head")
 		s.sendWrite(manifest).expectError(protocol.WrongEpoch)
 
 		s.sleep(observationDuration)
@@ -72,7 +73,7 @@ func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
 						for _, m := range s.machines[:fullCount] {
 							fill(m)
 						}
-						s.sendWrite(s.newWrite(protocol.KindObject, fmt.Sprint("name-", number), 0, "manifest"))
+						s.sendWrite(s.newWrite(record.KindObject, fmt.Sprint("name-", number), 0, "manifest"))
 						s.sleep(time.Second)
 					}
 					if changeCount := s.readLatestProjection().Epoch - 1; changeCount > maxEpochChangeCount {

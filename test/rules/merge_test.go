@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -59,7 +60,7 @@ func (s *script) crashAfterReceipts(payloads ...[]byte) (blobs []unrecordedBlob)
 
 func (s *script) crashAfterReceipt() unrecordedBlob {
 	s.Helper()
-	return s.crashAfterReceipts(generateBytes(0, 3*protocol.BlockBytes))[0]
+	return s.crashAfterReceipts(generateBytes(0, 3*record.BlockBytes))[0]
 }
 
 // flipBit damages the byte at payloadOffset on m.
@@ -79,7 +80,7 @@ func (b unrecordedBlob) replaceSector(m *machine, payloadOffset int, sector []by
 }
 
 func (b unrecordedBlob) locateBlock(index uint64) protocol.Receipt {
-	return protocol.Receipt{File: b.receipt.File, Offset: b.receipt.Offset + index*protocol.BlockBytes, Length: protocol.BlockBytes}
+	return protocol.Receipt{File: b.receipt.File, Offset: b.receipt.Offset + index*record.BlockBytes, Length: record.BlockBytes}
 }
 
 func (s *script) startMembers(members ...*machine) {
@@ -103,7 +104,7 @@ func (s *script) expectRepaired(blobs ...unrecordedBlob) {
 
 func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
 	for name, damageCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
-		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, index*protocol.BlockBytes+100) },
+		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, index*record.BlockBytes+100) },
 		"different bits of one block": func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, 100+index) },
 		"different bits of the header": func(b unrecordedBlob, m *machine, index int) {
 			b.flipBit(m, b.findBatchStart(m)+30*index)
@@ -112,7 +113,7 @@ func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
 			b.flipBit(m, []int{b.findBatchStart(m), -1, 100}[index])
 		},
 		"different lost sectors": func(b unrecordedBlob, m *machine, index int) {
-			b.replaceSector(m, index*protocol.BlockBytes, make([]byte, sectorBytes))
+			b.replaceSector(m, index*record.BlockBytes, make([]byte, sectorBytes))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,11 +131,11 @@ func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
 
 func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 	runScript(t, func(s *script) {
-		const length = 3 * protocol.BlockBytes
+		const length = 3 * record.BlockBytes
 		blobs := s.crashAfterReceipts(generateBytes(1, length), generateBytes(2, length), generateBytes(3, length))
 		for index, m := range s.machines {
-			blobs[0].flipBit(m, index*protocol.BlockBytes)
-			blobs[2].flipBit(m, index*protocol.BlockBytes)
+			blobs[0].flipBit(m, index*record.BlockBytes)
+			blobs[2].flipBit(m, index*record.BlockBytes)
 		}
 		s.startMembers(s.machines...)
 		s.expectRepaired(blobs...)
@@ -160,8 +161,8 @@ func TestR15DamagedHeadersOfARecordedBatchAreMerged(t *testing.T) {
 // leaveOneBlockEach leaves each block of blob intact on a single machine.
 func (s *script) leaveOneBlockEach(blob unrecordedBlob) {
 	for index, m := range s.machines {
-		blob.flipBit(m, (index+1)%3*protocol.BlockBytes)
-		blob.flipBit(m, (index+2)%3*protocol.BlockBytes)
+		blob.flipBit(m, (index+1)%3*record.BlockBytes)
+		blob.flipBit(m, (index+2)%3*record.BlockBytes)
 	}
 }
 
@@ -220,16 +221,16 @@ func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
 }
 
 func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
-	const length = 3 * protocol.BlockBytes
+	const length = 3 * record.BlockBytes
 	sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, length-markerBytes))
-	sparse[protocol.BlockBytes+1] = 0xff
+	sparse[record.BlockBytes+1] = 0xff
 	for name, testCase := range map[string]struct {
 		payload []byte
 		offsets []int
 	}{
-		"one bit":          {generateBytes(1, length), []int{protocol.BlockBytes}},
-		"two bits":         {generateBytes(1, length), []int{protocol.BlockBytes, protocol.BlockBytes + 1000}},
-		"one bit in zeros": {sparse, []int{protocol.BlockBytes}},
+		"one bit":          {generateBytes(1, length), []int{record.BlockBytes}},
+		"two bits":         {generateBytes(1, length), []int{record.BlockBytes, record.BlockBytes + 1000}},
+		"one bit in zeros": {sparse, []int{record.BlockBytes}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -242,7 +243,7 @@ func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 				s.startMembers(s.machines...)
 				for range 2 {
 					s.sendRead(blobs[0].locateBlock(1)).expectError(protocol.DataLost)
-					s.sendRead(blobs[0].locateBlock(0)).expectData(blobs[0].payload[:protocol.BlockBytes])
+					s.sendRead(blobs[0].locateBlock(0)).expectData(blobs[0].payload[:record.BlockBytes])
 					s.expectRepaired(blobs[1])
 					s.appendBlob("later")
 					s.restartAll()

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -100,27 +101,27 @@ type write struct {
 	payload string
 }
 
-func (s *script) newWrite(kind protocol.RecordKind, name string, offset uint64, payload string) write {
+func (s *script) newWrite(kind record.Kind, name string, offset uint64, payload string) write {
 	s.lastSequence++
-	record := protocol.Record{
+	logRecord := record.Record{
 		Kind: kind, Name: name, Offset: offset, Length: uint64(len(payload)), Checksum: checksum.Compute([]byte(payload)),
-		Request: protocol.RequestID{Writer: protocol.Digest{1}, Sequence: s.lastSequence},
+		Request: record.RequestID{Writer: record.Digest{1}, Sequence: s.lastSequence},
 	}
-	return write{protocol.WriteRequest{Record: record}, payload}
+	return write{protocol.WriteRequest{Record: logRecord}, payload}
 }
 
 func (s *script) newAppend(payload string) write {
-	return s.newWrite(protocol.KindAppend, "prefix", 0, payload)
+	return s.newWrite(record.KindAppend, "prefix", 0, payload)
 }
 
 func (s *script) newKeyedAppend(key, payload string) write {
 	w := s.newAppend(payload)
-	w.Key = protocol.ComputeKey(w.Name, key)
+	w.Key = record.ComputeKey(w.Name, key)
 	return w
 }
 
 func (w write) asForward(chain uint64) write {
-	w.Kind, w.IsForward, w.Offset, w.payload = protocol.KindRedirect, true, chain, ""
+	w.Kind, w.IsForward, w.Offset, w.payload = record.KindRedirect, true, chain, ""
 	return w
 }
 
@@ -148,7 +149,7 @@ func (s *script) appendBlob(payload string) protocol.Receipt {
 
 func (s *script) reserveRange(length uint64) protocol.Receipt {
 	s.Helper()
-	reservation := s.newWrite(protocol.KindReserve, "prefix", 0, "")
+	reservation := s.newWrite(record.KindReserve, "prefix", 0, "")
 	reservation.Length = length
 	return s.sendWrite(reservation).expectReceipt()
 }

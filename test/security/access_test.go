@@ -27,6 +27,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
@@ -183,17 +184,17 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		addListing(protocol.QueryChunks, file, isOutsideScope)
 		addListing(protocol.QueryFiles, prefix+"/", isOutsideScope)
 		addListing(protocol.QueryObjects, prefix+"/", isOutsideScope)
-		for _, record := range []protocol.Record{
-			{Kind: protocol.KindAppend, Name: prefix},
-			{Kind: protocol.KindReserve, Name: prefix},
-			{Kind: protocol.KindWrite, Name: file},
-			{Kind: protocol.KindObject, Name: prefix + "/object"},
-			{Kind: protocol.KindRedirect, Name: file, Key: protocol.ComputeKey(prefix, "key")},
-			{Kind: protocol.KindRedirect, Name: prefix, Key: protocol.ComputeKey(prefix, "forwarded")},
+		for _, logRecord := range []record.Record{
+			{Kind: record.KindAppend, Name: prefix},
+			{Kind: record.KindReserve, Name: prefix},
+			{Kind: record.KindWrite, Name: file},
+			{Kind: record.KindObject, Name: prefix + "/object"},
+			{Kind: record.KindRedirect, Name: file, Key: record.ComputeKey(prefix, "key")},
+			{Kind: record.KindRedirect, Name: prefix, Key: record.ComputeKey(prefix, "forwarded")},
 		} {
-			record.Length, record.Checksum, record.Request.Sequence = 1, checksum.Compute([]byte{0}), uint64(len(requests))
-			body := (&protocol.WriteRequest{Epoch: epoch, Record: record, IsForward: record.Kind == protocol.KindRedirect && record.Name == prefix}).Append(nil)
-			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, record.PayloadBytes())...), isOutsideScope})
+			logRecord.Length, logRecord.Checksum, logRecord.Request.Sequence = 1, checksum.Compute([]byte{0}), uint64(len(requests))
+			body := (&protocol.WriteRequest{Epoch: epoch, Record: logRecord, IsForward: logRecord.Kind == record.KindRedirect && logRecord.Name == prefix}).Append(nil)
+			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, logRecord.PayloadBytes())...), isOutsideScope})
 		}
 		stored := protocol.IndexRequest{Epoch: epoch, File: file, Range: rangeset.Range{End: uint64(len(storedContent))}, Checksum: checksum.Compute([]byte(storedContent))}
 		requests = append(requests, frameRequest{protocol.TypeIndex, classDescribe, encodeJSON(stored), isOutsideScope})

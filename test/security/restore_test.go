@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -93,9 +94,9 @@ func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, n
 	}
 	head, epoch := connectToHead(t, c, writer, c.FetchClusterMap().SlotOwner(cluster.ComputeSlot([]byte(name))))
 	encoded := stored.Encode()
-	write := protocol.WriteRequest{Epoch: epoch, Record: protocol.Record{
-		Kind: protocol.KindObject, Name: name, Length: uint64(len(encoded)), Checksum: client.ComputeChecksum(encoded),
-		Request: protocol.RequestID{Sequence: stored.Size}, Attributes: stored.Append(nil),
+	write := protocol.WriteRequest{Epoch: epoch, Record: record.Record{
+		Kind: record.KindObject, Name: name, Length: uint64(len(encoded)), Checksum: client.ComputeChecksum(encoded),
+		Request: record.RequestID{Sequence: stored.Size}, Attributes: stored.Append(nil),
 	}}
 	_, err := head.Call(t.Context(), protocol.TypeWrite, append(write.Append(nil), encoded...), nil, requestTimeout)
 	testutil.RequireNoError(t, err)

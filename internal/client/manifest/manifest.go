@@ -25,6 +25,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -156,7 +157,7 @@ func DecodeNode(encoded []byte) (Node, error) {
 		e.Offset, e.Length = decoder.ReadVarint(), decoder.ReadVarint()
 		e.Checksum, e.Span = checksum.Sum(decoder.ReadUint64()), decoder.ReadVarint()
 		isFileValid := chain < cluster.MaxChainCount && epoch.Number <= math.MaxUint32 && counter <= math.MaxUint32
-		isBlobValid := e.Length <= protocol.MaxBlobBytes && protocol.ValidateRange(e.Offset, e.Length) == nil
+		isBlobValid := e.Length <= record.MaxBlobBytes && protocol.ValidateRange(e.Offset, e.Length) == nil
 		isSpanValid := protocol.ValidateRange(span, e.Span) == nil && (height > 1 || e.Span == e.Length)
 		if !isFileValid || !isBlobValid || !isSpanValid {
 			decoder.Fail(fmt.Errorf("extent %d is out of range: chain=%d epoch=%d counter=%d offset=%d length=%d span=%d",

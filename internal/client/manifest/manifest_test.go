@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -86,7 +87,7 @@ func TestSmallReadOfTerabytesLoadsTwoIndexBlobs(t *testing.T) {
 func TestLargestRootFitsFullChain(t *testing.T) {
 	summary := Summary{Size: protocol.MaxOffset, SHA256: [32]byte{1}, HasSourceTime: true}
 	file := protocol.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
-	extents := []Extent{{file, protocol.MaxOffset, protocol.MaxBlobBytes, 0, protocol.MaxOffset}}
+	extents := []Extent{{file, protocol.MaxOffset, record.MaxBlobBytes, 0, protocol.MaxOffset}}
 	for extentCount, metadata := range map[int]Metadata{DefaultLayout.RootExtents: nil, 32: {"k": strings.Repeat("v", MaxMetadataBytes-5)}} {
 		m := Manifest{Summary: summary, Metadata: metadata, Root: Node{9, slices.Repeat(extents, extentCount)}}
 		if actual := len(m.Encode()); actual > 4<<10 {
@@ -108,8 +109,8 @@ func listExamples(t testing.TB) []*Manifest {
 		{Inline: []byte{}},
 		{Summary: Summary{Size: 1, SHA256: [32]byte{1}, HasSourceTime: true}, Metadata: Metadata{"key": "value"}, Inline: []byte("A")},
 		{Summary: Summary{Size: 4, Checksum: 5, UnixNanos: -6}, Inline: []byte("ACGT")},
-		{Summary: Summary{Size: 8 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 8).root},
-		{Summary: Summary{Size: 65 * protocol.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 65).root},
+		{Summary: Summary{Size: 8 * record.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 8).root},
+		{Summary: Summary{Size: 65 * record.MaxBlobBytes}, Root: buildTree(t, DefaultLayout, 65).root},
 	}
 }
 

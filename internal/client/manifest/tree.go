@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -19,7 +20,7 @@ type Layout struct {
 
 // DefaultLayout keeps a manifest that is not inline within the 4 KiB that a full
 // chain still accepts. Heights 1, 2 and 3 hold 512 MiB, 512 GiB and 512 TiB.
-var DefaultLayout = Layout{InlineBytes: 64 << 10, BlobBytes: protocol.MaxBlobBytes, RootExtents: 64, IndexExtents: 1024}
+var DefaultLayout = Layout{InlineBytes: 64 << 10, BlobBytes: record.MaxBlobBytes, RootExtents: 64, IndexExtents: 1024}
 
 // Builder assembles the tree of an object from its content blobs. It holds one
 // partial node per height, whatever the object's size.

@@ -9,20 +9,20 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // parseRecords parses fields such as "a1@5": writer a, sequence 1, time 5. A suffix of
 // "k" adds a fixed key, and "x" gives the record other content.
 func parseRecords(t *testing.T, text string) (records []Record) {
 	for field := range strings.FieldsSeq(text) {
-		r := Record{Length: 1, Request: protocol.RequestID{Writer: protocol.Digest{field[0]}}}
+		r := Record{Length: 1, Request: record.RequestID{Writer: record.Digest{field[0]}}}
 		if _, err := fmt.Sscanf(strings.TrimRight(field[1:], "kx"), "%d@%d", &r.Request.Sequence, &r.UnixNanos); err != nil {
 			t.Fatalf("field %q: %v", field, err)
 		}
 		if strings.Contains(field, "k") {
-			r.Key = protocol.Digest{1}
+			r.Key = record.Digest{1}
 		}
 		if strings.Contains(field, "x") {
 			r.Checksum = 1
@@ -158,7 +158,7 @@ func TestMemoryLimitDoesNotChangeStream(t *testing.T) {
 func TestRecordFormatKeepsEveryField(t *testing.T) {
 	format := newRecordFormat()
 	for _, file := range []string{"a", "b", "a"} {
-		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, protocol.RequestID{Writer: protocol.Digest{1, 15: 2}, Sequence: 1 << 50}, protocol.Digest{3, 15: 4}, -5}
+		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, -5}
 		if data := format.Append(nil, &expected); len(data) != format.SizeBytes || format.Decode(data) != expected {
 			t.Errorf("%d bytes decode to %+v, expected %d bytes and %+v", len(data), format.Decode(data), format.SizeBytes, expected)
 		}
@@ -180,7 +180,7 @@ func TestMemoryIsIndependentOfBacklog(t *testing.T) {
 		}
 	}
 	for index := range blobCount {
-		r := Record{Length: 1, UnixNanos: int64(index), Request: protocol.RequestID{Writer: protocol.ComputeKey("", fmt.Sprint(index)), Sequence: 1}}
+		r := Record{Length: 1, UnixNanos: int64(index), Request: record.RequestID{Writer: record.ComputeKey("", fmt.Sprint(index)), Sequence: 1}}
 		if index%2 == 0 {
 			r.Key = r.Request.Writer
 		}

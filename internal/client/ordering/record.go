@@ -7,7 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/spill"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // Record is a visible chunk, with only the fields that order it and locate it.
@@ -16,21 +16,21 @@ type Record struct {
 	Offset    uint64
 	Length    uint64
 	Checksum  checksum.Sum
-	Request   protocol.RequestID
-	Key       protocol.Digest
+	Request   record.RequestID
+	Key       record.Digest
 	UnixNanos int64
 }
 
 // NewRecord returns the record for a chunk of file.
-func NewRecord(file string, e *protocol.Entry) Record {
+func NewRecord(file string, e *record.Entry) Record {
 	return Record{file, e.Offset, e.Length, e.Checksum, e.Request, e.Key, e.UnixNanos}
 }
 
-func (r *Record) hasKey() bool { return r.Key != protocol.Digest{} }
+func (r *Record) hasKey() bool { return r.Key != record.Digest{} }
 
 // identity is equal for the copies of one blob that has no key.
 type identity struct {
-	request  protocol.RequestID
+	request  record.RequestID
 	length   uint64
 	checksum checksum.Sum
 }
@@ -40,7 +40,7 @@ func (r *Record) identity() identity { return identity{r.Request, r.Length, r.Ch
 // computeKeyedIdentity returns what a record with a key shares with its copies.
 func (r *Record) computeKeyedIdentity() spill.Key {
 	content := codec.AppendUint64(codec.AppendUint64(nil, r.Length), uint64(r.Checksum))
-	return protocol.ComputeKey(string(r.Key[:]), string(content))
+	return record.ComputeKey(string(r.Key[:]), string(content))
 }
 
 // compareSequences orders records by writer and sequence.
@@ -74,7 +74,7 @@ func CompareLocations(a, b Record) int {
 
 // newRecordFormat returns an encoding for temporary files. It keeps the file names in memory.
 func newRecordFormat() spill.Format[Record] {
-	const digestBytes = len(protocol.Digest{})
+	const digestBytes = len(record.Digest{})
 	var files []string
 	fileIndexes := map[string]uint32{}
 	return spill.Format[Record]{
@@ -95,7 +95,7 @@ func newRecordFormat() spill.Format[Record] {
 			d := codec.NewDecoder(data)
 			r.File, r.Length = files[d.ReadUint32()], uint64(d.ReadUint32())
 			r.Offset, r.Checksum, r.Request.Sequence, r.UnixNanos = d.ReadUint64(), checksum.Sum(d.ReadUint64()), d.ReadUint64(), int64(d.ReadUint64())
-			r.Request.Writer, r.Key = protocol.Digest(d.Remaining()), protocol.Digest(d.Remaining()[digestBytes:])
+			r.Request.Writer, r.Key = record.Digest(d.Remaining()), record.Digest(d.Remaining()[digestBytes:])
 			return r
 		},
 	}

@@ -15,7 +15,7 @@
 //	60      4     length of the batch, a multiple of Alignment
 //	64      4     length of the metadata, including this header
 //	68      4     record count
-//	72            per record: protocol.Record, then its block checksums
+//	72            per record: record.Record, then its block checksums
 //	              the payloads in record order, then zeros
 package batch
 
@@ -31,7 +31,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -41,7 +41,7 @@ const (
 	// HeaderBytes is the size of the fixed header.
 	HeaderBytes = 72
 	// MaxBytes bounds the length of a batch.
-	MaxBytes = protocol.MaxBlobBytes + 2<<20
+	MaxBytes = record.MaxBlobBytes + 2<<20
 
 	magicAndVersion = "CSLB\x01\x00\x00\x00"
 	checksumStart   = 16
@@ -62,7 +62,7 @@ type Header struct {
 // Batch is a decoded batch. Its entries share no memory with Bytes.
 type Batch struct {
 	Header
-	Entries []protocol.Entry
+	Entries []record.Entry
 	Bytes   []byte
 
 	metadataBytes int
@@ -74,13 +74,13 @@ func (b *Batch) Range() rangeset.Range {
 }
 
 // Payload returns the bytes of one of b's entries.
-func (b *Batch) Payload(entry *protocol.Entry) []byte {
+func (b *Batch) Payload(entry *record.Entry) []byte {
 	return b.Bytes[entry.Location.Position-b.Offset:][:entry.PayloadBytes()]
 }
 
-// Item is a record to be logged, with the results of protocol.ComputeChecksums.
+// Item is a record to be logged, with the results of record.ComputeChecksums.
 type Item struct {
-	Record         protocol.Record
+	Record         record.Record
 	BlockChecksums []checksum.Sum
 	Payload        []byte
 }
@@ -101,7 +101,7 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	storage = buffer.GetContiguous(alignLength(estimatedBytes))
 	data := storage.Bytes[:HeaderBytes]
 	for index := range items {
-		data = items[index].Record.Append(data)
+		data = appendRecord(data, &items[index].Record)
 		for _, sum := range items[index].BlockChecksums {
 			data = codec.AppendUint64(data, uint64(sum))
 		}
@@ -110,7 +110,7 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	if len(storage.Bytes) > MaxBytes {
 		panic(fmt.Sprintf("batch: length %d exceeds %d", len(storage.Bytes), MaxBytes))
 	}
-	b = &Batch{Header: header, Entries: make([]protocol.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
+	b = &Batch{Header: header, Entries: make([]record.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
 	b.encodeHeader()
 	for index := range items {
 		item := &items[index]
@@ -124,7 +124,7 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 func alignLength(length int) int { return (length + Alignment - 1) / Alignment * Alignment }
 
 func (b *Batch) encodeHeader() {
-	data := protocol.AppendEpoch(b.Bytes[:checksumStart], b.Log)
+	data := record.AppendLog(b.Bytes[:checksumStart], b.Log)
 	for _, field := range [...]uint64{b.Offset, b.Watermark, uint64(b.UnixNanos)} {
 		data = codec.AppendUint64(data, field)
 	}
@@ -135,9 +135,9 @@ func (b *Batch) encodeHeader() {
 	binary.LittleEndian.PutUint64(data[len(magicAndVersion):], uint64(checksum.Compute(b.Bytes[checksumStart:b.metadataBytes])))
 }
 
-func (b *Batch) newEntry(record protocol.Record, blockChecksums []checksum.Sum, payloadStart int) protocol.Entry {
-	location := protocol.Location{Log: b.Log, Batch: b.Range(), Position: b.Offset + uint64(payloadStart), BlockChecksums: blockChecksums}
-	return protocol.Entry{Record: record, UnixNanos: b.UnixNanos, Location: location}
+func (b *Batch) newEntry(logRecord record.Record, blockChecksums []checksum.Sum, payloadStart int) record.Entry {
+	location := record.Location{Log: b.Log, Batch: b.Range(), Position: b.Offset + uint64(payloadStart), BlockChecksums: blockChecksums}
+	return record.Entry{Record: logRecord, UnixNanos: b.UnixNanos, Location: location}
 }
 
 type fixedHeader struct {
@@ -152,7 +152,7 @@ func decodeFixedHeader(data []byte, log cluster.EpochID, offset uint64) (fixedHe
 		return h, newCorruptError(log, offset, "no header of format version 1")
 	}
 	decoder := codec.NewDecoder(data[len(magicAndVersion):HeaderBytes])
-	h.checksum, h.Log = checksum.Sum(decoder.ReadUint64()), protocol.ReadEpoch(decoder)
+	h.checksum, h.Log = checksum.Sum(decoder.ReadUint64()), record.ReadLog(decoder)
 	h.Offset, h.Watermark, h.UnixNanos = decoder.ReadUint64(), decoder.ReadUint64(), int64(decoder.ReadUint64())
 	h.Chain = decoder.ReadUint32()
 	h.length, h.metadataBytes, h.entryCount = int(decoder.ReadUint32()), int(decoder.ReadUint32()), int(decoder.ReadUint32())
@@ -191,20 +191,20 @@ func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, er
 	}
 	const minimumRecordBytes = 32
 	b := &Batch{Header: header.Header, Bytes: data[:header.length], metadataBytes: header.metadataBytes}
-	b.Entries = make([]protocol.Entry, 0, min(header.entryCount, header.metadataBytes/minimumRecordBytes))
+	b.Entries = make([]record.Entry, 0, min(header.entryCount, header.metadataBytes/minimumRecordBytes))
 	decoder, payloadStart := codec.NewDecoder(data[HeaderBytes:header.metadataBytes]), header.metadataBytes
 	for len(b.Entries) < header.entryCount && decoder.Err() == nil {
-		var record protocol.Record
-		record.Decode(decoder)
-		if record.PayloadBytes() > uint64(header.length-payloadStart) {
-			return nil, newCorruptError(log, offset, "payload of %d bytes exceeds the batch", record.Length)
+		var logRecord record.Record
+		readRecord(decoder, &logRecord)
+		if logRecord.PayloadBytes() > uint64(header.length-payloadStart) {
+			return nil, newCorruptError(log, offset, "payload of %d bytes exceeds the batch", logRecord.Length)
 		}
 		var blockChecksums []checksum.Sum
-		for range protocol.CountBlocks(record.PayloadBytes()) {
+		for range record.CountBlocks(logRecord.PayloadBytes()) {
 			blockChecksums = append(blockChecksums, checksum.Sum(decoder.ReadUint64()))
 		}
-		b.Entries = append(b.Entries, b.newEntry(record, blockChecksums, payloadStart))
-		payloadStart += int(record.PayloadBytes())
+		b.Entries = append(b.Entries, b.newEntry(logRecord, blockChecksums, payloadStart))
+		payloadStart += int(logRecord.PayloadBytes())
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, newCorruptError(log, offset, "%v", err)
@@ -234,7 +234,7 @@ func (b *Batch) VerifyPayloads() error {
 		if !entry.Kind.HasPayload() {
 			continue
 		}
-		if whole, blocks := protocol.ComputeChecksums(payload); whole != entry.Checksum || !slices.Equal(blocks, entry.Location.BlockChecksums) {
+		if whole, blocks := record.ComputeChecksums(payload); whole != entry.Checksum || !slices.Equal(blocks, entry.Location.BlockChecksums) {
 			return newCorruptError(b.Log, b.Offset, "payload checksum mismatch in record %d", index)
 		}
 	}

@@ -14,19 +14,20 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var sampleHeader = Header{Chain: 2, Log: cluster.EpochID{Number: 7, Checksum: 0xabc}, Offset: 2 * Alignment, Watermark: Alignment, UnixNanos: 5}
 
 func newItem(sizeBytes int) Item {
-	item := Item{Payload: make([]byte, sizeBytes), Record: protocol.Record{Kind: protocol.KindAppend, Name: "file", Length: uint64(sizeBytes)}}
+	item := Item{Payload: make([]byte, sizeBytes), Record: record.Record{Kind: record.KindAppend, Name: "file", Length: uint64(sizeBytes)}}
 	_, _ = rand.NewChaCha8([32]byte{byte(sizeBytes)}).Read(item.Payload)
-	item.Record.Checksum, item.BlockChecksums = protocol.ComputeChecksums(item.Payload)
+	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
 	return item
 }
 
-var reservation = Item{Record: protocol.Record{Kind: protocol.KindReserve, Name: "file", Length: protocol.MaxReservationBytes}}
+var reservation = Item{Record: record.Record{Kind: record.KindReserve, Name: "file", Length: protocol.MaxReservationBytes}}
 
 func encodeItems(items ...Item) []byte {
 	b, storage := Build(sampleHeader, items)
@@ -39,11 +40,11 @@ func decodeSample(data []byte) (*Batch, error) {
 }
 
 func TestDecodeReturnsBuiltBatch(t *testing.T) {
-	largest := newItem(protocol.MaxBlobBytes)
+	largest := newItem(record.MaxBlobBytes)
 	largest.Record.Name = strings.Repeat("n", protocol.MaxNameBytes)
 	for name, items := range map[string][]Item{
 		"watermark only": nil,
-		"mixed":          {newItem(1), reservation, newItem(protocol.BlockBytes), newItem(protocol.BlockBytes + 1)},
+		"mixed":          {newItem(1), reservation, newItem(record.BlockBytes), newItem(record.BlockBytes + 1)},
 		"largest blob":   {largest},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -69,11 +70,11 @@ func TestDecodeReturnsBuiltBatch(t *testing.T) {
 }
 
 func TestEstimateBytesBoundsLargestFields(t *testing.T) {
-	item := Item{Record: protocol.Record{
+	item := Item{Record: record.Record{
 		Name: strings.Repeat("n", 2*protocol.MaxNameBytes), Offset: math.MaxUint64, Length: math.MaxUint64, Acknowledged: math.MaxUint64,
-		Request: protocol.RequestID{Sequence: math.MaxUint64}, Key: protocol.Digest{1}, Attributes: make([]byte, protocol.MaxAttributeBytes),
+		Request: record.RequestID{Sequence: math.MaxUint64}, Key: record.Digest{1}, Attributes: make([]byte, protocol.MaxAttributeBytes),
 	}}
-	if actual := len(item.Record.Append(nil)); actual > item.EstimateBytes() {
+	if actual := len(appendRecord(nil, &item.Record)); actual > item.EstimateBytes() {
 		t.Errorf("encoded size = %d, expected at most %d", actual, item.EstimateBytes())
 	}
 }
@@ -106,7 +107,7 @@ func TestDecodeDetectsMisdirectedWrite(t *testing.T) {
 }
 
 func TestMerge(t *testing.T) {
-	const block = protocol.BlockBytes
+	const block = record.BlockBytes
 	expected := encodeItems(newItem(3*block), reservation, newItem(10))
 	damage := func(positions ...int) []byte {
 		data := bytes.Clone(expected)

@@ -7,7 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // Merge reconstructs the batch at offset of log from copies that start there and
@@ -113,7 +113,7 @@ func (b *Batch) mergePayloads(copies [][]byte) (invalid []region) {
 	position := b.metadataBytes
 	for index := range b.Entries {
 		entry, blockIndex := &b.Entries[index], uint64(0)
-		for block := range slices.Chunk(b.Payload(entry), protocol.BlockBytes) {
+		for block := range slices.Chunk(b.Payload(entry), record.BlockBytes) {
 			r := region{position, position + len(block), entry.BlockChecksum(blockIndex)}
 			if valid := r.findValidCandidate(copies); valid != nil {
 				copy(block, valid)

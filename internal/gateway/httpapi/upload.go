@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -109,11 +110,11 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 		return nil, err
 	}
 	declaredBytes := x.request.ContentLength
-	if declaredBytes > protocol.MaxBlobBytes {
-		return nil, protocol.Errorf(protocol.TooLarge, "the blob has %d bytes, the limit is %d; store larger data as an object", declaredBytes, protocol.MaxBlobBytes)
+	if declaredBytes > record.MaxBlobBytes {
+		return nil, protocol.Errorf(protocol.TooLarge, "the blob has %d bytes, the limit is %d; store larger data as an object", declaredBytes, record.MaxBlobBytes)
 	}
 	// The extra byte leaves room for the read that returns io.EOF.
-	limitBytes := protocol.MaxBlobBytes + 1
+	limitBytes := record.MaxBlobBytes + 1
 	if declaredBytes >= 0 {
 		limitBytes = int(declaredBytes) + 1
 	}
@@ -124,7 +125,7 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 		filledBytes += count
 		switch {
 		case filledBytes == limitBytes:
-			err = protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", protocol.MaxBlobBytes)
+			err = protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", record.MaxBlobBytes)
 		case errors.Is(err, io.EOF):
 			blob.Bytes = blob.Bytes[:filledBytes]
 			return blob, nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -30,9 +31,9 @@ func formatUploadHead(declaredBytes int) string {
 
 func TestBlobSurvivesBufferGrowth(t *testing.T) {
 	server := startServer(t, newTestHandler(echoBlob))
-	data := make([]byte, protocol.MaxBlobBytes)
+	data := make([]byte, record.MaxBlobBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, requestBytes * blobGrowthFactor, protocol.MaxBlobBytes} {
+	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, requestBytes * blobGrowthFactor, record.MaxBlobBytes} {
 		expected := data[:size]
 		// net/http knows the length of a bytes.Reader only, so the second body is chunked.
 		for _, body := range []io.Reader{bytes.NewReader(expected), io.MultiReader(bytes.NewReader(expected))} {
@@ -64,7 +65,7 @@ func TestBadUploadsAreRefused(t *testing.T) {
 	}
 
 	expectStatus(t, "huge Content-Length without a body", readResponse(t, sendRaw(t, server, formatUploadHead(1<<40))), http.StatusRequestEntityTooLarge)
-	chunked := io.MultiReader(bytes.NewReader(make([]byte, protocol.MaxBlobBytes+1)))
+	chunked := io.MultiReader(bytes.NewReader(make([]byte, record.MaxBlobBytes+1)))
 	expectStatus(t, "chunked body above the limit", sendRequest(t, server, "PUT", "/test/a", chunked), http.StatusRequestEntityTooLarge)
 }
 
@@ -119,10 +120,10 @@ func TestStalledUploadsDoNotOccupyBudget(t *testing.T) {
 	h.memory = newMemoryBudget(16 << 20)
 	server := startServer(t, h)
 	for range stalledCount {
-		sendRaw(t, server, formatUploadHead(protocol.MaxBlobBytes)+"abc")
+		sendRaw(t, server, formatUploadHead(record.MaxBlobBytes)+"abc")
 		waitForValue(t, started)
 	}
-	expectStatus(t, "largest blob", sendRequest(t, server, "PUT", "/test/a", bytes.NewReader(make([]byte, protocol.MaxBlobBytes))), http.StatusOK)
+	expectStatus(t, "largest blob", sendRequest(t, server, "PUT", "/test/a", bytes.NewReader(make([]byte, record.MaxBlobBytes))), http.StatusOK)
 }
 
 func TestBulkTransfersLeaveRoomForSmallRequests(t *testing.T) {

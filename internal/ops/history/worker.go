@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -186,5 +187,5 @@ func (w *worker) issueRead(ctx context.Context, c *Client, target Extent) Operat
 	case 2:
 		start, end = end-w.random.Uint64N(2), end+1+w.random.Uint64N(4*cellBytes)
 	}
-	return c.Read(ctx, target.Name, start, min(end-start, protocol.MaxBlobBytes))
+	return c.Read(ctx, target.Name, start, min(end-start, record.MaxBlobBytes))
 }

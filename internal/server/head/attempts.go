@@ -1,6 +1,6 @@
 package head
 
-import "github.com/rivenmoor/chainstore/internal/wire/protocol"
+import "github.com/rivenmoor/chainstore/internal/format/record"
 
 // attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
 // attempts that it compares name the same epoch, so one head process sees both. It is not
@@ -8,19 +8,19 @@ import "github.com/rivenmoor/chainstore/internal/wire/protocol"
 type attemptHistory struct {
 	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
 	// be stored after its retry.
-	retried recentMap[protocol.RequestID, bool]
+	retried recentMap[record.RequestID, bool]
 	// acknowledged holds each writer's highest acknowledged sequence. The index forgets
 	// the IDs up to it, so a miss proves nothing about them.
-	acknowledged recentMap[protocol.Digest, uint64]
+	acknowledged recentMap[record.Digest, uint64]
 }
 
-func (h *attemptHistory) recordAcknowledgment(record *protocol.Record) {
-	if writer := record.Request.Writer; record.Acknowledged > h.acknowledged.get(writer) {
-		h.acknowledged.set(writer, record.Acknowledged)
+func (h *attemptHistory) recordAcknowledgment(logRecord *record.Record) {
+	if writer := logRecord.Request.Writer; logRecord.Acknowledged > h.acknowledged.get(writer) {
+		h.acknowledged.set(writer, logRecord.Acknowledged)
 	}
 }
 
-func (h *attemptHistory) isAcknowledged(id protocol.RequestID) bool {
+func (h *attemptHistory) isAcknowledged(id record.RequestID) bool {
 	return id.Sequence <= h.acknowledged.get(id.Writer)
 }
 

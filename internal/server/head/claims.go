@@ -7,7 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const claimTimeout = 10 * time.Second
@@ -15,8 +15,8 @@ const claimTimeout = 10 * time.Second
 // claimKey is the target of a write. Exactly one field is set.
 type claimKey struct {
 	file, object string
-	request      protocol.RequestID
-	key          protocol.Digest
+	request      record.RequestID
+	key          record.Digest
 }
 
 type claim struct {

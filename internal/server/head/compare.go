@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -29,7 +30,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 	if err := h.Keeper.Confirm(view); err != nil {
 		return protocol.Receipt{}, err
 	}
-	var entry *protocol.Entry
+	var entry *record.Entry
 	if request.Target == protocol.CompareInline {
 		entry, err = h.compareInline(view, request.Name, payload)
 	} else {
@@ -48,7 +49,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
-func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*protocol.Entry, error) {
+func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
 	blob, err := h.finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
@@ -64,15 +65,15 @@ func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, p
 // isRepeatable reports whether blob is one that a writer can repeat: that of key, or an
 // object's. Comparisons with any other would let a caller find a short record by guessing.
 // The blobs of a version 1 object have an ordinary prefix, so only their size marks them.
-func isRepeatable(blob *protocol.Entry, key protocol.Digest) bool {
-	if blob.Key != (protocol.Digest{}) {
+func isRepeatable(blob *record.Entry, key record.Digest) bool {
+	if blob.Key != (record.Digest{}) {
 		return blob.Key == key
 	}
 	prefix, _ := protocol.SplitFileName(blob.Name)
-	return manifest.IsBlobPrefix(prefix) || blob.Length >= protocol.BlockBytes
+	return manifest.IsBlobPrefix(prefix) || blob.Length >= record.BlockBytes
 }
 
-func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*protocol.Entry, error) {
+func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*record.Entry, error) {
 	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
 	}
@@ -116,7 +117,7 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*pr
 // confirmStored returns once every member of view holds original, and its payload is
 // readable and equal to payload, from which it restores lost blocks. It returns
 // lookup.ErrOtherBytes if the payloads differ.
-func (h *Head) confirmStored(view *epoch.View, original *protocol.Entry, payload []byte, isAuthentic bool) error {
+func (h *Head) confirmStored(view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) error {
 	hasLostBlock, err := h.finder.ComparePayload(original, payload, isAuthentic)
 	if err != nil {
 		return err
@@ -133,7 +134,7 @@ func (h *Head) confirmStored(view *epoch.View, original *protocol.Entry, payload
 }
 
 // confirmHeld returns once every member of view holds original. payload is empty or original's.
-func (h *Head) confirmHeld(view *epoch.View, original *protocol.Entry, payload []byte) error {
+func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []byte) error {
 	log := original.Location.Log
 	if log == view.Projection.ID() {
 		h.Node.Logger.Debug("retry deduplicated", "epoch", log.Number)
@@ -146,7 +147,7 @@ func (h *Head) confirmHeld(view *epoch.View, original *protocol.Entry, payload [
 	return nil
 }
 
-func (h *Head) fillOriginal(view *epoch.View, original *protocol.Entry, payload []byte) error {
+func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) error {
 	location := original.Location
 	err := h.FillMembers(view, protocol.LogRange{Log: location.Log, Range: location.Batch})
 	// A batch cannot be filled while another of its records is lost, but this record can be held.

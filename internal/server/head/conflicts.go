@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -17,9 +18,9 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	key, claimed := claimKey{request: w.Record.Request}, rangeset.Range{End: 1}
 	findOriginal := h.findOriginalAppend
 	switch {
-	case w.Kind == protocol.KindWrite:
+	case w.Kind == record.KindWrite:
 		key, claimed, findOriginal = claimKey{file: w.Name}, w.Range(), h.findOriginalWrite
-	case w.Kind == protocol.KindObject:
+	case w.Kind == record.KindObject:
 		key, findOriginal = claimKey{object: w.Name}, h.findOriginalObject
 	case w.hasKey():
 		key, findOriginal = claimKey{key: w.Key}, h.findOriginalOfKey
@@ -47,7 +48,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 
 // confirmOriginal succeeds if original may answer w. A request with a payload gets a
 // receipt only from the chain that stores the bytes, after a comparison of them.
-func (h *Head) confirmOriginal(w *Write, original *protocol.Entry) error {
+func (h *Head) confirmOriginal(w *Write, original *record.Entry) error {
 	var payload []byte
 	switch {
 	case w.isForwardedBy(original):
@@ -57,7 +58,7 @@ func (h *Head) confirmOriginal(w *Write, original *protocol.Entry) error {
 	case w.IsForward:
 		// Every client answers this refusal by sending the blob again.
 		return protocol.Errorf(protocol.InvalidArgument, "the idempotency key has a blob, which a forward has no bytes to compare with")
-	case w.Kind == protocol.KindRedirect:
+	case w.Kind == record.KindRedirect:
 		// If original is another blob than w's, the client compares with it.
 		return h.confirmHeld(w.view, original, nil)
 	case original.Kind.HasPayload():
@@ -72,7 +73,7 @@ func (h *Head) confirmOriginal(w *Write, original *protocol.Entry) error {
 
 // findOriginalAppend returns the visible record of an earlier attempt of an
 // append or a reservation without a key, or nil.
-func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
+func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 	// The first attempt takes no claim. If it has been admitted, it is committed
 	// after the wait. If it arrives later, it is refused.
 	h.mutex.Lock()
@@ -81,7 +82,7 @@ func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
 	if err := w.view.Replica.WaitForSubmitted(); err != nil {
 		return nil, err
 	}
-	original := h.findRequest(w, protocol.Digest{}, func(entry protocol.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	original := h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if original == nil && h.attempts.isAcknowledged(w.Record.Request) {
@@ -93,33 +94,33 @@ func (h *Head) findOriginalAppend(w *Write) (*protocol.Entry, error) {
 // findOriginalOfKey returns the blob or the redirect of w's key, or else the forward of
 // w's hop, or nil. A chain thus decides once per hop whether it stores the blob, so
 // that every attempt follows the same path, on which only the last chain stores it.
-func (h *Head) findOriginalOfKey(w *Write) (*protocol.Entry, error) {
+func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
 	prefix := w.Name
 	if w.NamesFile() {
 		prefix, _ = protocol.SplitFileName(w.Name)
 	}
-	original := h.findRequest(w, w.Key, func(entry protocol.Entry) bool { return isInPrefix(entry, prefix) })
+	original := h.findRequest(w, w.Key, func(entry record.Entry) bool { return isInPrefix(entry, prefix) })
 	if original != nil || w.NamesFile() {
 		return original, nil
 	}
-	return h.findRequest(w, protocol.ComputeForwardKey(w.Key, w.Hop), func(entry protocol.Entry) bool {
-		return entry.Kind == protocol.KindRedirect && entry.Name == prefix
+	return h.findRequest(w, record.ComputeForwardKey(w.Key, w.Hop), func(entry record.Entry) bool {
+		return entry.Kind == record.KindRedirect && entry.Name == prefix
 	}), nil
 }
 
-func isInPrefix(entry protocol.Entry, prefix string) bool {
+func isInPrefix(entry record.Entry, prefix string) bool {
 	entryPrefix, _ := protocol.SplitFileName(entry.Name)
 	return entryPrefix == prefix
 }
 
 // findRequest returns the first visible record that matches and has key, or w's request ID
 // if key is zero. It returns nil if there is none, or if that is unprovable.
-func (h *Head) findRequest(w *Write, key protocol.Digest, matches func(protocol.Entry) bool) *protocol.Entry {
-	isOriginal := func(entry protocol.Entry) bool { return entry.Key == key && matches(entry) }
+func (h *Head) findRequest(w *Write, key record.Digest, matches func(record.Entry) bool) *record.Entry {
+	isOriginal := func(entry record.Entry) bool { return entry.Key == key && matches(entry) }
 	entries, err := h.finder.Find(w.view, lookup.Search{
 		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
 		FromEpoch:    1,
-		IsSufficient: func(entries []protocol.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
+		IsSufficient: func(entries []record.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
 	})
 	if err != nil {
 		// Ingest goes on without proof, at the price of a possible second copy (R8).
@@ -133,7 +134,7 @@ func (h *Head) findRequest(w *Write, key protocol.Digest, matches func(protocol.
 
 // findOriginalWrite returns the visible record of an earlier attempt of a write,
 // nil if its range is reserved and unwritten, or the reason to refuse it.
-func (h *Head) findOriginalWrite(w *Write) (*protocol.Entry, error) {
+func (h *Head) findOriginalWrite(w *Write) (*record.Entry, error) {
 	file, err := lookup.ResolveFile(w.view, w.Name)
 	if err != nil {
 		return nil, err
@@ -161,7 +162,7 @@ func (h *Head) findOriginalWrite(w *Write) (*protocol.Entry, error) {
 
 // findOriginalObject returns the visible record of an earlier attempt to create
 // an object, nil if its name is free, or the reason to refuse it.
-func (h *Head) findOriginalObject(w *Write) (*protocol.Entry, error) {
+func (h *Head) findOriginalObject(w *Write) (*record.Entry, error) {
 	object, err := h.findObject(w.view, w.Name)
 	if object == nil || object.Request == w.Record.Request {
 		return object, err
@@ -170,7 +171,7 @@ func (h *Head) findOriginalObject(w *Write) (*protocol.Entry, error) {
 }
 
 // findObject returns the visible record of an object, or nil if there is provably none.
-func (h *Head) findObject(view *epoch.View, name string) (*protocol.Entry, error) {
+func (h *Head) findObject(view *epoch.View, name string) (*record.Entry, error) {
 	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
 	objects, err := h.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
 	if err != nil || len(objects) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/node"
@@ -33,7 +34,7 @@ type Config struct {
 	// FillMembers returns once every member of view holds a range of an earlier log.
 	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
 	// PatchMembers returns once every member of view holds payload at location.
-	PatchMembers func(view *epoch.View, location protocol.Location, payload []byte) error
+	PatchMembers func(view *epoch.View, location record.Location, payload []byte) error
 }
 
 // Head is safe for concurrent use.
@@ -70,14 +71,14 @@ type Write struct {
 func (h *Head) Handle(w *Write) {
 	w.head, w.arrival, w.item = h, h.Node.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
 	if w.Kind.HasPayload() {
-		actual, blockChecksums := protocol.ComputeChecksums(w.Payload)
+		actual, blockChecksums := record.ComputeChecksums(w.Payload)
 		if actual != w.Checksum {
 			w.Request.Fail(protocol.Errorf(protocol.ChecksumMismatch, "the payload has checksum %v, expected %v", actual, w.Checksum))
 			return
 		}
 		w.item.BlockChecksums = blockChecksums
 	} else if w.IsForward {
-		w.item.Record.Key = protocol.ComputeForwardKey(w.Key, w.Hop)
+		w.item.Record.Key = record.ComputeForwardKey(w.Key, w.Hop)
 	}
 	if w.view = h.Keeper.TryAdmit(w.Epoch); w.view != nil && !w.needsLookup() {
 		w.failOnError(h.admitWrite(w))
@@ -92,15 +93,15 @@ func (h *Head) Handle(w *Write) {
 	})
 }
 
-func (w *Write) hasKey() bool { return w.Key != protocol.Digest{} }
+func (w *Write) hasKey() bool { return w.Key != record.Digest{} }
 
 // isForwardedBy reports whether entry, which answers w, is a forward instead of a receipt.
-func (w *Write) isForwardedBy(entry *protocol.Entry) bool { return entry.Key != w.Key }
+func (w *Write) isForwardedBy(entry *record.Entry) bool { return entry.Key != w.Key }
 
 // needsLookup is false for the first attempt of a plain append or reservation,
 // which can conflict with nothing in the log.
 func (w *Write) needsLookup() bool {
-	return w.IsRetry || w.hasKey() || w.Kind == protocol.KindWrite || w.Kind == protocol.KindObject
+	return w.IsRetry || w.hasKey() || w.Kind == record.KindWrite || w.Kind == record.KindObject
 }
 
 // admitWrite submits w or answers it as a duplicate, unless it returns an error.
@@ -139,7 +140,7 @@ func (h *Head) checkRole(view *epoch.View) error {
 func checkSlot(w *Write) error {
 	var slot uint32
 	switch {
-	case w.Kind == protocol.KindObject:
+	case w.Kind == record.KindObject:
 		slot = cluster.ComputeSlot([]byte(w.Name))
 	case w.hasKey() && (w.Hop == 0 || w.NamesFile()):
 		slot = cluster.ComputeSlot(w.Key[:])
@@ -153,7 +154,7 @@ func checkSlot(w *Write) error {
 }
 
 func (h *Head) submitWrite(w *Write) error {
-	isSmallMetadata := w.Kind == protocol.KindRedirect || w.Kind == protocol.KindObject && w.Length <= fullChainManifestBytes
+	isSmallMetadata := w.Kind == record.KindRedirect || w.Kind == record.KindObject && w.Length <= fullChainManifestBytes
 	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
 		return err
 	}
@@ -187,7 +188,7 @@ func (w *Write) ReleasePayload() {
 }
 
 // Complete implements replication.Waiter. entry is held by every member of w.view.
-func (w *Write) Complete(entry *protocol.Entry, err error) {
+func (w *Write) Complete(entry *record.Entry, err error) {
 	n := w.head.Node
 	w.head.claims.release(w.claim)
 	switch {
@@ -199,7 +200,7 @@ func (w *Write) Complete(entry *protocol.Entry, err error) {
 		refusal := protocol.Errorf(protocol.NoSpace, "chain %d was full, and has forwarded the idempotency key to chain %d", w.view.Projection.Chain, entry.Offset)
 		refusal.NextChain = new(uint32(entry.Offset))
 		w.Request.Fail(refusal)
-	case entry.Kind == protocol.KindRedirect && w.Kind == protocol.KindAppend:
+	case entry.Kind == record.KindRedirect && w.Kind == record.KindAppend:
 		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
 	default:
 		receipt := newReceipt(w.view, entry)
@@ -209,9 +210,9 @@ func (w *Write) Complete(entry *protocol.Entry, err error) {
 	}
 }
 
-func newReceipt(view *epoch.View, entry *protocol.Entry) protocol.Receipt {
+func newReceipt(view *epoch.View, entry *record.Entry) protocol.Receipt {
 	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(view.Projection.Members)}
-	if entry.Kind == protocol.KindRedirect {
+	if entry.Kind == record.KindRedirect {
 		receipt.Copies = minimumCopies // Only the blob's chain knows the number.
 	}
 	return receipt

@@ -6,13 +6,14 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	// scanBytes bounds the memory of one scan of a payload.
-	scanBytes = 16 * protocol.BlockBytes
+	scanBytes = 16 * record.BlockBytes
 	// maxUnattestedBytes is how many bytes of a lost block may be in no damaged copy. Each
 	// one multiplies a caller's chance to find other bytes with the block's checksum by
 	// 256; with one it is below 2^-36 (journal/equal-content.md).
@@ -32,7 +33,7 @@ func (e *lostBlockError) Error() string { return e.cause.Error() }
 func (e *lostBlockError) Unwrap() error { return e.cause }
 
 // FindBlob returns the record whose range in the file called name is exactly blob, or NotFound.
-func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*protocol.Entry, error) {
+func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
 	file, err := ResolveFile(view, name)
 	if errors.Is(err, protocol.InvalidArgument) {
 		// To a client, InvalidArgument means that this server does not know its request.
@@ -54,7 +55,7 @@ func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*p
 
 // scanPayload visits consecutive parts of entry's payload: verified bytes, or one block
 // that is lost on every server. It stops at the first other failure.
-func (f Finder) scanPayload(entry *protocol.Entry, visit func(part rangeset.Range, stored []byte, lost *lostBlockError) error) error {
+func (f Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range, stored []byte, lost *lostBlockError) error) error {
 	length := entry.PayloadBytes()
 	data := buffer.Get(int(min(length, scanBytes)))
 	defer data.Release()
@@ -63,8 +64,8 @@ func (f Finder) scanPayload(entry *protocol.Entry, visit func(part rangeset.Rang
 		stored := data.Bytes[:part.Length()]
 		err := f.ReadPayload(entry, offset, stored)
 		lost, isLost := errors.AsType[*lostBlockError](err)
-		if isLost && part.Length() > protocol.BlockBytes {
-			stepBytes = protocol.BlockBytes
+		if isLost && part.Length() > record.BlockBytes {
+			stepBytes = record.BlockBytes
 			continue
 		}
 		if err == nil || isLost {
@@ -79,7 +80,7 @@ func (f Finder) scanPayload(entry *protocol.Entry, visit func(part rangeset.Rang
 }
 
 // CheckPayload succeeds if every block of entry's payload can be read.
-func (f Finder) CheckPayload(entry *protocol.Entry) error {
+func (f Finder) CheckPayload(entry *record.Entry) error {
 	return f.scanPayload(entry, func(_ rangeset.Range, _ []byte, lost *lostBlockError) error {
 		if lost != nil {
 			return lost
@@ -92,7 +93,7 @@ func (f Finder) CheckPayload(entry *protocol.Entry) error {
 // that is lost. A checksum proves only a difference, since a caller can choose bytes for
 // any CRC. A lost block therefore counts as equal only if its damaged copies attest it, or
 // if isAuthentic states that a cryptographic digest does. Otherwise the error is DataLost.
-func (f Finder) ComparePayload(entry *protocol.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
+func (f Finder) ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
 	if uint64(len(payload)) != entry.PayloadBytes() || len(findInvalidBlocks(entry, 0, payload)) > 0 {
 		return false, ErrOtherBytes
 	}

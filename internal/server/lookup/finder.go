@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -31,16 +32,16 @@ type Search struct {
 	FromEpoch uint64
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
-	IsSufficient func(entries []protocol.Entry) bool
+	IsSufficient func(entries []record.Entry) bool
 }
 
 // HasEntry is a Search.IsSufficient for which any entry is enough.
-func HasEntry(entries []protocol.Entry) bool { return len(entries) > 0 }
+func HasEntry(entries []record.Entry) bool { return len(entries) > 0 }
 
 // Find returns entries that are sufficient or proven to be complete, as of a
 // time during the call. Otherwise it returns Unavailable or DataLost. view must
 // have a replica.
-func (f Finder) Find(view *epoch.View, search Search) (entries []protocol.Entry, err error) {
+func (f Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
 	err = repeatAfterLoss(func() (err error) {
 		entries, err = f.findOnce(view, search)
 		return err
@@ -57,9 +58,9 @@ func repeatAfterLoss(search func() error) error {
 	return search()
 }
 
-func (f Finder) findOnce(view *epoch.View, search Search) ([]protocol.Entry, error) {
+func (f Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
-	isSufficient := func(entries []protocol.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
+	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {
 		// A positive answer needs no coverage, whose cost grows with the number of epochs.
 		if entries, err := f.queryStore(view.History, request); err == nil && isSufficient(entries) {
@@ -152,7 +153,7 @@ func (f Finder) Answer(history *cluster.History, request protocol.LookupRequest)
 	return response, err
 }
 
-func (f Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]protocol.Entry, error) {
+func (f Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
 	return f.Node.Store.Lookup(request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -40,7 +41,7 @@ func (f Finder) ListLosses(history *cluster.History, watermark uint64, cursor pr
 				return protocol.LossResponse{}, err
 			}
 			if len(lost) > 0 {
-				response.Records = append(response.Records, protocol.LostRecord{Name: entry.Name, IsManifest: entry.Kind == protocol.KindObject, Ranges: lost})
+				response.Records = append(response.Records, protocol.LostRecord{Name: entry.Name, IsManifest: entry.Kind == record.KindObject, Ranges: lost})
 			}
 		}
 		cursor.Offset = end
@@ -50,7 +51,7 @@ func (f Finder) ListLosses(history *cluster.History, watermark uint64, cursor pr
 }
 
 // listLostRanges returns the file ranges of entry's blocks that are lost on every server.
-func (f Finder) listLostRanges(entry *protocol.Entry) (ranges rangeset.Set, err error) {
+func (f Finder) listLostRanges(entry *record.Entry) (ranges rangeset.Set, err error) {
 	err = f.scanPayload(entry, func(part rangeset.Range, _ []byte, lost *lostBlockError) error {
 		if lost != nil {
 			ranges = ranges.Add(rangeset.Range{Start: entry.Offset + part.Start, End: entry.Offset + part.End})

@@ -6,16 +6,17 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // ReadPayload fills destination with verified bytes of entry's payload, starting
 // at payloadOffset. A block that is missing or damaged here comes from a peer.
-func (f Finder) ReadPayload(entry *protocol.Entry, payloadOffset uint64, destination []byte) error {
+func (f Finder) ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error {
 	end := payloadOffset + uint64(len(destination))
 	span := rangeset.Range{
-		Start: payloadOffset / protocol.BlockBytes * protocol.BlockBytes,
-		End:   min((end+protocol.BlockBytes-1)/protocol.BlockBytes*protocol.BlockBytes, entry.Length),
+		Start: payloadOffset / record.BlockBytes * record.BlockBytes,
+		End:   min((end+record.BlockBytes-1)/record.BlockBytes*record.BlockBytes, entry.Length),
 	}
 	if span.Length() == uint64(len(destination)) {
 		return f.readBlocks(entry, span, destination)
@@ -28,7 +29,7 @@ func (f Finder) ReadPayload(entry *protocol.Entry, payloadOffset uint64, destina
 }
 
 // readBlocks fills data with the block-aligned range span of entry's payload.
-func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []byte) error {
+func (f Finder) readBlocks(entry *record.Entry, span rangeset.Range, data []byte) error {
 	n, location := f.Node, &entry.Location
 	invalid := rangeset.Set{span}
 	if n.Store.ReadAt(location.Log, location.Position+span.Start, data) == nil {
@@ -59,8 +60,8 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 		}
 	}
 	for _, blocks := range invalid {
-		for start := blocks.Start; start < blocks.End; start += protocol.BlockBytes {
-			block := data[start-span.Start : min(start+protocol.BlockBytes, blocks.End)-span.Start]
+		for start := blocks.Start; start < blocks.End; start += record.BlockBytes {
+			block := data[start-span.Start : min(start+record.BlockBytes, blocks.End)-span.Start]
 			if err := repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) }); err != nil {
 				return err
 			}
@@ -71,7 +72,7 @@ func (f Finder) readBlocks(entry *protocol.Entry, span rangeset.Range, data []by
 
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
 // It returns DataLost only if every server has proven that it has no valid copy (R14).
-func (f Finder) searchCopies(entry *protocol.Entry, payloadOffset uint64, block []byte) error {
+func (f Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []byte) error {
 	n, position := f.Node, entry.Location.Position+payloadOffset
 	target := protocol.LogRange{Log: entry.Location.Log, Range: rangeset.Range{Start: position, End: position + uint64(len(block))}}
 	var damagedCopies [][]byte
@@ -113,11 +114,11 @@ func (f Finder) searchCopies(entry *protocol.Entry, payloadOffset uint64, block 
 
 // findInvalidBlocks verifies data, which starts at a block boundary of entry's
 // payload, and returns the payload ranges whose checksums do not match.
-func findInvalidBlocks(entry *protocol.Entry, payloadOffset uint64, data []byte) rangeset.Set {
+func findInvalidBlocks(entry *record.Entry, payloadOffset uint64, data []byte) rangeset.Set {
 	var invalid rangeset.Set
-	for block := range slices.Chunk(data, protocol.BlockBytes) {
+	for block := range slices.Chunk(data, record.BlockBytes) {
 		end := payloadOffset + uint64(len(block))
-		if checksum.Compute(block) != entry.BlockChecksum(payloadOffset/protocol.BlockBytes) {
+		if checksum.Compute(block) != entry.BlockChecksum(payloadOffset/record.BlockBytes) {
 			invalid = invalid.Add(rangeset.Range{Start: payloadOffset, End: end})
 		}
 		payloadOffset = end

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
@@ -46,8 +47,8 @@ func newSource(batchCount int) *source {
 	s := &source{}
 	for index := range batchCount {
 		payload := make([]byte, []int{200 << 10, largePayloadBytes}[index%2])
-		item := batch.Item{Record: protocol.Record{Kind: protocol.KindAppend, Name: fmt.Sprint("file-", index), Length: uint64(len(payload))}, Payload: payload}
-		item.Record.Checksum, item.BlockChecksums = protocol.ComputeChecksums(payload)
+		item := batch.Item{Record: record.Record{Kind: record.KindAppend, Name: fmt.Sprint("file-", index), Length: uint64(len(payload))}, Payload: payload}
+		item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(payload)
 		built, _ := batch.Build(batch.Header{Log: testLog, Offset: uint64(len(s.data))}, []batch.Item{item})
 		s.batches, s.data = append(s.batches, built), append(s.data, built.Bytes...)
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -37,7 +37,7 @@ type Waiter interface {
 	// ReleasePayload reports that Item.Payload is no longer used. Complete implies it.
 	ReleasePayload()
 	// Complete is called once, with the committed entry or with ErrSealed.
-	Complete(entry *protocol.Entry, err error)
+	Complete(entry *record.Entry, err error)
 }
 
 // writeQueue is committed in order. Replica.mutex guards it.

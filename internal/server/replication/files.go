@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -33,28 +34,28 @@ func newFileTable(projection *cluster.Projection, fileBytes uint64) *fileTable {
 }
 
 // assignOffset replaces the prefix of an append or a reservation with its file and offset.
-func (t *fileTable) assignOffset(record *protocol.Record) error {
-	if record.Kind != protocol.KindAppend && record.Kind != protocol.KindReserve {
+func (t *fileTable) assignOffset(logRecord *record.Record) error {
+	if logRecord.Kind != record.KindAppend && logRecord.Kind != record.KindReserve {
 		return nil
 	}
-	file := t.current[record.Name]
+	file := t.current[logRecord.Name]
 	if file == nil {
-		if file = t.previous[record.Name]; file == nil {
+		if file = t.previous[logRecord.Name]; file == nil {
 			file = &openFile{}
 		}
 		if len(t.current) >= generationSize {
 			t.previous, t.current = t.current, map[string]*openFile{}
 		}
-		t.current[record.Name] = file
+		t.current[logRecord.Name] = file
 	}
-	if file.name == "" || file.nextOffset+record.Length > t.fileBytes {
+	if file.name == "" || file.nextOffset+logRecord.Length > t.fileBytes {
 		if t.lastName.Counter == math.MaxUint32 {
 			return errors.New("the epoch has used every file counter")
 		}
-		t.lastName.Prefix, t.lastName.Counter = record.Name, t.lastName.Counter+1
+		t.lastName.Prefix, t.lastName.Counter = logRecord.Name, t.lastName.Counter+1
 		*file = openFile{name: t.lastName.String()}
 	}
-	record.Name, record.Offset = file.name, file.nextOffset
-	file.nextOffset += record.Length
+	logRecord.Name, logRecord.Offset = file.name, file.nextOffset
+	file.nextOffset += logRecord.Length
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -59,8 +60,8 @@ func startMiddleTest(t *testing.T) *middleTest {
 	t.Cleanup(m.replica.Seal)
 	item := batch.Item{Payload: make([]byte, 10*testPieceBytes)}
 	_, _ = rand.Read(item.Payload)
-	item.Record = protocol.Record{Kind: protocol.KindAppend, Name: "prefix/file", Length: uint64(len(item.Payload))}
-	item.Record.Checksum, item.BlockChecksums = protocol.ComputeChecksums(item.Payload)
+	item.Record = record.Record{Kind: record.KindAppend, Name: "prefix/file", Length: uint64(len(item.Payload))}
+	item.Record.Checksum, item.BlockChecksums = record.ComputeChecksums(item.Payload)
 	_, m.body = batch.Build(batch.Header{Log: projection.ID()}, []batch.Item{item})
 	return m
 }

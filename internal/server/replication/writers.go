@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -27,7 +27,7 @@ type writerCounter struct {
 	start                time.Time
 }
 
-func (c *writerCounter) addWriter(writer *protocol.Digest) {
+func (c *writerCounter) addWriter(writer *record.Digest) {
 	if slot := binary.LittleEndian.Uint16(writer[:]) % writerSlotCount; !c.isSeen[slot] {
 		c.isSeen[slot] = true
 		c.count++

@@ -2,6 +2,7 @@ package tail
 
 import (
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -18,7 +19,7 @@ func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexReques
 		}
 		refusal := protocol.Errorf(protocol.NotFound, "range %v of file %q is not an index blob with checksum %v", index.Range, index.File, index.Checksum)
 		// A checksum of a keyed blob is no secret: a conflicting append reports it.
-		if blob.Checksum != index.Checksum || blob.Key != (protocol.Digest{}) {
+		if blob.Checksum != index.Checksum || blob.Key != (record.Digest{}) {
 			return refusal
 		}
 		return t.replyWithData(request, blob.Length, arrival, func(data []byte) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/node"
@@ -86,11 +87,11 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		}
 		if read.Mode == protocol.ReadCheck {
 			return t.replyWithData(request, 0, arrival, func([]byte) error {
-				return t.visitChunks(view, file, read, func([]protocol.Entry) error { return nil })
+				return t.visitChunks(view, file, read, func([]record.Entry) error { return nil })
 			})
 		}
 		return t.replyWithData(request, read.Length, arrival, func(data []byte) error {
-			return t.visitChunks(view, file, read, func(chunks []protocol.Entry) error { return t.readChunks(chunks, read.Offset, data) })
+			return t.visitChunks(view, file, read, func(chunks []record.Entry) error { return t.readChunks(chunks, read.Offset, data) })
 		})
 	})
 }
@@ -117,9 +118,9 @@ func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arriva
 
 // visitChunks calls visit with successive pages of the contiguous chunks that
 // cover the range of read, or returns Unwritten at the first proven hole.
-func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *protocol.ReadRequest, visit func(chunks []protocol.Entry) error) error {
+func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *protocol.ReadRequest, visit func(chunks []record.Entry) error) error {
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
-		coversStart := func(chunks []protocol.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
+		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
 		chunks, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
 		if err != nil {
@@ -140,7 +141,7 @@ func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *proto
 }
 
 // readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
-func (t *Tail) readChunks(chunks []protocol.Entry, dataOffset uint64, data []byte) error {
+func (t *Tail) readChunks(chunks []record.Entry, dataOffset uint64, data []byte) error {
 	if len(chunks) > 1 {
 		t.node.Store.Prefetch(chunks)
 	}

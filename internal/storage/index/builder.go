@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -22,8 +23,8 @@ type Builder struct {
 	runs   []*memoryRun
 	tables [namedTableCount]nameTable
 	// keys and writers find runs by request ID.
-	keys    map[protocol.Digest][]*memoryRun
-	writers map[protocol.Digest]*writerRequests
+	keys    map[record.Digest][]*memoryRun
+	writers map[record.Digest]*writerRequests
 	scratch []byte
 	// recordCount is read without the mutex, which a listing can hold for long.
 	recordCount atomic.Int64
@@ -69,7 +70,7 @@ func (w *writerRequests) dropAcknowledged() {
 func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 	b := &Builder{
 		summary: Summary{Log: log, Range: rangeset.Range{Start: start, End: start}},
-		keys:    map[protocol.Digest][]*memoryRun{}, writers: map[protocol.Digest]*writerRequests{},
+		keys:    map[record.Digest][]*memoryRun{}, writers: map[record.Digest]*writerRequests{},
 	}
 	for table := range b.tables {
 		b.tables[table].runs = map[string][]*memoryRun{}
@@ -101,13 +102,13 @@ func (b *Builder) Add(next *batch.Batch) {
 }
 
 // selectRun returns the run that entry extends, or a new one.
-func (b *Builder) selectRun(entry *protocol.Entry) *memoryRun {
+func (b *Builder) selectRun(entry *record.Entry) *memoryRun {
 	var siblings []*memoryRun
 	table, isNamed := selectTable(entry.Kind)
 	if isNamed {
 		siblings = b.tables[table].runs[entry.Name]
 	}
-	if entry.Kind == protocol.KindAppend && len(siblings) > 0 {
+	if entry.Kind == record.KindAppend && len(siblings) > 0 {
 		if last := siblings[len(siblings)-1]; last.Range.End == entry.Offset && last.recordCount < maxRunRecords {
 			return last
 		}
@@ -117,7 +118,7 @@ func (b *Builder) selectRun(entry *protocol.Entry) *memoryRun {
 		Log: b.summary.Log, ExtentStart: b.summary.Range.Start, Range: entry.Range(), FirstBatchEnd: entry.Location.Batch.End,
 		data: appendRunHeader(make([]byte, 0, len(entry.Name)+typicalRecordBytes), entry),
 	}}
-	if entry.Kind != protocol.KindAppend {
+	if entry.Kind != record.KindAppend {
 		run.recordCount = maxRunRecords
 	}
 	b.runs = append(b.runs, run)
@@ -135,8 +136,8 @@ func searchEndAfter(runs []*memoryRun, offset uint64) int {
 	return sort.Search(len(runs), func(position int) bool { return runs[position].Range.End > offset })
 }
 
-func (b *Builder) addRequest(entry *protocol.Entry, run *memoryRun) {
-	if entry.Key != (protocol.Digest{}) {
+func (b *Builder) addRequest(entry *record.Entry, run *memoryRun) {
+	if entry.Key != (record.Digest{}) {
 		b.keys[entry.Key] = append(b.keys[entry.Key], run)
 	}
 	writer := b.writers[entry.Request.Writer]
@@ -189,7 +190,7 @@ func (b *Builder) visitChunkRunsBackward(name string, visit func(Run) bool) {
 
 func (b *Builder) visitRequestRuns(query *protocol.Query, visit func(Run) bool) {
 	runs := b.keys[query.Key]
-	if writer := b.writers[query.Request.Writer]; writer != nil && query.Key == (protocol.Digest{}) {
+	if writer := b.writers[query.Request.Writer]; writer != nil && query.Key == (record.Digest{}) {
 		for _, request := range writer.requests {
 			if request.sequence == query.Request.Sequence {
 				runs = append(runs, request.run)

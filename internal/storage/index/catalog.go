@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -28,14 +29,14 @@ const (
 // FirstUnusedTable is the lowest first byte of a catalog key that no index uses.
 const FirstUnusedTable = byte(tableSequences) + 1
 
-func selectTable(kind protocol.RecordKind) (_ table, isNamed bool) {
+func selectTable(kind record.Kind) (_ table, isNamed bool) {
 	switch kind {
-	case protocol.KindAppend, protocol.KindWrite:
+	case record.KindAppend, record.KindWrite:
 		return tableChunks, true
-	case protocol.KindReserve:
+	case record.KindReserve:
 		return tableReservations, true
 	default:
-		return tableObjects, kind == protocol.KindObject
+		return tableObjects, kind == record.KindObject
 	}
 }
 
@@ -44,8 +45,8 @@ func appendNameKey(key []byte, table table, name string) []byte {
 	return append(append(append(key, byte(table)), name...), 0)
 }
 
-func appendRequestKey(key []byte, digest protocol.Digest, request protocol.RequestID) []byte {
-	if digest != (protocol.Digest{}) {
+func appendRequestKey(key []byte, digest record.Digest, request record.RequestID) []byte {
+	if digest != (record.Digest{}) {
 		return append(append(key, byte(tableKeys)), digest[:]...)
 	}
 	return binary.BigEndian.AppendUint64(append(append(key, byte(tableSequences)), request.Writer[:]...), request.Sequence)

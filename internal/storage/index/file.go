@@ -13,7 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -69,7 +69,7 @@ func (b *Builder) Encode() []byte {
 	}
 	for _, digest := range sortDigests(b.keys) {
 		for _, run := range b.keys[digest] {
-			key = appendRequestKey(key[:0], digest, protocol.RequestID{})
+			key = appendRequestKey(key[:0], digest, record.RequestID{})
 			appendRow(run)
 		}
 	}
@@ -77,7 +77,7 @@ func (b *Builder) Encode() []byte {
 		writer := b.writers[digest]
 		for _, request := range writer.requests {
 			if request.sequence > writer.acknowledged {
-				key = appendRequestKey(key[:0], protocol.Digest{}, protocol.RequestID{Writer: digest, Sequence: request.sequence})
+				key = appendRequestKey(key[:0], record.Digest{}, record.RequestID{Writer: digest, Sequence: request.sequence})
 				appendRow(request.run)
 			}
 		}
@@ -107,8 +107,8 @@ func (b *Builder) encodeRuns() []byte {
 	return data
 }
 
-func sortDigests[Value any](values map[protocol.Digest]Value) []protocol.Digest {
-	return slices.SortedFunc(maps.Keys(values), func(a, b protocol.Digest) int { return bytes.Compare(a[:], b[:]) })
+func sortDigests[Value any](values map[record.Digest]Value) []record.Digest {
+	return slices.SortedFunc(maps.Keys(values), func(a, b record.Digest) int { return bytes.Compare(a[:], b[:]) })
 }
 
 // DecodeSummary verifies data, the index file of range r of log.
@@ -118,7 +118,7 @@ func DecodeSummary(data []byte, log cluster.EpochID, r rangeset.Range) (*Summary
 	}
 	summaryEnd := len(data) - trailerBytes
 	header, trailer := codec.NewDecoder(data[len(magicAndVersion):]), codec.NewDecoder(data[summaryEnd:])
-	summary := &Summary{Log: protocol.ReadEpoch(header), Range: rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}, Watermark: header.ReadUint64()}
+	summary := &Summary{Log: record.ReadLog(header), Range: rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}, Watermark: header.ReadUint64()}
 	summaryOffset, expected := trailer.ReadUint64(), checksum.Sum(trailer.ReadUint64())
 	switch {
 	case checksum.Compute(data[:len(data)-8]) != expected || summaryOffset > uint64(summaryEnd):

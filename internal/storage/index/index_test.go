@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const sampleBlobCount = 3*maxRunRecords + 1
@@ -22,8 +22,8 @@ func buildSample() *Builder {
 	items := make([]batch.Item, sampleBlobCount)
 	for position := range items {
 		sequence := uint64(position + 2)
-		items[position] = batch.Item{Payload: []byte{1}, Record: protocol.Record{
-			Kind: protocol.KindAppend, Name: "file", Offset: uint64(position), Length: 1, Request: protocol.RequestID{Sequence: sequence}, Acknowledged: sequence - 2,
+		items[position] = batch.Item{Payload: []byte{1}, Record: record.Record{
+			Kind: record.KindAppend, Name: "file", Offset: uint64(position), Length: 1, Request: record.RequestID{Sequence: sequence}, Acknowledged: sequence - 2,
 		}}
 	}
 	b, _ := batch.Build(batch.Header{}, items)
@@ -79,7 +79,7 @@ func FuzzDecodeRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, _ := (&Run{}).appendEntries(nil, data, everyOffset, math.MaxUint64)
 		for _, entry := range entries {
-			if actual, expected := uint64(len(entry.Location.BlockChecksums)), protocol.CountBlocks(entry.PayloadBytes()); actual != expected {
+			if actual, expected := uint64(len(entry.Location.BlockChecksums)), record.CountBlocks(entry.PayloadBytes()); actual != expected {
 				t.Errorf("block checksum count = %d, expected %d", actual, expected)
 			}
 		}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // ListEntries returns the records whose batches overlap logRange. file is the index file
 // that s was decoded from.
-func (s *Summary) ListEntries(file []byte, logRange rangeset.Range) ([]protocol.Entry, error) {
-	var result []protocol.Entry
+func (s *Summary) ListEntries(file []byte, logRange rangeset.Range) ([]record.Entry, error) {
+	var result []record.Entry
 	isListed := map[uint64]bool{} // Several rows can name one run.
 	for _, value := range s.Rows() {
 		run, err := decodeDescriptor(value)

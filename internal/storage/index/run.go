@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // maxRunRecords bounds the bytes that one lookup reads and scans.
@@ -54,13 +54,13 @@ func decodeDescriptor(data []byte) (Run, error) {
 	return r, decoder.Finish()
 }
 
-func appendRunHeader(data []byte, first *protocol.Entry) []byte {
+func appendRunHeader(data []byte, first *record.Entry) []byte {
 	return codec.AppendVarint(codec.AppendString(append(data, byte(first.Kind)), first.Name), first.Offset)
 }
 
 // appendRecordBody encodes the fields that a scan of the run can skip.
-func appendRecordBody(data []byte, entry *protocol.Entry, extentStart uint64) []byte {
-	location, hasKey := &entry.Location, entry.Key != protocol.Digest{}
+func appendRecordBody(data []byte, entry *record.Entry, extentStart uint64) []byte {
+	location, hasKey := &entry.Location, entry.Key != record.Digest{}
 	data = codec.AppendVarint(data, (location.Batch.Start-extentStart)/batch.Alignment)
 	data = codec.AppendVarint(data, location.Batch.Length()/batch.Alignment)
 	data = codec.AppendVarint(data, location.Position-location.Batch.Start)
@@ -75,7 +75,7 @@ func appendRecordBody(data []byte, entry *protocol.Entry, extentStart uint64) []
 	return append(data, entry.Attributes...)
 }
 
-func decodeRecordBody(body []byte, entry *protocol.Entry, extentStart uint64) error {
+func decodeRecordBody(body []byte, entry *record.Entry, extentStart uint64) error {
 	var hasKey bool
 	decoder, location := codec.NewDecoder(body), &entry.Location
 	location.Batch.Start = extentStart + decoder.ReadVarint()*batch.Alignment
@@ -87,7 +87,7 @@ func decodeRecordBody(body []byte, entry *protocol.Entry, extentStart uint64) er
 	if decoder.ReadFlags(&hasKey); hasKey {
 		copy(entry.Key[:], decoder.ReadBytes(uint64(len(entry.Key))))
 	}
-	for sum := range slices.Chunk(decoder.ReadBytes(8*protocol.CountBlocks(entry.PayloadBytes())), 8) {
+	for sum := range slices.Chunk(decoder.ReadBytes(8*record.CountBlocks(entry.PayloadBytes())), 8) {
 		location.BlockChecksums = append(location.BlockChecksums, checksum.Sum(binary.LittleEndian.Uint64(sum)))
 	}
 	entry.Attributes = append([]byte(nil), decoder.Remaining()...)
@@ -96,13 +96,13 @@ func decodeRecordBody(body []byte, entry *protocol.Entry, extentStart uint64) er
 
 // appendEntries appends the records of data, the encoded run, that overlap bounds
 // and are visible in a log of visibleLength bytes.
-func (r *Run) appendEntries(entries []protocol.Entry, data []byte, bounds rangeset.Range, visibleLength uint64) ([]protocol.Entry, error) {
+func (r *Run) appendEntries(entries []record.Entry, data []byte, bounds rangeset.Range, visibleLength uint64) ([]record.Entry, error) {
 	decoder := codec.NewDecoder(data)
-	kind, name, offset := protocol.RecordKind(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint()
+	kind, name, offset := record.Kind(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint()
 	for len(decoder.Remaining()) > 0 && offset < bounds.End {
 		length, body := decoder.ReadVarint(), decoder.ReadBytes(decoder.ReadVarint())
 		if offset+length > bounds.Start {
-			entry := protocol.Entry{Record: protocol.Record{Kind: kind, Name: name, Offset: offset, Length: length}, Location: protocol.Location{Log: r.Log}}
+			entry := record.Entry{Record: record.Record{Kind: kind, Name: name, Offset: offset, Length: length}, Location: record.Location{Log: r.Log}}
 			if err := decodeRecordBody(body, &entry, r.ExtentStart); err != nil {
 				return nil, err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -34,7 +35,7 @@ type Search struct {
 	// ReadRun returns the verified bytes of a run that the catalog lists.
 	ReadRun func(Run) ([]byte, error)
 
-	entries []protocol.Entry
+	entries []record.Entry
 	err     error
 }
 
@@ -66,23 +67,23 @@ func (s *Search) IsComplete() bool {
 }
 
 // Finish returns the result.
-func (s *Search) Finish() ([]protocol.Entry, error) {
+func (s *Search) Finish() ([]record.Entry, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	compare := func(a, b protocol.Entry) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), compareLogOrder(a, b)) }
-	isSame := func(a, b protocol.Entry) bool { return compare(a, b) == 0 }
+	compare := func(a, b record.Entry) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), compareLogOrder(a, b)) }
+	isSame := func(a, b record.Entry) bool { return compare(a, b) == 0 }
 	// Of the entries that are the same, the first in this order is kept.
 	switch s.Query.Kind {
 	case protocol.QueryRequest:
 		compare = compareLogOrder
 	case protocol.QueryFiles:
-		compare = func(a, b protocol.Entry) int {
+		compare = func(a, b record.Entry) int {
 			return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(b.Length, a.Length))
 		}
 		isSame = hasSameName
 	case protocol.QueryObjects, protocol.QueryObject:
-		compare = func(a, b protocol.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b)) }
+		compare = func(a, b record.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b)) }
 		isSame = hasSameName
 	}
 	slices.SortStableFunc(s.entries, compare)
@@ -90,10 +91,10 @@ func (s *Search) Finish() ([]protocol.Entry, error) {
 	return entries[:min(len(entries), s.Query.Limit)], nil
 }
 
-func hasSameName(a, b protocol.Entry) bool { return a.Name == b.Name }
+func hasSameName(a, b record.Entry) bool { return a.Name == b.Name }
 
 // compareLogOrder also separates records without a payload, which share a position.
-func compareLogOrder(a, b protocol.Entry) int {
+func compareLogOrder(a, b record.Entry) int {
 	return cmp.Or(cmp.Compare(a.Location.Log.Number, b.Location.Log.Number), cmp.Compare(a.Location.Position, b.Location.Position),
 		cmp.Compare(a.PayloadBytes(), b.PayloadBytes()), cmp.Compare(a.Request.Sequence, b.Request.Sequence), bytes.Compare(a.Request.Writer[:], b.Request.Writer[:]))
 }
@@ -113,7 +114,7 @@ func (s *Search) addSource(from source) {
 	case protocol.QueryRequest:
 		from.visitRequestRuns(query, func(run Run) bool {
 			for _, entry := range s.appendVisible(nil, &run, everyOffset) {
-				if hasKey := query.Key != (protocol.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
+				if hasKey := query.Key != (record.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
 					s.entries = append(s.entries, entry)
 				}
 			}
@@ -125,7 +126,7 @@ func (s *Search) addSource(from source) {
 }
 
 // appendVisible appends the visible records of run that overlap bounds.
-func (s *Search) appendVisible(entries []protocol.Entry, run *Run, bounds rangeset.Range) []protocol.Entry {
+func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset.Range) []record.Entry {
 	visibleLength, data := s.VisibleLength(run.Log), run.data
 	if s.err != nil || run.FirstBatchEnd > visibleLength || !run.Range.Overlaps(bounds) {
 		return entries
@@ -150,7 +151,7 @@ func (s *Search) addRanges(from source, table table) {
 	})
 }
 
-func (s *Search) findObjects(from source, name string) (entries []protocol.Entry) {
+func (s *Search) findObjects(from source, name string) (entries []record.Entry) {
 	from.visitRuns(tableObjects, name, 0, func(run Run) bool {
 		entries = s.appendVisible(entries, &run, everyOffset)
 		return s.err == nil
@@ -158,7 +159,7 @@ func (s *Search) findObjects(from source, name string) (entries []protocol.Entry
 	return entries
 }
 
-func (s *Search) findFileLength(from source, name string) []protocol.Entry {
+func (s *Search) findFileLength(from source, name string) []record.Entry {
 	var length uint64
 	from.visitChunkRunsBackward(name, func(run Run) bool {
 		if run.LastBatchEnd <= s.VisibleLength(run.Log) {
@@ -173,12 +174,12 @@ func (s *Search) findFileLength(from source, name string) []protocol.Entry {
 	if length == 0 {
 		return nil
 	}
-	return []protocol.Entry{{Record: protocol.Record{Name: name, Length: length}}}
+	return []record.Entry{{Record: record.Record{Name: name, Length: length}}}
 }
 
 // addNames lists one page. It seeks past each name and each directory, so its cost
 // does not depend on how many runs or names those have.
-func (s *Search) addNames(from source, table table, find func(source, string) []protocol.Entry) {
+func (s *Search) addNames(from source, table table, find func(source, string) []record.Entry) {
 	// No UTF-8 name contains the byte 0xff.
 	const afterName, afterDirectory = "\x00", "\xff"
 	query := &s.Query
@@ -196,7 +197,7 @@ func (s *Search) addNames(from source, table table, find func(source, string) []
 		}
 		if slash := strings.IndexByte(name[len(query.Name):], '/'); isDelimited && slash >= 0 {
 			name = name[:len(query.Name)+slash+1]
-			found, cursor = []protocol.Entry{{Record: protocol.Record{Name: name}}}, name+afterDirectory
+			found, cursor = []record.Entry{{Record: record.Record{Name: name}}}, name+afterDirectory
 		}
 		if name > query.After {
 			s.entries = append(s.entries, found...)

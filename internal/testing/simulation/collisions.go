@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -19,9 +20,9 @@ var collisionMask = binary.LittleEndian.AppendUint64([]byte{1}, uint64(checksum.
 // appendCollisions repeats each acknowledged key with other bytes of the same length and checksum.
 // No fault hides a record any more, so each must be refused (P1, R4).
 func (s *simulation) appendCollisions(c *clientHost) error {
-	isChecked := map[protocol.Digest]bool{}
+	isChecked := map[record.Digest]bool{}
 	for _, o := range s.operations {
-		key := protocol.ComputeKey(o.Name, o.Key)
+		key := record.ComputeKey(o.Name, o.Key)
 		if o.Key == "" || o.Error != "" || o.Length < uint64(len(collisionMask)) || isChecked[key] {
 			continue
 		}

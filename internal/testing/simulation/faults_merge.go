@@ -7,7 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // damageEveryCopy crashes a chain after a receipt, and flips a bit in a different part of its
@@ -25,7 +25,7 @@ func (s *simulation) damageEveryCopy(target *machine) {
 		for index, b := range s.findLastCopies(group) {
 			m, partBytes := group[index], b.fileRange.Length()/cluster.ReplicaCount
 			// Most of a small batch is padding, so its first bytes are favored.
-			if b.fileRange.Length() < protocol.BlockBytes {
+			if b.fileRange.Length() < record.BlockBytes {
 				partBytes = min(partBytes, 100)
 			}
 			offset := b.fileRange.Start + uint64(index)*partBytes + s.Random.Uint64N(partBytes)

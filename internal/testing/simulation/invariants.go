@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -203,9 +204,9 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 
 func describeWrite(write *protocol.WriteRequest) string {
 	switch {
-	case write.Kind == protocol.KindWrite:
+	case write.Kind == record.KindWrite:
 		return "positional write"
-	case write.Key != protocol.Digest{}:
+	case write.Key != record.Digest{}:
 		return "repeated key"
 	}
 	return "deduplicated retry"

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -25,34 +26,34 @@ type recordIndex struct {
 	// arrivals holds the time at which a request first reached a server in an epoch.
 	arrivals map[attemptID]time.Duration
 	// forwardedKeys maps the digest of a forward to its idempotency key.
-	forwardedKeys map[protocol.Digest]protocol.Digest
+	forwardedKeys map[record.Digest]record.Digest
 	// hiddenKeys and hiddenPayloads are the appends whose first record a fault hid from a later attempt.
-	hiddenKeys     map[protocol.Digest]bool
+	hiddenKeys     map[record.Digest]bool
 	hiddenPayloads map[checksum.Sum]bool
 }
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
 		batches: map[batchID]bool{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Extent][]batchID{},
-		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[protocol.Digest]protocol.Digest{},
-		hiddenKeys: map[protocol.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
+		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
+		hiddenKeys: map[record.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
 	}
 }
 
 // recordIdentity is equal for the records of one key on one chain, or else of one request.
 type recordIdentity struct {
 	chain   uint32
-	key     protocol.Digest
-	request protocol.RequestID
+	key     record.Digest
+	request record.RequestID
 }
 
 type attemptID struct {
-	request protocol.RequestID
+	request record.RequestID
 	epoch   uint64
 }
 
 type loggedRecord struct {
-	protocol.Record
+	record.Record
 	batch batchID
 }
 
@@ -61,8 +62,8 @@ func (s *simulation) observeWriteRequest(write *protocol.WriteRequest) {
 	if _, exists := s.records.arrivals[attempt]; !exists {
 		s.records.arrivals[attempt] = s.Now()
 	}
-	if write.Key != (protocol.Digest{}) {
-		s.records.forwardedKeys[protocol.ComputeForwardKey(write.Key, write.Hop)] = write.Key
+	if write.Key != (record.Digest{}) {
+		s.records.forwardedKeys[record.ComputeForwardKey(write.Key, write.Hop)] = write.Key
 	}
 }
 
@@ -76,22 +77,22 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	for _, entry := range b.Entries {
 		receipt := history.Extent{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
-		if entry.Kind == protocol.KindWrite || entry.Kind == protocol.KindObject {
+		if entry.Kind == record.KindWrite || entry.Kind == record.KindObject {
 			continue
 		}
 		identity := recordIdentity{chain: s.registry.projections[b.Log].Chain, key: cmp.Or(s.records.forwardedKeys[entry.Key], entry.Key)}
-		if identity.key == (protocol.Digest{}) {
+		if identity.key == (record.Digest{}) {
 			identity.request = entry.Request
 		}
-		record := loggedRecord{entry.Record, id}
+		logRecord := loggedRecord{entry.Record, id}
 		for _, other := range s.records.byIdentity[identity] {
 			if other.batch.log.Number > b.Log.Number {
-				s.checkRepetition(identity, record, other)
+				s.checkRepetition(identity, logRecord, other)
 			} else {
-				s.checkRepetition(identity, other, record)
+				s.checkRepetition(identity, other, logRecord)
 			}
 		}
-		s.records.byIdentity[identity] = append(s.records.byIdentity[identity], record)
+		s.records.byIdentity[identity] = append(s.records.byIdentity[identity], logRecord)
 	}
 }
 
@@ -119,7 +120,7 @@ func (s *simulation) checkRepetition(identity recordIdentity, first, second logg
 	}
 	s.counters["duplicate: first record hidden by "+cause]++
 	s.tracef("%+v is hidden from %+v by %s", first, second, cause)
-	if identity.key == (protocol.Digest{}) {
+	if identity.key == (record.Digest{}) {
 		s.records.hiddenPayloads[second.Checksum] = true
 	} else {
 		s.records.hiddenKeys[identity.key] = true
@@ -153,7 +154,7 @@ func (s *simulation) markHiddenAppends() {
 	for index := range s.operations {
 		o := &s.operations[index]
 		if o.Key != "" {
-			o.WasOriginalHidden = s.records.hiddenKeys[protocol.ComputeKey(o.Name, o.Key)]
+			o.WasOriginalHidden = s.records.hiddenKeys[record.ComputeKey(o.Name, o.Key)]
 		} else if o.IsPinned {
 			o.WasOriginalHidden = s.records.hiddenPayloads[o.Checksum]
 		}

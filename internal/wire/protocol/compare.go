@@ -5,6 +5,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // CompareTarget selects what a CompareRequest examines.
@@ -34,7 +35,7 @@ type CompareRequest struct {
 	Offset           uint64
 	Length           uint64
 	// Key is the blob's idempotency key, if it has one.
-	Key Digest
+	Key record.Digest
 }
 
 // Append appends the binary form of r, without the payload, to data.

@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // AppendEpoch appends id in 16 bytes.
@@ -38,7 +39,7 @@ type WriteRequest struct {
 	// IsForward marks a KindRedirect that sends the key's appends at Hop to another chain,
 	// unless this chain already has the key's blob or a forward for Hop.
 	IsForward bool
-	Record
+	record.Record
 }
 
 // Append appends the binary form of r, without the payload, to data.
@@ -47,7 +48,7 @@ func (r *WriteRequest) Append(data []byte) []byte {
 	if r.Hop > 1 {
 		data = codec.AppendVarint(data, r.Hop)
 	}
-	return r.Record.Append(data)
+	return appendRecord(data, &r.Record)
 }
 
 // Decode reads and validates a request, and returns the part of body that is its payload.
@@ -61,7 +62,7 @@ func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	} else if isFirstHop {
 		r.Hop = 1
 	}
-	r.Record.Decode(decoder)
+	readRecord(decoder, &r.Record)
 	if decoder.Err() == nil {
 		if err := r.Validate(); err != nil {
 			return nil, err
@@ -73,8 +74,8 @@ func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 
 // Validate checks the name and the limits.
 func (r *WriteRequest) Validate() error {
-	limit, hasKey := uint64(MaxBlobBytes), r.Key != Digest{}
-	if r.Kind == KindReserve {
+	limit, hasKey := uint64(record.MaxBlobBytes), r.Key != record.Digest{}
+	if r.Kind == record.KindReserve {
 		limit = MaxReservationBytes
 	}
 	switch {
@@ -82,14 +83,14 @@ func (r *WriteRequest) Validate() error {
 		return Errorf(InvalidArgument, "length is 0, expected 1 to %d bytes", limit)
 	case r.Length > limit:
 		return Errorf(TooLarge, "length is %d bytes, the limit is %d", r.Length, limit)
-	case len(r.Attributes) > MaxAttributeBytes || len(r.Attributes) > 0 && r.Kind != KindObject:
+	case len(r.Attributes) > MaxAttributeBytes || len(r.Attributes) > 0 && r.Kind != record.KindObject:
 		return Errorf(InvalidArgument, "record of kind %d has %d attribute bytes", r.Kind, len(r.Attributes))
 	case r.Request.Sequence <= r.Acknowledged:
 		return Errorf(InvalidArgument, "sequence %d is not above the acknowledged sequence %d", r.Request.Sequence, r.Acknowledged)
-	case hasKey && r.Kind != KindAppend && r.Kind != KindRedirect, !hasKey && r.Kind == KindRedirect:
+	case hasKey && r.Kind != record.KindAppend && r.Kind != record.KindRedirect, !hasKey && r.Kind == record.KindRedirect:
 		return Errorf(InvalidArgument, "record of kind %d has has_key=%t", r.Kind, hasKey)
 	case r.IsForward:
-		if r.Kind != KindRedirect || r.Offset > math.MaxUint32 {
+		if r.Kind != record.KindRedirect || r.Offset > math.MaxUint32 {
 			return Errorf(InvalidArgument, "a forward cannot have kind=%d chain=%d", r.Kind, r.Offset)
 		}
 	case r.NamesFile():
@@ -105,7 +106,7 @@ func (r *WriteRequest) Validate() error {
 
 // NamesFile reports whether Name is a file, not a prefix or an object.
 func (r *WriteRequest) NamesFile() bool {
-	return r.Kind == KindWrite || r.Kind == KindRedirect && !r.IsForward
+	return r.Kind == record.KindWrite || r.Kind == record.KindRedirect && !r.IsForward
 }
 
 // Receipt proves that a record is durable on Copies servers.
@@ -174,8 +175,8 @@ func (r *ReadRequest) Decode(body []byte) error {
 		return Errorf(InvalidArgument, "read mode %d is unknown", r.Mode)
 	case r.Mode == ReadManifest:
 		return ValidateName(r.Name)
-	case r.Mode == ReadData && r.Length > MaxBlobBytes:
-		return Errorf(TooLarge, "read length is %d bytes, the limit per request is %d", r.Length, MaxBlobBytes)
+	case r.Mode == ReadData && r.Length > record.MaxBlobBytes:
+		return Errorf(TooLarge, "read length is %d bytes, the limit per request is %d", r.Length, record.MaxBlobBytes)
 	}
 	return ValidateRange(r.Offset, r.Length)
 }

@@ -11,14 +11,15 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 var samplePayload = []byte("ACGT")
 
 func newWriteRequest(modify func(*WriteRequest)) WriteRequest {
-	request := WriteRequest{Epoch: sampleFile.Epoch, IsRetry: true, Record: Record{
-		Kind: KindAppend, Name: "lab1", Length: uint64(len(samplePayload)), Checksum: checksum.Compute(samplePayload),
-		Request: RequestID{Writer: Digest{1, 2}, Sequence: 300}, Acknowledged: 299,
+	request := WriteRequest{Epoch: sampleFile.Epoch, IsRetry: true, Record: record.Record{
+		Kind: record.KindAppend, Name: "lab1", Length: uint64(len(samplePayload)), Checksum: checksum.Compute(samplePayload),
+		Request: record.RequestID{Writer: record.Digest{1, 2}, Sequence: 300}, Acknowledged: 299,
 	}}
 	modify(&request)
 	return request
@@ -34,32 +35,38 @@ var writeRequestCases = []struct {
 	expected error
 }{
 	{"append", func(*WriteRequest) {}, nil},
-	{"keyed append", func(r *WriteRequest) { r.Key = Digest{9} }, nil},
-	{"keyed append at hop 1", func(r *WriteRequest) { r.Key, r.Hop = Digest{9}, 1 }, nil},
+	{"keyed append", func(r *WriteRequest) { r.Key = record.Digest{9} }, nil},
+	{"keyed append at hop 1", func(r *WriteRequest) { r.Key, r.Hop = record.Digest{9}, 1 }, nil},
 	{"forward", func(r *WriteRequest) {
-		r.Kind, r.IsForward, r.Key, r.Hop, r.Offset = KindRedirect, true, Digest{9}, 300, 7
+		r.Kind, r.IsForward, r.Key, r.Hop, r.Offset = record.KindRedirect, true, record.Digest{9}, 300, 7
 	}, nil},
-	{"forward of another kind", func(r *WriteRequest) { r.IsForward, r.Key = true, Digest{9} }, InvalidArgument},
-	{"forward to an impossible chain", func(r *WriteRequest) { r.Kind, r.IsForward, r.Key, r.Offset = KindRedirect, true, Digest{9}, 1<<32 }, InvalidArgument},
-	{"largest reservation", func(r *WriteRequest) { r.Kind, r.Length = KindReserve, MaxReservationBytes }, nil},
-	{"write", func(r *WriteRequest) { r.Kind, r.Name, r.Offset = KindWrite, sampleFile.String(), 5 }, nil},
-	{"object", func(r *WriteRequest) { r.Kind, r.Attributes = KindObject, make([]byte, MaxAttributeBytes) }, nil},
-	{"redirect", func(r *WriteRequest) { r.Kind, r.Name, r.Key = KindRedirect, sampleFile.String(), Digest{9} }, nil},
+	{"forward of another kind", func(r *WriteRequest) { r.IsForward, r.Key = true, record.Digest{9} }, InvalidArgument},
+	{"forward to an impossible chain", func(r *WriteRequest) {
+		r.Kind, r.IsForward, r.Key, r.Offset = record.KindRedirect, true, record.Digest{9}, 1<<32
+	}, InvalidArgument},
+	{"largest reservation", func(r *WriteRequest) { r.Kind, r.Length = record.KindReserve, MaxReservationBytes }, nil},
+	{"write", func(r *WriteRequest) { r.Kind, r.Name, r.Offset = record.KindWrite, sampleFile.String(), 5 }, nil},
+	{"object", func(r *WriteRequest) { r.Kind, r.Attributes = record.KindObject, make([]byte, MaxAttributeBytes) }, nil},
+	{"redirect", func(r *WriteRequest) {
+		r.Kind, r.Name, r.Key = record.KindRedirect, sampleFile.String(), record.Digest{9}
+	}, nil},
 	{"empty blob", func(r *WriteRequest) { r.Length = 0 }, InvalidArgument},
-	{"oversized blob", func(r *WriteRequest) { r.Length = MaxBlobBytes + 1 }, TooLarge},
-	{"oversized reservation", func(r *WriteRequest) { r.Kind, r.Length = KindReserve, MaxReservationBytes+1 }, TooLarge},
+	{"oversized blob", func(r *WriteRequest) { r.Length = record.MaxBlobBytes + 1 }, TooLarge},
+	{"oversized reservation", func(r *WriteRequest) { r.Kind, r.Length = record.KindReserve, MaxReservationBytes+1 }, TooLarge},
 	{"short payload", func(r *WriteRequest) { r.Length++ }, InvalidArgument},
 	{"kind zero", func(r *WriteRequest) { r.Kind = 0 }, InvalidArgument},
 	{"unknown kind", func(r *WriteRequest) { r.Kind = 200 }, InvalidArgument},
 	{"invalid prefix", func(r *WriteRequest) { r.Name = "a/../b" }, InvalidArgument},
 	{"append with offset", func(r *WriteRequest) { r.Offset = 1 }, InvalidArgument},
 	{"append with attributes", func(r *WriteRequest) { r.Attributes = []byte{1} }, InvalidArgument},
-	{"oversized attributes", func(r *WriteRequest) { r.Kind, r.Attributes = KindObject, make([]byte, MaxAttributeBytes+1) }, InvalidArgument},
+	{"oversized attributes", func(r *WriteRequest) { r.Kind, r.Attributes = record.KindObject, make([]byte, MaxAttributeBytes+1) }, InvalidArgument},
 	{"acknowledged sequence", func(r *WriteRequest) { r.Acknowledged++ }, InvalidArgument},
-	{"keyed reservation", func(r *WriteRequest) { r.Kind, r.Key = KindReserve, Digest{9} }, InvalidArgument},
-	{"redirect without key", func(r *WriteRequest) { r.Kind, r.Name = KindRedirect, sampleFile.String() }, InvalidArgument},
-	{"write to a prefix", func(r *WriteRequest) { r.Kind = KindWrite }, InvalidArgument},
-	{"overflowing write", func(r *WriteRequest) { r.Kind, r.Name, r.Offset = KindWrite, sampleFile.String(), math.MaxUint64 }, InvalidArgument},
+	{"keyed reservation", func(r *WriteRequest) { r.Kind, r.Key = record.KindReserve, record.Digest{9} }, InvalidArgument},
+	{"redirect without key", func(r *WriteRequest) { r.Kind, r.Name = record.KindRedirect, sampleFile.String() }, InvalidArgument},
+	{"write to a prefix", func(r *WriteRequest) { r.Kind = record.KindWrite }, InvalidArgument},
+	{"overflowing write", func(r *WriteRequest) {
+		r.Kind, r.Name, r.Offset = record.KindWrite, sampleFile.String(), math.MaxUint64
+	}, InvalidArgument},
 }
 
 func TestDecodeWriteRequest(t *testing.T) {
@@ -93,14 +100,14 @@ func TestDecodeWriteRequest(t *testing.T) {
 
 func TestDecodeReadRequest(t *testing.T) {
 	for request, expected := range map[ReadRequest]error{
-		{Epoch: sampleFile.Epoch, Name: "f", Offset: 5, Length: MaxBlobBytes}: nil,
-		{Mode: ReadCheck, Name: "f", Length: MaxOffset}:                       nil,
-		{Mode: ReadManifest, Name: "a/b"}:                                     nil,
-		{Name: "f", Length: MaxBlobBytes + 1}:                                 TooLarge,
-		{Name: "f"}:                                                           InvalidArgument,
-		{Name: "f", Offset: math.MaxUint64, Length: 2}:                        InvalidArgument,
-		{Mode: ReadManifest, Name: "a/"}:                                      InvalidArgument,
-		{Mode: 200, Name: "f", Length: 1}:                                     InvalidArgument,
+		{Epoch: sampleFile.Epoch, Name: "f", Offset: 5, Length: record.MaxBlobBytes}: nil,
+		{Mode: ReadCheck, Name: "f", Length: MaxOffset}:                              nil,
+		{Mode: ReadManifest, Name: "a/b"}:                                            nil,
+		{Name: "f", Length: record.MaxBlobBytes + 1}:                                 TooLarge,
+		{Name: "f"}: InvalidArgument,
+		{Name: "f", Offset: math.MaxUint64, Length: 2}: InvalidArgument,
+		{Mode: ReadManifest, Name: "a/"}:               InvalidArgument,
+		{Mode: 200, Name: "f", Length: 1}:              InvalidArgument,
 	} {
 		var actual ReadRequest
 		if err := actual.Decode(request.Append(nil)); !errors.Is(err, expected) || actual != request {
@@ -152,14 +159,14 @@ func FuzzDecodeReceipt(f *testing.F) {
 }
 
 func TestComputeChecksumsCoversEachBlock(t *testing.T) {
-	for size, expectedCount := range map[int]int{1: 0, BlockBytes: 0, BlockBytes + 1: 2, 3 * BlockBytes: 3} {
+	for size, expectedCount := range map[int]int{1: 0, record.BlockBytes: 0, record.BlockBytes + 1: 2, 3 * record.BlockBytes: 3} {
 		payload := bytes.Repeat([]byte("ACGTN"), size)[:size]
-		var entry Entry
-		entry.Checksum, entry.Location.BlockChecksums = ComputeChecksums(payload)
+		var entry record.Entry
+		entry.Checksum, entry.Location.BlockChecksums = record.ComputeChecksums(payload)
 		if entry.Checksum != checksum.Compute(payload) || len(entry.Location.BlockChecksums) != expectedCount {
 			t.Fatalf("size=%d: entry = %+v, expected checksum %v and %d blocks", size, entry, checksum.Compute(payload), expectedCount)
 		}
-		for index, block := range slices.Collect(slices.Chunk(payload, BlockBytes)) {
+		for index, block := range slices.Collect(slices.Chunk(payload, record.BlockBytes)) {
 			if actual, expected := entry.BlockChecksum(uint64(index)), checksum.Compute(block); actual != expected {
 				t.Errorf("size=%d block=%d: checksum = %v, expected %v", size, index, actual, expected)
 			}
@@ -168,7 +175,7 @@ func TestComputeChecksumsCoversEachBlock(t *testing.T) {
 }
 
 func TestComputeKeySeparatesPrefixFromKey(t *testing.T) {
-	if actual := ComputeKey("ab", "c"); actual == ComputeKey("a", "bc") {
+	if actual := record.ComputeKey("ab", "c"); actual == record.ComputeKey("a", "bc") {
 		t.Errorf("both digests are %x, expected different ones", actual)
 	}
 }

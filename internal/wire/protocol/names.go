@@ -13,16 +13,12 @@ import (
 const (
 	// MaxNameBytes bounds a prefix or an object name.
 	MaxNameBytes = 1024
-	// MaxBlobBytes bounds the payload of one write and the length of one read request.
-	MaxBlobBytes = 8 << 20
 	// MaxReservationBytes bounds one reservation.
 	MaxReservationBytes = 1 << 40
 	// MaxOffset bounds the end of any file range, so that it fits an int64.
 	MaxOffset = 1<<63 - 1
 	// MaxAttributeBytes bounds Record.Attributes.
 	MaxAttributeBytes = 128
-	// BlockBytes is the unit in which large payloads are checksummed.
-	BlockBytes = 64 << 10
 
 	fileSuffixFormat = "%04x.%08x.%016x.%08x"
 	fileSuffixBytes  = 4 + 1 + 8 + 1 + 16 + 1 + 8

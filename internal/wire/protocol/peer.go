@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // SpaceLevel is how little disk space a server has.
@@ -170,7 +171,7 @@ type LookupRequest struct {
 
 // LookupResponse is the result of a query and its coverage (R8).
 type LookupResponse struct {
-	Entries []Entry `json:"entries,omitempty"`
+	Entries []record.Entry `json:"entries,omitempty"`
 	// Gaps are the visible log ranges that the index does not cover.
 	Gaps        []LogRanges `json:"gaps,omitempty"`
 	HasAllDisks bool        `json:"has_all_disks"`

@@ -4,6 +4,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // MaxQueryLimit bounds the entries of one page.
@@ -37,13 +38,13 @@ const (
 
 // Query is a lookup in one chain's index. It sees visible records only.
 type Query struct {
-	Kind      QueryKind      `json:"kind"`
-	Name      string         `json:"name,omitempty"`
-	Range     rangeset.Range `json:"range,omitzero"`
-	After     string         `json:"after,omitempty"`
-	Delimited bool           `json:"delimited,omitempty"`
-	Request   RequestID      `json:"request,omitzero"`
-	Key       Digest         `json:"key,omitzero"`
+	Kind      QueryKind        `json:"kind"`
+	Name      string           `json:"name,omitempty"`
+	Range     rangeset.Range   `json:"range,omitzero"`
+	After     string           `json:"after,omitempty"`
+	Delimited bool             `json:"delimited,omitempty"`
+	Request   record.RequestID `json:"request,omitzero"`
+	Key       record.Digest    `json:"key,omitzero"`
 	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
 	Limit int `json:"limit"`
 }
@@ -61,14 +62,14 @@ type ListRequest struct {
 
 // ListResponse is a complete page. Its entries have no Location.
 type ListResponse struct {
-	Entries []Entry
+	Entries []record.Entry
 }
 
 // Append appends the binary form of r to data: each entry's record and time.
 func (r *ListResponse) Append(data []byte) []byte {
 	for _, entry := range r.Entries {
-		entry.Kind = max(entry.Kind, KindAppend) // A file or a directory has no kind.
-		data = codec.AppendUint64(entry.Append(data), uint64(entry.UnixNanos))
+		entry.Kind = max(entry.Kind, record.KindAppend) // A file or a directory has no kind.
+		data = codec.AppendUint64(appendRecord(data, &entry.Record), uint64(entry.UnixNanos))
 	}
 	return data
 }
@@ -77,8 +78,8 @@ func (r *ListResponse) Append(data []byte) []byte {
 func (r *ListResponse) Decode(body []byte) error {
 	decoder := codec.NewDecoder(body)
 	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
-		var entry Entry
-		entry.Decode(decoder)
+		var entry record.Entry
+		readRecord(decoder, &entry.Record)
 		entry.UnixNanos = int64(decoder.ReadUint64())
 		r.Entries = append(r.Entries, entry)
 	}

@@ -14,12 +14,13 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	// Small and large bodies have separate budgets, so that neither starves the other.
-	smallBodyBytes      = protocol.BlockBytes + 4<<10
+	smallBodyBytes      = record.BlockBytes + 4<<10
 	smallRequestBudget  = 64 << 20
 	largeRequestBudget  = 136 << 20
 	smallResponseBudget = 24 << 20
