@@ -1,7 +1,8 @@
 # The independent check
 
 The review and the checker share no author with the code under test. The first round ran on one machine. The
-[second round](#second-round) added separate machines and power loss. The [third round](#third-round) covers the latest code.
+[second round](#second-round) added separate machines and power loss. The [third round](#third-round) added full chains.
+The [fourth round](#fourth-round) is the first whose checker is in the repository.
 
 ## Method
 
@@ -297,3 +298,57 @@ All were fixed before 32c85a8, except the last. The runs found 1 to 4, and revie
 | Simulation: damage to a restored copy before its directory is synced also makes the old copy's deletion fail | The harness was wrong: the bit flipped after the server had verified the copy. Slightly narrower: those batches are exempt from the deletion invariant until the process restarts. The run must still recover them. Accepted |
 
 Not exercised in this round: `cat --follow`, token scopes, adding a chain, replacing a running server, and XFS.
+
+## Fourth round
+
+The third checker was lost like the one before it. Its successor is [test/independent](../test/independent/README.md), again by an
+author who wrote none of the product. What is new:
+
+- Competing keyed appends, puts and writes have equal sizes and equal CRC-64 values, and `get --overwrite` meets such a local file.
+- One episode crashes a whole chain just after a receipt, and flips a bit in another block of that blob on each member. Under load the next batch
+  records the commit within milliseconds. So the episode stops the members, and resumes them and tries again until the blob ends all three logs.
+  That took 1 to 4 attempts in the runs on b6cd9d4 below.
+- `cat` is checked against real-time order across writers, which includes sequential `append` commands.
+- A second copy of a key is excused by the injected faults alone. The product's projections and log messages play no part.
+- Unit tests give each verdict hand-made invalid histories. They replace the falsified answers of earlier rounds.
+
+### It fails on b6cd9d4
+
+Three runs with a pause of each head, a crash after a receipt and a kill, built against the Go client of b6cd9d4:
+
+| Violation | Seed 1 | Seed 2 | Seed 3 |
+| --- | ---: | ---: | ---: |
+| Pairs of different payloads with one key's receipt | 474 | 326 | 487 |
+| A put of other bytes succeeded | 124 | 73 | 162 |
+| `get --overwrite` kept other bytes | 35 | 31 | 43 |
+| The blob of the crash was lost | 1 | 1 | 1 |
+| `cat` reordered blobs | 18 | 25 | 27 |
+| Of those, sequential `append` commands | 4 | 6 | 0 |
+
+### With those fixed
+
+One machine, with data on a tmpfs, so no run lost unsynced writes.
+
+| Code | Seed | Variant | Operations | Episodes | Slowest probe | Result |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| 86f0bb5 | 1 | 2 chains | 73,489 | 12 | 1.1 s | Pass, before the order across writers was checked |
+| 86f0bb5 | 2 | 2 chains, TLS, 2 disks | 61,516 | 12 | 1.8 s | **Finding 1**, 4 times |
+| f9d9cd2 | 3 | 1 chain, 2 disks | 314,829 | 32 | 1.1 s | Pass |
+| f9d9cd2 | 4 | 3 chains, TLS | 345,708 | 32 | 1.3 s | **Finding 1**, 6 times |
+
+P1 to P5 and every other verdict held in all four. No key or pinned append was stored twice.
+
+### Findings
+
+1. **`cat` can return a blob after one that was sent later than its receipt.** A writer's append waits at a paused head, and its next
+   one is acknowledged at once by another chain. `cat` keeps the writer's order by delaying the second blob to the time of the first, behind
+   other writers' later blobs. An HTTP server is one writer, so one user's stalled append reorders another user's sequential requests.
+   I traced two of the ten cases to this cause. Two others are only 2 and 5 ms apart, and involve concurrent writes of one client.
+2. The commands of b6cd9d4 answer `data_lost` for an object whose manifest has version 2.
+
+### Wrong guesses
+
+- I first exempted different writers from the order of `cat`, apart from sequential commands. Finding 1 was already in the record of seed 2,
+  and showed only when I added the assertion.
+- I parsed the epoch in a file name as decimal. From epoch 10 on, the crash episode then searched the wrong chain.
+- I first ran the current Go client against b6cd9d4. That hides the defects of the old client, and gave finding 2.
