@@ -4,6 +4,7 @@ package tools_test
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -69,6 +70,9 @@ func testOtherCommands(t *testing.T, f fixture, recipes []recipe, variables ...s
 }
 
 func requireFUSE(t *testing.T) {
+	if _, err := exec.LookPath("fusermount3"); err != nil {
+		t.Skipf("the package fuse3 is not installed: %v", err)
+	}
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skipf("FUSE is unavailable: %v", err)
