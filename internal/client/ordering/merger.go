@@ -10,10 +10,13 @@
 //
 // Different writers are interleaved by time. A blob has the time of its earliest copy,
 // which lies within the call that stored it; a paused head may log an abandoned copy much
-// later. The next scan may also find an older blob of another writer, which must itself
-// wait a scan. Later records then wait with it, but only for that one scan, so that a
-// slow clock cannot stop the stream. With equal clocks, a blob thus follows every blob
-// that had its receipt before it was sent.
+// later. A stalled blob takes the time of its writer's next blob if that is earlier. That
+// time also lies within its call, and keeps the writer's order whatever the heads' clocks say.
+//
+// The next scan may find an older blob of another writer, which must itself wait a scan.
+// Later records then wait with it, but only for that one scan, so that a slow clock cannot
+// stop the stream. With equal clocks, a blob thus follows every blob that had its receipt
+// before it was sent.
 package ordering
 
 import (
@@ -22,6 +25,7 @@ import (
 	"math"
 
 	"github.com/rivenmoor/chainstore/internal/base/spill"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 // Merger orders and deduplicates the records of successive scans. For each scan, call
@@ -152,21 +156,27 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 	defer pending.Close()
 	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
 	var last Record // the last one that was kept
+	// Each writer's sequences descend, so all records from its first pending one on are released.
+	var releasedWriter record.Digest
+	var hasReleasedWriter, isLastReleased bool
 	for found.Sort(); ctx.Err() == nil && (found.Peek() != nil || pending.Peek() != nil); {
 		source, nextPending := found, pending.Peek()
 		if nextPending != nil && (found.Peek() == nil || compareRequests(*nextPending, *found.Peek()) < 0) {
 			source = pending
 		}
-		isReleased := nextPending != nil && nextPending.Request.Writer == source.Peek().Request.Writer
+		if nextPending != nil && nextPending.Request == source.Peek().Request {
+			releasedWriter, hasReleasedWriter = nextPending.Request.Writer, true
+		}
 		r := source.Pop()
 		if source == found && m.checkCopy(&r) || !r.hasKey() && r.identity() == last.identity() {
 			continue
 		}
-		// The heads' clocks must not reorder one writer's blobs.
-		if isReleased && r.Request.Writer == last.Request.Writer {
-			r.UnixNanos = max(r.UnixNanos, last.UnixNanos)
+		if isLastReleased && r.Request.Writer == last.Request.Writer {
+			r.UnixNanos = min(r.UnixNanos, last.UnixNanos)
 		}
-		if last = r; isReleased {
+		last = r
+		isLastReleased = hasReleasedWriter && releasedWriter == r.Request.Writer
+		if isLastReleased {
 			released.Add(r)
 		} else {
 			m.pending.Add(r)

@@ -55,6 +55,7 @@ func TestAdvance(t *testing.T) {
 		{"older blob of another writer appears in the next scan", []string{"a1@1 c1@3", "b1@2 d1@4", ""}, "|a1|b1 c1 d1"},
 		{"slow clock defers a blob by one scan", []string{"a1@9", "b1@1", "b2@2", "b3@3", ""}, "||b1 a1|b2|b3"},
 		{"deferred blob precedes its successor", []string{"a1@9", "a2@1", ""}, "||a1 a2"},
+		{"stalled blob does not delay its successor", []string{"a1@9 a2@2 b1@3 c1@1", ""}, "|c1 a1 a2 b1"},
 		{"copy of a deferred blob", []string{"a1@5 c1@6k", "b1@1", "a1@7 d1@8k"}, "||b1 a1 c1"},
 	}
 	for _, testCase := range testCases {

@@ -51,10 +51,10 @@ func compareSequences(a, b *Record) int {
 	return cmp.Compare(a.Request.Sequence, b.Request.Sequence)
 }
 
-// compareRequests is a total order by writer and sequence, in which copies are adjacent,
-// the earliest first.
+// compareRequests is a total order by descending writer and sequence, in which copies are
+// adjacent, the earliest first.
 func compareRequests(a, b Record) int {
-	if order := compareSequences(&a, &b); order != 0 {
+	if order := compareSequences(&b, &a); order != 0 {
 		return order
 	}
 	return cmp.Or(cmp.Compare(a.Checksum, b.Checksum), cmp.Compare(a.Length, b.Length), cmp.Compare(a.UnixNanos, b.UnixNanos), CompareLocations(a, b))
@@ -64,7 +64,7 @@ func compareTimes(a, b Record) int {
 	if a.UnixNanos != b.UnixNanos {
 		return cmp.Compare(a.UnixNanos, b.UnixNanos)
 	}
-	return compareRequests(a, b)
+	return cmp.Or(compareSequences(&a, &b), compareRequests(a, b))
 }
 
 // CompareLocations orders records by file and offset.
