@@ -1,0 +1,324 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/test/harddisk"
+)
+
+// appendRate is the peak load of one chain, about 100 MB/s.
+const appendRate = 7500
+
+type benchmarkCase struct {
+	description string
+	run         func(*testbed) error
+}
+
+func defineCase(description string, disks layout, run func(*testbed) error) benchmarkCase {
+	return benchmarkCase{description, func(t *testbed) error {
+		if err := t.startCluster(disks); err != nil {
+			return err
+		}
+		return run(t)
+	}}
+}
+
+var fourDisks = layout{hardDiskCount: 4}
+
+var cases = map[string]benchmarkCase{
+	"ingest":       defineCase("7,500 appends/s", fourDisks, runIngest),
+	"saturated":    defineCase("appends in a closed loop", fourDisks, runSaturatedIngest),
+	"no-ssd":       defineCase("7,500 appends/s with the log on one of the 4 hard disks", layout{hardDiskCount: 4, hasHardLogDisk: true}, runIngest),
+	"cat":          defineCase("one reader of whole prefixes", fourDisks, func(t *testbed) error { return runCat(t, 1) }),
+	"readers":      defineCase("1, 16 and 256 readers of different prefixes", fourDisks, func(t *testbed) error { return runCat(t, 1, 16, 256) }),
+	"get":          defineCase("read of one large object", fourDisks, runGet),
+	"random-reads": defineCase("random 4 KiB reads, alone and beside 16 readers", fourDisks, runRandomReads),
+	"beside":       defineCase("7,500 appends/s, alone and beside each load of -beside", fourDisks, func(t *testbed) error { return runBeside(t, appendRate) }),
+	"beside-no-archive": defineCase("the same at 2,000 appends/s without archive disks", layout{hardDiskCount: 4, hasNoArchive: true},
+		func(t *testbed) error { return runBeside(t, 2000) }),
+	"repair":      defineCase("return of a server that lacks data, under 7,500 appends/s", fourDisks, runRepair),
+	"disk-loss-4": defineCase("rebuild of one of 4 hard disks", fourDisks, runHardDiskLoss),
+	"disk-loss-8": defineCase("rebuild of one of 8 hard disks", layout{hardDiskCount: 8}, runHardDiskLoss),
+	"log-loss":    defineCase("rebuild of the log disk", fourDisks, runLogDiskLoss),
+	"scrub":       defineCase("rates of scrubbing and verify, and the cost of one damaged byte", fourDisks, runScrub),
+	"memory":      defineCase("peak memory under saturated ingest", fourDisks, runSaturatedIngest),
+}
+
+func getDuration() time.Duration { return applyScale(*durationFlag, time.Minute) }
+
+func getDataSize() int64 { return applyScale(*dataSizeFlag, 16<<30) }
+
+// prepareDataSet writes the data set and waits until it is archived.
+func (t *testbed) prepareDataSet() (*dataSet, error) {
+	data, err := t.writeDataSet(getDataSize())
+	if err != nil {
+		return nil, err
+	}
+	return data, t.restartServers()
+}
+
+func runIngest(t *testbed) error {
+	result, err := t.measureAppends(appendRate, applyScale(*durationFlag, 3*time.Minute), runNoLoad)
+	if err != nil {
+		return err
+	}
+	return t.printResult("appends", result)
+}
+
+func runSaturatedIngest(t *testbed) error {
+	result, err := t.measureAppends(0, getDuration(), runNoLoad)
+	if err != nil {
+		return err
+	}
+	if !t.hasArchive {
+		return t.printResult("appends", result)
+	}
+	// The log disk absorbs a burst, so the sustained rate is that of the archive disks' writes.
+	result["archive_mb_per_s"] = result.getNumber("archive_written_bytes") / serverCount / 1e6 / result.getNumber("elapsed_s")
+	// Timing stays enabled, so that the counters include every archive write of the run.
+	if _, err := t.disks.setTiming(true); err != nil {
+		return err
+	}
+	restartError := t.restartServers()
+	states, err := t.disks.setTiming(false)
+	var writtenBytes int64
+	for _, state := range states {
+		writtenBytes += state.Counters.WrittenBytes
+	}
+	if restartError == nil {
+		result["archive_bytes_per_payload_byte"] = float64(writtenBytes) / serverCount / result.getNumber("appended_bytes")
+	}
+	return errors.Join(err, restartError, t.printResult("appends", result))
+}
+
+func runCat(t *testbed, readerCounts ...int) error {
+	data, err := t.prepareDataSet()
+	if err != nil {
+		return err
+	}
+	for index, readerCount := range readerCounts {
+		// A restart drops the servers' caches and the reads that the previous step left queued.
+		if index > 0 {
+			if err := t.restartServers(); err != nil {
+				return err
+			}
+		}
+		if err := t.report(fmt.Sprint("readers-", readerCount), getDuration(), t.newCatLoad(data, readerCount)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func runGet(t *testbed) error {
+	get, err := t.writeObject(getDataSize())
+	if err != nil {
+		return err
+	}
+	if err := t.restartServers(); err != nil {
+		return err
+	}
+	return t.report("get", getDuration(), get)
+}
+
+func runRandomReads(t *testbed) error {
+	data, err := t.prepareDataSet()
+	if err != nil {
+		return err
+	}
+	result, err := t.measure(getDuration(), t.newRandomReadLoad(data))
+	if err != nil {
+		return err
+	}
+	result["seeks_per_read"] = float64(result["disks"].(harddisk.Counters).SeekCount) / result.getNumber("reads")
+	if err := t.printResult("alone", result); err != nil {
+		return err
+	}
+	return t.report("beside-readers-16", getDuration(), func(ctx context.Context) (figures, error) {
+		var scans figures
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			scans, err = t.repeatLoad(t.newCatLoad(data, 16))(ctx)
+			return err
+		})
+		result, err := t.newRandomReadLoad(data)(ctx)
+		err = errors.Join(err, group.Wait())
+		result["scan_mb_per_s"] = scans["read_mb_per_s"]
+		for _, name := range []string{"failed_reads", "mismatches"} {
+			result[name] = result.getNumber(name) + scans.getNumber(name)
+		}
+		return result, err
+	})
+}
+
+func runBeside(t *testbed, rate int) error {
+	names := strings.Split(*besideLoads, ",")
+	data, err := t.writeDataSet(getDataSize())
+	if err != nil {
+		return err
+	}
+	loads := map[string]load{
+		"alone": runNoLoad, "repair": t.runRecovery, "verify": t.repeatLoad(t.runVerify), "random-reads": t.newRandomReadLoad(data),
+		"cat": t.repeatLoad(t.newCatLoad(data, 1)), "readers-16": t.repeatLoad(t.newCatLoad(data, 16)), "readers-256": t.repeatLoad(t.newCatLoad(data, 256)),
+	}
+	if slices.Contains(names, "get") {
+		get, err := t.writeObject(getDataSize() / 2)
+		if err != nil {
+			return err
+		}
+		loads["get"] = t.repeatLoad(get)
+	}
+	var baselineMilliseconds float64
+	for _, name := range append([]string{"alone"}, names...) {
+		if loads[name] == nil {
+			return fmt.Errorf("-beside has the unknown load %q", name)
+		}
+		err := t.restartServers()
+		if err == nil && name == "repair" {
+			err = t.createBacklog()
+		}
+		if err != nil {
+			return err
+		}
+		result, err := t.measureAppends(rate, getDuration(), loads[name])
+		if err != nil {
+			return err
+		}
+		if name == "alone" {
+			baselineMilliseconds = result.getNumber("p99_ms")
+		}
+		result["p99_ratio"] = result.getNumber("p99_ms") / baselineMilliseconds
+		if err := t.printResult(name, result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getFailedServer returns the server that the cases stop and damage.
+func (t *testbed) getFailedServer() *server { return t.servers[serverCount-1] }
+
+// createBacklog stops a server and appends the data that it will lack.
+func (t *testbed) createBacklog() error {
+	stopServers(t.getFailedServer())
+	_, err := t.writeDataSet(applyScale(*dataSizeFlag, 10e9))
+	return err
+}
+
+// runRecovery starts the stopped server, and waits until the chain is complete.
+func (t *testbed) runRecovery(ctx context.Context) (figures, error) {
+	node, start := t.getFailedServer(), time.Now()
+	if err := t.startServer(node); err != nil {
+		return nil, err
+	}
+	var repairedBytes int64
+	isComplete := false
+	for !isComplete && sleep(ctx, pollInterval) {
+		// A failed request omits one sample.
+		if status, err := t.fetchStatus(); err == nil {
+			repairedBytes = max(repairedBytes, status.getCounters(node.Name).RepairedBytes)
+			isComplete = status.isComplete()
+		}
+	}
+	seconds := time.Since(start).Seconds()
+	return figures{"is_complete": isComplete, "repair_s": seconds, "repaired_bytes": repairedBytes, "repair_mb_per_s": float64(repairedBytes) / 1e6 / seconds}, nil
+}
+
+func runRepair(t *testbed) error {
+	if err := t.createBacklog(); err != nil {
+		return err
+	}
+	result, err := t.measureAppends(appendRate, getDuration(), t.runRecovery)
+	if err != nil {
+		return err
+	}
+	return t.printResult("repair", result)
+}
+
+func runHardDiskLoss(t *testbed) error {
+	if _, err := t.prepareDataSet(); err != nil {
+		return err
+	}
+	return t.replaceDisk(t.getFailedServer().getHardDisks())
+}
+
+func runLogDiskLoss(t *testbed) error {
+	if !t.hasArchive {
+		log.Print("log-loss is skipped: it needs archive disks")
+		return nil
+	}
+	if _, err := t.prepareDataSet(); err != nil {
+		return err
+	}
+	if _, err := t.writeDataSet(applyScale(*packSizeFlag, 4<<30) / 4); err != nil {
+		return err
+	}
+	return t.replaceDisk(t.getFailedServer().DataDirectories)
+}
+
+// replaceDisk empties the fullest of the failed server's directories, measures the
+// rebuild, and verifies the replicas.
+func (t *testbed) replaceDisk(directories []string) error {
+	stopServers(t.getFailedServer())
+	directory, lostBytes, err := findFullestDirectory(directories)
+	if err != nil {
+		return err
+	}
+	if err := emptyDirectory(directory); err != nil {
+		return err
+	}
+	result, err := t.measure(4*getDuration(), t.runRecovery)
+	if err != nil {
+		return err
+	}
+	result["lost_bytes"] = lostBytes
+	if result["is_complete"] == true {
+		verification, err := t.runVerify(context.Background())
+		if err != nil {
+			return err
+		}
+		result["damaged_bytes"], result["failed_reads"] = verification["damaged_bytes"], verification["failed_reads"]
+	}
+	return t.printResult("rebuild", result)
+}
+
+func runScrub(t *testbed) error {
+	// A server's 1.5 PB are on 80 disks.
+	const fullDiskMegabytes, secondsPerDay = 1.5e9 / 80, 86400
+	if _, err := t.prepareDataSet(); err != nil {
+		return err
+	}
+	node := t.getFailedServer()
+	diskCount := float64(len(node.getHardDisks()))
+	err := t.report("background", getDuration(), func(ctx context.Context) (figures, error) {
+		before, beforeError := t.fetchStatus()
+		start := time.Now()
+		<-ctx.Done()
+		after, afterError := t.fetchStatus()
+		scrubbedBytes := after.getCounters(node.Name).ScrubbedBytes - before.getCounters(node.Name).ScrubbedBytes
+		return figures{"mb_per_s_per_disk": float64(scrubbedBytes) / 1e6 / time.Since(start).Seconds() / diskCount}, errors.Join(beforeError, afterError)
+	})
+	if err != nil {
+		return err
+	}
+	result, err := t.measure(setupTimeout, t.runVerify)
+	if err != nil {
+		return err
+	}
+	ratePerDisk := result.getNumber("read_mb_per_s") / serverCount / diskCount
+	result["mb_per_s_per_disk"], result["full_pass_days"] = ratePerDisk, fullDiskMegabytes/ratePerDisk/secondsPerDay
+	if err := errors.Join(t.printResult("verify", result), damageLargestFile(node.getHardDisks())); err != nil {
+		return err
+	}
+	return t.report("damaged-byte", setupTimeout, t.runVerify)
+}
