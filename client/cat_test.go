@@ -101,7 +101,7 @@ func TestScanSearchesForCopiesOutsideWindow(t *testing.T) {
 		scanTwice()
 
 		for _, entry := range late {
-			entry.Name = protocol.FileName{Prefix: "camera", Chain: other.projection.Chain, Epoch: other.projection.ID()}.String()
+			entry.Name = record.FileName{Prefix: "camera", Chain: other.projection.Chain, Epoch: other.projection.ID()}.String()
 			other.entries = append(other.entries, entry)
 		}
 		if released := scanTwice(); len(released) != 1 || released[0].Request.Sequence != 2 {
@@ -132,7 +132,7 @@ func TestListingsIncludeChainThatWasAdded(t *testing.T) {
 		}
 		_, err = reader.ReadReceipt(t.Context(), last)
 		m.requireSuccess(err)
-		_, err = reader.Read(t.Context(), protocol.FileName{Prefix: "lab", Chain: 2}.String(), 0, 1)
+		_, err = reader.Read(t.Context(), record.FileName{Prefix: "lab", Chain: 2}.String(), 0, 1)
 		expectCode(t, err, ErrInvalidArgument)
 	})
 }

@@ -28,8 +28,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -64,7 +64,12 @@ type Config struct {
 	TLS *tls.Config
 	// Token authenticates the client, unless TLS has a server's certificate. It requires TLS.
 	Token string
+
+	injection
 }
+
+// injection lets the servers, the simulation and fault tests supply a platform with platform.Inject.
+type injection = platform.Injection
 
 // Client is a handle to a cluster, and one writer in the order of Cat. It is
 // safe for concurrent use. An idle Client runs no timers.
@@ -86,20 +91,26 @@ type directTarget struct {
 	epoch   cluster.EpochID
 }
 
-// New returns a client. It connects on first use.
-func New(config Config) (*Client, error) {
-	var network platform.Network = platform.TCP{}
-	if config.TLS != nil {
-		network = platform.TLS{Client: func() *tls.Config { return config.TLS }}
-	} else if config.Token != "" {
-		return nil, protocol.Errorf(ErrUnauthenticated, "a token is sent only over TLS, which needs the cluster's CA certificate (Config.TLS or --ca-file)")
+// selectPlatform returns the injected platform, whose network replaces c.TLS, or else the operating system's.
+func (c *Config) selectPlatform() (platform.Runtime, platform.Network, error) {
+	if runtime, network, isInjected := platform.ExtractInjection(c.injection); isInjected {
+		return runtime, network, nil
 	}
-	return NewOnPlatform(config, platform.System{}, network)
+	if tlsConfig := c.TLS; tlsConfig != nil {
+		return platform.System{}, platform.TLS{Client: func() *tls.Config { return tlsConfig }}, nil
+	}
+	if c.Token != "" {
+		return nil, nil, protocol.Errorf(ErrUnauthenticated, "a token is sent only over TLS, which needs the cluster's CA certificate (Config.TLS or --ca-file)")
+	}
+	return platform.System{}, platform.TCP{}, nil
 }
 
-// NewOnPlatform is New for the simulation and for fault injection. It ignores
-// config.TLS, since network provides the connections.
-func NewOnPlatform(config Config, runtime platform.Runtime, network platform.Network) (*Client, error) {
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	runtime, network, err := config.selectPlatform()
+	if err != nil {
+		return nil, err
+	}
 	if len(config.Endpoints) == 0 {
 		return nil, protocol.Errorf(ErrInvalidArgument, "the list of endpoints is empty")
 	}

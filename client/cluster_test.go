@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -89,7 +89,7 @@ func TestBadArgumentsHaveCodes(t *testing.T) {
 
 func TestObjectsOfEveryShape(t *testing.T) {
 	c, prefix := connectTest(t)
-	inlineBytes, deepLayout := manifest.DefaultLayout.InlineBytes, manifest.Layout{InlineBytes: 10, BlobBytes: 1000, RootExtents: 2, IndexExtents: 3}
+	inlineBytes, deepLayout := manifest.DefaultLayout.InlineBytes, manifest.Layout{InlineBytes: 10, BlobBytes: 1000, RootPointers: 2, IndexPointers: 3}
 	testCases := []struct {
 		name      string
 		layout    manifest.Layout

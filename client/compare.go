@@ -7,8 +7,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -100,13 +100,13 @@ func (r *indexRequest) accept(body *buffer.Buffer) error {
 }
 
 // loadIndexToCompare is loadIndex for a caller that may lack the permission to read data.
-func (r *ObjectReader) loadIndexToCompare(ctx context.Context, extent manifest.Extent) ([]byte, error) {
+func (r *ObjectReader) loadIndexToCompare(ctx context.Context, pointer manifest.BlobPointer) ([]byte, error) {
 	request := &indexRequest{}
-	request.File, request.Checksum = r.formatFileName(extent), extent.Checksum
-	request.Range = rangeset.Range{Start: extent.Offset, End: extent.Offset + extent.Length}
-	_, err := r.client.startOperation(ctx).callChain(extent.File.Chain, request)
+	request.File, request.Checksum = r.formatFileName(pointer), pointer.Checksum
+	request.Range = rangeset.Range{Start: pointer.Offset, End: pointer.Offset + pointer.Length}
+	_, err := r.client.startOperation(ctx).callChain(pointer.File.Chain, request)
 	if errors.Is(err, ErrInvalidArgument) {
-		return r.loadIndex(ctx, extent) // The tail is of an older version.
+		return r.loadIndex(ctx, pointer) // The tail is of an older version.
 	}
 	return request.encoded, err
 }

@@ -1,6 +1,6 @@
 package client
 
-import "github.com/rivenmoor/chainstore/internal/client/manifest"
+import "github.com/rivenmoor/chainstore/internal/format/manifest"
 
 // SetObjectLayout lets small objects have index blobs.
 func (c *Client) SetObjectLayout(layout manifest.Layout) { c.objectLayout = layout }

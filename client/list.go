@@ -12,8 +12,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -68,7 +68,7 @@ func newNameQuery(kind protocol.QueryKind, namePrefix string, options []ListOpti
 	}
 	// JSON would replace invalid bytes, and so change the query.
 	for _, name := range []string{namePrefix, settings.after} {
-		if len(name) > 2*protocol.MaxNameBytes || !utf8.ValidString(name) {
+		if len(name) > 2*record.MaxNameBytes || !utf8.ValidString(name) {
 			return protocol.Query{}, protocol.Errorf(ErrInvalidArgument, "name %.1100q in a listing is too long or not valid UTF-8", name)
 		}
 	}
@@ -145,7 +145,7 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 // ListChunks returns the written ranges of file in offset order.
 func (c *Client) ListChunks(ctx context.Context, file string) iter.Seq2[Chunk, error] {
 	return iterate(func(emit func(Chunk) error) error {
-		whole, err := parseFileRange(file, 0, protocol.MaxOffset)
+		whole, err := parseFileRange(file, 0, record.MaxOffset)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,8 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -68,7 +69,7 @@ func (c *Client) ListLosses(ctx context.Context, chain int) (*Losses, error) {
 	}
 	prefixes := map[string]bool{}
 	for _, file := range slices.Sorted(maps.Keys(files)) {
-		prefix, _ := protocol.SplitFileName(file)
+		prefix, _ := record.SplitFileName(file)
 		prefixes[prefix] = true
 		for _, lost := range files[file] {
 			losses.Files = append(losses.Files, LostRange{file, int64(lost.Start), int64(lost.Length())})
@@ -115,7 +116,7 @@ func (c *Client) listAffectedObjects(ctx context.Context, prefix string, lost ma
 		}
 	}
 	return slices.DeleteFunc(candidates, func(name string) bool {
-		err := c.checkExtents(ctx, name, lost)
+		err := c.checkPointers(ctx, name, lost)
 		// An object that cannot be examined counts as affected, if the prefix shows that it is one.
 		return err == nil || errors.Is(err, ErrNotFound) || !manifest.IsBlobPrefix(prefix) && !errors.Is(err, errUsesLostRange)
 	})
@@ -123,24 +124,24 @@ func (c *Client) listAffectedObjects(ctx context.Context, prefix string, lost ma
 
 var errUsesLostRange = errors.New("the object uses a lost range")
 
-// checkExtents returns errUsesLostRange if a blob of the object called name overlaps lost.
-func (c *Client) checkExtents(ctx context.Context, name string, lost map[string]rangeset.Set) error {
+// checkPointers returns errUsesLostRange if a blob of the object called name overlaps lost.
+func (c *Client) checkPointers(ctx context.Context, name string, lost map[string]rangeset.Set) error {
 	reader, err := c.OpenObject(ctx, name)
 	if err != nil {
 		return err
 	}
-	checkExtent := func(extent manifest.Extent, _ rangeset.Range) error {
-		blob := rangeset.Range{Start: extent.Offset, End: extent.Offset + extent.Length}
-		if slices.ContainsFunc(lost[reader.formatFileName(extent)], blob.Overlaps) {
+	checkPointer := func(pointer manifest.BlobPointer, _ rangeset.Range) error {
+		blob := rangeset.Range{Start: pointer.Offset, End: pointer.Offset + pointer.Length}
+		if slices.ContainsFunc(lost[reader.formatFileName(pointer)], blob.Overlaps) {
 			return errUsesLostRange
 		}
 		return nil
 	}
-	loadIndex := func(extent manifest.Extent) ([]byte, error) {
-		if err := checkExtent(extent, rangeset.Range{}); err != nil {
+	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) {
+		if err := checkPointer(pointer, rangeset.Range{}); err != nil {
 			return nil, err
 		}
-		return reader.loadIndex(ctx, extent)
+		return reader.loadIndex(ctx, pointer)
 	}
-	return reader.manifest.Root.Walk(rangeset.Range{End: reader.manifest.Size}, loadIndex, checkExtent)
+	return reader.walkBlobs(rangeset.Range{End: reader.manifest.Size}, loadIndex, checkPointer)
 }

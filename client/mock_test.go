@@ -14,9 +14,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -137,7 +137,7 @@ func (m *mockCluster) changeEpoch(chainID int, memberIndexes ...int) {
 }
 
 func (m *mockCluster) newClient() *Client {
-	c, err := NewOnPlatform(Config{Endpoints: listAddresses(listServers(m.clusterMap)), Timeout: 10 * time.Second}, m.process, m.sockets)
+	c, err := New(platform.Inject(Config{Endpoints: listAddresses(listServers(m.clusterMap)), Timeout: 10 * time.Second}, m.process, m.sockets))
 	m.requireSuccess(err)
 	return c
 }
@@ -287,7 +287,7 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 		return nil, protocol.Errorf(ErrWritten, "the object exists")
 	default:
 		if write.Kind == record.KindAppend || write.Kind == record.KindReserve {
-			entry.Name = protocol.FileName{Prefix: write.Name, Chain: projection.Chain, Epoch: projection.ID()}.String()
+			entry.Name = record.FileName{Prefix: write.Name, Chain: projection.Chain, Epoch: projection.ID()}.String()
 			for _, e := range chain.entries {
 				if e.Name == entry.Name {
 					entry.Offset = max(entry.Offset, e.Range().End)

@@ -14,8 +14,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -101,7 +101,7 @@ type ObjectReader struct {
 }
 
 type indexBlob struct {
-	extent  manifest.Extent
+	pointer manifest.BlobPointer
 	encoded []byte
 }
 
@@ -163,9 +163,9 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 	}
 	stream := r.client.newReadStream(ctx, uint64(length), options, deliver)
 	defer stream.close()
-	loadIndex := func(extent manifest.Extent) ([]byte, error) { return r.loadIndex(ctx, extent) }
+	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) { return r.loadIndex(ctx, pointer) }
 	content := rangeset.Range{Start: uint64(offset), End: uint64(offset + length)}
-	err := r.manifest.Root.Walk(content, loadIndex, func(blob manifest.Extent, part rangeset.Range) error {
+	err := r.walkBlobs(content, loadIndex, func(blob manifest.BlobPointer, part rangeset.Range) error {
 		return stream.submitRange(fileRange{r.formatFileName(blob), blob.File.Chain, blob.Offset + part.Start, part.Length()})
 	})
 	if err != nil {
@@ -199,19 +199,28 @@ func extendSummary(summary *manifest.Summary, data []byte) {
 	summary.Size, summary.Checksum = summary.Size+uint64(len(data)), summary.Checksum.Extend(data)
 }
 
-func (r *ObjectReader) loadIndex(ctx context.Context, extent manifest.Extent) ([]byte, error) {
-	if cached := r.lastIndex.Load(); cached != nil && cached.extent == extent {
+func (r *ObjectReader) loadIndex(ctx context.Context, pointer manifest.BlobPointer) ([]byte, error) {
+	if cached := r.lastIndex.Load(); cached != nil && cached.pointer == pointer {
 		return cached.encoded, nil
 	}
-	receipt := Receipt{File: r.formatFileName(extent), Offset: int64(extent.Offset), Length: int64(extent.Length), Checksum: extent.Checksum}
+	receipt := Receipt{File: r.formatFileName(pointer), Offset: int64(pointer.Offset), Length: int64(pointer.Length), Checksum: pointer.Checksum}
 	encoded, err := r.client.ReadReceipt(ctx, receipt)
 	if err == nil {
-		r.lastIndex.Store(&indexBlob{extent, encoded})
+		r.lastIndex.Store(&indexBlob{pointer, encoded})
 	}
 	return encoded, err
 }
 
-func (r *ObjectReader) formatFileName(extent manifest.Extent) string {
-	extent.File.Prefix = r.manifest.SelectBlobPrefix(r.Name)
-	return extent.File.String()
+func (r *ObjectReader) formatFileName(pointer manifest.BlobPointer) string {
+	pointer.File.Prefix = r.manifest.SelectBlobPrefix(r.Name)
+	return pointer.File.String()
+}
+
+// walkBlobs is Node.Walk on the object's root. A malformed index blob gives ErrDataLost.
+func (r *ObjectReader) walkBlobs(content rangeset.Range, loadIndex func(manifest.BlobPointer) ([]byte, error), visit func(manifest.BlobPointer, rangeset.Range) error) error {
+	err := r.manifest.Root.Walk(content, loadIndex, visit)
+	if malformed, ok := errors.AsType[*manifest.MalformedIndexError](err); ok {
+		return protocol.Errorf(ErrDataLost, "%v", malformed)
+	}
+	return err
 }

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -74,7 +74,7 @@ func (c *Client) listStreamFiles(ctx context.Context, query protocol.Query, emit
 		return groups.submit(func(ctx context.Context) ([]File, error) { return c.dropObjectFiles(ctx, prefix, files) })
 	}
 	err := c.listNames(ctx, query, func(entry *record.Entry) (err error) {
-		prefix, _ := protocol.SplitFileName(entry.Name)
+		prefix, _ := record.SplitFileName(entry.Name)
 		if manifest.IsBlobPrefix(prefix) {
 			return nil
 		}
@@ -115,11 +115,11 @@ func (c *Client) measureBlobsUnderName(ctx context.Context, name string) (map[st
 		return nil, err
 	}
 	objectBytes := map[string]uint64{}
-	loadIndex := func(index manifest.Extent) ([]byte, error) {
+	loadIndex := func(index manifest.BlobPointer) ([]byte, error) {
 		objectBytes[object.formatFileName(index)] += index.Length
 		return object.loadIndex(ctx, index)
 	}
-	err = object.manifest.Root.Walk(rangeset.Range{End: object.manifest.Size}, loadIndex, func(blob manifest.Extent, _ rangeset.Range) error {
+	err = object.walkBlobs(rangeset.Range{End: object.manifest.Size}, loadIndex, func(blob manifest.BlobPointer, _ rangeset.Range) error {
 		objectBytes[object.formatFileName(blob)] += blob.Length
 		return nil
 	})

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -72,12 +72,12 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	depth := min(max(b.bufferBytes/2/record.MaxBlobBytes, 1), maxUploadDepth)
 	checks := newPipeline(ctx, b.client.runtime, depth, b.retainIfLost)
 	defer checks.close()
-	loadIndex := func(extent manifest.Extent) ([]byte, error) { return b.existing.loadIndexToCompare(ctx, extent) }
-	err := b.existing.manifest.Root.Walk(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(extent manifest.Extent, _ rangeset.Range) error {
-		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(extent), Offset: extent.Offset, Length: extent.Length}}
+	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) { return b.existing.loadIndexToCompare(ctx, pointer) }
+	err := b.existing.walkBlobs(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
+		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}}
 		if b.hasSource {
 			var err error
-			if blob.data, err = b.readSourcePart(ctx, extent); err != nil {
+			if blob.data, err = b.readSourcePart(ctx, pointer); err != nil {
 				return err
 			}
 		}
@@ -89,9 +89,9 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	return checks.drain()
 }
 
-// readSourcePart returns the source's bytes for extent, or errOtherContent if they evidently differ.
-func (b *blobRecheck) readSourcePart(ctx context.Context, extent manifest.Extent) (*buffer.Buffer, error) {
-	part := buffer.Get(int(extent.Length))
+// readSourcePart returns the source's bytes for pointer, or errOtherContent if they evidently differ.
+func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobPointer) (*buffer.Buffer, error) {
+	part := buffer.Get(int(pointer.Length))
 	for rest := part.Bytes; len(rest) > 0; {
 		if len(b.unread) == 0 {
 			b.current.Release()
@@ -105,7 +105,7 @@ func (b *blobRecheck) readSourcePart(ctx context.Context, extent manifest.Extent
 		count := copy(rest, b.unread)
 		rest, b.unread = rest[count:], b.unread[count:]
 	}
-	if checksum.Compute(part.Bytes) != extent.Checksum {
+	if checksum.Compute(part.Bytes) != pointer.Checksum {
 		part.Release()
 		return nil, errOtherContent
 	}

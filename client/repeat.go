@@ -6,8 +6,8 @@ import (
 	"errors"
 	"io"
 
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 

@@ -79,7 +79,7 @@ func TestDiscoveryFailsEarly(t *testing.T) {
 				testCase.prepare(m.chains[0])
 				var err error
 				if testCase.isRead {
-					_, err = c.Read(t.Context(), protocol.FileName{Prefix: "camera", Epoch: m.chains[0].projection.ID()}.String(), 0, 1)
+					_, err = c.Read(t.Context(), record.FileName{Prefix: "camera", Epoch: m.chains[0].projection.ID()}.String(), 0, 1)
 				} else {
 					_, err = c.Append(t.Context(), "camera", []byte("frame"))
 				}

@@ -69,7 +69,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 			cursors[index] = &nameCursor{chain: uint32(index), query: query}
 		}
 		return s.client.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
-			if prefix, _ := protocol.SplitFileName(entry.Name); prefix != s.prefix {
+			if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {
 				return nil
 			}
 			var err error

@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -159,13 +159,13 @@ func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
 }
 
 type storedBlob struct {
-	blob   *buffer.Buffer
-	extent manifest.Extent
+	blob    *buffer.Buffer
+	pointer manifest.BlobPointer
 }
 
 // storeBlobs appends the content and its index blobs, and returns the root of their tree.
 func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
-	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.Extent, error) {
+	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
 		return u.appendBlob(ctx, blob, 0)
@@ -174,7 +174,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		// A buffer that another task released would stay in that processor's private
 		// slot of the pool, which nearly doubles the memory of a long upload.
 		stored.blob.Release()
-		return builder.Add(stored.extent)
+		return builder.Add(stored.pointer)
 	})
 	defer appends.close()
 	for blobIndex := 0; ; blobIndex++ {
@@ -186,8 +186,8 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 			break
 		}
 		err = appends.submit(func(ctx context.Context) (storedBlob, error) {
-			extent, err := u.appendBlob(ctx, blob, blobIndex)
-			return storedBlob{blob, extent}, err
+			pointer, err := u.appendBlob(ctx, blob, blobIndex)
+			return storedBlob{blob, pointer}, err
 		})
 		if err != nil {
 			return manifest.Node{}, err
@@ -201,15 +201,15 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 
 // appendBlob ranks the chains anew for each blobIndex, so that a slow source spreads its
 // object too and later reads use every chain.
-func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.Extent, error) {
+func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.BlobPointer, error) {
 	settings := appendOptions{placementName: u.name + "/" + strconv.Itoa(blobIndex)}
 	receipt, err := u.client.writeRecord(ctx, record.Record{Kind: record.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
 	if err != nil {
-		return manifest.Extent{}, err
+		return manifest.BlobPointer{}, err
 	}
 	file, err := protocol.ParseFileName(receipt.File)
 	file.Prefix = ""
-	return manifest.Extent{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
+	return manifest.BlobPointer{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
 }
 
 // commit creates the object from m, which lacks its Summary.

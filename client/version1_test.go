@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -26,18 +26,18 @@ func generateCollidingContent(seed byte, sizeBytes int) (content []byte) {
 // unless layout makes it inline, in blobs under the prefix name.
 func (m *mockCluster) putVersion1Object(c *Client, name string, content []byte, layout manifest.Layout) {
 	stored := &manifest.Manifest{Summary: manifest.Summary{Size: uint64(len(content)), Checksum: ComputeChecksum(content)}, Inline: content}
-	appendBlob := func(data []byte) (manifest.Extent, error) {
+	appendBlob := func(data []byte) (manifest.BlobPointer, error) {
 		receipt, err := c.Append(m.t.Context(), name, data)
 		m.requireSuccess(err)
 		file, err := protocol.ParseFileName(receipt.File)
-		return manifest.Extent{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
+		return manifest.BlobPointer{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
 	}
 	if len(content) > layout.InlineBytes {
 		builder := manifest.Builder{Layout: layout, StoreIndex: appendBlob}
 		for data := range slices.Chunk(content, layout.BlobBytes) {
-			extent, err := appendBlob(data)
+			pointer, err := appendBlob(data)
 			m.requireSuccess(err)
-			m.requireSuccess(builder.Add(extent))
+			m.requireSuccess(builder.Add(pointer))
 		}
 		root, err := builder.Finish()
 		m.requireSuccess(err)
@@ -51,7 +51,7 @@ func (m *mockCluster) storeManifest(c *Client, name string, attributes, encoded 
 	m.requireSuccess(err)
 }
 
-var smallLayout = manifest.Layout{InlineBytes: 2048, BlobBytes: 4096, RootExtents: 2, IndexExtents: 3}
+var smallLayout = manifest.Layout{InlineBytes: 2048, BlobBytes: 4096, RootPointers: 2, IndexPointers: 3}
 
 func TestMatchObjectTellsEqualChecksumsApart(t *testing.T) {
 	for _, sizeBytes := range []int{1024, 100 << 10, 1 << 20} {

@@ -186,13 +186,13 @@ func (r *writeRequest) matchesReceipt() bool {
 	if receipt.Length != r.Length || receipt.Checksum != r.Checksum || protocol.ValidateRange(receipt.Offset, receipt.Length) != nil {
 		return false
 	}
-	prefix, _ := protocol.SplitFileName(receipt.File)
+	prefix, _ := record.SplitFileName(receipt.File)
 	switch {
 	case r.Kind == record.KindAppend || r.Kind == record.KindReserve || r.IsForward:
 		return prefix == r.Name
 	case r.Kind == record.KindRedirect:
 		// The owner returns the first receipt that was bound to the key.
-		expectedPrefix, _ := protocol.SplitFileName(r.Name)
+		expectedPrefix, _ := record.SplitFileName(r.Name)
 		return prefix == expectedPrefix
 	}
 	return receipt.File == r.Name && receipt.Offset == r.Offset

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -89,7 +89,7 @@ func (c *benchCommand) prepareTiming(ctx context.Context, stderr io.Writer) erro
 	if delay < 0 {
 		return protocol.Errorf(protocol.InvalidArgument, "--start-at %d passed %v before the clients were ready", c.StartAt, -delay)
 	}
-	return wait.Sleep(ctx, delay)
+	return platform.SleepContext(ctx, delay)
 }
 
 func (c *benchCommand) runLoad(env *environment, config bench.Config) error {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/ops/daemon"
 	"github.com/rivenmoor/chainstore/internal/registry"
@@ -73,7 +73,7 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 			loggedMessage = err.Error()
 			config.Logger.Warn("the data directories were formatted without the registry, so the server starts once the last-copy check passes", "error", err)
 		}
-		if wait.Sleep(ctx, formatCheckInterval) != nil {
+		if platform.SleepContext(ctx, formatCheckInterval) != nil {
 			break
 		}
 	}

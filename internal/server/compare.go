@@ -1,6 +1,7 @@
 package server
 
 import (
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -14,7 +15,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 	}
 	name := compare.Name
 	if compare.Target != protocol.CompareInline {
-		name, _ = protocol.SplitFileName(name)
+		name, _ = record.SplitFileName(name)
 	}
 	if err := session.principal.AuthorizeName(name); err != nil {
 		return err
@@ -42,7 +43,7 @@ func (s *Server) handleIndex(session *session, request *transport.Request) error
 	if err := request.DecodeJSON(index); err != nil {
 		return err
 	}
-	prefix, _ := protocol.SplitFileName(index.File)
+	prefix, _ := record.SplitFileName(index.File)
 	if err := session.principal.AuthorizeName(prefix); err != nil {
 		return err
 	}

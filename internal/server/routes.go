@@ -93,7 +93,7 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 	}
 	name := write.Name
 	if write.NamesFile() {
-		name, _ = protocol.SplitFileName(name)
+		name, _ = record.SplitFileName(name)
 	}
 	if err := session.principal.AuthorizeName(name); err != nil {
 		return err
@@ -109,7 +109,7 @@ func (s *Server) handleRead(session *session, request *transport.Request) error 
 	}
 	name, readRefusal := read.Name, session.principal.Authorize(access.Read, nil)
 	if read.Mode != protocol.ReadManifest {
-		name, _ = protocol.SplitFileName(name)
+		name, _ = record.SplitFileName(name)
 		if readRefusal != nil {
 			return readRefusal
 		}
@@ -133,7 +133,7 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 	}
 	name := query.Name
 	if query.Kind == protocol.QueryChunks {
-		prefix, _ := protocol.SplitFileName(name)
+		prefix, _ := record.SplitFileName(name)
 		name = prefix + "/"
 	}
 	if err := session.principal.AuthorizeListing(name); err != nil {

@@ -58,7 +58,7 @@ type workload struct {
 }
 
 func formatFileName(epoch uint64, number int) string {
-	return protocol.FileName{Prefix: fmt.Sprintf("instrument-%04d", number), Epoch: newLogID(epoch), Counter: uint32(number)}.String()
+	return record.FileName{Prefix: fmt.Sprintf("instrument-%04d", number), Epoch: newLogID(epoch), Counter: uint32(number)}.String()
 }
 
 func newLogID(epoch uint64) cluster.EpochID {

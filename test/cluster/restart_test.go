@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario"
@@ -78,7 +78,7 @@ func TestTwoMembersRestartWithEmptyDisks(t *testing.T) {
 func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 	runUnderWorkload(t, scenario.Layout{Chains: 2}, func(f *fixture) {
 		result, err := f.RunLoad(f.ctx, bench.Config{Profile: "mixed", Connections: 32, Rate: 500}, func(*bench.Load) error {
-			f.check(wait.Sleep(f.ctx, 500*time.Millisecond))
+			f.check(platform.SleepContext(f.ctx, 500*time.Millisecond))
 			f.kill(f.ListAllNodes()...)()
 			f.waitForAppends()
 			return nil
@@ -169,7 +169,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 			f.check(f.EmptyDisks(name))
 		}
 		restartEmptied()
-		f.check(wait.Until(f.ctx, time.Minute, func() error { return f.checkRepairStarted(emptied[0]) }))
+		f.check(platform.PollUntil(f.ctx, time.Minute, func() error { return f.checkRepairStarted(emptied[0]) }))
 		restartComplete := f.kill(complete)
 		f.check(restoreLink())
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -39,7 +39,7 @@ func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {
 					done <- err
 				}()
 				expected := client.Receipt{File: first.File, Offset: first.Length, Length: int64(len(data)), Checksum: client.ComputeChecksum(data)}
-				f.check(wait.Until(f.ctx, time.Minute, func() error {
+				f.check(platform.PollUntil(f.ctx, time.Minute, func() error {
 					if read := f.Client.Read(f.ctx, expected.File, uint64(expected.Offset), uint64(expected.Length)); read.Error != "" {
 						return errors.New(read.Message)
 					}

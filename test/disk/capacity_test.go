@@ -35,7 +35,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var (
@@ -54,7 +53,7 @@ const (
 var tinyBlob = []byte("0123456789abcdef")
 
 func formatArchiveFile(log cluster.EpochID, number int) string {
-	return protocol.FileName{Prefix: fmt.Sprintf("instrument-%04d", number), Epoch: log, Counter: uint32(number)}.String()
+	return record.FileName{Prefix: fmt.Sprintf("instrument-%04d", number), Epoch: log, Counter: uint32(number)}.String()
 }
 
 // writeArchiveLog writes one epoch's log, in which the files alternate, and returns its length.

@@ -16,6 +16,6 @@ var _ = registerMutants([]mutant{
 		{"gateway/httpapi/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
 	}},
 	{"access", "An append token gets inline content", testID{"test/security", "TestAppendTokenRepeatsPutButReadsNoObject"}, []edit{
-		{"client/manifest/withhold.go", "return withheld", "return m"},
+		{"format/manifest/withhold.go", "return withheld", "return m"},
 	}},
 })

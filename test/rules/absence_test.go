@@ -69,7 +69,7 @@ func TestR8MissingReservationNeedsProof(t *testing.T) {
 
 func TestR8FileOfAnotherHistoryIsNeverUnwritten(t *testing.T) {
 	runScript(t, func(s *script) {
-		file := protocol.FileName{Prefix: "prefix", Epoch: s.readLatestProjection().ID(), Counter: 1}
+		file := record.FileName{Prefix: "prefix", Epoch: s.readLatestProjection().ID(), Counter: 1}
 		s.sendRead(protocol.Receipt{File: file.String(), Length: 1}).expectError(protocol.Unwritten)
 		file.Epoch.Checksum++
 		s.sendRead(protocol.Receipt{File: file.String(), Length: 1}).expectError(protocol.InvalidArgument)

@@ -59,7 +59,7 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, protocol.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, record.FileName{Prefix: "prefix", Chain: 1}.String(), ""
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
 	})
@@ -120,7 +120,7 @@ func TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix(t *testing.T) {
 		s.sendWrite(otherBytes.asRetry()).expectError(protocol.InvalidArgument)
 
 		original.Name = "other"
-		actual, _ := protocol.SplitFileName(s.sendWrite(original.asRetry()).expectReceipt().File)
+		actual, _ := record.SplitFileName(s.sendWrite(original.asRetry()).expectReceipt().File)
 		expectEqual(s, "prefix of the receipt", actual, "other")
 	})
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -31,7 +31,7 @@ func TestAppendTokenRestoresOnlyWhatTheServersCanProve(t *testing.T) {
 		expected                error
 	}{
 		{"lab1/inline", 10_000, 4096, nil},
-		{"lab1/indexed", (manifest.DefaultLayout.RootExtents + 1) * blobBytes, 1, nil},
+		{"lab1/indexed", (manifest.DefaultLayout.RootPointers + 1) * blobBytes, 1, nil},
 		{"lab1/unprovable", 2 * blobBytes, 4096, client.ErrDataLost},
 	} {
 		content := make([]byte, testCase.sizeBytes)
@@ -90,7 +90,7 @@ func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, n
 		testutil.RequireNoError(t, err)
 		file, err := protocol.ParseFileName(receipt.File)
 		testutil.RequireNoError(t, err)
-		stored.Root = manifest.Node{Height: 1, Extents: []manifest.Extent{{File: file, Offset: uint64(receipt.Offset), Length: stored.Size, Checksum: stored.Checksum, Span: stored.Size}}}
+		stored.Root = manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: uint64(receipt.Offset), Length: stored.Size, Checksum: stored.Checksum, Span: stored.Size}}}
 	}
 	head, epoch := connectToHead(t, c, writer, c.FetchClusterMap().SlotOwner(cluster.ComputeSlot([]byte(name))))
 	encoded := stored.Encode()

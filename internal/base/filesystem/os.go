@@ -2,6 +2,7 @@ package filesystem
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -96,6 +97,19 @@ func (OS) Lock(directory string) (io.Closer, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// CreateAndLock creates a private directory on the operating system's filesystem if
+// necessary, and locks it like OS.Lock.
+func CreateAndLock(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := OS{}.Lock(directory)
+	if errors.Is(err, ErrLocked) {
+		return nil, fmt.Errorf("directory %s is in use by another process", directory)
+	}
+	return lock, err
 }
 
 // MeasureSpace implements FileSystem.

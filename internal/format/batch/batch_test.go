@@ -41,7 +41,7 @@ func decodeSample(data []byte) (*Batch, error) {
 
 func TestDecodeReturnsBuiltBatch(t *testing.T) {
 	largest := newItem(record.MaxBlobBytes)
-	largest.Record.Name = strings.Repeat("n", protocol.MaxNameBytes)
+	largest.Record.Name = strings.Repeat("n", record.MaxNameBytes)
 	for name, items := range map[string][]Item{
 		"watermark only": nil,
 		"mixed":          {newItem(1), reservation, newItem(record.BlockBytes), newItem(record.BlockBytes + 1)},
@@ -71,7 +71,7 @@ func TestDecodeReturnsBuiltBatch(t *testing.T) {
 
 func TestEstimateBytesBoundsLargestFields(t *testing.T) {
 	item := Item{Record: record.Record{
-		Name: strings.Repeat("n", 2*protocol.MaxNameBytes), Offset: math.MaxUint64, Length: math.MaxUint64, Acknowledged: math.MaxUint64,
+		Name: strings.Repeat("n", 2*record.MaxNameBytes), Offset: math.MaxUint64, Length: math.MaxUint64, Acknowledged: math.MaxUint64,
 		Request: record.RequestID{Sequence: math.MaxUint64}, Key: record.Digest{1}, Attributes: make([]byte, protocol.MaxAttributeBytes),
 	}}
 	if actual := len(appendRecord(nil, &item.Record)); actual > item.EstimateBytes() {

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const fileSuffix = "/0000.00000001.0123456789abcdef.00000000"
@@ -137,14 +137,14 @@ func TestOpenClusterRefusesPublicHostNamesOnLoopback(t *testing.T) {
 
 func TestNamesAreNeverRewritten(t *testing.T) {
 	server := startServer(t, newAdmissionHandler())
-	for _, expected := range []string{"a b/é+%41?#;<b>", "a./...", `a\b`, strings.Repeat("é", protocol.MaxNameBytes/2)} {
+	for _, expected := range []string{"a b/é+%41?#;<b>", "a./...", `a\b`, strings.Repeat("é", record.MaxNameBytes/2)} {
 		if actual := sendRequest(t, server, "GET", objectsPath+escapePath(expected), nil); string(actual.body) != expected {
 			t.Errorf("name = %q, expected %q", actual.body, expected)
 		}
 	}
 	for _, path := range []string{
 		"/v1/objects/a//b", "/v1/objects//a", "/v1/objects//", "/v1/objects/a//", "/v1/objects/a/../b", "/v1/objects/a/%2E%2E/", "/v1/objects/./a",
-		"/v1/objects/a%00", "/v1/objects/a%0D%0Ab", "/v1/objects/%FF", "/v1/objects/" + strings.Repeat("a", protocol.MaxNameBytes+1),
+		"/v1/objects/a%00", "/v1/objects/a%0D%0Ab", "/v1/objects/%FF", "/v1/objects/" + strings.Repeat("a", record.MaxNameBytes+1),
 		"/v1/files/", "/v1/files/a/.." + fileSuffix, "//v1/objects/a", "/v1/object/a", "/v1/files?prefix=%zz",
 	} {
 		expectStatus(t, path, sendRequest(t, server, "GET", path, nil), http.StatusBadRequest)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -42,7 +43,7 @@ func (h *handler) appendBlob(x *exchange) error {
 }
 
 func (h *handler) reserveRange(x *exchange) error {
-	length, err := x.parseQueryInteger("length", 1, protocol.MaxOffset)
+	length, err := x.parseQueryInteger("length", 1, record.MaxOffset)
 	if err != nil {
 		return err
 	}
@@ -61,7 +62,7 @@ func (h *handler) reserveRange(x *exchange) error {
 }
 
 func (h *handler) writeFile(x *exchange) error {
-	offset, err := x.parseQueryInteger("offset", 0, protocol.MaxOffset)
+	offset, err := x.parseQueryInteger("offset", 0, record.MaxOffset)
 	if err != nil {
 		return err
 	}

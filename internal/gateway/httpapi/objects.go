@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -40,7 +41,7 @@ func (h *handler) getObject(x *exchange) error {
 func (h *handler) handleLookupError(x *exchange, lookupError error) error {
 	directory := x.name + "/"
 	mayList := x.principal.Authorize(access.Read, nil) == nil
-	if !errors.Is(lookupError, protocol.NotFound) || !mayList || len(directory) >= protocol.MaxNameBytes {
+	if !errors.Is(lookupError, protocol.NotFound) || !mayList || len(directory) >= record.MaxNameBytes {
 		return lookupError
 	}
 	for _, err := range h.Client.ListObjects(x.ctx, directory, client.Delimited()) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
@@ -217,7 +217,7 @@ func (s *Session) resolveConflicts(ctx context.Context, m *cluster.Map, restorat
 			return err
 		}
 		// A heartbeat in flight that announces a discarded epoch would halt its receiver again.
-		return wait.Sleep(ctx, 2*membership.AnswerTimeout)
+		return platform.SleepContext(ctx, 2*membership.AnswerTimeout)
 	})
 	if err != nil {
 		return err

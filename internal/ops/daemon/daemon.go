@@ -181,7 +181,7 @@ func openStore(config Config) (*storage.Store, error) {
 // listenHTTP binds the HTTP address and returns the function that serves it.
 func listenHTTP(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (serve func() error, err error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
-	store, err := client.NewOnPlatform(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
+	store, err := client.New(platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network))
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 )
 
@@ -90,7 +90,7 @@ func (d *demonstration) printStep(format string, arguments ...any) {
 }
 
 func (d *demonstration) killAndRestartHead(ctx context.Context) error {
-	if err := wait.Sleep(ctx, phaseDuration); err != nil {
+	if err := platform.SleepContext(ctx, phaseDuration); err != nil {
 		return err
 	}
 	before, err := d.findLatestEpoch(ctx)
@@ -108,11 +108,11 @@ func (d *demonstration) killAndRestartHead(ctx context.Context) error {
 		}
 		if latest.Epoch > before.Epoch {
 			d.printStep("Chain 0 continues in epoch %d with head %s: %s", latest.Epoch, latest.Head().Name, latest.Reason)
-		} else if err := wait.Sleep(ctx, 20*time.Millisecond); err != nil {
+		} else if err := platform.SleepContext(ctx, 20*time.Millisecond); err != nil {
 			return fmt.Errorf("wait for chain 0 to leave epoch %d: %w", before.Epoch, err)
 		}
 	}
-	if err := wait.Sleep(ctx, phaseDuration); err != nil {
+	if err := platform.SleepContext(ctx, phaseDuration); err != nil {
 		return err
 	}
 	d.printStep("Restarting %s", d.report.KilledServer)
@@ -123,7 +123,7 @@ func (d *demonstration) killAndRestartHead(ctx context.Context) error {
 		return err
 	}
 	d.printStep("%s has copied what it missed and is a full member again", d.report.KilledServer)
-	return wait.Sleep(ctx, phaseDuration)
+	return platform.SleepContext(ctx, phaseDuration)
 }
 
 func (d *demonstration) findLatestEpoch(ctx context.Context) (*client.Projection, error) {

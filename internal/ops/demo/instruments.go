@@ -12,7 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -70,7 +70,7 @@ func runInstrument(ctx context.Context, config client.Config, prefix string, isF
 	}
 	defer store.Close()
 	for !isFinished.Load() {
-		if err := wait.Sleep(ctx, rand.N(2*meanAppendInterval)); err != nil {
+		if err := platform.SleepContext(ctx, rand.N(2*meanAppendInterval)); err != nil {
 			return nil, err
 		}
 		seed := rand.Uint64()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -19,7 +20,7 @@ const (
 var testFile = formatFile(1)
 
 func formatFile(epoch uint64) string {
-	return protocol.FileName{Prefix: testPrefix, Epoch: cluster.EpochID{Number: epoch}}.String()
+	return record.FileName{Prefix: testPrefix, Epoch: cluster.EpochID{Number: epoch}}.String()
 }
 
 func newPayload(seed uint64) []byte { return GeneratePayload(seed, blobBytes) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -132,7 +133,7 @@ func (f *fileEvidence) addSize(size uint64, o *Operation) {
 // findSource returns a candidate that can have stored its payload at offset of
 // file before witness ended, or nil.
 func (e *evidenceCollector) findSource(candidates []*Operation, file string, offset uint64, witness *Operation) *Operation {
-	prefix, _ := protocol.SplitFileName(file)
+	prefix, _ := record.SplitFileName(file)
 	for _, o := range candidates {
 		isAtTarget := o.Kind == KindAppend && o.Name == prefix || o.Kind == KindWrite && o.Name == file && o.Offset == offset
 		if isAtTarget && !e.precedes(witness, o) {

@@ -22,7 +22,7 @@ func (refusingNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 }
 
 func TestReadBackStopsWhenClusterIsUnavailable(t *testing.T) {
-	store, err := client.NewOnPlatform(client.Config{Endpoints: []string{"server:1"}, Timeout: 10 * time.Millisecond}, platform.System{}, refusingNetwork{})
+	store, err := client.New(platform.Inject(client.Config{Endpoints: []string{"server:1"}, Timeout: 10 * time.Millisecond}, platform.System{}, refusingNetwork{}))
 	testutil.RequireNoError(t, err)
 	defer store.Close()
 	workload := NewWorkload(WorkloadConfig{Runtime: platform.System{}, Prefix: "recorded"})

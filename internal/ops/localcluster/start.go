@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/dirlock"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 )
@@ -42,7 +42,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{config: config, processes: map[string]*process{}}
-	if c.lock, err = dirlock.Acquire(config.Directory); err != nil {
+	if c.lock, err = filesystem.CreateAndLock(config.Directory); err != nil {
 		return nil, err
 	}
 	if err = c.prepare(); err == nil {

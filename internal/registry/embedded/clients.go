@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -26,7 +26,7 @@ const handshakeTimeout = 10 * time.Second
 // net/http. See journal/registry-restart.md.
 func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
 	for waitForCatchUp(ctx, server) != nil {
-		if err := wait.Sleep(ctx, pollInterval); err != nil {
+		if err := platform.SleepContext(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"github.com/rivenmoor/chainstore/internal/base/dirlock"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
 // dataDirectory is a locked directory with these entries:
@@ -25,7 +25,7 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(path, name string) (*dataDirectory, error) {
-	lock, err := dirlock.Acquire(path)
+	lock, err := filesystem.CreateAndLock(path)
 	if err != nil {
 		return nil, err
 	}

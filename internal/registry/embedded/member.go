@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 )
 
@@ -80,7 +80,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 
 // promoteMember returns once the member has caught up and is a voter, or ctx ends.
 func (n *node) promoteMember(ctx context.Context, server *etcdserver.EtcdServer) {
-	for stopped := ctx.Err(); stopped == nil; stopped = wait.Sleep(ctx, pollInterval) {
+	for stopped := ctx.Err(); stopped == nil; stopped = platform.SleepContext(ctx, pollInterval) {
 		err := attemptPromotion(ctx, server)
 		if err == nil {
 			n.Logger.Info("registry node is a voter", "member_id", server.MemberID().String())
@@ -117,7 +117,7 @@ func attemptPromotion(ctx context.Context, server *etcdserver.EtcdServer) error 
 func (n *node) waitForExclusion(ctx context.Context, etcd *embed.Etcd) bool {
 	isOwn := func(member *etcdserverpb.Member) bool { return member.ID == uint64(etcd.Server.MemberID()) }
 	nextWarningTime := time.Now().Add(electionWait)
-	for wait.Sleep(ctx, time.Second) == nil {
+	for platform.SleepContext(ctx, time.Second) == nil {
 		if etcd.Server.Leader() != 0 {
 			nextWarningTime = time.Now().Add(electionWait)
 			continue

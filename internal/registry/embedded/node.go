@@ -22,7 +22,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		n.Logger.Warn("etcd stopped", "error", err)
-		_ = wait.Sleep(ctx, electionTimeout)
+		_ = platform.SleepContext(ctx, electionTimeout)
 	}
 }
 
@@ -143,9 +143,9 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			lastLogTime = time.Now().Add(warningInterval)
 		}
 		if time.Since(startTime) < electionWait {
-			_ = wait.Sleep(ctx, pollInterval)
+			_ = platform.SleepContext(ctx, pollInterval)
 		} else {
-			_ = wait.Sleep(ctx, idlePollInterval)
+			_ = platform.SleepContext(ctx, idlePollInterval)
 		}
 	}
 	return startPlan{}, ctx.Err()

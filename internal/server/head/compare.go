@@ -7,8 +7,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -69,7 +69,7 @@ func isRepeatable(blob *record.Entry, key record.Digest) bool {
 	if blob.Key != (record.Digest{}) {
 		return blob.Key == key
 	}
-	prefix, _ := protocol.SplitFileName(blob.Name)
+	prefix, _ := record.SplitFileName(blob.Name)
 	return manifest.IsBlobPrefix(prefix) || blob.Length >= record.BlockBytes
 }
 

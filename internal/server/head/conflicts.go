@@ -97,7 +97,7 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
 	prefix := w.Name
 	if w.NamesFile() {
-		prefix, _ = protocol.SplitFileName(w.Name)
+		prefix, _ = record.SplitFileName(w.Name)
 	}
 	original := h.findRequest(w, w.Key, func(entry record.Entry) bool { return isInPrefix(entry, prefix) })
 	if original != nil || w.NamesFile() {
@@ -109,7 +109,7 @@ func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
 }
 
 func isInPrefix(entry record.Entry, prefix string) bool {
-	entryPrefix, _ := protocol.SplitFileName(entry.Name)
+	entryPrefix, _ := record.SplitFileName(entry.Name)
 	return entryPrefix == prefix
 }
 

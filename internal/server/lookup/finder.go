@@ -179,7 +179,7 @@ func (f Finder) findGaps(history *cluster.History, request protocol.LookupReques
 // ResolveFile parses a file name and checks that its epoch is in view's history,
 // because nothing can be proven about any other file (R8). After a rollback of the
 // registry, only a server outside view's epoch may know the file's epoch.
-func ResolveFile(view *epoch.View, name string) (protocol.FileName, error) {
+func ResolveFile(view *epoch.View, name string) (record.FileName, error) {
 	file, err := protocol.ParseFileName(name)
 	if err == nil && (file.Chain != view.Projection.Chain || !view.History.Contains(file.Epoch)) {
 		code, scope := protocol.InvalidArgument, "of this cluster"

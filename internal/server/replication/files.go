@@ -6,7 +6,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // generationSize bounds the open files. A prefix that stays unused for two
@@ -20,14 +19,14 @@ type openFile struct {
 
 // fileTable assigns files and offsets in one epoch. It is not safe for concurrent use.
 type fileTable struct {
-	lastName          protocol.FileName
+	lastName          record.FileName
 	fileBytes         uint64
 	current, previous map[string]*openFile
 }
 
 func newFileTable(projection *cluster.Projection, fileBytes uint64) *fileTable {
 	return &fileTable{
-		lastName:  protocol.FileName{Chain: projection.Chain, Epoch: projection.ID()},
+		lastName:  record.FileName{Chain: projection.Chain, Epoch: projection.ID()},
 		fileBytes: fileBytes,
 		current:   map[string]*openFile{},
 	}

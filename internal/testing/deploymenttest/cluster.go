@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/monitoring/health"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
@@ -257,7 +257,7 @@ func (c *Cluster) NewClient(tokenFile string) *client.Client {
 // WaitUntil polls until check returns nil.
 func (c *Cluster) WaitUntil(check func() error) {
 	c.t.Helper()
-	testutil.RequireNoError(c.t, wait.Until(context.Background(), testutil.WaitTimeout, check))
+	testutil.RequireNoError(c.t, platform.PollUntil(context.Background(), testutil.WaitTimeout, check))
 }
 
 // WaitForStatus polls until the server called name answers and check accepts its

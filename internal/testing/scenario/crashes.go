@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
 
@@ -36,7 +36,7 @@ func prepareCrashLoop(uptime time.Duration) runFunc {
 					if err := holdFault(ctx, downtime, func() (undoFunc, error) { return t.Kill(members[0]) }); err != nil {
 						return err
 					}
-					if err := wait.Sleep(ctx, uptime); err != nil {
+					if err := platform.SleepContext(ctx, uptime); err != nil {
 						return err
 					}
 				}
@@ -100,7 +100,7 @@ func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time
 		return false, err
 	}
 	proposer, err := t.waitForProposer(ctx, survivors, epoch)
-	if err = cmp.Or(err, wait.Sleep(ctx, delay)); err != nil {
+	if err = cmp.Or(err, platform.SleepContext(ctx, delay)); err != nil {
 		return false, err
 	}
 	restartProposer, err := t.Kill(proposer)
@@ -108,7 +108,7 @@ func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time
 		return false, err
 	}
 	remaining, err := t.FetchServerStatus(ctx, exclude(survivors, proposer)[0])
-	if err = errors.Join(err, restoreLinks(), wait.Sleep(ctx, 2*time.Second), restartVictim()); err != nil {
+	if err = errors.Join(err, restoreLinks(), platform.SleepContext(ctx, 2*time.Second), restartVictim()); err != nil {
 		return false, err
 	}
 	_, err = t.WaitForAppends(ctx)
@@ -117,7 +117,7 @@ func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time
 
 // waitForProposer returns the first of servers that stops serving epoch.
 func (t *Testbed) waitForProposer(ctx context.Context, servers []string, epoch uint64) (proposer string, err error) {
-	err = wait.Until(ctx, healthTimeout, func() error {
+	err = platform.PollUntil(ctx, healthTimeout, func() error {
 		for _, proposer = range servers {
 			if status, err := t.FetchServerStatus(ctx, proposer); err == nil && (!status.IsServing || status.Projection.Epoch > epoch) {
 				return nil

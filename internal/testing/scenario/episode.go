@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
@@ -108,7 +108,7 @@ func (e *episode) run(ctx context.Context) error {
 	var group errgroup.Group
 	for _, fault := range e.faults {
 		group.Go(func() error {
-			if err := wait.Sleep(ctx, fault.delay); err != nil {
+			if err := platform.SleepContext(ctx, fault.delay); err != nil {
 				return err
 			}
 			return holdFault(ctx, fault.duration, fault.inject)

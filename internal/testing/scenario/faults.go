@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
 
@@ -151,7 +151,7 @@ func holdFault(ctx context.Context, duration time.Duration, inject injectFunc) e
 	if err != nil {
 		return err
 	}
-	return errors.Join(wait.Sleep(ctx, duration), undo())
+	return errors.Join(platform.SleepContext(ctx, duration), undo())
 }
 
 // EmptyDisks deletes everything in the data directories of a node that is down.

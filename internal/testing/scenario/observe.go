@@ -19,7 +19,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -86,7 +85,7 @@ func (t *Testbed) FetchChains(ctx context.Context) ([]client.ChainStatus, error)
 // WaitForChain waits until the status of chain satisfies condition, and returns it.
 func (t *Testbed) WaitForChain(ctx context.Context, chain int, description string, condition func(client.ChainStatus) bool) (client.ChainStatus, error) {
 	var latest client.ChainStatus
-	err := wait.Until(ctx, healthTimeout, func() error {
+	err := platform.PollUntil(ctx, healthTimeout, func() error {
 		chains, err := t.FetchChains(ctx)
 		if err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario/faultproxy"
 )
 
@@ -96,7 +96,7 @@ func (o outage) run(ctx context.Context, options Options, report *Report) error 
 			if _, err := t.WaitForAppends(ctx); err != nil {
 				return errors.Join(fmt.Errorf("while the fault lasted: %w", err), undo())
 			}
-			return errors.Join(wait.Sleep(ctx, time.Until(end)), undo())
+			return errors.Join(platform.SleepContext(ctx, time.Until(end)), undo())
 		})
 		if err != nil {
 			return err

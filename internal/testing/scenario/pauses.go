@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 )
@@ -39,7 +39,7 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
 						return err
 					}
-					if err := wait.Sleep(ctx, min(period-flappingPause, time.Until(end))); err != nil {
+					if err := platform.SleepContext(ctx, min(period-flappingPause, time.Until(end))); err != nil {
 						return err
 					}
 				}
@@ -73,7 +73,7 @@ func runPausesNearTimeout(ctx context.Context, options Options, report *Report) 
 				if _, err := t.WaitForAppends(ctx); err != nil {
 					return err
 				}
-				if err := wait.Sleep(ctx, gap); err != nil {
+				if err := platform.SleepContext(ctx, gap); err != nil {
 					return err
 				}
 			}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -91,7 +91,7 @@ func (c repairCase) run(ctx context.Context, options Options, report *Report) er
 }
 
 func (r *repairRun) measureBaseline(ctx context.Context, load *bench.Load) (err error) {
-	if err := wait.Sleep(ctx, cmp.Or(r.options.Duration, 8*time.Second)); err != nil {
+	if err := platform.SleepContext(ctx, cmp.Or(r.options.Duration, 8*time.Second)); err != nil {
 		return err
 	}
 	r.baseline = load.Sample()
@@ -154,7 +154,7 @@ func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 
 // waitForProgress returns the target's status once it has copied more than copiedBytes or is complete.
 func (r *repairRun) waitForProgress(ctx context.Context, load *bench.Load, copiedBytes uint64) (status protocol.ServerStatus, err error) {
-	err = cmp.Or(wait.Sleep(ctx, 20*time.Millisecond), wait.Until(ctx, repairStallTimeout, func() (err error) {
+	err = cmp.Or(platform.SleepContext(ctx, 20*time.Millisecond), platform.PollUntil(ctx, repairStallTimeout, func() (err error) {
 		if status, err = r.FetchServerStatus(ctx, r.target); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 )
@@ -123,7 +123,7 @@ func (s *soakCluster) runEpisode(ctx context.Context) error {
 	recoveryTime, err := s.WaitForAppends(ctx)
 	s.longestRecovery = max(s.longestRecovery, recoveryTime)
 	s.counts["episodes"]++
-	return cmp.Or(err, wait.Sleep(ctx, drawDuration(s.random, 0, 2*time.Second)))
+	return cmp.Or(err, platform.SleepContext(ctx, drawDuration(s.random, 0, 2*time.Second)))
 }
 
 // addRisk is called before a disk of chain loses data.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -76,14 +76,14 @@ func (s *staleMember) replace(ctx context.Context, inject func(t *Testbed, name 
 		return err
 	}
 	defer stop()
-	if err := wait.Sleep(ctx, 10*staleRequestInterval); err != nil {
+	if err := platform.SleepContext(ctx, 10*staleRequestInterval); err != nil {
 		return err
 	}
 	undo, err := inject(s.Testbed, s.name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.writeInNextEpoch(ctx, reserved.Result), wait.Sleep(ctx, stalePeriod), undo(), wait.Sleep(ctx, stalePeriod))
+	return errors.Join(s.writeInNextEpoch(ctx, reserved.Result), platform.SleepContext(ctx, stalePeriod), undo(), platform.SleepContext(ctx, stalePeriod))
 }
 
 // writeInNextEpoch makes the stale member's state wrong: the prefix gets a new
@@ -127,7 +127,7 @@ func (s *staleMember) startRequests(ctx context.Context, saved, reserved history
 	sending, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		for wait.Sleep(sending, staleRequestInterval) == nil {
+		for platform.SleepContext(sending, staleRequestInterval) == nil {
 			for _, send := range senders {
 				tasks.Go(func() {
 					outcome := send()

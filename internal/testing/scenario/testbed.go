@@ -180,14 +180,14 @@ func (t *Testbed) ClientConfig() client.Config { return t.cluster.ClientConfig()
 
 // NewClient returns an ordinary client, which the caller closes.
 func (t *Testbed) NewClient() (*client.Client, error) {
-	return client.NewOnPlatform(t.ClientConfig(), platform.System{}, t.selectNetwork(OrdinaryClients))
+	return client.New(platform.Inject(t.ClientConfig(), platform.System{}, t.selectNetwork(OrdinaryClients)))
 }
 
 // OpenClient returns a client of group that is closed with the testbed.
 func (t *Testbed) OpenClient(group string, timeout time.Duration) (*client.Client, error) {
 	config := t.ClientConfig()
 	config.Timeout = timeout
-	opened, err := client.NewOnPlatform(config, platform.System{}, t.selectNetwork(group))
+	opened, err := client.New(platform.Inject(config, platform.System{}, t.selectNetwork(group)))
 	if err == nil {
 		t.addCleanup(func() { opened.Close() })
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/base/wait"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
@@ -123,7 +122,7 @@ func hasProvisionalSeal(projection *client.Projection) bool {
 }
 
 func (t *Testbed) injectAndRecover(ctx context.Context, injectFaults func() error) (recoveryTime time.Duration, err error) {
-	if err := cmp.Or(wait.Sleep(ctx, time.Second), injectFaults()); err != nil {
+	if err := cmp.Or(platform.SleepContext(ctx, time.Second), injectFaults()); err != nil {
 		return 0, err
 	}
 	if recoveryTime, err = t.WaitForAppends(ctx); err != nil {

@@ -141,7 +141,7 @@ func (s *simulation) addClient(timeout time.Duration) (*clientHost, error) {
 		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
 	}
 	host := s.network.AddHost(fmt.Sprintf("client-%d", len(s.clients)))
-	c, err := client.NewOnPlatform(config, s.control, host.Attach(s.control))
+	c, err := client.New(platform.Inject(config, s.control, host.Attach(s.control)))
 	if err != nil {
 		return nil, err
 	}

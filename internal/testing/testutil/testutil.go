@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/wait"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // WaitTimeout bounds every wait of a test. It is not an assertion about speed.
@@ -25,7 +25,7 @@ func RequireNoError(t testing.TB, err error) {
 func WaitUntil(t testing.TB, description string, check func() error) {
 	t.Helper()
 	// t.Context has already ended when a cleanup function waits.
-	if err := wait.Until(context.Background(), WaitTimeout, check); err != nil {
+	if err := platform.PollUntil(context.Background(), WaitTimeout, check); err != nil {
 		t.Fatalf("wait until %s: %v", description, err)
 	}
 }

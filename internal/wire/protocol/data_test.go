@@ -101,7 +101,7 @@ func TestDecodeWriteRequest(t *testing.T) {
 func TestDecodeReadRequest(t *testing.T) {
 	for request, expected := range map[ReadRequest]error{
 		{Epoch: sampleFile.Epoch, Name: "f", Offset: 5, Length: record.MaxBlobBytes}: nil,
-		{Mode: ReadCheck, Name: "f", Length: MaxOffset}:                              nil,
+		{Mode: ReadCheck, Name: "f", Length: record.MaxOffset}:                       nil,
 		{Mode: ReadManifest, Name: "a/b"}:                                            nil,
 		{Name: "f", Length: record.MaxBlobBytes + 1}:                                 TooLarge,
 		{Name: "f"}: InvalidArgument,

@@ -8,17 +8,18 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
-var sampleFile = FileName{Prefix: "lab 1/é.run", Chain: 0x12, Epoch: cluster.EpochID{Number: 7, Checksum: 0xabcdef}, Counter: 3}
+var sampleFile = record.FileName{Prefix: "lab 1/é.run", Chain: 0x12, Epoch: cluster.EpochID{Number: 7, Checksum: 0xabcdef}, Counter: 3}
 
 func TestValidateName(t *testing.T) {
-	for _, name := range []string{"a", "lab 1/run.2/é", "...", ".hidden", `a\b`, "<b>%2f", strings.Repeat("a", MaxNameBytes)} {
+	for _, name := range []string{"a", "lab 1/run.2/é", "...", ".hidden", `a\b`, "<b>%2f", strings.Repeat("a", record.MaxNameBytes)} {
 		if err := ValidateName(name); err != nil {
 			t.Errorf("ValidateName(%q) = %v, expected nil", name, err)
 		}
 	}
-	for _, name := range []string{"", "/", "/a", "a/", "a//b", ".", "..", "a/../b", "a/./b", "a\x00", "a\n", "\x7f", "\u0085", "\xff", strings.Repeat("a", MaxNameBytes+1)} {
+	for _, name := range []string{"", "/", "/a", "a/", "a//b", ".", "..", "a/../b", "a/./b", "a\x00", "a\n", "\x7f", "\u0085", "\xff", strings.Repeat("a", record.MaxNameBytes+1)} {
 		if err := ValidateName(name); !errors.Is(err, InvalidArgument) {
 			t.Errorf("ValidateName(%q) = %v, expected %v", name, err, InvalidArgument)
 		}
@@ -31,10 +32,10 @@ func TestValidateRange(t *testing.T) {
 		expected       error
 	}{
 		{0, 1, nil},
-		{0, MaxOffset, nil},
-		{MaxOffset - 1, 1, nil},
+		{0, record.MaxOffset, nil},
+		{record.MaxOffset - 1, 1, nil},
 		{0, 0, InvalidArgument},
-		{MaxOffset, 1, InvalidArgument},
+		{record.MaxOffset, 1, InvalidArgument},
 		{math.MaxUint64, 2, InvalidArgument},
 		{2, math.MaxUint64, InvalidArgument},
 	} {
@@ -56,9 +57,9 @@ func TestFileNameFormatIsStable(t *testing.T) {
 
 func TestFileNamesSortInCreationOrder(t *testing.T) {
 	names := []string{
-		FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 9, Checksum: math.MaxUint64}, Counter: 15}.String(),
-		FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 9, Checksum: math.MaxUint64}, Counter: 16}.String(),
-		FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 16}}.String(),
+		record.FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 9, Checksum: math.MaxUint64}, Counter: 15}.String(),
+		record.FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 9, Checksum: math.MaxUint64}, Counter: 16}.String(),
+		record.FileName{Prefix: "p", Epoch: cluster.EpochID{Number: 16}}.String(),
 	}
 	if !slices.IsSorted(names) {
 		t.Errorf("names = %q, expected ascending order", names)
@@ -67,7 +68,7 @@ func TestFileNamesSortInCreationOrder(t *testing.T) {
 
 // FuzzParseFileName checks that a file has exactly one valid spelling.
 func FuzzParseFileName(f *testing.F) {
-	_, suffix := SplitFileName(sampleFile.String())
+	_, suffix := record.SplitFileName(sampleFile.String())
 	for _, name := range []string{
 		sampleFile.String(), "", suffix, "/" + suffix, "../" + suffix, "p/" + strings.ToUpper(suffix),
 		"p/" + suffix + ".", "p/+" + suffix[1:], "p/012.000000007.0000000000abcdef.00000003",

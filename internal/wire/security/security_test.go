@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -107,7 +108,7 @@ func TestIssueTokenValidatesArguments(t *testing.T) {
 		lifetime time.Duration
 		isValid  bool
 	}{
-		{access.RoleRead, strings.Repeat("<", protocol.MaxNameBytes), 0, true},
+		{access.RoleRead, strings.Repeat("<", record.MaxNameBytes), 0, true},
 		{access.RoleMember, "", 0, false},
 		{access.RoleRead, "lab1/", 0, false},
 		{access.RoleRead, "", -time.Second, false},

@@ -3,7 +3,7 @@ package manifest
 import (
 	"strings"
 
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // below name, and so in the same token scope. A name that leaves no room for the suffix
 // is shortened, so several objects can share a prefix.
 func FormatBlobPrefix(name string) string {
-	const limit = protocol.MaxNameBytes - len(blobPrefixSuffix)
+	const limit = record.MaxNameBytes - len(blobPrefixSuffix)
 	if len(name) > limit {
 		name = strings.ToValidUTF8(name[:limit-len(truncationMark)], "") + truncationMark
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // memoryTree is a tree whose content blobs have Offset equal to their content offset,
@@ -24,13 +23,13 @@ type memoryTree struct {
 
 func buildTree(t testing.TB, layout Layout, blobCount int) *memoryTree {
 	tree := &memoryTree{}
-	builder := Builder{Layout: layout, StoreIndex: func(encoded []byte) (Extent, error) {
+	builder := Builder{Layout: layout, StoreIndex: func(encoded []byte) (BlobPointer, error) {
 		tree.indexBlobs = append(tree.indexBlobs, encoded)
-		return Extent{Offset: uint64(len(tree.indexBlobs) - 1), Length: uint64(len(encoded))}, nil
+		return BlobPointer{Offset: uint64(len(tree.indexBlobs) - 1), Length: uint64(len(encoded))}, nil
 	}}
 	var err error
 	for index := range blobCount {
-		err = errors.Join(err, builder.Add(Extent{Offset: uint64(index * layout.BlobBytes), Length: uint64(layout.BlobBytes)}))
+		err = errors.Join(err, builder.Add(BlobPointer{Offset: uint64(index * layout.BlobBytes), Length: uint64(layout.BlobBytes)}))
 	}
 	if err == nil {
 		tree.root, err = builder.Finish()
@@ -41,15 +40,15 @@ func buildTree(t testing.TB, layout Layout, blobCount int) *memoryTree {
 	return tree
 }
 
-func (tree *memoryTree) loadIndex(extent Extent) ([]byte, error) {
+func (tree *memoryTree) loadIndex(pointer BlobPointer) ([]byte, error) {
 	tree.loadCount++
-	return tree.indexBlobs[extent.Offset], nil
+	return tree.indexBlobs[pointer.Offset], nil
 }
 
 func (tree *memoryTree) checkWalk(t *testing.T, r rangeset.Range) {
 	t.Helper()
 	next := r.Start
-	err := tree.root.Walk(r, tree.loadIndex, func(blob Extent, part rangeset.Range) error {
+	err := tree.root.Walk(r, tree.loadIndex, func(blob BlobPointer, part rangeset.Range) error {
 		if blob.Offset+part.Start != next || part.IsEmpty() || part.End > blob.Length {
 			t.Fatalf("range %v: visited %v of %+v, expected offset %d", r, part, blob, next)
 		}
@@ -62,10 +61,10 @@ func (tree *memoryTree) checkWalk(t *testing.T, r rangeset.Range) {
 }
 
 func TestWalkVisitsEveryRangeOfEveryShape(t *testing.T) {
-	layout := Layout{BlobBytes: 2, RootExtents: 2, IndexExtents: 3}
+	layout := Layout{BlobBytes: 2, RootPointers: 2, IndexPointers: 3}
 	for blobCount := 1; blobCount <= 30; blobCount++ {
 		tree, size := buildTree(t, layout, blobCount), uint64(2*blobCount)
-		if len(tree.root.Extents) > layout.RootExtents || tree.root.Span() != size {
+		if len(tree.root.Pointers) > layout.RootPointers || tree.root.Span() != size {
 			t.Fatalf("%d blobs: root = %+v", blobCount, tree.root)
 		}
 		for start := range size {
@@ -85,22 +84,22 @@ func TestSmallReadOfTerabytesLoadsTwoIndexBlobs(t *testing.T) {
 }
 
 func TestLargestRootFitsFullChain(t *testing.T) {
-	summary := Summary{Size: protocol.MaxOffset, SHA256: [32]byte{1}, HasSourceTime: true}
-	file := protocol.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
-	extents := []Extent{{file, protocol.MaxOffset, record.MaxBlobBytes, 0, protocol.MaxOffset}}
-	for extentCount, metadata := range map[int]Metadata{DefaultLayout.RootExtents: nil, 32: {"k": strings.Repeat("v", MaxMetadataBytes-5)}} {
-		m := Manifest{Summary: summary, Metadata: metadata, Root: Node{9, slices.Repeat(extents, extentCount)}}
+	summary := Summary{Size: record.MaxOffset, SHA256: [32]byte{1}, HasSourceTime: true}
+	file := record.FileName{Chain: cluster.MaxChainCount - 1, Epoch: cluster.EpochID{Number: math.MaxUint32}, Counter: math.MaxUint32}
+	pointers := []BlobPointer{{file, record.MaxOffset, record.MaxBlobBytes, 0, record.MaxOffset}}
+	for pointerCount, metadata := range map[int]Metadata{DefaultLayout.RootPointers: nil, 32: {"k": strings.Repeat("v", MaxMetadataBytes-5)}} {
+		m := Manifest{Summary: summary, Metadata: metadata, Root: Node{9, slices.Repeat(pointers, pointerCount)}}
 		if actual := len(m.Encode()); actual > 4<<10 {
-			t.Errorf("manifest with %d extents has %d bytes, expected at most 4096", extentCount, actual)
+			t.Errorf("manifest with %d pointers has %d bytes, expected at most 4096", pointerCount, actual)
 		}
 	}
 }
 
 func TestWalkRejectsIndexBlobOfAnotherSpan(t *testing.T) {
-	tree := buildTree(t, Layout{BlobBytes: 2, RootExtents: 2, IndexExtents: 3}, 4)
+	tree := buildTree(t, Layout{BlobBytes: 2, RootPointers: 2, IndexPointers: 3}, 4)
 	tree.indexBlobs[0] = tree.indexBlobs[1]
-	if err := tree.root.Walk(rangeset.Range{End: 1}, tree.loadIndex, nil); !errors.Is(err, protocol.DataLost) {
-		t.Errorf("error = %v, expected %v", err, protocol.DataLost)
+	if err := tree.root.Walk(rangeset.Range{End: 1}, tree.loadIndex, nil); !errors.As(err, new(*MalformedIndexError)) {
+		t.Errorf("error = %v, expected a MalformedIndexError", err)
 	}
 }
 

@@ -1,6 +1,6 @@
 // Package manifest encodes the description of a named object. It does no I/O.
 //
-// The content of a small object is inline. A larger one is a tree of extents: those
+// The content of a small object is inline. A larger one is a tree of blob pointers: those
 // of height 1 point to content blobs, and higher ones to index blobs, each of which
 // is an encoded Node of the height below. All blobs have the prefix NAME/.object-blobs.
 // Integers are little-endian or LEB128 varints, and a string follows its length (varint).
@@ -9,8 +9,8 @@
 //	Summary   version (1 byte, value 2), size (varint), checksum (8), Unix nanoseconds (8),
 //	          SHA-256 (32), flags (1 byte), with bit 0 the source's Unix nanoseconds (8)
 //	Metadata  pair count (varint), key and value (strings) of each pair in key order
-//	Node      height (1 byte), extent count (varint), extents
-//	Extent    chain (varint), epoch (varint), epoch checksum (8), file counter (varint),
+//	Node      height (1 byte), pointer count (varint), pointers
+//	Pointer   chain (varint), epoch (varint), epoch checksum (8), file counter (varint),
 //	          offset (varint), length (varint), checksum (8), span (varint)
 //
 // In version 1 the Summary ends before the SHA-256, there is no Metadata, and the blobs
@@ -26,13 +26,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	formatVersion = 2
-	// minExtentBytes is the size of an extent whose varints have one byte each.
-	minExtentBytes = 22
+	// minPointerBytes is the size of a pointer whose varints have one byte each.
+	minPointerBytes = 22
 )
 
 // ErrNewerVersion reports a manifest that only a later release can decode.
@@ -97,40 +96,40 @@ func readSummary(decoder *codec.Decoder) Summary {
 	if s.HasSourceTime {
 		s.SourceUnixNanos = int64(decoder.ReadUint64())
 	}
-	if s.Size > protocol.MaxOffset {
-		decoder.Fail(fmt.Errorf("size %d exceeds %d", s.Size, uint64(protocol.MaxOffset)))
+	if s.Size > record.MaxOffset {
+		decoder.Fail(fmt.Errorf("size %d exceeds %d", s.Size, uint64(record.MaxOffset)))
 	}
 	return s
 }
 
-// Extent points to one blob.
-type Extent struct {
+// BlobPointer points to one blob.
+type BlobPointer struct {
 	// File has no Prefix, since that follows from the object's name.
-	File           protocol.FileName
+	File           record.FileName
 	Offset, Length uint64
 	Checksum       checksum.Sum
-	// Span is the number of content bytes under the extent. At height 1 it is Length.
+	// Span is the number of content bytes under the pointer. At height 1 it is Length.
 	Span uint64
 }
 
-// Node is a sequence of extents in content order.
+// Node is a sequence of pointers in content order.
 type Node struct {
-	Height  uint8
-	Extents []Extent
+	Height   uint8
+	Pointers []BlobPointer
 }
 
 // Span returns the number of content bytes under n.
 func (n Node) Span() (span uint64) {
-	for _, extent := range n.Extents {
-		span += extent.Span
+	for _, pointer := range n.Pointers {
+		span += pointer.Span
 	}
 	return span
 }
 
 // Append appends the binary form of n to data.
 func (n Node) Append(data []byte) []byte {
-	data = codec.AppendVarint(append(data, n.Height), uint64(len(n.Extents)))
-	for _, e := range n.Extents {
+	data = codec.AppendVarint(append(data, n.Height), uint64(len(n.Pointers)))
+	for _, e := range n.Pointers {
 		data = codec.AppendVarint(codec.AppendVarint(data, uint64(e.File.Chain)), e.File.Epoch.Number)
 		data = codec.AppendVarint(codec.AppendUint64(data, e.File.Epoch.Checksum), uint64(e.File.Counter))
 		data = codec.AppendVarint(codec.AppendVarint(data, e.Offset), e.Length)
@@ -143,24 +142,24 @@ func (n Node) Append(data []byte) []byte {
 func DecodeNode(encoded []byte) (Node, error) {
 	decoder := codec.NewDecoder(encoded)
 	height, count := decoder.ReadUint8(), decoder.ReadVarint()
-	if height == 0 || count == 0 || count > uint64(len(encoded))/minExtentBytes {
-		return Node{}, fmt.Errorf("node of %d bytes has height=%d extent_count=%d", len(encoded), height, count)
+	if height == 0 || count == 0 || count > uint64(len(encoded))/minPointerBytes {
+		return Node{}, fmt.Errorf("node of %d bytes has height=%d pointer_count=%d", len(encoded), height, count)
 	}
-	n := Node{height, make([]Extent, count)}
+	n := Node{height, make([]BlobPointer, count)}
 	var span uint64
-	for index := range n.Extents {
-		e := &n.Extents[index]
+	for index := range n.Pointers {
+		e := &n.Pointers[index]
 		chain := decoder.ReadVarint()
 		epoch := cluster.EpochID{Number: decoder.ReadVarint(), Checksum: decoder.ReadUint64()}
 		counter := decoder.ReadVarint()
-		e.File = protocol.FileName{Chain: uint32(chain), Epoch: epoch, Counter: uint32(counter)}
+		e.File = record.FileName{Chain: uint32(chain), Epoch: epoch, Counter: uint32(counter)}
 		e.Offset, e.Length = decoder.ReadVarint(), decoder.ReadVarint()
 		e.Checksum, e.Span = checksum.Sum(decoder.ReadUint64()), decoder.ReadVarint()
 		isFileValid := chain < cluster.MaxChainCount && epoch.Number <= math.MaxUint32 && counter <= math.MaxUint32
-		isBlobValid := e.Length <= record.MaxBlobBytes && protocol.ValidateRange(e.Offset, e.Length) == nil
-		isSpanValid := protocol.ValidateRange(span, e.Span) == nil && (height > 1 || e.Span == e.Length)
+		isBlobValid := e.Length <= record.MaxBlobBytes && record.ValidateRange(e.Offset, e.Length) == nil
+		isSpanValid := record.ValidateRange(span, e.Span) == nil && (height > 1 || e.Span == e.Length)
 		if !isFileValid || !isBlobValid || !isSpanValid {
-			decoder.Fail(fmt.Errorf("extent %d is out of range: chain=%d epoch=%d counter=%d offset=%d length=%d span=%d",
+			decoder.Fail(fmt.Errorf("pointer %d is out of range: chain=%d epoch=%d counter=%d offset=%d length=%d span=%d",
 				index, chain, epoch.Number, counter, e.Offset, e.Length, e.Span))
 		}
 		span += e.Span

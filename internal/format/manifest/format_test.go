@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -25,7 +25,7 @@ func TestFormatsAreStable(t *testing.T) {
 	version2 := Summary{Size: 4, Checksum: 5, UnixNanos: 6, SHA256: sha256.Sum256(content)}
 	withSourceTime := version2
 	withSourceTime.HasSourceTime, withSourceTime.SourceUnixNanos = true, -2
-	root := Node{1, []Extent{{protocol.FileName{Chain: 1, Epoch: cluster.EpochID{Number: 2, Checksum: 3}, Counter: 4}, 7, 4, 5, 4}}}
+	root := Node{1, []BlobPointer{{record.FileName{Chain: 1, Epoch: cluster.EpochID{Number: 2, Checksum: 3}, Counter: 4}, 7, 4, 5, 4}}}
 	testCases := []struct {
 		encoded    string
 		expected   *Manifest
@@ -83,10 +83,10 @@ func TestMetadataIsBounded(t *testing.T) {
 
 func TestBlobPrefixOfLongNameIsValid(t *testing.T) {
 	for _, unit := range []string{"a", "é", "€", ".", "/a", "/..a"} {
-		for sizeBytes := protocol.MaxNameBytes - 30; sizeBytes <= protocol.MaxNameBytes; sizeBytes++ {
+		for sizeBytes := record.MaxNameBytes - 30; sizeBytes <= record.MaxNameBytes; sizeBytes++ {
 			name := "lab/x" + strings.Repeat("x", (sizeBytes-5)%len(unit)) + strings.Repeat(unit, (sizeBytes-5)/len(unit))
 			prefix := FormatBlobPrefix(name)
-			if err := protocol.ValidateName(prefix); err != nil || !IsBlobPrefix(prefix) || !strings.HasPrefix(prefix, name[:990]) {
+			if err := record.ValidateName(prefix); err != nil || !IsBlobPrefix(prefix) || !strings.HasPrefix(prefix, name[:990]) {
 				t.Errorf("unit=%q size=%d: prefix = %q, %v; expected a valid blob prefix", unit, sizeBytes, prefix, err)
 			}
 		}

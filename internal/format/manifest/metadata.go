@@ -10,7 +10,7 @@ import (
 )
 
 // MaxMetadataBytes bounds the binary form of Metadata: 2 KiB of text and its lengths.
-// With a root of at most 32 extents, such a manifest still fits a full chain.
+// With a root of at most 32 pointers, such a manifest still fits a full chain.
 const MaxMetadataBytes = 2304
 
 // Metadata holds the writer's own attributes of an object. It takes no part in the
