@@ -23,7 +23,8 @@ type keyedAppend struct {
 }
 
 func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bool, err error) {
-	k, owner := keyedAppend{operation: o, request: r}, m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
+	k := keyedAppend{operation: o, request: r}
+	owner := m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
 	if err := k.storeBlob(owner); err != nil {
 		if bound := protocol.AsError(err).BoundBlob; bound != nil {
 			return k.isAmbiguous, k.adoptBlob(*bound)
@@ -31,14 +32,16 @@ func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bo
 		return k.isAmbiguous, err
 	}
 	if file, _ := protocol.ParseFileName(r.receipt.File); file.Chain != k.chainID {
-		// An owner of an older version answers from its redirect, without the bytes.
+		// During a rolling upgrade, an owner of the previous release answers from its redirect, without the bytes.
 		return k.isAmbiguous, k.adoptBlob(r.receipt)
 	}
 	if k.chainID == owner {
 		return false, nil
 	}
 	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
-	redirect.Kind, redirect.Name, redirect.Offset = record.KindRedirect, r.receipt.File, r.receipt.Offset
+	redirect.Kind = record.KindRedirect
+	redirect.Name = r.receipt.File
+	redirect.Offset = r.receipt.Offset
 	_, err = o.callChain(owner, redirect)
 	if err == nil && !isSameBlob(redirect.receipt, r.receipt) {
 		err = k.adoptBlob(redirect.receipt)
@@ -66,10 +69,8 @@ func (k *keyedAppend) storeBlob(chainID uint32) error {
 		err := k.sendBlob(chainID)
 		if needsForward(err) {
 			if err = k.forwardKey(); errors.Is(err, ErrInvalidArgument) {
-				// Either a competing append has stored a blob, or a head is of an older version.
-				if err = k.sendBlob(chainID); needsForward(err) {
-					return k.storeWithoutForward(err)
-				}
+				// A competing append has stored a blob, which the head compares with this one.
+				err = k.sendBlob(chainID)
 			}
 		}
 		if !errors.Is(err, ErrNoSpace) || needsForward(err) || protocol.AsError(err).BoundBlob != nil {
@@ -86,7 +87,8 @@ func needsForward(err error) bool {
 
 func (k *keyedAppend) sendBlob(chainID uint32) error {
 	mayBeStored, err := k.callChain(chainID, k.request)
-	k.chainID, k.isAmbiguous = chainID, k.isAmbiguous || mayBeStored
+	k.chainID = chainID
+	k.isAmbiguous = k.isAmbiguous || mayBeStored
 	return err
 }
 
@@ -98,24 +100,13 @@ func (k *keyedAppend) forwardKey() error {
 		return err
 	}
 	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
-	forward.Kind, forward.Offset = record.KindRedirect, uint64(space.chainID)
+	forward.Kind = record.KindRedirect
+	forward.Offset = uint64(space.chainID)
 	if _, err := k.callChain(k.chainID, forward); err != nil {
 		return err
 	}
-	// A head of an older version answers with the receipt of a competing append.
+	// A head of the previous release may answer with the receipt of a competing append.
 	return k.sendBlob(k.chainID)
-}
-
-// storeWithoutForward keeps keyed appends working during a rolling upgrade, while a head
-// does not know forwards. Only the owner's redirect then deduplicates across chains.
-func (k *keyedAppend) storeWithoutForward(err error) error {
-	k.request.Hop = 1
-	for _, chainID := range k.rankChains() {
-		if errors.Is(err, ErrNoSpace) && protocol.AsError(err).BoundBlob == nil {
-			err = k.sendBlob(chainID)
-		}
-	}
-	return err
 }
 
 func (k *keyedAppend) rankChains() []uint32 {

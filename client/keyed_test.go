@@ -150,13 +150,6 @@ func TestKeyedAppendStoresNothingIfTheForwardIsRefused(t *testing.T) {
 	})
 }
 
-func TestKeyedAppendPassesAHeadThatKnowsNoForwards(t *testing.T) {
-	runKeyedFixture(t, func(k keyedFixture) {
-		k.owner.refuseWrite(2, ErrInvalidArgument)
-		k.expectOneBlob(k.others[0], k.owner)
-	})
-}
-
 func TestKeyTakenBeforeItsForwardIsInvalid(t *testing.T) {
 	runKeyedFixture(t, func(k keyedFixture) {
 		k.owner.intercept = func(protocol.Type) error {

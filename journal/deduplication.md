@@ -55,7 +55,7 @@ The final redirect is redundant among new clients, since a retry could walk the 
 against an old client or an old head, and lets a retry end at the owner.
 
 The first version answered `no_space` while any head was too old for forwards. The independent check counted 4,350 refusals in one rolling
-upgrade, so the client now falls back to the two steps for that time. The check also found that a redirect's receipt counted the owner's members. Storing the
+upgrade, so the client fell back to the two steps for that time, until every release knew forwards. The check also found that a redirect's receipt counted the owner's members. Storing the
 count in the redirect would be refused by old heads and go stale, so the owner states the minimum and a repeated key asks the blob's chain. That chain now also [compares the bytes](equal-content.md).
 
 The simulation had missed the bug because the history checker compared receipts, not stored copies. With that check, and seeds that mostly fill
