@@ -29,7 +29,8 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 	if _, err := o.waitForMap(0); err != nil {
 		return err
 	}
-	addresses, isAmbiguous := c.topology.listAllAddresses(), false
+	addresses := c.topology.listAllAddresses()
+	isAmbiguous := false
 	for attempt := 0; ; attempt++ {
 		address := addresses[attempt%len(addresses)]
 		body, err := o.callServer(address, protocol.TypeChangeMap, transport.EncodeJSON(next), nil, c.runtime.Now().Add(changeAttemptTimeout))
@@ -96,7 +97,8 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 	var addresses []string
 	for _, chain := range m.Chains {
 		for _, server := range chain.UsableServers() {
-			results, addresses = append(results, VerifyResult{Server: server.Name, Chain: int(chain.ID)}), append(addresses, server.Address)
+			results = append(results, VerifyResult{Server: server.Name, Chain: int(chain.ID)})
+			addresses = append(addresses, server.Address)
 		}
 	}
 	var progressLock platform.Lock
@@ -109,7 +111,8 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 				result.Error = failure.Error()
 				failures[index] = protocol.Errorf(failure.Code, "verify server %s: %s", result.Server, failure.Message)
 			}
-			cursor, result.Done = step.Next, step.IsDone
+			cursor = step.Next
+			result.Done = step.IsDone
 			result.CheckedBytes += step.CheckedBytes
 			result.DamagedBytes += step.DamagedBytes
 			result.UnrepairedBytes += step.UnrepairedBytes

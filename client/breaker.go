@@ -47,7 +47,9 @@ func (b *circuitBreaker) recordOutcome(epoch uint64, err *Error, now time.Time) 
 		return
 	}
 	if b.err == nil || epoch > b.epoch {
-		b.openTime, b.trialTime = now, now
+		b.openTime = now
+		b.trialTime = now
 	}
-	b.epoch, b.err = epoch, err
+	b.epoch = epoch
+	b.err = err
 }

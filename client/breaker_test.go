@@ -31,7 +31,8 @@ func TestBacklogDoesNotMultiplyRetriesWhileEveryChainIsSealed(t *testing.T) {
 		requestCounts := map[protocol.Type]int{}
 		for _, chain := range m.chains {
 			chain.intercept = func(requestType protocol.Type) error {
-				if requestCounts[requestType]++; requestType == protocol.TypeWrite {
+				requestCounts[requestType]++
+				if requestType == protocol.TypeWrite {
 					return &Error{Code: ErrWrongEpoch, Projection: chain.projection}
 				}
 				return nil

@@ -65,7 +65,8 @@ func TestCatIsOrderedWhileWriterChangesChains(t *testing.T) {
 		index := 0
 		for blob, err := range c.Cat(t.Context(), "camera", Follow()) {
 			m.requireSuccess(err)
-			if checkBlob(blob, index); index == blobCount {
+			checkBlob(blob, index)
+			if index == blobCount {
 				break
 			}
 			index++

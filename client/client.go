@@ -169,12 +169,13 @@ type sequencer struct {
 	returned     map[uint64]bool
 }
 
-// assign gives record the next request ID. The caller must end with finish.
-func (s *sequencer) assign(logRecord *record.Record) {
+// assign gives write the next request ID. The caller must end with finish.
+func (s *sequencer) assign(write *record.Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.last++
-	logRecord.Request, logRecord.Acknowledged = record.RequestID{Writer: s.writer, Sequence: s.last}, s.acknowledged
+	write.Request = record.RequestID{Writer: s.writer, Sequence: s.last}
+	write.Acknowledged = s.acknowledged
 }
 
 // finish records that the write with sequence will not be retried.

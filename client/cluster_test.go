@@ -270,7 +270,8 @@ func TestCatKeepsWritersInOrderAcrossHeadFailure(t *testing.T) {
 				t.Fatalf("blob = %q, expected %q", blob.Data, expected)
 			}
 			counts[writer]++
-			if total++; total == writerCount*blobCount && options != nil {
+			total++
+			if total == writerCount*blobCount && options != nil {
 				break
 			}
 		}

@@ -45,7 +45,9 @@ func (r *compareRequest) accept(body *buffer.Buffer) error {
 // that blob is readable.
 func newBlobComparison(blob protocol.Receipt, payload *buffer.Buffer) *compareRequest {
 	r := &compareRequest{payload: payload, receipt: blob}
-	r.Name, r.Offset, r.Length = blob.File, blob.Offset, blob.Length
+	r.Name = blob.File
+	r.Offset = blob.Offset
+	r.Length = blob.Length
 	if payload == nil {
 		r.Target = protocol.CompareReadability
 	}
@@ -102,7 +104,8 @@ func (r *indexRequest) accept(body *buffer.Buffer) error {
 // loadIndexToCompare is loadIndex for a caller that may lack the permission to read data.
 func (r *ObjectReader) loadIndexToCompare(ctx context.Context, pointer manifest.BlobPointer) ([]byte, error) {
 	request := &indexRequest{}
-	request.File, request.Checksum = r.formatFileName(pointer), pointer.Checksum
+	request.File = r.formatFileName(pointer)
+	request.Checksum = pointer.Checksum
 	request.Range = rangeset.Range{Start: pointer.Offset, End: pointer.Offset + pointer.Length}
 	_, err := r.client.startOperation(ctx).callChain(pointer.File.Chain, request)
 	if errors.Is(err, ErrInvalidArgument) {

@@ -113,7 +113,8 @@ func (e *exchange) disconnectIfSilent(now time.Time) {
 }
 
 func (e *exchange) finishCall(now time.Time) {
-	c, call := e.operation.client, e.call
+	c := e.operation.client
+	call := e.call
 	e.call = pooledCall{}
 	if e.epoch == 0 {
 		// The connection stays open briefly, since the request most likely goes there next.
@@ -139,12 +140,14 @@ func (e *exchange) finishCall(now time.Time) {
 		c.pool.expire(call.conn, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
-	e.isDone, e.err = true, nil
+	e.isDone = true
+	e.err = nil
 }
 
 func (e *exchange) recordFailure(err error, now time.Time) {
 	c := e.operation.client
-	e.err, e.isLocalError = classifyError(err), isLocalFailure(err)
+	e.err = classifyError(err)
+	e.isLocalError = isLocalFailure(err)
 	c.topology.observeProjection(e.err.Projection)
 	// A listing that names an old cluster map must start again with the new one.
 	listing, isListing := e.request.(*listRequest)
@@ -159,7 +162,8 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 }
 
 func (e *exchange) scheduleRetry(now time.Time) {
-	if e.backoff = min(max(2*e.backoff, minBackoff), maxBackoff); e.isLocalError {
+	e.backoff = min(max(2*e.backoff, minBackoff), maxBackoff)
+	if e.isLocalError {
 		e.backoff = maxBackoff
 	}
 	e.retryTime = now.Add(addJitter(e.operation.client.runtime, e.backoff))
@@ -182,7 +186,8 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	}
 	if e.suspectsNewerEpoch() {
 		if outcome := e.watchChain(); e.epoch == 0 && outcome.err != nil {
-			e.err, e.isDone = outcome.err, outcome.isFatal()
+			e.err = outcome.err
+			e.isDone = outcome.isFatal()
 		}
 	}
 	// Watching before loading ensures that no update is missed.
@@ -200,7 +205,9 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	}
 	e.callCount++
 	if err := e.breaker.admitCall(e.operation.client.runtime, projection.ID().Number, now); err != nil {
-		e.epoch, e.err, e.isLocalError = projection.ID().Number, err, false
+		e.epoch = projection.ID().Number
+		e.err = err
+		e.isLocalError = false
 		e.scheduleRetry(now)
 		return now
 	}
@@ -258,7 +265,8 @@ func (e *exchange) close() {
 	}
 	body, _ := e.operation.client.pool.finish(e.call, e.idleTimeout)
 	body.Release()
-	e.call, e.isAmbiguous = pooledCall{}, e.isAmbiguous || e.epoch > 0
+	e.call = pooledCall{}
+	e.isAmbiguous = e.isAmbiguous || e.epoch > 0
 }
 
 // describeFailure returns the most informative error of an exchange that is not done.

@@ -123,7 +123,9 @@ func (f *failover) activateNext(now time.Time) bool {
 		return false
 	}
 	f.candidates[f.active].unwatchChain()
-	f.active, f.activationTime, f.activationCalls = next, now, f.candidates[next].callCount
+	f.active = next
+	f.activationTime = now
+	f.activationCalls = f.candidates[next].callCount
 	return true
 }
 

@@ -133,7 +133,7 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 		if len(entries) > 0 && entries[0].Name == file {
 			return int64(entries[0].Length), nil
 		}
-		// Only the server can tell an empty file from one of an unknown epoch (R8).
+		// Only the server can tell an empty file from one of an unknown epoch.
 		// If the check succeeds, the file was written meanwhile.
 		if err := c.checkRange(ctx, first); err != nil {
 			return 0, err
@@ -176,7 +176,8 @@ func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*record.
 	return nil
 }
 
-// runWithCurrentMap calls list, and again whenever a chain refuses its map as old (R8).
+// runWithCurrentMap calls list, and again whenever a chain refuses its map as old:
+// a listing is complete only if it covers every chain of the current map.
 func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map) error) error {
 	if c.direct != nil {
 		// A Direct view lists the one chain of its server, whatever map that has.
@@ -231,7 +232,8 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 			cursor := due[index]
 			cursor.query.Limit = limit
 			page, err := c.listPage(ctx, cursor.chain, mapVersion, cursor.query)
-			cursor.entries, cursor.isExhausted = append(cursor.entries, page...), len(page) < limit
+			cursor.entries = append(cursor.entries, page...)
+			cursor.isExhausted = len(page) < limit
 			if len(page) > 0 {
 				cursor.query.After = page[len(page)-1].Name
 			}
@@ -257,12 +259,14 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 	isFinished = true
 	for _, cursor := range cursors {
 		if !cursor.isExhausted && (isFinished || cursor.query.After < bound) {
-			bound, isFinished = cursor.query.After, false
+			bound = cursor.query.After
+			isFinished = false
 		}
 	}
 	for _, cursor := range cursors {
 		for len(cursor.entries) > 0 && (isFinished || cursor.entries[0].Name <= bound) {
-			ready, cursor.entries = append(ready, &cursor.entries[0]), cursor.entries[1:]
+			ready = append(ready, &cursor.entries[0])
+			cursor.entries = cursor.entries[1:]
 		}
 	}
 	slices.SortFunc(ready, func(a, b *record.Entry) int { return cmp.Compare(a.Name, b.Name) })

@@ -42,7 +42,8 @@ func (c *Client) ListLosses(ctx context.Context, chain int) (*Losses, error) {
 	if chain < 0 || chain >= len(m.Chains) {
 		return nil, protocol.Errorf(ErrInvalidArgument, "chain is %d, expected 0 to %d", chain, len(m.Chains)-1)
 	}
-	files, losses := map[string]rangeset.Set{}, &Losses{Files: []LostRange{}, Objects: []string{}}
+	files := map[string]rangeset.Set{}
+	losses := &Losses{Files: []LostRange{}, Objects: []string{}}
 	var unidentified map[uint64]rangeset.Set
 	for index, server := range m.Chains[chain].UsableServers() {
 		records, unknown, err := c.fetchLosses(ctx, server.Address)

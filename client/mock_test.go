@@ -235,7 +235,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 			response, err = s.serveRead(read.Append(nil))
 		}
 	case protocol.TypeSpace:
-		if response = transport.EncodeJSON(chain.projection.Chain); chain.isFull {
+		response = transport.EncodeJSON(chain.projection.Chain)
+		if chain.isFull {
 			err = protocol.Errorf(ErrNoSpace, "the chain is full")
 		}
 	case protocol.TypeRead:
@@ -303,7 +304,8 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 	if entry.Kind == record.KindRedirect {
 		receipt.Copies = 2
 	}
-	if file, _ := protocol.ParseFileName(entry.Name); entry.Kind == record.KindRedirect && write.Kind == record.KindAppend {
+	file, _ := protocol.ParseFileName(entry.Name)
+	if entry.Kind == record.KindRedirect && write.Kind == record.KindAppend {
 		return nil, &Error{Code: ErrNoSpace, NextChain: &file.Chain, BoundBlob: &receipt}
 	}
 	return receipt.Append(nil), nil

@@ -177,7 +177,8 @@ func (r *ObjectReader) WriteRange(ctx context.Context, w io.Writer, offset, leng
 // verifyContent wraps the destination of the whole content.
 func (r *ObjectReader) verifyContent(deliver func(*buffer.Buffer) error) func(*buffer.Buffer) error {
 	var actual manifest.Summary
-	expected, hasher := r.manifest.Summary, newContentHasher(r.client.runtime)
+	expected := r.manifest.Summary
+	hasher := newContentHasher(r.client.runtime)
 	needsHash := !expected.SHA256.IsZero() && !r.isSHA256Skipped
 	return func(piece *buffer.Buffer) error {
 		if needsHash {
@@ -196,7 +197,8 @@ func (r *ObjectReader) verifyContent(deliver func(*buffer.Buffer) error) func(*b
 }
 
 func extendSummary(summary *manifest.Summary, data []byte) {
-	summary.Size, summary.Checksum = summary.Size+uint64(len(data)), summary.Checksum.Extend(data)
+	summary.Size += uint64(len(data))
+	summary.Checksum = summary.Checksum.Extend(data)
 }
 
 func (r *ObjectReader) loadIndex(ctx context.Context, pointer manifest.BlobPointer) ([]byte, error) {

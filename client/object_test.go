@@ -55,7 +55,8 @@ func TestLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
 		m.requireSuccess(err)
 		var writeCount, readBytes int
 		for id, chain := range m.chains {
-			if writeCount, readBytes = writeCount+len(chain.writes), readBytes+int(chain.readBytes); len(chain.writes) == 0 {
+			writeCount, readBytes = writeCount+len(chain.writes), readBytes+int(chain.readBytes)
+			if len(chain.writes) == 0 {
 				t.Errorf("chain %d got no blob", id)
 			}
 		}
@@ -108,7 +109,8 @@ func TestWholeReadWithholdsEndOfWrongContent(t *testing.T) {
 		m.requireSuccess(err)
 		m.chains[0].payloads[0][7] ^= 1
 		actual, err := readObjectRange(t, c, "run/a", 0, len(content))
-		if expectCode(t, err, ErrChecksumMismatch); len(actual) == len(content) {
+		expectCode(t, err, ErrChecksumMismatch)
+		if len(actual) == len(content) {
 			t.Errorf("all %d bytes were written, expected fewer", len(actual))
 		}
 	})

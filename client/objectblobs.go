@@ -66,7 +66,8 @@ func (c *Client) listStreamFiles(ctx context.Context, query protocol.Query, emit
 	var group []File
 	var groupPrefix string
 	submitGroup := func() error {
-		prefix, files := groupPrefix, group
+		prefix := groupPrefix
+		files := group
 		if len(files) == 0 {
 			return nil
 		}
@@ -81,7 +82,8 @@ func (c *Client) listStreamFiles(ctx context.Context, query protocol.Query, emit
 		if prefix != groupPrefix || len(group) == minPageEntries {
 			err = submitGroup()
 		}
-		groupPrefix, group = prefix, append(group, File{entry.Name, int64(entry.Length)})
+		groupPrefix = prefix
+		group = append(group, File{entry.Name, int64(entry.Length)})
 		return err
 	})
 	if err != nil {

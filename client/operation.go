@@ -25,7 +25,7 @@ type operation struct {
 	client   *Client
 	signal   platform.Signal
 	deadline time.Time
-	// isWrite makes the first discovery outlast a restart of the whole cluster (P5).
+	// isWrite makes the first discovery outlast a restart of the whole cluster.
 	isWrite bool
 }
 
@@ -74,7 +74,8 @@ func (o *operation) pause(duration time.Duration) error {
 // starved of CPU, so that a response may have arrived and not be read yet. The wait then
 // goes on, at most until limit, or every timeout would add work to the overload.
 func waitWithGrace(runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
-	ctx, start := context.Background(), runtime.Now()
+	ctx := context.Background()
+	start := runtime.Now()
 	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
 		return true
 	}

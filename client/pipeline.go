@@ -53,7 +53,8 @@ func (p *pipeline[T]) consumeUntil(pendingCount int) error {
 		for !slot.isDone.Load() {
 			p.signal.Wait(context.Background(), platform.NoTimeout)
 		}
-		p.pending[0], p.pending = nil, p.pending[1:]
+		p.pending[0] = nil
+		p.pending = p.pending[1:]
 		if slot.err != nil {
 			return slot.err
 		}

@@ -170,14 +170,16 @@ func (s *pollSession) publishOutcome() bool {
 	failures := &s.failures
 	s.outcome = pollOutcome{failures.err, failures.refusalCount >= max(s.addressCount, failures.count), failures.hasDialFailure}
 	if len(s.watchers) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
-		s.isRunning, s.outcome = false, pollOutcome{}
+		s.isRunning = false
+		s.outcome = pollOutcome{}
 	}
 	return s.isRunning
 }
 
 // runRound asks servers in turn until one answers.
 func (s *pollSession) runRound() {
-	t, answerCount := s.topology, s.answerCount
+	t := s.topology
+	answerCount := s.answerCount
 	for tried := 1; ; tried++ {
 		now := t.runtime.Now()
 		if !s.rotationTime.IsZero() && now.After(s.rotationTime) {
@@ -201,13 +203,17 @@ func (s *pollSession) runRound() {
 			s.hedgeDelay = min(3*s.hedgeDelay, maxHedgeDelay)
 			s.recordFailure(sent.conn.address, protocol.Errorf(ErrUnavailable, "no response from server %s", sent.conn.address))
 		}
-		if s.rotate(); tried >= min(roundLength, s.addressCount) || s.failures.isLocal || t.pool.isClosed.Load() {
+		s.rotate()
+		if tried >= min(roundLength, s.addressCount) || s.failures.isLocal || t.pool.isClosed.Load() {
 			return
 		}
 	}
 }
 
-func (s *pollSession) rotate() { s.queue, s.rotationTime = s.queue[1:], time.Time{} }
+func (s *pollSession) rotate() {
+	s.queue = s.queue[1:]
+	s.rotationTime = time.Time{}
+}
 
 // sendProbe returns nil if a recent request to address is still in flight.
 func (s *pollSession) sendProbe(address string, now time.Time) *probe {
@@ -226,17 +232,20 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 			s.closeProbe(idle)
 		}
 		s.closeProbes(probeLimit - 1)
-		index, s.probes = len(s.probes), append(s.probes, &probe{conn: t.pool.acquire(address)})
+		index = len(s.probes)
+		s.probes = append(s.probes, &probe{conn: t.pool.acquire(address)})
 	}
 	p := s.probes[index]
-	p.call, p.sendTime = p.conn.Start(protocol.TypeTopology, t.encodeRequest(), nil, s.signal), now
+	p.call = p.conn.Start(protocol.TypeTopology, t.encodeRequest(), nil, s.signal)
+	p.sendTime = now
 	return p
 }
 
 // collectResponses handles responses until timeout, until any server answers, or until
 // awaited, which may be nil, fails.
 func (s *pollSession) collectResponses(timeout time.Duration, awaited *probe) {
-	runtime, answerCount := s.topology.runtime, s.answerCount
+	runtime := s.topology.runtime
+	answerCount := s.answerCount
 	for deadline := runtime.Now().Add(timeout); waitWithGrace(runtime, s.signal, deadline, deadline.Add(maxGrace)); {
 		for _, p := range s.probes {
 			if p.call != nil && p.call.IsDone() {
@@ -260,12 +269,14 @@ func (s *pollSession) handleResponse(p *probe) {
 		return
 	}
 	s.answerCount++
-	s.failures, s.refreshEnd = pollFailures{}, time.Time{}
+	s.failures = pollFailures{}
+	s.refreshEnd = time.Time{}
 	s.hedgeDelay = min(max(minHedgeDelay, 2*s.topology.runtime.Now().Sub(p.sendTime)), maxHedgeDelay)
 }
 
 func (s *pollSession) recordFailure(address string, err error) {
-	failures, failure := &s.failures, classifyError(err)
+	failures := &s.failures
+	failure := classifyError(err)
 	failures.count++
 	failures.isLocal = isLocalFailure(err)
 	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal {

@@ -127,7 +127,9 @@ func (p *connectionPool) start(address string, requestType protocol.Type, prefix
 // connection that is merely slow stays open, since reconnecting adds to an overload.
 // One that has been silent for long is closed, which also frees its queued payloads.
 func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*buffer.Buffer, error) {
-	conn, isDone, now := call.conn, call.IsDone(), p.runtime.Now()
+	conn := call.conn
+	isDone := call.IsDone()
+	now := p.runtime.Now()
 	body, err := call.Finish()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -136,7 +138,7 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	// Other calls get extra time, but overlapping ones must not keep a dead connection open (P5).
+	// Other calls get extra time, but overlapping ones must not keep a dead connection open.
 	if !isDone && now.Sub(conn.silenceStart) >= silenceTimeout*time.Duration(min(conn.userCount, 2)) {
 		conn.DisconnectIfSilent(silenceTimeout)
 		conn.silenceStart = time.Time{}

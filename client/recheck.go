@@ -103,7 +103,8 @@ func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobP
 			b.unread = b.current.Bytes
 		}
 		count := copy(rest, b.unread)
-		rest, b.unread = rest[count:], b.unread[count:]
+		rest = rest[count:]
+		b.unread = b.unread[count:]
 	}
 	if checksum.Compute(part.Bytes) != pointer.Checksum {
 		part.Release()
@@ -125,7 +126,8 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 	}
 	switch {
 	case errors.Is(err, ErrDataLost):
-		blob.loss, err = err, nil
+		blob.loss = err
+		err = nil
 	case errors.Is(err, ErrWritten):
 		err = errOtherContent
 	}
@@ -140,7 +142,8 @@ func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {
 		blob.data.Release()
 		return nil
 	}
-	b.lost, b.retainedBytes = append(b.lost, blob), b.retainedBytes+int(blob.stored.Length)
+	b.lost = append(b.lost, blob)
+	b.retainedBytes += int(blob.stored.Length)
 	return nil
 }
 

@@ -81,7 +81,9 @@ func (u *upload) compareInline(ctx context.Context) error {
 		return err
 	}
 	r := &compareRequest{payload: u.pending}
-	r.Target, r.Name, r.Length = protocol.CompareInline, u.name, u.summary.Size
+	r.Target = protocol.CompareInline
+	r.Name = u.name
+	r.Length = u.summary.Size
 	_, err = o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(u.name))), r)
 	if errors.Is(err, ErrWritten) {
 		return errOtherContent

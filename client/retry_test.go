@@ -348,7 +348,8 @@ func TestDamagedResponsesAreRetried(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		responseCount := 0
 		m.chains[0].alterResponse = func(body []byte) {
-			if responseCount++; responseCount%2 == 1 {
+			responseCount++
+			if responseCount%2 == 1 {
 				body[len(body)-2] ^= 1
 			}
 		}
@@ -363,14 +364,15 @@ func TestDamagedResponsesAreRetried(t *testing.T) {
 
 func TestAcknowledgedStaysBelowOutstandingWrites(t *testing.T) {
 	var s sequencer
-	var logRecord record.Record
+	var write record.Record
 	for range 4 {
-		s.assign(&logRecord)
+		s.assign(&write)
 	}
 	for _, step := range []struct{ finished, expected uint64 }{{2, 0}, {4, 0}, {1, 2}, {3, 4}} {
 		s.finish(step.finished)
-		if s.assign(&logRecord); logRecord.Acknowledged != step.expected {
-			t.Errorf("after sequence %d returned, acknowledged = %d, expected %d", step.finished, logRecord.Acknowledged, step.expected)
+		s.assign(&write)
+		if write.Acknowledged != step.expected {
+			t.Errorf("after sequence %d returned, acknowledged = %d, expected %d", step.finished, write.Acknowledged, step.expected)
 		}
 	}
 }

@@ -67,7 +67,9 @@ func (r *router) rankChains(m *cluster.Map, prefix string) []uint32 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.rankedMap != m || r.rankedPrefix != prefix {
-		r.ranking, r.rankedPrefix, r.rankedMap = placement.Rank(m.Chains, []byte(prefix)), prefix, m
+		r.ranking = placement.Rank(m.Chains, []byte(prefix))
+		r.rankedPrefix = prefix
+		r.rankedMap = m
 	}
 	return r.ranking
 }
@@ -129,7 +131,8 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now ti
 	}
 	r.timer.Observe(sizeBytes, now.Sub(sendTime))
 	r.budget.Deposit()
-	chain.load.lastReceipt, chain.load.avoidanceEnd = now, time.Time{}
+	chain.load.lastReceipt = now
+	chain.load.avoidanceEnd = time.Time{}
 	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
 	return r.congestion.Observe(&chain.load.congestion, sizeBytes, now.Sub(sendTime), now, r.topology.runtime.Uint64)
 }

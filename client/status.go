@@ -67,7 +67,8 @@ type MemberStatus struct {
 	MissingBytes *uint64 `json:"missing_bytes"`
 }
 
-// ProvisionalSeal is an earlier epoch whose log may be longer than is known (R12).
+// ProvisionalSeal is an earlier epoch whose log may be longer than is known, so that
+// absence in it cannot be proven.
 type ProvisionalSeal struct {
 	Epoch  uint64 `json:"epoch"`
 	Length uint64 `json:"length"`
@@ -94,7 +95,9 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 	if projection == nil {
 		return status
 	}
-	status.Epoch, status.Reason, status.Writable = projection.Epoch, projection.Reason, projection.IsWritable()
+	status.Epoch = projection.Epoch
+	status.Reason = projection.Reason
+	status.Writable = projection.IsWritable()
 	for index, member := range projection.Members {
 		status.addMember(projection, index, reports[member.Name])
 	}
@@ -115,7 +118,8 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 	s.Writable = s.Writable && isCurrent && report.IsServing && !report.IsFull
 	if isCurrent {
 		added.MissingBytes = report.MissingBytes
-		s.Full, s.StoredBytes = s.Full || report.IsFull, max(s.StoredBytes, report.StoredBytes)
+		s.Full = s.Full || report.IsFull
+		s.StoredBytes = max(s.StoredBytes, report.StoredBytes)
 	}
 	if missing := added.MissingBytes; missing != nil && *missing > 0 && report.RepairBytesPerSecond > 0 {
 		if seconds := float64(*missing) / report.RepairBytesPerSecond; s.RepairSeconds == nil || seconds > *s.RepairSeconds {
@@ -131,7 +135,8 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 func listLossCommands(chain *cluster.Chain, unheard []string, reports map[string]*ServerStatus) []string {
 	commands := []string{}
 	for _, name := range unheard {
-		report, server := reports[name], cmp.Or(chain.FindServer(name), &cluster.Server{})
+		report := reports[name]
+		server := cmp.Or(chain.FindServer(name), &cluster.Server{})
 		if server.State == cluster.ServerLost {
 			continue
 		}

@@ -62,7 +62,8 @@ func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options [
 func (s *readStream) submitRange(r fileRange) error {
 	for start := uint64(0); start < r.length; {
 		piece := r.slice(start, s.pieceBytes)
-		start, s.pieceBytes = start+piece.length, min(2*s.pieceBytes, s.pieceLimit)
+		start += piece.length
+		s.pieceBytes = min(2*s.pieceBytes, s.pieceLimit)
 		if err := s.submit(func(ctx context.Context) (*buffer.Buffer, error) { return s.client.readPiece(ctx, piece) }); err != nil {
 			return err
 		}

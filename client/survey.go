@@ -36,7 +36,8 @@ type surveyResult[T any] struct {
 // successful response.
 func surveyServers[T any](o *operation, addresses []string, requestType protocol.Type, body []byte, onResponse func(index int)) []surveyResult[T] {
 	c := o.client
-	results, calls := make([]surveyResult[T], len(addresses)), make([]pooledCall, 0, len(addresses))
+	results := make([]surveyResult[T], len(addresses))
+	calls := make([]pooledCall, 0, len(addresses))
 	var deadline time.Time
 	for finishedCount := 0; finishedCount < len(addresses); {
 		now := c.runtime.Now()
@@ -59,7 +60,8 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 			if err == nil {
 				err = decodeJSON(response, &results[index].response)
 			}
-			calls[index], results[index].err = pooledCall{}, err
+			calls[index] = pooledCall{}
+			results[index].err = err
 			finishedCount++
 			if err == nil && onResponse != nil {
 				onResponse(index)
@@ -130,7 +132,8 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 
 	m = c.topology.clusterMap.Load()
-	status.ClusterID, status.MapVersion = m.ClusterID, m.Version
+	status.ClusterID = m.ClusterID
+	status.MapVersion = m.Version
 	for _, server := range listServers(m) {
 		if report := reports[server.Name]; report != nil {
 			c.topology.observeProjection(report.Projection)
@@ -153,7 +156,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // address. It calls onResponse as each report arrives. If one has a newer map, it also asks the added servers.
 func (o *operation) collectReports(m *cluster.Map, onResponse func(address string)) (map[string]*ServerStatus, map[string]error, error) {
 	failures := map[string]error{}
-	reports, latestVersion, latestAddress := map[string]*ServerStatus{}, m.Version, ""
+	reports := map[string]*ServerStatus{}
+	latestVersion := m.Version
+	latestAddress := ""
 	survey := func(addresses []string) []surveyResult[ServerStatus] {
 		results := surveyServers[ServerStatus](o, addresses, protocol.TypeStatus, nil, func(index int) { onResponse(addresses[index]) })
 		for index := range results {
@@ -161,7 +166,8 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 			if report := &results[index].response; results[index].err == nil && report.ClusterID == m.ClusterID {
 				reports[report.Name] = report
 				if report.MapVersion > latestVersion {
-					latestVersion, latestAddress = report.MapVersion, addresses[index]
+					latestVersion = report.MapVersion
+					latestAddress = addresses[index]
 				}
 			}
 		}
@@ -250,11 +256,14 @@ func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
 			if result.err != nil || slices.ContainsFunc(page, func(p *Projection) bool { return p == nil || p.ClusterID != m.ClusterID || int(p.Chain) != chain }) {
 				continue
 			}
-			if responders = append(responders, addresses[index]); len(page) > len(longest) {
+			responders = append(responders, addresses[index])
+			if len(page) > len(longest) {
 				longest = page
 			}
 		}
-		if history, addresses = append(history, longest...), responders; len(longest) < protocol.MaxHistoryPage {
+		history = append(history, longest...)
+		addresses = responders
+		if len(longest) < protocol.MaxHistoryPage {
 			return history, nil
 		}
 	}

@@ -231,7 +231,8 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 	for {
 		// Watching before loading ensures that no update is missed.
 		outcome := t.mapPoller.watch(o.signal)
-		m, now := t.clusterMap.Load(), t.runtime.Now()
+		m := t.clusterMap.Load()
+		now := t.runtime.Now()
 		switch cause := o.checkExpiry(now); {
 		case m != nil && m.Version >= minimumVersion:
 			if isFirstDiscovery {

@@ -110,7 +110,8 @@ func (u *upload) fillPending(ctx context.Context, sizeBytes int) error {
 	if u.isExhausted {
 		return nil
 	}
-	grown, start := buffer.Get(sizeBytes), 0
+	grown := buffer.Get(sizeBytes)
+	start := 0
 	if u.pending != nil {
 		start = copy(grown.Bytes, u.pending.Bytes)
 		u.pending.Release()
@@ -220,8 +221,8 @@ func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, erro
 	}
 	m.Summary = summary
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
-	logRecord := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
-	_, err = u.client.writeBytes(ctx, logRecord, m.Encode(), appendOptions{})
+	object := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
+	_, err = u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
 	if err == nil {
 		return newObject(u.name, m.Summary), nil
 	}

@@ -16,8 +16,8 @@ import (
 // one size have the same checksum for every seed.
 func generateCollidingContent(seed byte, sizeBytes int) (content []byte) {
 	for len(content) < sizeBytes {
-		logRecord := bytes.Repeat([]byte{seed}, 1016)
-		content = append(content, binary.LittleEndian.AppendUint64(logRecord, uint64(ComputeChecksum(logRecord)))...)
+		block := bytes.Repeat([]byte{seed}, 1016)
+		content = append(content, binary.LittleEndian.AppendUint64(block, uint64(ComputeChecksum(block)))...)
 	}
 	return content
 }
@@ -97,7 +97,8 @@ func TestNewerManifestIsNotDataLoss(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		m.storeManifest(c, "future", []byte{3}, []byte{3})
 		_, err := c.StatObject(t.Context(), "future")
-		if expectCode(t, err, ErrUnavailable); err == nil || !strings.Contains(err.Error(), "newer release") {
+		expectCode(t, err, ErrUnavailable)
+		if err == nil || !strings.Contains(err.Error(), "newer release") {
 			t.Errorf("error = %v, expected it to ask for a newer release", err)
 		}
 	})
@@ -111,7 +112,8 @@ func TestVersion1BlobsAreNotAStream(t *testing.T) {
 		m.putVersion1Object(c, "lab/mixed", generateBytes(5000), smallLayout)
 		for _, name := range []string{"lab/inline", "lab/indexed", "lab/mixed"} {
 			blobs, err := collectValues(c.Cat(t.Context(), name))
-			if expectCode(t, err, ErrInvalidArgument); len(blobs) > 0 {
+			expectCode(t, err, ErrInvalidArgument)
+			if len(blobs) > 0 {
 				t.Errorf("Cat(%q) returned %d blobs, expected none", name, len(blobs))
 			}
 		}

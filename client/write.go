@@ -42,13 +42,21 @@ func Pinned() AppendOption {
 // return the first one's receipt, from any client and at any later time. Other bytes
 // are an error. The key selects the chain, and the append waits for it.
 func WithIdempotencyKey(key string) AppendOption {
-	return func(o appendOptions) appendOptions { o.hasKey, o.key = true, key; return o }
+	return func(o appendOptions) appendOptions {
+		o.hasKey = true
+		o.key = key
+		return o
+	}
 }
 
 // WithChecksum makes an append fail with ErrChecksumMismatch unless its data has
 // the expected checksum.
 func WithChecksum(expected Checksum) AppendOption {
-	return func(o appendOptions) appendOptions { o.hasChecksum, o.checksum = true, expected; return o }
+	return func(o appendOptions) appendOptions {
+		o.hasChecksum = true
+		o.checksum = expected
+		return o
+	}
 }
 
 // Append stores 1 to MaxBlobBytes of data atomically, in a file under prefix. It
@@ -64,14 +72,14 @@ func (c *Client) Append(ctx context.Context, prefix string, data []byte, options
 	for _, option := range options {
 		settings = option(settings)
 	}
-	logRecord := record.Record{Kind: record.KindAppend, Name: prefix}
+	write := record.Record{Kind: record.KindAppend, Name: prefix}
 	if settings.hasKey {
 		if settings.key == "" {
 			return Receipt{}, protocol.Errorf(ErrInvalidArgument, "the idempotency key is empty")
 		}
-		logRecord.Key = record.ComputeKey(prefix, settings.key)
+		write.Key = record.ComputeKey(prefix, settings.key)
 	}
-	return c.writeBytes(ctx, logRecord, data, settings)
+	return c.writeBytes(ctx, write, data, settings)
 }
 
 // Reserve sets length bytes aside in a file under prefix, for later calls of Write.
@@ -82,8 +90,8 @@ func (c *Client) Reserve(ctx context.Context, prefix string, length int64) (Rece
 	if err := refuseBlobPrefix(prefix); err != nil {
 		return Receipt{}, err
 	}
-	logRecord := record.Record{Kind: record.KindReserve, Name: prefix, Length: uint64(length)}
-	return c.writeRecord(ctx, logRecord, nil, appendOptions{})
+	write := record.Record{Kind: record.KindReserve, Name: prefix, Length: uint64(length)}
+	return c.writeRecord(ctx, write, nil, appendOptions{})
 }
 
 // Write stores data atomically at offset of file, inside one reservation. It fails
@@ -92,27 +100,28 @@ func (c *Client) Write(ctx context.Context, file string, offset int64, data []by
 	if offset < 0 {
 		return Receipt{}, protocol.Errorf(ErrInvalidArgument, "offset %d is negative", offset)
 	}
-	logRecord := record.Record{Kind: record.KindWrite, Name: file, Offset: uint64(offset)}
-	return c.writeBytes(ctx, logRecord, data, appendOptions{})
+	write := record.Record{Kind: record.KindWrite, Name: file, Offset: uint64(offset)}
+	return c.writeBytes(ctx, write, data, appendOptions{})
 }
 
 // writeBytes copies data, because an abandoned attempt may be sent after the call returns.
-func (c *Client) writeBytes(ctx context.Context, logRecord record.Record, data []byte, settings appendOptions) (Receipt, error) {
+func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byte, settings appendOptions) (Receipt, error) {
 	if len(data) > MaxBlobBytes {
 		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
 	}
 	payload := buffer.Copy(data)
 	defer payload.Release()
-	return c.writeRecord(ctx, logRecord, payload, settings)
+	return c.writeRecord(ctx, write, payload, settings)
 }
 
 // writeRecord completes record from payload, which may be nil, and stores it.
-func (c *Client) writeRecord(ctx context.Context, logRecord record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
-	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: logRecord}, payload: payload}
+func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
+	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: write}, payload: payload}
 	c.sequencer.assign(&r.Record)
 	defer c.sequencer.finish(r.Request.Sequence)
 	if payload != nil {
-		r.Length, r.Checksum = uint64(len(payload.Bytes)), checksum.Compute(payload.Bytes)
+		r.Length = uint64(len(payload.Bytes))
+		r.Checksum = checksum.Compute(payload.Bytes)
 	}
 	if err := r.Validate(); err != nil {
 		return Receipt{}, err
@@ -165,7 +174,8 @@ func (r *writeRequest) describe() (protocol.Type, *buffer.Buffer, int) {
 
 func (r *writeRequest) encode(epoch cluster.EpochID, isRetry bool) []byte {
 	// Another client may have sent the same key before.
-	r.Epoch, r.IsRetry = epoch, isRetry || r.Key != record.Digest{}
+	r.Epoch = epoch
+	r.IsRetry = isRetry || r.Key != record.Digest{}
 	return r.Append(r.encoding[:0])
 }
 

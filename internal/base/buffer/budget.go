@@ -82,6 +82,7 @@ func (b *Budget) grantWaiters() {
 	for len(b.waiters) > 0 && b.waiters[0].sizeBytes <= b.availableBytes {
 		b.availableBytes -= b.waiters[0].sizeBytes
 		b.waiters[0].granted.Notify()
-		b.waiters, b.lastGrant = b.waiters[1:], b.runtime.Now()
+		b.waiters = b.waiters[1:]
+		b.lastGrant = b.runtime.Now()
 	}
 }

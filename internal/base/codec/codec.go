@@ -61,7 +61,8 @@ func (d *Decoder) Finish() error {
 // Fail records err unless an earlier failure exists.
 func (d *Decoder) Fail(err error) {
 	if d.err == nil {
-		d.data, d.err = nil, err
+		d.data = nil
+		d.err = err
 	}
 }
 

@@ -85,7 +85,8 @@ func TestAtomicWriteLeavesOldOrNewContentAfterAPowerLoss(t *testing.T) {
 		check(t, filesystem.WriteFileAtomically(fileSystem, "/file", []byte("old")), nil)
 		operationCount := random.IntN(8)
 		fileSystem.Hook = func(memoryfilesystem.Operation, string) error {
-			if operationCount--; operationCount < 0 {
+			operationCount--
+			if operationCount < 0 {
 				return syscall.EIO
 			}
 			return nil
@@ -93,7 +94,8 @@ func TestAtomicWriteLeavesOldOrNewContentAfterAPowerLoss(t *testing.T) {
 		err := filesystem.WriteFileAtomically(fileSystem, "/file", []byte("new"))
 		fileSystem.Crash(random)
 		actual := string(fileSystem.Content("/file"))
-		if outcomes[fmt.Sprint(actual, err == nil)] = true; actual != "new" && (actual != "old" || err == nil) {
+		outcomes[fmt.Sprint(actual, err == nil)] = true
+		if actual != "new" && (actual != "old" || err == nil) {
 			t.Fatalf("seed=%d: content = %q after error %v", seed, actual, err)
 		}
 	}

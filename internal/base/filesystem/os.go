@@ -134,7 +134,8 @@ func (f osFile) WriteBuffers(buffers [][]byte, offset int64) error {
 			}
 			offset += int64(count)
 			for len(buffers) > 0 && count >= len(buffers[0]) {
-				count, buffers = count-len(buffers[0]), buffers[1:]
+				count -= len(buffers[0])
+				buffers = buffers[1:]
 			}
 			if count > 0 {
 				buffers = append([][]byte{buffers[0][count:]}, buffers[1:]...)

@@ -62,7 +62,8 @@ func TestTryWriteNeverBlocksAndKeepsOrder(t *testing.T) {
 			for {
 				data := expected[offset:][:1+random.IntN(flushBytes)]
 				count, needsFlush := conn.(NonblockingWriter).TryWrite([][]byte{data[:1], data[1:]})
-				if offset += count; needsFlush || count < len(data) {
+				offset += count
+				if needsFlush || count < len(data) {
 					break
 				}
 			}

@@ -34,7 +34,8 @@ func (c *Condition) WaitUntil(runtime Runtime, mutex *sync.Mutex, timeout time.D
 	if predicate() {
 		return true
 	}
-	signal, start := runtime.NewSignal(), runtime.Now()
+	signal := runtime.NewSignal()
+	start := runtime.Now()
 	for remaining := timeout; remaining > 0; {
 		c.waiters = append(c.waiters, signal)
 		if !waitUnlocked(signal, mutex, remaining) {

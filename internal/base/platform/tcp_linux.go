@@ -37,7 +37,8 @@ type tcpConn struct {
 func newTCPConn(conn net.Conn) *tcpConn {
 	raw, _ := conn.(*net.TCPConn).SyscallConn() // Fails only for a nil connection.
 	c := &tcpConn{Conn: conn, raw: raw}
-	c.readCallback, c.writeCallback = c.readOnce, c.writeUntilBlocked
+	c.readCallback = c.readOnce
+	c.writeCallback = c.writeUntilBlocked
 	c.tryWriteCallback = func(descriptor uintptr) bool {
 		c.writeUntilBlocked(descriptor)
 		return true
@@ -51,7 +52,8 @@ func (c *tcpConn) Read(buffer []byte) (int, error) {
 	}
 	c.readBuffer = buffer[:min(len(buffer), maxTransferBytes)]
 	err := c.raw.Read(c.readCallback)
-	switch c.readBuffer = nil; {
+	c.readBuffer = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case c.readErrno != 0:
@@ -64,7 +66,8 @@ func (c *tcpConn) Read(buffer []byte) (int, error) {
 
 func (c *tcpConn) readOnce(descriptor uintptr) (isDone bool) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&c.readBuffer[0])), uintptr(len(c.readBuffer)), 0, 0, 0)
-	c.readCount, c.readErrno = int(count), errno
+	c.readCount = int(count)
+	c.readErrno = errno
 	return errno != unix.EAGAIN
 }
 
@@ -82,9 +85,12 @@ func (c *tcpConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
 }
 
 func (c *tcpConn) write(buffers [][]byte, callback func(descriptor uintptr) bool) error {
-	c.writeBuffers, c.writeCount, c.writeErrno = buffers, 0, 0
+	c.writeBuffers = buffers
+	c.writeCount = 0
+	c.writeErrno = 0
 	err := c.raw.Write(callback)
-	if c.writeBuffers = nil; err == nil && c.writeErrno != 0 {
+	c.writeBuffers = nil
+	if err == nil && c.writeErrno != 0 {
 		return os.NewSyscallError("sendmsg", c.writeErrno)
 	}
 	return err
@@ -96,12 +102,14 @@ func (c *tcpConn) writeUntilBlocked(descriptor uintptr) (isDone bool) {
 		message.SetIovlen(len(c.vectors))
 		result, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 		clear(c.vectors)
-		if c.writeErrno = errno; errno != 0 {
+		c.writeErrno = errno
+		if errno != 0 {
 			return errno != unix.EAGAIN
 		}
 		count := int(result)
 		for c.writeCount += count; len(c.writeBuffers) > 0 && count >= len(c.writeBuffers[0]); {
-			count, c.writeBuffers = count-len(c.writeBuffers[0]), c.writeBuffers[1:]
+			count -= len(c.writeBuffers[0])
+			c.writeBuffers = c.writeBuffers[1:]
 		}
 		if count > 0 {
 			c.writeBuffers[0] = c.writeBuffers[0][count:]
@@ -121,7 +129,8 @@ func (c *tcpConn) fillVectors() bool {
 		if length := min(len(buffer), remainingBytes); length > 0 {
 			vector := unix.Iovec{Base: &buffer[0]}
 			vector.SetLen(length)
-			c.vectors, remainingBytes = append(c.vectors, vector), remainingBytes-length
+			c.vectors = append(c.vectors, vector)
+			remainingBytes -= length
 		}
 	}
 	return len(c.vectors) > 0

@@ -160,7 +160,8 @@ func (c *recordConn) tryFlush() bool {
 	c.vector[0] = c.pending.Bytes()
 	count, _ := c.TryWrite(c.vector[:])
 	c.pending.Next(count)
-	if c.vector[0] = nil; c.pending.Len() > 0 {
+	c.vector[0] = nil
+	if c.pending.Len() > 0 {
 		return false
 	}
 	c.pending.Reset()
@@ -175,7 +176,8 @@ func (c *recordConn) flush() error { return c.flushAtLeast(1) }
 
 func (c *recordConn) flushAtLeast(minimumBytes int) error {
 	c.mutex.Lock()
-	pending, pool := c.pending, &recordBuffers[c.poolIndex]
+	pending := c.pending
+	pool := &recordBuffers[c.poolIndex]
 	if pending == nil || pending.Len() < minimumBytes {
 		c.mutex.Unlock()
 		return nil

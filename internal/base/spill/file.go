@@ -49,7 +49,8 @@ func (f *temporaryFile) Err() error {
 // Close deletes the file. Only Err and Close may be called afterwards.
 func (f *temporaryFile) Close() {
 	if f.file != nil {
-		_, _ = f.file.Close(), os.Remove(f.file.Name()) // The content is no longer needed.
+		_ = f.file.Close()
+		_ = os.Remove(f.file.Name()) // The content is no longer needed.
 		f.file = nil
 	}
 }

@@ -51,7 +51,8 @@ func (m *Map) Set(key Key, value uint64) {
 		return
 	}
 	if m.bucketCount == 0 {
-		m.seed, m.bucketCount = maphash.MakeSeed(), 1
+		m.seed = maphash.MakeSeed()
+		m.bucketCount = 1
 		m.writeAt(make([]byte, bucketBytes), 0)
 	}
 	offset, _ := m.findSlot(key)

@@ -117,7 +117,8 @@ func (s *Sorter[T]) advanceRun(r *run[T]) bool {
 	if len(r.unread) == 0 || s.err != nil {
 		return false
 	}
-	r.head, r.unread = s.format.Decode(r.unread[:s.format.SizeBytes]), r.unread[s.format.SizeBytes:]
+	r.head = s.format.Decode(r.unread[:s.format.SizeBytes])
+	r.unread = r.unread[s.format.SizeBytes:]
 	return true
 }
 

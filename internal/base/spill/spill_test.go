@@ -30,14 +30,16 @@ func TestSorterMatchesSortInMemory(t *testing.T) {
 		var expected, actual []uint64
 		for range entryCount {
 			expected = append(expected, random.Uint64N(50_000))
-			if sorter.Add(expected[len(expected)-1]); len(sorter.entries) > memoryLimit {
+			sorter.Add(expected[len(expected)-1])
+			if len(sorter.entries) > memoryLimit {
 				t.Fatalf("%d entries are in memory, expected at most %d", len(sorter.entries), memoryLimit)
 			}
 		}
 		for sorter.Sort(); sorter.Peek() != nil; {
 			actual = append(actual, sorter.Pop())
 		}
-		if slices.Sort(expected); !slices.Equal(actual, expected) || sorter.Err() != nil {
+		slices.Sort(expected)
+		if !slices.Equal(actual, expected) || sorter.Err() != nil {
 			t.Errorf("entry_count=%d: %d entries and error %v, expected the sorted input", entryCount, len(actual), sorter.Err())
 		}
 		if names, err := os.ReadDir(directory); len(names) > 0 || err != nil {
@@ -74,7 +76,8 @@ func TestMissingDirectoryFailsOnlyAboveMemoryLimit(t *testing.T) {
 			sorter.Add(1)
 			values.Set(Key{index}, 1)
 		}
-		if sorter.Sort(); !errors.Is(sorter.Err(), expected) || !errors.Is(values.Err(), expected) || (sorter.Peek() == nil) != (expected != nil) {
+		sorter.Sort()
+		if !errors.Is(sorter.Err(), expected) || !errors.Is(values.Err(), expected) || (sorter.Peek() == nil) != (expected != nil) {
 			t.Errorf("entry_count=%d: errors %v and %v, first entry %v; expected %v", entryCount, sorter.Err(), values.Err(), sorter.Peek(), expected)
 		}
 	}

@@ -66,7 +66,8 @@ func (d *CongestionDetector) Observe(chain *ChainCongestion, sizeBytes int, late
 	if float64(drawBits()>>11)/(1<<53) >= probability {
 		return false
 	}
-	d.lastMove, d.moveInterval = now, min(max(3*d.moveInterval, minMoveInterval), maxMoveInterval)
+	d.lastMove = now
+	d.moveInterval = min(max(3*d.moveInterval, minMoveInterval), maxMoveInterval)
 	*chain = ChainCongestion{avoidanceEnd: now.Add(minAvoidance + time.Duration(drawBits()%uint64(maxAvoidance-minAvoidance)))}
 	return true
 }
@@ -76,7 +77,8 @@ func (d *CongestionDetector) recordLatency(latency time.Duration) (excess time.D
 	limit := min(max(congestionFactor*d.usualLatency, minCongestedLatency), maxCongestedLatency)
 	d.receiptCount = min(d.receiptCount+1, usualLatencyWindow)
 	d.usualLatency += (min(latency, limit) - d.usualLatency) / time.Duration(d.receiptCount)
-	if d.timelyCount++; latency > limit/2 {
+	d.timelyCount++
+	if latency > limit/2 {
 		d.timelyCount = 0
 	} else if d.timelyCount >= timelyReceiptLimit {
 		d.moveInterval = 0

@@ -22,12 +22,14 @@ const (
 // proportional to its weight, and a new chain does not reorder the others.
 func Rank(chains []cluster.Chain, name []byte) []uint32 {
 	nameHash := uint64(checksum.Compute(name))
-	ranking, costs := make([]uint32, len(chains)), make([]float64, len(chains))
+	ranking := make([]uint32, len(chains))
+	costs := make([]float64, len(chains))
 	for index := range chains {
 		// The minimum of exponential variables with rates w(i) is the i-th with
 		// probability w(i) / sum(w).
 		uniform := (float64(mixBits(nameHash^mixBits(uint64(index)+1))>>12) + 0.5) / (1 << 52)
-		ranking[index], costs[index] = uint32(index), -math.Log(uniform)/chains[index].Weight
+		ranking[index] = uint32(index)
+		costs[index] = -math.Log(uniform) / chains[index].Weight
 	}
 	slices.SortFunc(ranking, func(a, b uint32) int { return cmp.Or(cmp.Compare(costs[a], costs[b]), cmp.Compare(a, b)) })
 	return ranking
@@ -62,25 +64,30 @@ type Condition struct {
 // failure would send all load to the few intact chains. A large blob skips chains
 // that this client already keeps busy. A congested chain is the last resort.
 func Choose(chainCount, sizeBytes int, describe func(index int) Condition) int {
-	best, bestBytes, hasCongested := 0, math.MaxInt, false
+	best := 0
+	bestBytes := math.MaxInt
+	hasCongested := false
 	for index := 0; index < chainCount; index++ {
 		condition := describe(index)
 		if condition.IsCongested && !condition.IsImpaired && !hasCongested && bestBytes == math.MaxInt {
-			best, hasCongested = index, true
+			best = index
+			hasCongested = true
 		}
 		if condition.IsImpaired || condition.IsCongested {
 			continue
 		}
 		if condition.IsDegraded && bestBytes == math.MaxInt && index+1 < chainCount {
 			if next := describe(index + 1); !next.IsImpaired && !next.IsCongested && !next.IsDegraded {
-				index, condition = index+1, next
+				index++
+				condition = next
 			}
 		}
 		if sizeBytes < LargeBlobBytes || condition.InFlightBytes < spreadBytes {
 			return index
 		}
 		if condition.InFlightBytes < bestBytes {
-			best, bestBytes = index, condition.InFlightBytes
+			best = index
+			bestBytes = condition.InFlightBytes
 		}
 	}
 	return best

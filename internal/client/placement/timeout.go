@@ -75,7 +75,8 @@ func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
 	if sizeBytes < LargeBlobBytes {
 		t.peakLatency -= t.peakLatency / peakLifetime
 		// Clients often start together, so their first receipts are not typical.
-		if t.receiptCount++; t.receiptCount > warmUpCount/2 {
+		t.receiptCount++
+		if t.receiptCount > warmUpCount/2 {
 			t.raisePeak(latency)
 		}
 	}
@@ -85,7 +86,8 @@ func (t *StallTimer) Observe(sizeBytes int, latency time.Duration) {
 // the timeout is too short. It counts for at most twice the timeout, so that one pause
 // does not hide the next.
 func (t *StallTimer) updateAverage(sizeBytes int, latency time.Duration) {
-	timeout, average := t.Timeout(sizeBytes), t.selectAverage(sizeBytes)
+	timeout := t.Timeout(sizeBytes)
+	average := t.selectAverage(sizeBytes)
 	if latency > timeout {
 		*average += (min(latency, 2*timeout) - *average) / 4
 	} else {

@@ -15,7 +15,7 @@
 //	60      4     length of the batch, a multiple of Alignment
 //	64      4     length of the metadata, including this header
 //	68      4     record count
-//	72            per record: record.Record, then its block checksums
+//	72            per record: the fields of appendRecord, then its block checksums
 //	              the payloads in record order, then zeros
 package batch
 
@@ -93,7 +93,8 @@ func (item *Item) EstimateBytes() int {
 
 // Build encodes items. The batch is valid until the caller releases storage.
 func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
-	estimatedBytes, payloadBytes := HeaderBytes, 0
+	estimatedBytes := HeaderBytes
+	payloadBytes := 0
 	for index := range items {
 		estimatedBytes += items[index].EstimateBytes()
 		payloadBytes += len(items[index].Payload)
@@ -135,9 +136,9 @@ func (b *Batch) encodeHeader() {
 	binary.LittleEndian.PutUint64(data[len(magicAndVersion):], uint64(checksum.Compute(b.Bytes[checksumStart:b.metadataBytes])))
 }
 
-func (b *Batch) newEntry(logRecord record.Record, blockChecksums []checksum.Sum, payloadStart int) record.Entry {
+func (b *Batch) newEntry(stored record.Record, blockChecksums []checksum.Sum, payloadStart int) record.Entry {
 	location := record.Location{Log: b.Log, Batch: b.Range(), Position: b.Offset + uint64(payloadStart), BlockChecksums: blockChecksums}
-	return record.Entry{Record: logRecord, UnixNanos: b.UnixNanos, Location: location}
+	return record.Entry{Record: stored, UnixNanos: b.UnixNanos, Location: location}
 }
 
 type fixedHeader struct {
@@ -152,10 +153,15 @@ func decodeFixedHeader(data []byte, log cluster.EpochID, offset uint64) (fixedHe
 		return h, newCorruptError(log, offset, "no header of format version 1")
 	}
 	decoder := codec.NewDecoder(data[len(magicAndVersion):HeaderBytes])
-	h.checksum, h.Log = checksum.Sum(decoder.ReadUint64()), record.ReadLog(decoder)
-	h.Offset, h.Watermark, h.UnixNanos = decoder.ReadUint64(), decoder.ReadUint64(), int64(decoder.ReadUint64())
+	h.checksum = checksum.Sum(decoder.ReadUint64())
+	h.Log = record.ReadLog(decoder)
+	h.Offset = decoder.ReadUint64()
+	h.Watermark = decoder.ReadUint64()
+	h.UnixNanos = int64(decoder.ReadUint64())
 	h.Chain = decoder.ReadUint32()
-	h.length, h.metadataBytes, h.entryCount = int(decoder.ReadUint32()), int(decoder.ReadUint32()), int(decoder.ReadUint32())
+	h.length = int(decoder.ReadUint32())
+	h.metadataBytes = int(decoder.ReadUint32())
+	h.entryCount = int(decoder.ReadUint32())
 	switch {
 	case h.Log != log || h.Offset != offset:
 		return h, newCorruptError(log, offset, "header names log %v offset %d", h.Log, h.Offset)
@@ -192,19 +198,20 @@ func DecodeMetadata(data []byte, log cluster.EpochID, offset uint64) (*Batch, er
 	const minimumRecordBytes = 32
 	b := &Batch{Header: header.Header, Bytes: data[:header.length], metadataBytes: header.metadataBytes}
 	b.Entries = make([]record.Entry, 0, min(header.entryCount, header.metadataBytes/minimumRecordBytes))
-	decoder, payloadStart := codec.NewDecoder(data[HeaderBytes:header.metadataBytes]), header.metadataBytes
+	decoder := codec.NewDecoder(data[HeaderBytes:header.metadataBytes])
+	payloadStart := header.metadataBytes
 	for len(b.Entries) < header.entryCount && decoder.Err() == nil {
-		var logRecord record.Record
-		readRecord(decoder, &logRecord)
-		if logRecord.PayloadBytes() > uint64(header.length-payloadStart) {
-			return nil, newCorruptError(log, offset, "payload of %d bytes exceeds the batch", logRecord.Length)
+		var stored record.Record
+		readRecord(decoder, &stored)
+		if stored.PayloadBytes() > uint64(header.length-payloadStart) {
+			return nil, newCorruptError(log, offset, "payload of %d bytes exceeds the batch", stored.Length)
 		}
 		var blockChecksums []checksum.Sum
-		for range record.CountBlocks(logRecord.PayloadBytes()) {
+		for range record.CountBlocks(stored.PayloadBytes()) {
 			blockChecksums = append(blockChecksums, checksum.Sum(decoder.ReadUint64()))
 		}
-		b.Entries = append(b.Entries, b.newEntry(logRecord, blockChecksums, payloadStart))
-		payloadStart += int(logRecord.PayloadBytes())
+		b.Entries = append(b.Entries, b.newEntry(stored, blockChecksums, payloadStart))
+		payloadStart += int(stored.PayloadBytes())
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, newCorruptError(log, offset, "%v", err)

@@ -26,11 +26,13 @@ func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 		defer storage.Release()
 		return Damage{Length: len(b.Bytes), invalid: b.mergePayloads(copies)}
 	}
-	metadata, length := region{start: checksumStart, end: HeaderBytes}, 0
+	metadata := region{start: checksumStart, end: HeaderBytes}
+	length := 0
 	for _, source := range copies {
 		length = max(length, alignLength(len(source)))
 		if header, err := decodeFixedHeader(source, log, offset); err == nil {
-			metadata.end, metadata.expected = header.metadataBytes, header.checksum
+			metadata.end = header.metadataBytes
+			metadata.expected = header.checksum
 		}
 	}
 	for _, source := range copies {

@@ -60,7 +60,8 @@ func (r region) listCandidates(copies [][]byte) iter.Seq[[]byte] {
 // first and last difference, or nil if they are equal. If each has one flipped bit or one
 // lost sector, at different offsets, then one of the two orders gives the original.
 func spliceCopies(first, second []byte) []byte {
-	start, end := 0, len(first)
+	start := 0
+	end := len(first)
 	for start < end && first[start] == second[start] {
 		start++
 	}
@@ -112,7 +113,8 @@ func mergeMetadata(copies [][]byte, log cluster.EpochID, offset uint64) (*Batch,
 func (b *Batch) mergePayloads(copies [][]byte) (invalid []region) {
 	position := b.metadataBytes
 	for index := range b.Entries {
-		entry, blockIndex := &b.Entries[index], uint64(0)
+		entry := &b.Entries[index]
+		blockIndex := uint64(0)
 		for block := range slices.Chunk(b.Payload(entry), record.BlockBytes) {
 			r := region{position, position + len(block), entry.BlockChecksum(blockIndex)}
 			if valid := r.findValidCandidate(copies); valid != nil {
@@ -120,7 +122,8 @@ func (b *Batch) mergePayloads(copies [][]byte) (invalid []region) {
 			} else {
 				invalid = append(invalid, r)
 			}
-			position, blockIndex = r.end, blockIndex+1
+			position = r.end
+			blockIndex++
 		}
 	}
 	return invalid

@@ -53,7 +53,8 @@ func (m *Map) assignServer(chain *Chain, server Server) {
 func (m *Map) SelectSpares(chain *Chain, name string) []Server {
 	var separateRack, sameRack []Server
 	for _, spare := range m.Spares {
-		sharesHost, sharesRack := false, false
+		sharesHost := false
+		sharesRack := false
 		for _, server := range chain.Servers {
 			if server.Name != name && server.State != ServerLost && server.State != ServerRetiring {
 				sharesHost = sharesHost || spare.Host != "" && spare.Host == server.Host

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// ErrConflict reports a projection that contradicts a history (R16).
+// ErrConflict reports a projection that contradicts a history. A chain has one
+// projection per epoch.
 var ErrConflict = errors.New("conflicting histories")
 
 // History is a chain's projections from epoch 1 on. It is immutable, and the

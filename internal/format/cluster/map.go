@@ -31,10 +31,10 @@ const (
 	// have fewer than 2 members without them.
 	ServerDrained ServerState = "drained"
 	// ServerRetiring servers have a replacement. They leave the map once the
-	// chain's other servers hold everything (R14).
+	// chain's other servers hold all of the chain's data.
 	ServerRetiring ServerState = "retiring"
 	// ServerLost servers were declared lost and powered off by an operator. They
-	// count as fenced and heard (R10, R12) and never join again.
+	// count as fenced, a seal is final without their report, and they never join again.
 	ServerLost ServerState = "lost"
 )
 
@@ -66,7 +66,7 @@ func ComputeSlot(value []byte) uint32 { return uint32(checksum.Compute(value) % 
 type LostRange struct {
 	Epoch uint64         `json:"epoch"`
 	Range rangeset.Range `json:"range"`
-	// WaiveProof lets servers prove absence without the range (R14).
+	// WaiveProof lets servers prove absence without the range.
 	WaiveProof bool `json:"waive_proof,omitempty"`
 }
 
@@ -93,7 +93,7 @@ func (c *Chain) FindServer(name string) *Server {
 
 // HasDeparted reports whether the seal of epoch needs no report from its member called
 // name: it was declared lost, or it left the map because two other members held all that
-// it did (R14). A 2-member epoch that raced with that removal still needs the report.
+// it did. A 2-member epoch that raced with that removal still needs the report.
 func (c *Chain) HasDeparted(name string, epoch *Projection) bool {
 	return c.IsLost(name) || c.FindServer(name) == nil && len(epoch.Members) > 2
 }
@@ -109,7 +109,8 @@ func (c *Chain) IsLost(name string) bool {
 type Map struct {
 	ClusterID string `json:"cluster_id"`
 	Version   uint64 `json:"version"`
-	// ChainsVersion is the Version that last added a chain (R8).
+	// ChainsVersion is the Version that last added a chain. A listing with an
+	// older map would miss that chain.
 	ChainsVersion uint64 `json:"chains_version"`
 	// Chains are indexed by ID.
 	Chains []Chain `json:"chains"`
@@ -162,7 +163,8 @@ func (m *Map) Validate() error {
 	if len(m.Chains) == 0 || len(m.Chains) > MaxChainCount {
 		return fmt.Errorf("chain count is %d, expected 1 to %d", len(m.Chains), MaxChainCount)
 	}
-	servers, nextSlot := slices.Clone(m.Spares), uint32(0)
+	servers := slices.Clone(m.Spares)
+	nextSlot := uint32(0)
 	for index, chain := range m.Chains {
 		if int(chain.ID) != index || !(chain.Weight > 0) {
 			return fmt.Errorf("chain at index %d has id=%d weight=%g", index, chain.ID, chain.Weight)
@@ -184,7 +186,8 @@ func (m *Map) Validate() error {
 }
 
 func validateServers(servers []Server) error {
-	names, addresses := map[string]bool{}, map[string]bool{}
+	names := map[string]bool{}
+	addresses := map[string]bool{}
 	for _, server := range servers {
 		switch {
 		case server.Name == "" || names[server.Name]:

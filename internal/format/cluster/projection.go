@@ -38,7 +38,7 @@ type Seal struct {
 	// provisional while the list is not empty.
 	Unheard []string `json:"unheard,omitempty"`
 	// BeyondGap lists those of Unheard that have reported batches beyond a gap at Length.
-	// Another member may fill the gap, so they must report again together with it (R12).
+	// Another member may fill the gap, so they must report again together with it.
 	BeyondGap []string `json:"beyond_gap,omitempty"`
 }
 
@@ -140,7 +140,8 @@ func (c *Configuration) Tail() Member {
 	return c.Members[len(c.Members)-1]
 }
 
-// IsWritable reports whether the epoch has enough members to take writes (R2).
+// IsWritable reports whether the epoch has enough members to take writes:
+// a receipt means at least two copies.
 func (c *Configuration) IsWritable() bool { return len(c.Members) >= 2 }
 
 // FindMember returns the index of the member called name, or -1. p may be nil.
@@ -151,8 +152,8 @@ func (p *Projection) FindMember(name string) int {
 	return slices.IndexFunc(p.Members, func(member Member) bool { return member.Name == name })
 }
 
-// HasProcess reports whether the epoch names this incarnation of the server (R9).
-// p may be nil.
+// HasProcess reports whether the epoch names this incarnation of the server.
+// A restarted server serves only in a later epoch. p may be nil.
 func (p *Projection) HasProcess(name string, incarnation uint64) bool {
 	index := p.FindMember(name)
 	return index >= 0 && p.Members[index].Incarnation == incarnation

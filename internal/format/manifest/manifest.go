@@ -141,7 +141,8 @@ func (n Node) Append(data []byte) []byte {
 // DecodeNode decodes an index blob.
 func DecodeNode(encoded []byte) (Node, error) {
 	decoder := codec.NewDecoder(encoded)
-	height, count := decoder.ReadUint8(), decoder.ReadVarint()
+	height := decoder.ReadUint8()
+	count := decoder.ReadVarint()
 	if height == 0 || count == 0 || count > uint64(len(encoded))/minPointerBytes {
 		return Node{}, fmt.Errorf("node of %d bytes has height=%d pointer_count=%d", len(encoded), height, count)
 	}
@@ -153,8 +154,10 @@ func DecodeNode(encoded []byte) (Node, error) {
 		epoch := cluster.EpochID{Number: decoder.ReadVarint(), Checksum: decoder.ReadUint64()}
 		counter := decoder.ReadVarint()
 		e.File = record.FileName{Chain: uint32(chain), Epoch: epoch, Counter: uint32(counter)}
-		e.Offset, e.Length = decoder.ReadVarint(), decoder.ReadVarint()
-		e.Checksum, e.Span = checksum.Sum(decoder.ReadUint64()), decoder.ReadVarint()
+		e.Offset = decoder.ReadVarint()
+		e.Length = decoder.ReadVarint()
+		e.Checksum = checksum.Sum(decoder.ReadUint64())
+		e.Span = decoder.ReadVarint()
 		isFileValid := chain < cluster.MaxChainCount && epoch.Number <= math.MaxUint32 && counter <= math.MaxUint32
 		isBlobValid := e.Length <= record.MaxBlobBytes && record.ValidateRange(e.Offset, e.Length) == nil
 		isSpanValid := record.ValidateRange(span, e.Span) == nil && (height > 1 || e.Span == e.Length)
@@ -196,14 +199,16 @@ func Decode(encoded []byte) (*Manifest, error) {
 	if !m.isVersion1() {
 		m.Metadata = readMetadata(decoder)
 	}
-	body, err := decoder.Remaining(), decoder.Err()
+	body := decoder.Remaining()
+	err := decoder.Err()
 	var span uint64
 	switch {
 	case err != nil:
 	case len(body) == 0:
 		err = errors.New("the content is missing")
 	case body[0] == 0:
-		m.Inline, span = body[1:], uint64(len(body)-1)
+		m.Inline = body[1:]
+		span = uint64(len(body) - 1)
 	default:
 		m.Root, err = DecodeNode(body)
 		span = m.Root.Span()

@@ -56,7 +56,8 @@ func (b *Builder) flushLevel(level int) error {
 	if err != nil {
 		return err
 	}
-	pointer.Span, b.levels[level] = node.Span(), nil
+	pointer.Span = node.Span()
+	b.levels[level] = nil
 	return b.addToLevel(level+1, pointer)
 }
 

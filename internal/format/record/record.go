@@ -142,7 +142,8 @@ func ComputeChecksums(payload []byte) (whole checksum.Sum, blocks []checksum.Sum
 	}
 	for index := range blocks {
 		block := payload[index*BlockBytes : min((index+1)*BlockBytes, len(payload))]
-		whole, blocks[index] = whole.Extend(block), checksum.Compute(block)
+		whole = whole.Extend(block)
+		blocks[index] = checksum.Compute(block)
 	}
 	return whole, blocks
 }

@@ -48,10 +48,13 @@ func (r *CompareRequest) Append(data []byte) []byte {
 // Decode reads and validates a request, and returns the part of body that is its payload.
 func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
-	r.Epoch, r.Target = ReadEpoch(decoder), CompareTarget(decoder.ReadUint8())
+	r.Epoch = ReadEpoch(decoder)
+	r.Target = CompareTarget(decoder.ReadUint8())
 	decoder.ReadFlags(&r.IsDigestVerified)
 	copy(r.Key[:], decoder.ReadBytes(uint64(len(r.Key))))
-	r.Name, r.Offset, r.Length = decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint()
+	r.Name = decoder.ReadString()
+	r.Offset = decoder.ReadVarint()
+	r.Length = decoder.ReadVarint()
 	if r.Target != CompareReadability {
 		payload = decoder.ReadBytes(r.Length)
 	}

@@ -57,7 +57,8 @@ type FreezeRequest struct {
 type FreezeResponse struct {
 	Name  string          `json:"name"`
 	Epoch cluster.EpochID `json:"epoch"`
-	// HasAllDisks is true if each disk is present or declared lost (R12).
+	// HasAllDisks is true if each disk is present or declared lost. Only then does
+	// the server's report count toward a final seal.
 	HasAllDisks bool `json:"has_all_disks"`
 }
 

@@ -57,7 +57,8 @@ func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	r.Epoch = ReadEpoch(decoder)
 	var isFirstHop, hasHop bool
 	decoder.ReadFlags(&r.IsRetry, &isFirstHop, &hasHop, &r.IsForward)
-	if r.Hop = 0; hasHop {
+	r.Hop = 0
+	if hasHop {
 		r.Hop = decoder.ReadVarint()
 	} else if isFirstHop {
 		r.Hop = 1
@@ -74,7 +75,8 @@ func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 
 // Validate checks the name and the limits.
 func (r *WriteRequest) Validate() error {
-	limit, hasKey := uint64(record.MaxBlobBytes), r.Key != record.Digest{}
+	limit := uint64(record.MaxBlobBytes)
+	hasKey := r.Key != record.Digest{}
 	if r.Kind == record.KindReserve {
 		limit = MaxReservationBytes
 	}

@@ -30,7 +30,7 @@
 //
 //	epoch          number (8), the first 8 bytes of its projection's SHA-256; if those are
 //	               zero, the server compares only the number
-//	record         RecordKind (1), flags (1: bit 0 has key), name (string), offset and length
+//	record         kind (1), flags (1: bit 0 has key), name (string), offset and length
 //	               (varints), checksum (8), writer (16), sequence and acknowledged sequence
 //	               (varints), key (16, optional), attributes (string)
 //	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1, bit 2 hop follows,

@@ -51,7 +51,8 @@ type Heartbeat struct {
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
 }
 
-// ConfirmResponse answers a read confirmation for one epoch (R7).
+// ConfirmResponse answers a read confirmation for one epoch. The tail answers a read
+// only after it has confirmed that no newer epoch can have committed a write.
 type ConfirmResponse uint8
 
 const (
@@ -77,7 +78,8 @@ func DecodeOffset(body []byte) (uint64, error) {
 	return offset, finishDecoding(decoder, "log offset")
 }
 
-// SealRequest seals a server in Epoch and every earlier epoch (R10).
+// SealRequest seals a server in Epoch and every earlier epoch, so that it
+// acknowledges nothing more in them.
 type SealRequest struct {
 	ClusterID string          `json:"cluster_id"`
 	Chain     uint32          `json:"chain"`
@@ -92,7 +94,8 @@ type LogReport struct {
 	Held      rangeset.Set `json:"held,omitempty"`
 	Watermark uint64       `json:"watermark"`
 	// IsWitness is true if the log's epoch names this process, and it still holds
-	// everything that it synced above its in-memory watermark (R12).
+	// everything that it synced above its in-memory watermark. One such report
+	// makes a seal final.
 	IsWitness bool `json:"is_witness,omitempty"`
 	// Fragments are the stored bytes above Watermark that are not Held, and recent ones below it
 	// that are not indexed. A witness lists none.
@@ -151,7 +154,7 @@ const (
 	FetchAdopt FetchMode = "adopt"
 )
 
-// FetchRequest asks for log bytes. It needs no membership (R14).
+// FetchRequest asks for log bytes. It needs no membership.
 type FetchRequest struct {
 	LogRange
 	Mode FetchMode `json:"mode"`
@@ -169,7 +172,8 @@ type LookupRequest struct {
 	Query     Query  `json:"query"`
 }
 
-// LookupResponse is the result of a query and its coverage (R8).
+// LookupResponse is the result of a query and its coverage. An empty result proves
+// absence only if every log that could hold the record is covered.
 type LookupResponse struct {
 	Entries []record.Entry `json:"entries,omitempty"`
 	// Gaps are the visible log ranges that the index does not cover.

@@ -167,7 +167,8 @@ func (a *Authority) writeKeyPair(directory string, template *x509.Certificate, e
 	if err != nil {
 		return err
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-clockSkew), expiry
+	template.NotBefore = time.Now().Add(-clockSkew)
+	template.NotAfter = expiry
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key.Public(), a.key)

@@ -79,7 +79,8 @@ func (c *Credentials) loadKeyPair() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.KeyFile(), err)
 	}
-	c.keyPair, c.loadedBytes = &keyPair, content
+	c.keyPair = &keyPair
+	c.loadedBytes = content
 	return nil
 }
 
@@ -117,7 +118,8 @@ func (c *Credentials) Expiry() time.Time { return c.refreshKeyPair().Leaf.NotAft
 // optional, but one that is presented must come from the cluster's authority.
 func (c *Credentials) ServerTLS() *tls.Config {
 	config := newTLSConfig(nil)
-	config.ClientCAs, config.ClientAuth = c.roots, tls.VerifyClientCertIfGiven
+	config.ClientCAs = c.roots
+	config.ClientAuth = tls.VerifyClientCertIfGiven
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.refreshKeyPair(), nil }
 	return config
 }

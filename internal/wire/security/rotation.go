@@ -88,7 +88,8 @@ var ErrOutdatedNode = errors.New("node has the credentials of another phase")
 // ProbeNode checks that the listener at address trusts exactly the authority's key sets,
 // and presents a certificate of the one that signs. It sends no certificate itself.
 func (a *Authority) ProbeNode(ctx context.Context, address string) error {
-	config, isTrustCurrent := newTLSConfig(x509.NewCertPool()), false
+	config := newTLSConfig(x509.NewCertPool())
+	isTrustCurrent := false
 	config.RootCAs.AddCert(a.certificate)
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		isTrustCurrent = slices.EqualFunc(request.AcceptableCAs, a.trusted, func(subject []byte, keys *keySet) bool {

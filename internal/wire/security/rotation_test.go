@@ -31,13 +31,15 @@ func TestRotationKeepsLifetimeAndInvalidatesOmittedNode(t *testing.T) {
 	for _, expectedPhase := range []RotationPhase{RotationStarted, RotationSwitched, RotationIdle} {
 		testutil.RequireNoError(t, authority.AdvanceRotation(false))
 		reopened, err := OpenAuthority(authority.directory)
-		if testutil.RequireNoError(t, err); reopened.RotationPhase() != expectedPhase {
+		testutil.RequireNoError(t, err)
+		if reopened.RotationPhase() != expectedPhase {
 			t.Fatalf("phase = %d, expected %d", reopened.RotationPhase(), expectedPhase)
 		}
 		testutil.RequireNoError(t, reopened.UpdateNode(node.directory))
 	}
 	node, err := LoadCredentials(node.directory)
-	if testutil.RequireNoError(t, err); node.Expiry().Sub(expected).Abs() > 10*time.Minute {
+	testutil.RequireNoError(t, err)
+	if node.Expiry().Sub(expected).Abs() > 10*time.Minute {
 		t.Errorf("expiry = %v, expected %v", node.Expiry(), expected)
 	}
 	if HasCertificate(omitted.directory, nil, node.directory) {

@@ -205,7 +205,8 @@ func (c *Client) attachConn(s *session, conn *Conn) bool {
 	for _, frame := range s.unsent {
 		conn.Send(frame)
 	}
-	s.conn, s.unsent = conn, nil
+	s.conn = conn
+	s.unsent = nil
 	return true
 }
 
@@ -225,7 +226,9 @@ func DecodeResponse(header Header, body *buffer.Buffer) error {
 
 func (call *Call) complete(body *buffer.Buffer, err error) {
 	delete(call.session.calls, call.id)
-	call.isDone, call.body, call.err = true, body, err
+	call.isDone = true
+	call.body = body
+	call.err = err
 	call.done.Notify()
 }
 

@@ -206,13 +206,15 @@ func (c *Conn) Send(frame Frame) {
 // interleave. Whole frames wait until the last piece is sent.
 func (c *Conn) SendPiece(frameType protocol.Type, body *buffer.Buffer, start, end int) {
 	piece := newQueuedFrame(Frame{Type: frameType, Payload: body.Retain()})
-	if piece.end = headerBytes + end; start > 0 {
+	piece.end = headerBytes + end
+	if start > 0 {
 		piece.start = headerBytes + start
 	}
 	frames := []queuedFrame{piece}
 	c.mutex.Lock()
 	if c.hasPartialFrame = end < len(body.Bytes); !c.hasPartialFrame {
-		frames, c.deferred = append(frames, c.deferred...), nil
+		frames = append(frames, c.deferred...)
+		c.deferred = nil
 	}
 	frames = slices.DeleteFunc(frames, func(frame queuedFrame) bool { return c.enqueue(frame, true) })
 	c.mutex.Unlock()
@@ -221,17 +223,20 @@ func (c *Conn) SendPiece(frameType protocol.Type, body *buffer.Buffer, start, en
 
 // enqueue returns false if frame is already written or dropped. The caller holds mutex.
 func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
-	writtenBytes, needsFlush := 0, false
+	writtenBytes := 0
+	needsFlush := false
 	if isImmediate && c.nonblocking != nil && !c.isFlushing && frame.end-frame.start <= immediateBytes {
 		c.extendWriteDeadline()
 		c.flushBuffers = frame.appendUnwritten(c.flushBuffers[:0])
 		writtenBytes, needsFlush = c.nonblocking.TryWrite(c.flushBuffers)
 		clear(c.flushBuffers)
 	}
-	if frame.start += writtenBytes; c.isClosed || frame.start == frame.end && !needsFlush {
+	frame.start += writtenBytes
+	if c.isClosed || frame.start == frame.end && !needsFlush {
 		return false
 	}
-	if c.queue = append(c.queue, frame); !c.isFlushing {
+	c.queue = append(c.queue, frame)
+	if !c.isFlushing {
 		c.isFlushing = true
 		c.runtime.Go(c.flushFrames)
 	}
@@ -274,8 +279,10 @@ func (c *Conn) extendWriteDeadline() {
 // Close drops the queued frames and interrupts the reader.
 func (c *Conn) Close() {
 	c.mutex.Lock()
-	wasClosed, deferred := c.isClosed, c.deferred
-	c.isClosed, c.deferred = true, nil
+	wasClosed := c.isClosed
+	deferred := c.deferred
+	c.isClosed = true
+	c.deferred = nil
 	c.mutex.Unlock()
 	releaseFrames(deferred)
 	if !wasClosed {

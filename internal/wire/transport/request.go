@@ -38,7 +38,8 @@ func (r *Request) ReserveResponse(sizeBytes int) error {
 		r.conn.responseBytes.Release(sizeBytes)
 		return r.conn.server.newOverloadError(sizeBytes)
 	}
-	r.responseBudget, r.responseBytes = budget, sizeBytes
+	r.responseBudget = budget
+	r.responseBytes = sizeBytes
 	return nil
 }
 

@@ -41,7 +41,8 @@ type memoryNetwork struct {
 }
 
 func (n *memoryNetwork) Dial(string, time.Duration) (platform.Conn, error) {
-	if n.dialCount++; n.handle == nil {
+	n.dialCount++
+	if n.handle == nil {
 		return nil, syscall.ECONNREFUSED
 	}
 	clientReader, serverWriter := io.Pipe()
