@@ -68,7 +68,8 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 		if err := c.checkStreamPrefix(ctx, prefix); err != nil {
 			return err
 		}
-		scanner, merger := newPrefixScanner(c, prefix), ordering.NewMerger(catMemoryBlobs)
+		scanner := newPrefixScanner(c, prefix)
+		merger := ordering.NewMerger(catMemoryBlobs)
 		defer merger.Close()
 		for scanCount, interval := 1, minFollowInterval; ; scanCount++ {
 			start := c.runtime.Now()
@@ -76,7 +77,8 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 				return err
 			}
 			scanTime := c.runtime.Now().Sub(start)
-			advance, isLastScan := merger.Advance, !settings.isFollowing && scanCount == 2
+			advance := merger.Advance
+			isLastScan := !settings.isFollowing && scanCount == 2
 			if isLastScan {
 				advance = merger.Finish
 			}
@@ -88,9 +90,11 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 			case isLastScan, !settings.isFollowing && !merger.HasPending():
 				return nil
 			case !merger.HasPending():
-				delay, interval = max(interval, followIdleRatio*scanTime), min(2*interval, maxFollowInterval)
+				delay = max(interval, followIdleRatio*scanTime)
+				interval = min(2*interval, maxFollowInterval)
 			case scanCount > 1:
-				delay, interval = minFollowInterval, minFollowInterval
+				delay = minFollowInterval
+				interval = minFollowInterval
 			}
 			if err := c.sleep(ctx, delay); err != nil {
 				return err
@@ -126,14 +130,16 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	var sizeBytes uint64
 	submitBatch := func() error {
 		records := batch
-		batch, sizeBytes = nil, 0
+		batch = nil
+		sizeBytes = 0
 		return batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, records) })
 	}
 	err := advance(ctx, func(r ordering.Record) (err error) {
 		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > maxPieceBytes {
 			err = submitBatch()
 		}
-		batch, sizeBytes = append(batch, r), sizeBytes+r.Length
+		batch = append(batch, r)
+		sizeBytes += r.Length
 		return err
 	})
 	if err == nil && len(batch) > 0 {
@@ -149,10 +155,12 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 
 // readBatch returns the verified blobs of records, with one request per contiguous run.
 func (c *Client) readBatch(ctx context.Context, records []ordering.Record) ([]Blob, error) {
-	runs, blobs := groupContiguous(records), make([]Blob, len(records))
+	runs := groupContiguous(records)
+	blobs := make([]Blob, len(records))
 	return blobs, runParallel(ctx, c.runtime, len(runs), catBatchConcurrency, func(ctx context.Context, runIndex int) error {
 		run := runs[runIndex]
-		first, last := &records[run[0]], &records[run[len(run)-1]]
+		first := &records[run[0]]
+		last := &records[run[len(run)-1]]
 		whole, err := parseFileRange(first.File, int64(first.Offset), int64(last.Offset+last.Length-first.Offset))
 		if err != nil {
 			return err
@@ -185,7 +193,8 @@ func groupContiguous(records []ordering.Record) (runs [][]int) {
 	for end := 1; end <= len(indexes); end++ {
 		previous := &records[indexes[end-1]]
 		if end == len(indexes) || records[indexes[end]].File != previous.File || records[indexes[end]].Offset != previous.Offset+previous.Length {
-			runs, start = append(runs, indexes[start:end]), end
+			runs = append(runs, indexes[start:end])
+			start = end
 		}
 	}
 	return runs

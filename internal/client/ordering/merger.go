@@ -62,7 +62,8 @@ func NewMerger(memoryLimit int) *Merger {
 		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: map[identity]bool{},
 		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
 	}
-	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
+	m.found = m.newSorter(compareRequests)
+	m.pending = m.newSorter(compareRequests)
 	return m
 }
 
@@ -151,21 +152,25 @@ func (m *Merger) Finish(ctx context.Context, emit func(Record) error) error {
 // earliest time of those.
 func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Record]) (earliestPending int64, err error) {
 	earliestPending = math.MaxInt64
-	found, pending := m.found, m.pending
+	found := m.found
+	pending := m.pending
 	defer found.Close()
 	defer pending.Close()
-	m.found, m.pending = m.newSorter(compareRequests), m.newSorter(compareRequests)
+	m.found = m.newSorter(compareRequests)
+	m.pending = m.newSorter(compareRequests)
 	var last Record // the last one that was kept
 	// Each writer's sequences descend, so all records from its first pending one on are released.
 	var releasedWriter record.Digest
 	var hasReleasedWriter, isLastReleased bool
 	for found.Sort(); ctx.Err() == nil && (found.Peek() != nil || pending.Peek() != nil); {
-		source, nextPending := found, pending.Peek()
+		source := found
+		nextPending := pending.Peek()
 		if nextPending != nil && (found.Peek() == nil || compareRequests(*nextPending, *found.Peek()) < 0) {
 			source = pending
 		}
 		if nextPending != nil && nextPending.Request == source.Peek().Request {
-			releasedWriter, hasReleasedWriter = nextPending.Request.Writer, true
+			releasedWriter = nextPending.Request.Writer
+			hasReleasedWriter = true
 		}
 		r := source.Pop()
 		if source == found && m.checkCopy(&r) || !r.hasKey() && r.identity() == last.identity() {
@@ -211,7 +216,8 @@ func (m *Merger) rememberBlob(r *Record) {
 				m.evicted.Set(old.request.Writer, old.request.Sequence)
 			}
 		}
-		m.older, m.recent = m.recent, make(map[identity]bool, m.memoryLimit)
+		m.older = m.recent
+		m.recent = make(map[identity]bool, m.memoryLimit)
 	}
 	m.recent[r.identity()] = true
 }

@@ -131,7 +131,8 @@ func TestOnlyRecordsBelowWindowNeedEarlierScans(t *testing.T) {
 		addRecords(t, merger, "a1@0 a3@0 a5@0 a7@0 a9@0")
 		advanceMerger(t, merger)
 		advanceMerger(t, merger)
-		if addRecords(t, merger, text); merger.NeedsEarlierScans() != expected {
+		addRecords(t, merger, text)
+		if merger.NeedsEarlierScans() != expected {
 			t.Errorf("NeedsEarlierScans after %s = %t, expected %t", text, !expected, expected)
 		}
 		merger.Close()
@@ -175,7 +176,8 @@ func TestMemoryIsIndependentOfBacklog(t *testing.T) {
 		if index%(blobCount/4) == blobCount/4-1 {
 			var statistics runtime.MemStats
 			runtime.GC()
-			if runtime.ReadMemStats(&statistics); statistics.HeapAlloc > maxHeapBytes {
+			runtime.ReadMemStats(&statistics)
+			if statistics.HeapAlloc > maxHeapBytes {
 				t.Fatalf("heap at blob %d = %d bytes, expected at most %d", index, statistics.HeapAlloc, maxHeapBytes)
 			}
 		}

@@ -82,7 +82,8 @@ func newRecordFormat() spill.Format[Record] {
 		Append: func(data []byte, r *Record) []byte {
 			fileIndex, isKnown := fileIndexes[r.File]
 			if !isKnown {
-				fileIndex, files = uint32(len(files)), append(files, r.File)
+				fileIndex = uint32(len(files))
+				files = append(files, r.File)
 				fileIndexes[r.File] = fileIndex
 			}
 			data = codec.AppendUint32(codec.AppendUint32(data, fileIndex), uint32(r.Length))
@@ -93,9 +94,14 @@ func newRecordFormat() spill.Format[Record] {
 		},
 		Decode: func(data []byte) (r Record) {
 			d := codec.NewDecoder(data)
-			r.File, r.Length = files[d.ReadUint32()], uint64(d.ReadUint32())
-			r.Offset, r.Checksum, r.Request.Sequence, r.UnixNanos = d.ReadUint64(), checksum.Sum(d.ReadUint64()), d.ReadUint64(), int64(d.ReadUint64())
-			r.Request.Writer, r.Key = record.Digest(d.Remaining()), record.Digest(d.Remaining()[digestBytes:])
+			r.File = files[d.ReadUint32()]
+			r.Length = uint64(d.ReadUint32())
+			r.Offset = d.ReadUint64()
+			r.Checksum = checksum.Sum(d.ReadUint64())
+			r.Request.Sequence = d.ReadUint64()
+			r.UnixNanos = int64(d.ReadUint64())
+			r.Request.Writer = record.Digest(d.Remaining())
+			r.Key = record.Digest(d.Remaining()[digestBytes:])
 			return r
 		},
 	}
