@@ -39,5 +39,5 @@ func describeCommit(info *debug.BuildInfo) string {
 	case match != nil:
 		return match[1]
 	}
-	return "unknown (run `go build` in a Git clone to record it)"
+	return "unknown (build in a Git clone with -buildvcs=auto)"
 }

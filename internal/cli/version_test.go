@@ -7,7 +7,7 @@ import (
 
 func TestVersionNamesTheCommit(t *testing.T) {
 	const revision = "0123456789abcdef0123456789abcdef01234567"
-	const unknown = "unknown (run `go build` in a Git clone to record it)"
+	const unknown = "unknown (build in a Git clone with -buildvcs=auto)"
 	buildSettings := func(isModified string) []debug.BuildSetting {
 		return []debug.BuildSetting{{Key: "vcs.revision", Value: revision}, {Key: "vcs.modified", Value: isModified}}
 	}
