@@ -1,5 +1,5 @@
 # Example Prometheus alert rules. They assume a scrape job called "chainstore".
-# docs/monitoring.md describes the metrics, and docs/runbook.md the responses.
+# docs/monitoring.md describes the metrics and the responses.
 #
 # A server outside the current epoch reports a stale projection, so rules about
 # a chain count only the servers with chainstore_serving == 1.

@@ -109,3 +109,57 @@ The same method, with `32c85a8` against `9971dc6`, on one VM that became slower 
 
 Cold 1 MiB reads did not improve. Nor did 40 s of mixed appends, which [the disk limits](missed-targets.md#the-disks-sustained-rate): single runs on another VM gave 355 MB/s for
 `9971dc6` and 350 for `c2857cc`.
+
+## Further figures of 32c85a8
+
+`fio` with 3 synced, direct writers of 4 MiB gave 1,840 MB/s (1,810). The 1 MiB case writes 3,050 MB/s, so `fio` understates the device:
+against that rate the mixed case reaches 74%. The 20 chains and their clients use all 32 cores.
+
+The peers were NATS JetStream 2.15.3 (3 replicas, `sync_interval: always`, 6 streams), SeaweedFS 4.18 (the client writes and
+syncs 3 volume servers) and etcd 3.4.16 (3 members). The last two ran only at 4 KiB, and reached 20,400 and 18,100/s. NATS and etcd acknowledge after 2 of
+3 syncs. Their load driver is not in this repository. It has no skew, and its NATS clients share a few connections.
+
+### Sustained appends
+
+This virtual disk takes about 13 GB at full speed, and then about 490 MB/s for half a minute, with `fio` as with chainstore. The cases
+above end before that.
+
+| 40 s, disk | chainstore | `fio` | Target | Result |
+| --- | --- | --- | --- | --- |
+| Mixed, 512 connections | 259 MB/s (210), p99 85 ms (94) | 1,004 MB/s (781) | 90% of a third of `fio` | Missed: 77% |
+
+The VM's host was short of CPU during these three runs. One run on another VM gave 350 MB/s against 1,165 for `fio`, or 90%. The peers were not run for that long.
+
+Blobs are not aligned to pages, so a cold 4 KiB read takes two, and the tail's 8 processors limit it. A cold run lasts 1 s.
+A saturated server with 512 connections peaked at 248 MiB. The memory targets are 512 MiB, and 1 GiB under overload or with 20,000 connections.
+`gnuplot benchmarks/latency.gnuplot` draws the latency plot, whose bars span 3 runs. Its targets are a p99 of 20 ms and a p99.9 of 50 ms.
+The load generator takes 1.7 µs per `mixed` append (`go test ./internal/ops/bench -bench Generator`).
+
+### Files, HTTP and TLS
+
+These ran on tmpfs, the first two tables on 2 chains.
+
+| Command | Rate | Peak RSS |
+| --- | --- | --- |
+| `bench --profile 8m --connections 16` | 1,710 MB/s (1,600) | |
+| `put` of 5 GB | 1,610 MB/s (1,590) | 146 MiB |
+| `get` of 5 GB | 1,680 MB/s (1,660) | 158 MiB |
+| `put -r` of 100,000 files of 4 KiB | 42,900 files/s (40,800) | 129 MiB |
+| `get -r` of them | 21,400 files/s (21,100) | 72 MiB |
+
+| Operation | Callers | HTTP's share of the Go client's throughput |
+| --- | --- | --- |
+| Read 512 MiB of an object | 1 / 8 | 77% (70) / 77% (75); the target of 80% is missed |
+| Read 8 MiB of an object | 1 | 71% (70) |
+| Read 4 KiB of an object | 1 / 64 | 71% (70) / 95% (93) |
+| Read 4 KiB of a file | 1 / 64 | 54% (49) / 77% (68) |
+| Append 4 KiB | 1 / 64 | 69% (68) / 80% (79) |
+| Append 8 MiB | 1 | 73% (68) |
+| Put 128 MiB | 1 | 74% (73) |
+
+One large HTTP read runs at 2.2 GB/s, which is about what one loopback connection carries.
+
+| One chain | TCP | TLS | CPU per append, 3 servers, TCP / TLS |
+| --- | --- | --- | --- |
+| 4 KiB, 256 connections | 70,500/s (66,500) | 62,800/s (62,500) | 69 / 86 µs |
+| 8 MiB, 8 connections | 1,088 MB/s (1,060) | 763 MB/s (733) | 44 / 61 ms |

@@ -234,7 +234,7 @@ the public client, the CLI and HTTP, has its own CRC-64, and keeps its record. W
 
 ### Separate machines
 
-One run on 32c85a8, with the 21 faults of [docs/scale.md](../docs/scale.md#faults-on-real-machines) and their actual times. `check` passed
+One run on 32c85a8, with the 21 faults of [scale.md](scale.md#faults-on-real-machines) and their actual times. `check` passed
 without any `hides_records` exemption, and the separate checker used none of its own.
 
 | Promise | Assertions in 694,266 operations | Violations |

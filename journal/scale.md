@@ -151,3 +151,158 @@ servers. Awkward:
 - `status` still advises `declare-lost` for a second or so after that command has returned.
 - The systemd units were not used: the last runs started their commands as the user `chainstore` with `setpriv`.
 - `status` shows a full chain as `read-only`, like one with a single member.
+
+## Full tables
+
+The fault run is that of c676ba5. Its [repeat on 32c85a8](independent-check.md#third-round) passed. The other tables are the last attempts above.
+
+**Hardware.** AMD EPYC virtual machines with 4 GiB per core and, unless stated, an 8 GiB virtual data disk that syncs in under 1 ms.
+The network is a tunnel in user space with a round trip of at least 2 ms; under load the servers use under half of the CPU time
+that their machines spend. Machines differ in speed by up to a factor of 2, and speeds vary between runs. Load comes from
+[`bench`](../docs/bench.md) on other machines, one process each. A latency is that of the worst process.
+
+### Faults on real machines
+
+3 chains, 3 registry nodes and 3 spare or replacement servers ran on twelve 2-core machines, with two data directories per
+server. For 615 s they served `record` (16 clients), 1,000 appends/s from `bench`, and a
+[separate checker](independent-check.md) with 48 Go, HTTP and command-line clients. Power loss drops every
+unsynced write. Each replacement followed the [runbook](../docs/runbook.md), and at least 17 s separated the faults below.
+
+`check` found no violation of P1 to P5 in 736,173 operations and 20 recoveries. None of the 615,000 `bench` appends failed or
+read back wrong, and `verify` found all 9 replicas intact. The separate checker found no violation of P1 to P5 in 390,628
+operations, but its verdict is FAIL: **at least 6 of 12,550 keyed appends were stored twice**, because their key's chain was full
+during the first attempt ([since fixed](deduplication.md#a-redirect-is-two-steps)). No key had two receipts, and `cat` returned
+each blob once.
+
+A pinned append waits for its chain. A plain one moves to another, if the fault leaves one.
+
+| Fault | Longest pinned append | Longest plain append |
+| --- | --- | --- |
+| Power loss on a head | 0.7 s | 0.3 s |
+| Power loss on a whole chain, for 3 s | 3.9 s | 0.2 s |
+| Power loss on every machine, for 3 s and for 2 s | 4.6 s, 3.5 s | 4.5 s, 3.5 s |
+| One server of every chain cut off from the other servers for 10 s | 5.9 s | 6.4 s |
+| One-way partitions of every chain for 9 s, outbound and inbound | 5.4 s, 5.9 s | 6.1 s, 5.3 s |
+| Every chain split for 16 s, with power loss on every machine during the split | 17.3 s | 6.4 s |
+| Every machine cut off from all others and from the clients for 15 s, with power loss | 17.6 s | its timeout of 8 s |
+| 15% packet loss and 10% reordering on every machine | 3.1 s | 1.9 s |
+| A disk limited to 10 operations/s, while other chains have pauses of 11 s and 2 s | 5.1 s | 2.0 s |
+| Clock jumps of +1 day, +1 hour and -30 minutes and back, with power loss on one machine | 0.8 s | 0.3 s |
+| A full disk, with power loss while it is full | 1.2 s, or `no_space` | 0.3 s |
+| A data directory lost, declared lost and replaced, with power loss on every machine before its repair ends | 7.6 s | 4.3 s |
+| Power loss on a chain, of which one machine is destroyed | 5.3 s | 0.3 s |
+| That server declared lost; power loss on the head and on the spare, before it joins | 3.7 s | 0.5 s |
+| A machine with a server and a registry node destroyed | 5.2 s | 0.4 s |
+| New machines replace both | 0.8 s | 0.6 s |
+| A running server replaced | 0.5 s | 0.5 s |
+| Every registry node emptied, and the registry rebuilt | 1.7 s | 1.3 s |
+
+The appends of 17.3 s and 17.6 s waited for the end of their partition, and returned within 3 s of it.
+
+### 20 chains, 9,000 connections
+
+60 servers ran on 8-core machines, with the heads where `init` placed them. 40 load machines with 4 cores each ran:
+
+```sh
+chainstore bench --profile 4k --connections 225 --rate 3750 --duration 210s --verify-every 100 --history history.jsonl
+```
+
+That is 150,000 appends/s. Each minute one server paused for 2 s. One head was killed, returned after 20 s and was repaired; only
+its chain changed its epoch. In both runs below, all 31,500,000 appends succeeded, every 100th was read back without a mismatch, and
+`verify` found all 60 replicas intact.
+
+| Space per server | p50 | p99 | p99.9 (target 500 ms) | Longest | `check` |
+| --- | --- | --- | --- | --- | --- |
+| 24 GiB | 36 ms | 284 ms | **561 ms** | 1.5 s | All 40 histories pass |
+| 8 GiB; 7 chains became full | 27 ms | 3.4 s | **9.1 s** | 17.3 s | **All 40 violate P5** |
+
+**Both runs miss the target.** The heads' machines have little headroom at this rate, although at least half of their CPU time is
+idle. The likely limit is the tunnel; some heads took well under their share of 7,500 appends/s. Clients move to the faster chains, which stored
+up to 3.7 times as much as the slowest.
+
+- With 24 GiB, on other machines, most seconds with appends above 450 ms followed a pause or the start of the repair.
+- With 8 GiB, the first of the fast chains was full after 175 s. Over the first 190 s, p99.9 was 229 ms (39 of the 40 histories, pooled). Then the
+  remaining chains could not take the offered rate, and appends were still queued 15 s after the last pause. Add chains before several are full.
+
+The mixed profile ran in a closed loop of 9,000 connections for 12 s. It alternated with an untuned chain without TLS, index or epochs
+on the same 60 machines:
+
+| Chains | Servers per machine | chainstore, MB/s | Bare chain, MB/s | Ratio (target 90%) |
+| --- | --- | --- | --- | --- |
+| 20 | 1 | 1,209, 1,224, 1,239 | 1,014, 1,012, 1,017 | 119 to 122% |
+| 40 | 2 | 1,717, 1,645, 1,663 | not run | |
+| 60 | 3 | 1,961, 2,000, 2,017 | not run | |
+
+The network caps 20 chains below 2 GB/s here. It takes 60 chains, so that every machine's tunnel carries a head, to reach
+that rate in two runs of three.
+
+### 1,000 servers
+
+111 server machines have 2 cores each, and three per cluster also run the registry. 37 load machines have 4 cores each.
+
+#### Throughput
+
+Each load machine runs `bench --profile 4k --connections 450 --duration 20s`, a closed loop. The same machines are divided into
+independent clusters that run at once, with one load machine per 3 server machines. The first and last rows alternated three times.
+
+| Chains per cluster, 9 servers per machine | Clusters | Machines in all | Appends/s in all | Per machine | Of linear (target 80%) |
+| --- | --- | --- | --- | --- | --- |
+| 9 | 37 | 111 | 220,502, 219,510, 226,208 | 2,001 | 100% |
+| 36 | 9 | 108 | 205,394 | 1,902 | 95% |
+| 108 | 3 | 108 | 202,140 | 1,872 | 94% |
+| 333 | 1 | 111 | 204,046, 205,525, 211,967 | 1,866 | 93% |
+
+The median server machine was 80 to 82% busy in every run, and the median load machine at most 51%. In the first row every machine
+also runs a registry node, which takes about 2% of its CPU time.
+
+A cluster of 3 chains needs 3 machines, and so has only 3 servers on each. 37 such clusters took 2,871 appends/s per machine.
+**333 chains reach 65% of that**, but with three times the servers per machine, which alone costs 30%. 333 chains on 333 machines
+have not been measured with this version.
+
+#### Idle cost
+
+Means over 12 s of all 972 to 1,000 empty servers:
+
+| Chains per cluster | 9 | 36 | 108 | 333 |
+| --- | --- | --- | --- | --- |
+| CPU per server, % of a core | 0.92 | 0.94 | 0.95 | 0.96 |
+| Sockets per server, listeners included | 8.8 | 8.5 | 8.4 | 8.4 |
+| Registry requests/s per server | 0.53 | 0.53 | 0.52 | 0.52 |
+| Resident memory per server, MiB | 40 | 40 | 41 | 43 |
+| CPU of the busiest registry node, % of a core | 7 | 15 | 27 | 46 |
+
+#### Failures
+
+333 chains and a spare, with 3,330 clients. No append failed or read back wrong, and the 37 histories of each load passed `check`.
+
+| Event | Result |
+| --- | --- |
+| First start, until every chain has 3 complete members | 14 to 15 s |
+| `chainstore status` | 0.8 s; 1.6 s with 11 hosts silent |
+| A 2 s pause every 3.6 s for a minute, at 66,600 appends/s | No epoch change, p99.9 219 ms, the longest append 0.5 s |
+| 11 hosts cut off for 20 s at 22,200 appends/s: a registry node and one member of 99 chains | The longest append 6.7 s; all chains writable |
+| The same with 11 adjacent hosts: a registry node, 27 whole chains and two members of 9 | The longest append 5.8 s; the other 297 chains writable |
+
+Then every server and registry node lost power three times, while the clients went on offering 22,200 appends/s.
+Times count from the restart, and P5 allows 15 s.
+
+| Outage | First receipt | Every server in an epoch | End of the last append that took over 1 s |
+| --- | --- | --- | --- |
+| 4 s | 3.1 s | 11.3 s | 10.2 s |
+| 4 s | 2.6 s | 6.5 s | 4.7 s |
+| 9 s | 3.1 s | 7.1 s | 6.3 s |
+
+#### On one machine
+
+`chainstore dev --chains 333 --spares 1` on tmpfs and 32 cores that other jobs shared, without TLS. The 1,000 servers take 13 GB of memory and
+11 GB of files. 3,000 clients append 4 KiB, and each of these loads nearly saturates the processors.
+
+| Event | Result |
+| --- | --- |
+| Start; restart of everything | Ready in 8 s; 8 s |
+| A closed loop | 29,800 appends/s |
+| A 2 s pause every 3.6 s, at 10,000 appends/s | No epoch change, no failed append, the longest 2.9 s |
+| 100 random servers killed, at 10,000 appends/s | **6 of 200,000 appends failed; p50 32 s, the longest 48 s** |
+
+**The last row misses P5's 15 s.** Nothing read back wrong. The load generator shared the processors and ran late; the cause is not established.
+While other jobs saturated the machine, the start took 37 s and the closed loop reached 2,400 appends/s.

@@ -9,7 +9,7 @@ import (
 )
 
 type initCommand struct {
-	File string `arg:"" name:"cluster-file" help:"TOML file that lists hosts, disks and registry nodes; see docs/deployment.md."`
+	File string `arg:"" name:"cluster-file" help:"TOML file that lists hosts, disks and registry nodes; see docs/configuration.md."`
 	deploymentFlag
 	JSON bool `name:"json" help:"Print JSON."`
 }

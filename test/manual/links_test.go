@@ -76,7 +76,7 @@ func checkLinks(repository fs.FS, page string) error {
 
 func TestRelativeLinksResolve(t *testing.T) {
 	repository := os.DirFS("../..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "test/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "test/*/*.md", "internal/*/*/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		if err != nil || len(pages) == 0 {
 			t.Fatalf("Glob(%q) = %q, %v; expected at least one page", pattern, pages, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
-// This file reads segments as docs/disk-format.md specifies them, without the
+// This file reads segments as package batch and docs/disk-format.md specify them, without the
 // storage package, so that what a server claims can be compared with its disks.
 
 const segmentSuffix = ".log"

@@ -37,9 +37,11 @@
 //	               bit 3 forward), hop (varint, optional), record, payload
 //	receipt        file (string), offset and length (varints), checksum (8), copies (1)
 //	read           epoch, ReadMode (1), name (string), offset and length (varints)
-//	read reply     CRC-64/NVME of the data (8), data
-//	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified),
-//	               name (string), offset and length (varints), payload
+//	read reply     CRC-64/NVME of the data (8), data; also the reply to TypeIndex
+//	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified), key (16),
+//	               name (string), offset and length (varints), payload; the reply is a receipt
+//	               with checksum 0, or written for other bytes
+//	patch          epoch, start and end of the batch and position in the log (varints), bytes
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
 //	replicate      epoch
@@ -52,13 +54,15 @@
 //
 // A keyed append starts at hop 0, on the owner of the key's slot.
 //
-//  1. After no_space with next_chain, send it to that chain with the next hop.
-//  2. After no_space without it, find a chain with space (TypeSpace), and send a forward
+//  1. After no_space with bound_blob, compare the payload with that blob (TypeCompare).
+//     With only next_chain, send the append to that chain with the next hop.
+//  2. After no_space with neither, find a chain with space (TypeSpace), and send a forward
 //     with the same hop: a redirect whose name is the prefix and whose offset is that
-//     chain's ID. Treat the answer as the append's.
+//     chain's ID. After invalid_argument, send the append again. Treat any other answer
+//     as the append's.
 //  3. If a chain other than the owner sent the receipt, send the owner a redirect with its
-//     file and offset. The owner's receipt is final.
+//     file and offset. The owner's receipt is final; if it names another blob, compare with that.
 //
 // A redirect's receipt states 2 copies. The blob's chain states the exact number, in answer
-// to a forward at hop 2^64 - 1, which stores no blob.
+// to a comparison.
 package protocol
