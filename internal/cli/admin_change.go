@@ -63,7 +63,8 @@ func (f *changeFlags) reportAndWait(env *environment, session *admin.Session, wa
 	if f.DryRun {
 		summary = "dry run: " + summary
 	} else if plan.Next != nil {
-		result.MapVersion, summary = plan.Next.Version, fmt.Sprintf("committed cluster map version %d", plan.Next.Version)
+		result.MapVersion = plan.Next.Version
+		summary = fmt.Sprintf("committed cluster map version %d", plan.Next.Version)
 	}
 	if err := printResult(env, f.JSON, result, append(slices.Clip(plan.Effects), summary)); err != nil || f.DryRun || wait <= 0 {
 		return err

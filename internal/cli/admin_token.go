@@ -40,7 +40,8 @@ func (c *createTokenCommand) Run(env *environment) error {
 }
 
 func printClaims(env *environment, isJSON bool, claims security.Claims) error {
-	expiry, scope := "never", ""
+	expiry := "never"
+	scope := ""
 	if !claims.Expiry.IsZero() {
 		expiry = claims.Expiry.Format(time.RFC3339)
 	}
@@ -74,7 +75,8 @@ type revokeTokenCommand struct {
 }
 
 func (c *revokeTokenCommand) Run(env *environment) error {
-	id, clusterID := c.Token, ""
+	id := c.Token
+	clusterID := ""
 	if !security.IsTokenID(id) {
 		token, err := security.ReadTokenFile(c.Token)
 		if err != nil {
@@ -82,7 +84,8 @@ func (c *revokeTokenCommand) Run(env *environment) error {
 			return protocol.Errorf(protocol.InvalidArgument, "the argument is neither an ID of 16 hex digits nor a readable token file; see `chainstore admin token list`")
 		}
 		claims, _ := security.ParseClaims(token) // ReadTokenFile has checked it.
-		id, clusterID = claims.ID, claims.ClusterID
+		id = claims.ID
+		clusterID = claims.ClusterID
 	}
 	// The servers accept any ID, so a typing error would leave the token valid.
 	tokens, err := c.directory().ListTokens()

@@ -114,7 +114,8 @@ func TestRegistryKeyThatEveryoneCanReadIsRefused(t *testing.T) {
 	authority, err := security.CreateAuthority(filepath.Join(directory, "authority"), "test")
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, authority.IssueNode(directory, "s", []string{"127.0.0.1"}, security.KindServer))
-	caFile, keyPairFile := filepath.Join(directory, security.CAFileName), filepath.Join(directory, security.NodeFileName)
+	caFile := filepath.Join(directory, security.CAFileName)
+	keyPairFile := filepath.Join(directory, security.NodeFileName)
 	for mode, expected := range map[os.FileMode]bool{0o600: false, 0o640: false, 0o644: true} {
 		testutil.RequireNoError(t, os.Chmod(keyPairFile, mode))
 		_, serverError := (&serverCommand{RegistryCAFile: caFile, RegistryCertFile: keyPairFile, RegistryKeyFile: keyPairFile}).loadRegistryTLS()

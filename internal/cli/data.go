@@ -38,14 +38,16 @@ func (f *directFlags) withClient(run func(store *client.Client) error) error {
 
 // readBlob returns the content of the file at path, or of stdin.
 func readBlob(env *environment, path string) ([]byte, error) {
-	source, description := env.stdin, "stdin"
+	source := env.stdin
+	description := "stdin"
 	if path != standardStream {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		source, description = file, fmt.Sprintf("%q", path)
+		source = file
+		description = fmt.Sprintf("%q", path)
 	}
 	input, err := env.openInput(source)
 	if err != nil {

@@ -28,7 +28,8 @@ func (f *clientFlags) loadConfig() (client.Config, error) {
 	}
 	config := client.Config{Timeout: f.Timeout}
 	for _, endpoint := range f.Endpoints {
-		if endpoint = strings.TrimSpace(endpoint); endpoint != "" {
+		endpoint = strings.TrimSpace(endpoint)
+		if endpoint != "" {
 			config.Endpoints = append(config.Endpoints, endpoint)
 		}
 	}

@@ -34,7 +34,8 @@ func (f *transferFlags) withCopier(env *environment, run func(*transfer.Copier) 
 		if isTerminal(env.stderr) {
 			bar := startProgressBar(env.stderr)
 			defer bar.remove()
-			messages, copier.Progress = bar, bar
+			messages = bar
+			copier.Progress = bar
 		}
 		return run(copier)
 	})

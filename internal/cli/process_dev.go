@@ -36,7 +36,8 @@ func (c *devCommand) Run(env *environment) error {
 		if flag.value == nil {
 			continue
 		}
-		if *flag.destination = *flag.value; *flag.value < 1 {
+		*flag.destination = *flag.value
+		if *flag.value < 1 {
 			return protocol.Errorf(protocol.InvalidArgument, "%s is %d, expected at least 1", flag.name, *flag.value)
 		}
 	}
@@ -55,8 +56,11 @@ func (c *devCommand) Run(env *environment) error {
 }
 
 func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
-	nodes, endpoints := local.Nodes(), local.Endpoints()
-	program, curl, origin := quoteShellWord(os.Args[0]), "curl -sS", "http://"+nodes[0].HTTPAddress
+	nodes := local.Nodes()
+	endpoints := local.Endpoints()
+	program := quoteShellWord(os.Args[0])
+	curl := "curl -sS"
+	origin := "http://" + nodes[0].HTTPAddress
 	fmt.Fprintf(output, "Cluster %s is ready: %d servers and %d registry nodes, listed in %s.\n\nTry:\n",
 		local.ClusterID(), len(endpoints), len(nodes)-len(endpoints), local.DescriptionPath())
 	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))

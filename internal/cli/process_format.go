@@ -54,7 +54,7 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 }
 
 // waitForFormatCheck returns once no data directory has a deferred check, or ctx ends.
-// Until the server answers, its chain cannot count its previous disks as lost (R15).
+// Until the server answers, its chain cannot count its previous disks as lost.
 func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 	if config.FormatEmpty || !slices.ContainsFunc(config.Directories, hasUncheckedMarker) {
 		return removeUncheckedMarkers(config)

@@ -27,7 +27,8 @@ func printStatus(env *environment, status client.Status) error {
 	}
 
 	reports := health.IndexReports(status)
-	table, stateCounts := env.newTable("CHAIN", "STATE", "EPOCH", "STORED", "WEDGES", "MEMBERS", "REASON"), map[string]int{}
+	table := env.newTable("CHAIN", "STATE", "EPOCH", "STORED", "WEDGES", "MEMBERS", "REASON")
+	stateCounts := map[string]int{}
 	for _, chainStatus := range status.Chains {
 		chain := health.AssessChain(chainStatus, reports)
 		members := make([]string, len(chain.Members))

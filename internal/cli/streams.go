@@ -45,11 +45,13 @@ func isTerminal(stream io.Writer) bool {
 func printListing[Entry any](env *environment, isJSON bool, entries iter.Seq2[Entry, error], formatLine func(Entry) string) error {
 	// A bufio.Writer repeats its first error, so only the last write is checked.
 	output := bufio.NewWriter(env.stdout)
-	buffered, separator := &environment{stdout: output}, "["
+	buffered := &environment{stdout: output}
+	separator := "["
 	for entry, err := range entries {
 		if err == nil && isJSON {
 			_, _ = output.WriteString(separator)
-			separator, err = ",", buffered.printJSON(entry)
+			separator = ","
+			err = buffered.printJSON(entry)
 		} else if err == nil {
 			_, err = output.WriteString(formatLine(entry) + "\n")
 		}

@@ -17,7 +17,8 @@ func (c *verifyCommand) Run(env *environment) error {
 		if len(results) == 0 {
 			return err
 		}
-		if printError := c.printResults(env, store, results); err == nil {
+		printError := c.printResults(env, store, results)
+		if err == nil {
 			err = printError
 		}
 		for _, result := range results {
@@ -38,7 +39,8 @@ func verifyReplicas(env *environment, store *client.Client) ([]client.VerifyResu
 	if err != nil {
 		return nil, err
 	}
-	bar, checkedBytes := startProgressBar(env.stderr), map[string]uint64{}
+	bar := startProgressBar(env.stderr)
+	checkedBytes := map[string]uint64{}
 	defer bar.remove()
 	var totalBytes uint64
 	for _, server := range status.Servers {
@@ -65,7 +67,8 @@ func addLosses(env *environment, store *client.Client, results []client.VerifyRe
 		if result.UnrepairedBytes > 0 {
 			if _, isListed := lossesByChain[result.Chain]; !isListed {
 				losses, err := store.ListLosses(env.ctx, result.Chain)
-				lossesByChain[result.Chain], lines = losses, append(lines, describeLosses(result.Chain, losses, err)...)
+				lossesByChain[result.Chain] = losses
+				lines = append(lines, describeLosses(result.Chain, losses, err)...)
 			}
 			report.Lost = lossesByChain[result.Chain]
 		}

@@ -18,7 +18,9 @@ import (
 func TestRebuildRecoversFromAForkedHistory(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 1})
-	registryNode, current, lagging := c.Inventory.Registry.Nodes[0], firstServers[:2], firstServers[2]
+	registryNode := c.Inventory.Registry.Nodes[0]
+	current := firstServers[:2]
+	lagging := firstServers[2]
 	directory := registryNode.ListDataDirectories()[0]
 	receipts := map[string]client.Receipt{}
 	appendBlob := func(content string) {

@@ -116,13 +116,15 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 		}
 		receipts = append(receipts, keyed)
 
-		name, expected := fmt.Sprint("objects/", index), strings.Repeat("ACGT", 1<<index)
+		name := fmt.Sprint("objects/", index)
+		expected := strings.Repeat("ACGT", 1<<index)
 		_, err = c.Client.PutObject(t.Context(), name, strings.NewReader(expected))
 		testutil.RequireNoError(t, err)
 		object, err := c.Client.OpenObject(t.Context(), name)
 		testutil.RequireNoError(t, err)
 		var actual strings.Builder
-		if testutil.RequireNoError(t, object.WriteRange(t.Context(), &actual, 0, object.Size)); actual.String() != expected {
+		testutil.RequireNoError(t, object.WriteRange(t.Context(), &actual, 0, object.Size))
+		if actual.String() != expected {
 			t.Errorf("object %s has %d bytes that differ from the %d stored", name, actual.Len(), len(expected))
 		}
 	}

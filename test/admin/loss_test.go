@@ -22,7 +22,7 @@ import (
 
 var firstServers = []string{"h0-s0", "h1-s0", "h2-s0"}
 
-// statAbsentObject returns the answer to a request that needs proof of absence (R8).
+// statAbsentObject returns the answer to a request that needs proof of absence.
 func statAbsentObject(t *testing.T, c *deploymenttest.Cluster, name string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()

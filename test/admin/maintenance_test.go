@@ -151,7 +151,8 @@ func TestServerKeepsItsNameWithNewDisks(t *testing.T) {
 
 	// With its chain down, an unmounted disk may hold the last copy.
 	c.Kill(firstServers...)
-	directory, format := c.FindNode("h1-s0").ListDataDirectories()[0], append(c.BuildNodeArguments("h1-s0"), "--format-only")
+	directory := c.FindNode("h1-s0").ListDataDirectories()[0]
+	format := append(c.BuildNodeArguments("h1-s0"), "--format-only")
 	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
 	c.ExpectFailure("may hold the last copy", format...)
 	if _, err := os.Stat(directory); err == nil {

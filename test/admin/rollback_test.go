@@ -16,12 +16,13 @@ import (
 const divergenceDuration = 10 * time.Second
 
 // TestRegistryIsRebuiltAfterAMajorityRollback gives two registry nodes old disks while the
-// third keeps running. etcd may then diverge or exit, and R16 promises only correct
+// third keeps running. etcd may then diverge or exit, and the system promises only correct
 // answers and a rebuild, whichever of those happens.
 func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 3})
-	load, majority := c.StartLoad(), c.Inventory.Registry.Nodes[:2]
+	load := c.StartLoad()
+	majority := c.Inventory.Registry.Nodes[:2]
 	endFault := load.Recorder.StartFault("a majority of the registry is rolled back", false)
 	restartMajority := func(changeDirectory func(directory string)) {
 		c.Kill(majority[0].Name, majority[1].Name)

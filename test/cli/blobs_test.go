@@ -32,7 +32,8 @@ func (s *shell) appendBlob(content string, arguments ...string) client.Receipt {
 func testAppendReadAndList(s *shell) {
 	const prefix = "lab 1/<é>"
 	checkEqual(s, "empty listing", s.run("files", prefix, "--json"), "[]\n")
-	first, large := s.appendBlob("123456789", prefix), generateContent(1, client.MaxBlobBytes)
+	first := s.appendBlob("123456789", prefix)
+	large := generateContent(1, client.MaxBlobBytes)
 	checkEqual(s, "receipt", first, client.Receipt{File: first.File, Length: 9, Checksum: 0xae8b14860a799888, Copies: 3})
 	s.writeFiles(map[string]string{"large": large})
 	s.appendBlob("", prefix, "large", "--pin")

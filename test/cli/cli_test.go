@@ -60,7 +60,10 @@ func (s *shell) newCommand(arguments ...string) *command {
 	ctx, cancel := context.WithTimeout(s.Context(), commandTimeout)
 	s.Cleanup(cancel)
 	c := &command{Cmd: exec.CommandContext(ctx, clustertest.BuildExecutable(s), arguments...), t: s.T}
-	c.Dir, c.Env, c.Stdout, c.Stderr = s.directory, []string{"TMPDIR=" + s.directory}, &c.stdout, &c.stderr
+	c.Dir = s.directory
+	c.Env = []string{"TMPDIR=" + s.directory}
+	c.Stdout = &c.stdout
+	c.Stderr = &c.stderr
 	if s.cluster != nil {
 		c.Env = append(c.Env, "CHAINSTORE_ENDPOINTS="+strings.Join(s.cluster.Endpoints(), ","))
 	}

@@ -96,7 +96,8 @@ func testCollidingBodies(s *shell) {
 
 func testReportedSHA256(s *shell) {
 	for _, sizeBytes := range []int{0, 100, 300 << 10, 2*client.MaxBlobBytes + 1} {
-		content, directory := generateContent(3, sizeBytes), fmt.Sprintf("digests/%d/", sizeBytes)
+		content := generateContent(3, sizeBytes)
+		directory := fmt.Sprintf("digests/%d/", sizeBytes)
 		digest := sha256.Sum256([]byte(content))
 		expected := fmt.Sprintf(`"sha256":"%x"`, digest)
 		checkContains(s, s.newCommand("put", "-", directory+"cli", "--json").withInput(content).requireSuccess(), expected)

@@ -44,7 +44,8 @@ func (s *shell) writeFiles(files map[string]string) {
 
 // readFiles is the inverse of writeFiles for the regular files below directory.
 func (s *shell) readFiles(directory string) map[string]string {
-	files, tree := map[string]string{}, os.DirFS(s.resolvePath(directory))
+	files := map[string]string{}
+	tree := os.DirFS(s.resolvePath(directory))
 	testutil.RequireNoError(s, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
@@ -74,7 +75,8 @@ func (s *shell) listNames(arguments ...string) string {
 
 func testOneFile(s *shell) {
 	for _, sizeBytes := range []int{0, 1, 2*client.MaxBlobBytes + 1} {
-		name, content := fmt.Sprint("single/", sizeBytes), generateContent(1, sizeBytes)
+		name := fmt.Sprint("single/", sizeBytes)
+		content := generateContent(1, sizeBytes)
 		s.writeFiles(map[string]string{"source": content, "other": generateContent(2, max(sizeBytes, 1))})
 		result := decodeJSON[transfer.Result](s, s.run("put", "source", name, "--json"))
 		checkEqual(s, "checksum", result.Checksum, client.ComputeChecksum([]byte(content)))

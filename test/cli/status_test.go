@@ -18,7 +18,8 @@ func (s *shell) getStatus() client.Status {
 
 func TestStatusAndEpochsFollowFailures(t *testing.T) {
 	s := newShell(t, startCluster(t, 1))
-	receipt, chain := s.appendBlob("ACGT", "status"), s.getStatus().Chains[0]
+	receipt := s.appendBlob("ACGT", "status")
+	chain := s.getStatus().Chains[0]
 	head, middle, tail := chain.Members[0].Name, chain.Members[1].Name, chain.Members[2].Name
 	checkContains(t, s.run("status"), "1 healthy", fmt.Sprintf("%s:head %s:middle %s:tail", head, middle, tail), "registry-0:voter")
 	checkEqual(t, "intact replicas", strings.Count(s.run("verify"), "intact"), 3)

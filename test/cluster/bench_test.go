@@ -115,7 +115,8 @@ func TestBenchFailsWhenAppendsFail(t *testing.T) {
 func TestCheckAcceptsRecordedHistoriesAndFindsAnOverlap(t *testing.T) {
 	t.Parallel()
 	runCluster(t, scenario.Layout{Chains: 2}, func(f *fixture) {
-		recorded, benched := filepath.Join(t.TempDir(), "record.jsonl"), filepath.Join(t.TempDir(), "bench.jsonl")
+		recorded := filepath.Join(t.TempDir(), "record.jsonl")
+		benched := filepath.Join(t.TempDir(), "bench.jsonl")
 		record := []string{"record", recorded, f.formatEndpoints(), "--duration=1s", "--clients=4", "--prefix=recorded"}
 		f.runCommand(0, record...)
 		f.runCommand(2, record...) // The prefix is no longer unused.

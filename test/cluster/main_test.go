@@ -102,7 +102,7 @@ func (f *fixture) kill(names ...string) (restart func()) {
 }
 
 // appendBlob appends through the recorded client, so the history's check covers the blob.
-func (f *fixture) appendBlob() history.Extent {
+func (f *fixture) appendBlob() history.Descriptor {
 	f.t.Helper()
 	appended, err := f.AppendBlob(f.ctx, "test")
 	f.check(err)
@@ -129,7 +129,7 @@ func (f *fixture) waitForRemoval(name string) {
 }
 
 // read reads blob through the recorded client, whose history checks the bytes.
-func (f *fixture) read(ctx context.Context, blob history.Extent) history.Operation {
+func (f *fixture) read(ctx context.Context, blob history.Descriptor) history.Operation {
 	return f.Client.Read(ctx, blob.Name, blob.Offset, blob.Length)
 }
 

@@ -35,7 +35,8 @@ func (f *fixture) replaceDisks(replace func(name string) error, names ...string)
 // copyDisks returns the function that rolls a server back to now.
 func (f *fixture) copyDisks(names ...string) (rollBack func(name string) error) {
 	f.t.Helper()
-	restart, rollBacks := f.kill(names...), map[string]func() error{}
+	restart := f.kill(names...)
+	rollBacks := map[string]func() error{}
 	for _, name := range names {
 		rollBack, err := f.CopyDisks(name)
 		f.check(err)
@@ -101,7 +102,7 @@ func TestTwoOfThreeKilledMembersRestart(t *testing.T) {
 		if actual, expected := status.ProvisionalSeals[0].Unheard, f.members[:1]; !slices.Equal(actual, expected) {
 			t.Errorf("unheard servers = %v, expected %v", actual, expected)
 		}
-		beyond := history.Extent{Name: saved.Name, Offset: saved.Offset + saved.Length, Length: 1}
+		beyond := history.Descriptor{Name: saved.Name, Offset: saved.Offset + saved.Length, Length: 1}
 		f.expectCode(f.read(f.limitTime(), beyond), protocol.Unavailable)
 
 		restartAll()
@@ -154,7 +155,8 @@ func TestLoneSurvivorServesReadsAndRefusesAppends(t *testing.T) {
 
 func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 	runUnderWorkload(t, scenario.Layout{Chains: 1, HasProxies: true}, func(f *fixture) {
-		complete, emptied := f.members[0], f.members[1:]
+		complete := f.members[0]
+		emptied := f.members[1:]
 		stored, err := bench.Start(f.ctx, bench.Config{NewClient: f.NewClient, Profile: "1m", Connections: 4, MaxBytes: 64 << 20})
 		f.check(err)
 		<-stored.Done()

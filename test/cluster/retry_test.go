@@ -50,7 +50,8 @@ func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {
 				f.check(heal())
 
 				f.check(<-done)
-				if expected.Copies = actual.Copies; actual != expected {
+				expected.Copies = actual.Copies
+				if actual != expected {
 					t.Errorf("receipt = %+v, expected %+v", actual, expected)
 				}
 				if files := f.Client.ListFiles(f.ctx, "retry").Entries; len(files) != 1 || files[0].Length != uint64(expected.Offset+expected.Length) {
@@ -79,7 +80,8 @@ func TestReservationIsWrittenInLaterEpochs(t *testing.T) {
 		const partBytes = 5000
 		reserved := f.Client.Reserve(f.ctx, "reserved", 3*partBytes)
 		f.expectCode(reserved, "")
-		file, offset := reserved.Result.Name, reserved.Result.Offset
+		file := reserved.Result.Name
+		offset := reserved.Result.Offset
 		f.expectCode(f.Client.Write(f.ctx, file, offset, 1, partBytes), "")
 
 		restart := f.kill(f.members[0])

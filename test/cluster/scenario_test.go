@@ -37,8 +37,12 @@ func TestScenario(t *testing.T) {
 		t.Run(testCase.scenario+"/"+testCase.name, func(t *testing.T) {
 			t.Parallel()
 			options := newOptions(t)
-			options.Duration, options.Secure = testCase.duration, testCase.isSecure
-			options.Chains, options.Rate, options.Connections, options.DeficitBytes = 2, 100, 16, 256<<20
+			options.Duration = testCase.duration
+			options.Secure = testCase.isSecure
+			options.Chains = 2
+			options.Rate = 100
+			options.Connections = 16
+			options.DeficitBytes = 256 << 20
 			runScenario(t, testCase.scenario, testCase.name, options)
 		})
 	}
@@ -49,7 +53,8 @@ func TestOverload(t *testing.T) {
 	for name, clientCount := range map[string]int{"full-queue": 600, "reconnect": 2000} {
 		t.Run(name, func(t *testing.T) {
 			options := newOptions(t)
-			options.Rate, options.Connections = 100, clientCount
+			options.Rate = 100
+			options.Connections = clientCount
 			runScenario(t, "overload", name, options)
 		})
 	}

@@ -40,10 +40,13 @@ func TestArchiveRoundTrip(t *testing.T) {
 		output.CloseWithError(writeArchives(output, os.DirFS(strings.TrimSpace(string(goRoot)))))
 	}()
 
-	cluster, seed := startCluster(t, 2), rand.Uint64()
+	cluster := startCluster(t, 2)
+	seed := rand.Uint64()
 	t.Logf("seed=%d", seed)
-	writer, random := newClient(t, cluster), rand.New(rand.NewPCG(seed, 0))
-	expected, storage := sha256.New(), make([]byte, client.MaxBlobBytes)
+	writer := newClient(t, cluster)
+	random := rand.New(rand.NewPCG(seed, 0))
+	expected := sha256.New()
+	storage := make([]byte, client.MaxBlobBytes)
 	var receipts []client.Receipt
 	for remainingBytes := *archiveBytes; remainingBytes > 0; {
 		blob := storage[:min(remainingBytes, 1+random.Int64N(client.MaxBlobBytes>>random.IntN(8)))]
@@ -51,10 +54,12 @@ func TestArchiveRoundTrip(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		receipt, err := writer.Append(t.Context(), "archives/go", blob)
 		testutil.RequireNoError(t, err)
-		receipts, remainingBytes = append(receipts, receipt), remainingBytes-int64(len(blob))
+		receipts = append(receipts, receipt)
+		remainingBytes -= int64(len(blob))
 	}
 
-	reader, actual := newClient(t, cluster), sha256.New()
+	reader := newClient(t, cluster)
+	actual := sha256.New()
 	for _, receipt := range receipts {
 		testutil.RequireNoError(t, reader.ReadTo(t.Context(), actual, receipt.File, receipt.Offset, receipt.Length))
 	}

@@ -159,7 +159,8 @@ func testReadAfterReceipt(t *testing.T, writer, reader *client.Client) {
 }
 
 func testInvalidArguments(t *testing.T, store, _ *client.Client) {
-	ctx, data := t.Context(), []byte("ACGT")
+	ctx := t.Context()
+	data := []byte("ACGT")
 	_, err := store.Append(ctx, "invalid", nil)
 	checkError(t, "append an empty blob", err, client.ErrInvalidArgument)
 	_, err = store.Append(ctx, "invalid", make([]byte, client.MaxBlobBytes+1))

@@ -51,7 +51,8 @@ type storedByte struct {
 
 // findCopies searches a server's files for the bytes that precede damagedIndex.
 func (f *damageFixture) findCopies(t *testing.T, server string) (copies []storedByte) {
-	nodes, pattern := f.cluster.Nodes(), f.blob[damagedIndex-32:damagedIndex]
+	nodes := f.cluster.Nodes()
+	pattern := f.blob[damagedIndex-32 : damagedIndex]
 	directory := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == server })].DataDirectories[0]
 	testutil.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // Directories and files that were just deleted have no content.

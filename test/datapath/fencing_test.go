@@ -22,7 +22,9 @@ func countWedges(t *testing.T, store *client.Client) map[string]uint64 {
 
 func TestFencing(t *testing.T) {
 	cluster := startCluster(t, 1)
-	store, mistaken, expected := newClient(t, cluster), newClient(t, cluster), []byte("ACGT")
+	store := newClient(t, cluster)
+	mistaken := newClient(t, cluster)
+	expected := []byte("ACGT")
 
 	// A restart forces a new epoch, so that the older one below is real.
 	older := getProjection(t, store)
@@ -36,7 +38,8 @@ func TestFencing(t *testing.T) {
 
 	checkRefused := func(t *testing.T, epoch uint64) {
 		for _, member := range current.Members {
-			direct, target := mistaken.Direct(member.Address, epoch), fmt.Sprintf(" on %s in epoch %d", member.Name, epoch)
+			direct := mistaken.Direct(member.Address, epoch)
+			target := fmt.Sprintf(" on %s in epoch %d", member.Name, epoch)
 			_, err := direct.Append(t.Context(), "fencing", expected)
 			checkError(t, "append"+target, err, client.ErrWrongEpoch)
 			_, err = direct.Write(t.Context(), reservation.File, reservation.Offset, []byte{1})

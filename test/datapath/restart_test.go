@@ -17,7 +17,8 @@ import (
 
 func TestKillingEveryProcessLosesNoAcknowledgedAppend(t *testing.T) {
 	const writerCount, killCount, appendsPerPhase = 16, 3, 500
-	cluster, seed := clustertest.Start(t, localcluster.Config{Chains: 2}), rand.Uint64()
+	cluster := clustertest.Start(t, localcluster.Config{Chains: 2})
+	seed := rand.Uint64()
 	t.Logf("seed=%d", seed)
 	generateBlob := func(writer, index int) []byte {
 		random := rand.New(rand.NewPCG(seed, uint64(writer<<32|index)))

@@ -61,7 +61,9 @@ func TestRepeatedPutRestoresALostObject(t *testing.T) {
 	for interfaceName, putObject := range interfaces {
 		for _, sizeBytes := range []int{10_000, client.MaxBlobBytes + 300_000} {
 			seed++
-			name, content, index := fmt.Sprintf("%s/%d", interfaceName, sizeBytes), generateData(seed, sizeBytes), sizeBytes-6000
+			name := fmt.Sprintf("%s/%d", interfaceName, sizeBytes)
+			content := generateData(seed, sizeBytes)
+			index := sizeBytes - 6000
 			testutil.RequireNoError(t, putObject(name, content))
 			f.damageEveryCopy(t, content, index, 4096)
 			checkError(t, name+": put of a collision", putObject(name, testutil.BuildCollision(content, index+100)), client.ErrWritten)

@@ -49,7 +49,8 @@ func callServer(t *testing.T, address string, frame []byte) error {
 
 func TestBadInputOnSockets(t *testing.T) {
 	cluster := startCluster(t, 1)
-	store, data := newClient(t, cluster), []byte("ACGT")
+	store := newClient(t, cluster)
+	data := []byte("ACGT")
 	receipt := appendBlob(t, store, "sockets", data)
 	projection := getProjection(t, store)
 	head, tail := projection.Head().Address, projection.Tail().Address

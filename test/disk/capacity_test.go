@@ -59,13 +59,16 @@ func formatArchiveFile(log cluster.EpochID, number int) string {
 // writeArchiveLog writes one epoch's log, in which the files alternate, and returns its length.
 func writeArchiveLog(t *testing.T, store *storage.Store, log cluster.EpochID) (length uint64) {
 	const blobsPerBatch = 20_000
-	files, sum, blobCount := make([]string, filesPerEpoch), checksum.Compute(tinyBlob), *capacityBlobs/archiveEpochs
+	files := make([]string, filesPerEpoch)
+	sum := checksum.Compute(tinyBlob)
+	blobCount := *capacityBlobs / archiveEpochs
 	for number := range files {
 		files[number] = formatArchiveFile(log, number)
 	}
 	items := make([]batch.Item, 0, blobsPerBatch)
 	for number := range blobCount {
-		file, ordinal := number%filesPerEpoch, uint64(number/filesPerEpoch)
+		file := number % filesPerEpoch
+		ordinal := uint64(number / filesPerEpoch)
 		sequence := log.Number<<20 + ordinal
 		items = append(items, batch.Item{Payload: tinyBlob, Record: record.Record{
 			Kind: record.KindAppend, Name: files[file], Offset: ordinal * uint64(len(tinyBlob)), Length: uint64(len(tinyBlob)), Checksum: sum,
@@ -74,7 +77,8 @@ func writeArchiveLog(t *testing.T, store *storage.Store, log cluster.EpochID) (l
 		if len(items) == blobsPerBatch || number == blobCount-1 {
 			built, data := batch.Build(batch.Header{Log: log, Offset: length, Watermark: length}, items)
 			testutil.RequireNoError(t, store.Write([]*batch.Batch{built}))
-			length, items = built.Range().End, items[:0]
+			length = built.Range().End
+			items = items[:0]
 			data.Release()
 		}
 	}
@@ -96,7 +100,10 @@ func generateArchive(t *testing.T, clusterID string, server localcluster.Node) {
 	var length uint64
 	for number := range archiveEpochs + 1 {
 		next := latest.Configuration
-		next.Epoch, next.Parent, next.Seals, next.Reason = latest.Epoch+1, latest.ID(), []cluster.Seal{{Epoch: latest.Epoch, Length: length}}, "generated"
+		next.Epoch = latest.Epoch + 1
+		next.Parent = latest.ID()
+		next.Seals = []cluster.Seal{{Epoch: latest.Epoch, Length: length}}
+		next.Reason = "generated"
 		latest = cluster.NewProjection(next)
 		testutil.RequireNoError(t, store.PutProjection(latest.Epoch, latest.Encoded()))
 		if number < archiveEpochs {
@@ -170,7 +177,8 @@ func waitForCompaction(t *testing.T, directory string) {
 	var previous, tables []string
 	for tables == nil || !slices.Equal(previous, tables) {
 		time.Sleep(time.Second)
-		previous, tables = tables, listFiles(t, directory, "catalog-*/*.sst")
+		previous = tables
+		tables = listFiles(t, directory, "catalog-*/*.sst")
 	}
 }
 
@@ -197,7 +205,8 @@ func TestCapacity(t *testing.T) {
 		ServerArguments: []string{"--scrub-rate", "0"},
 	}
 	if !localcluster.Exists(config.Directory) {
-		empty, start := clustertest.Start(t, config), time.Now()
+		empty := clustertest.Start(t, config)
+		start := time.Now()
 		empty.Stop()
 		servers := empty.Nodes()
 		generateArchive(t, empty.ClusterID(), servers[0])
@@ -256,13 +265,15 @@ func measureRestart(t *testing.T, processes *localcluster.Cluster, missedBlobs i
 	ctx, cancel := context.WithTimeout(t.Context(), testutil.WaitTimeout)
 	defer cancel()
 	testutil.RequireNoError(t, processes.WaitUntilHealthy(ctx))
-	rejoinTime, status := time.Since(start), readServerStatus(t, store, server.Name)
+	rejoinTime := time.Since(start)
+	status := readServerStatus(t, store, server.Name)
 	report := fmt.Sprintf("missed_blobs=%d missed_bytes=%d fetched_bytes=%d stored_bytes=%d answer=%v rejoin=%v", missedBlobs, status.StoredBytes-storedBytes,
 		status.Counters.RepairedBytes, status.StoredBytes, answerTime.Round(time.Millisecond), rejoinTime.Round(10*time.Millisecond))
 
 	history, err = store.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)
-	latest, pid := history[len(history)-1], processes.Nodes()[tailIndex].PID
+	latest := history[len(history)-1]
+	pid := processes.Nodes()[tailIndex].PID
 	if latest.Tail().Name != server.Name {
 		t.Fatalf("tail = %s, expected %s", latest.Tail().Name, server.Name)
 	}

@@ -69,7 +69,8 @@ func readContent(t *testing.T, store *client.Client) content {
 		testutil.RequireNoError(t, err)
 		var data bytes.Buffer
 		testutil.RequireNoError(t, reader.WriteRange(t.Context(), &data, 0, object.Size))
-		found.Objects, found.ObjectData[object.Name] = append(found.Objects, object), data.Bytes()
+		found.Objects = append(found.Objects, object)
+		found.ObjectData[object.Name] = data.Bytes()
 	}
 	return found
 }
@@ -98,7 +99,8 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 			}
 			for key, receipt := range expected.Receipts {
 				actual := appendKeyed(t, store, key)
-				if actual.Copies = receipt.Copies; actual != receipt {
+				actual.Copies = receipt.Copies
+				if actual != receipt {
 					t.Errorf("receipt of key %q = %+v, expected %+v", key, actual, receipt)
 				}
 			}
@@ -155,7 +157,8 @@ func TestWriteArchive(t *testing.T) {
 		t.Skip("set -write-archive to add an archive")
 	}
 	processes := clustertest.Start(t, localcluster.Config{Chains: 2, RegistryNodes: 1})
-	store, ctx := newClient(t, processes), t.Context()
+	store := newClient(t, processes)
+	ctx := t.Context()
 	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
 	// In the second round chain 0 is full, so it stores redirects for its keys.
 	for round, arguments := range [][]string{nil, {"--reserve", "1PB"}, nil} {

@@ -33,7 +33,9 @@ type fixture struct {
 
 func startFixture(t *testing.T, kind string, smallServerCount int, config localcluster.Config) *fixture {
 	f := &fixture{t: t}
-	config.Directory, config.RegistryNodes, config.ServerArguments = t.TempDir(), 1, []string{"--segment-size", "2MiB"}
+	config.Directory = t.TempDir()
+	config.RegistryNodes = 1
+	config.ServerArguments = []string{"--segment-size", "2MiB"}
 	for number := range smallServerCount * config.Disks {
 		f.mounts = append(f.mounts, filepath.Join(config.Directory, fmt.Sprintf("server-%d/disk-%d", number/config.Disks, number%config.Disks)))
 		mountFileSystem(t, kind, f.mounts[number])

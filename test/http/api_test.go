@@ -135,7 +135,8 @@ func testFileListing(t *testing.T, c caller) {
 		if len(current.Files) != 2 || pageCount == 3 {
 			t.Fatalf("page %d = %+v, expected 3 pages of 2 files", pageCount, current)
 		}
-		actual, after = append(actual, current.Files...), current.NextAfter
+		actual = append(actual, current.Files...)
+		after = current.NextAfter
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("files = %v, expected %v", actual, expected)
@@ -144,7 +145,8 @@ func testFileListing(t *testing.T, c caller) {
 
 func testObjectSizes(t *testing.T, c caller) {
 	for _, size := range []int{0, 1, 100_000, 20<<20 + 3} {
-		expected, name := gateway.GenerateContent(size), fmt.Sprintf("%s/%d.html", awkwardName, size)
+		expected := gateway.GenerateContent(size)
+		name := fmt.Sprintf("%s/%d.html", awkwardName, size)
 		created := c.expectStatus(201, "PUT", formatPath("/v1/objects/", name), expected, "Content-Type", "text/html")
 		if object := decodeJSON[client.Object](t, created.body); object.Name != name || object.Checksum != client.ComputeChecksum(expected) {
 			t.Errorf("object = %+v, expected name %q and the content's checksum", object, name)

@@ -17,7 +17,8 @@ import (
 func BenchmarkGateway(b *testing.B) {
 	const largeBytes, smallBytes = 512 << 20, 4 << 10
 	c := newCaller(b, gateway.Start(b, localcluster.Config{}))
-	ctx, content := b.Context(), gateway.GenerateContent(largeBytes)
+	ctx := b.Context()
+	content := gateway.GenerateContent(largeBytes)
 	c.PutObject(b, "large", content)
 	small := c.expectReceipt("POST", "/v1/append/small", content[:smallBytes])
 	var nameCount atomic.Int64

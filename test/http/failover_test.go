@@ -93,7 +93,8 @@ func TestLostChainIsNeverAbsence(t *testing.T) {
 	name, lostChain := c.putLargeObject(expected)
 	nodes := c.Nodes()
 	survivor := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Chain == 1-lostChain })]
-	c.ServerName, c.URL = survivor.Name, "http://"+survivor.HTTPAddress
+	c.ServerName = survivor.Name
+	c.URL = "http://" + survivor.HTTPAddress
 	download := c.openDownload("/v1/objects/" + name)
 
 	for _, node := range nodes {

@@ -64,7 +64,9 @@ func buildUploadCases(content string) []uploadCase {
 	addTrailer := func(announced, trailer string) string {
 		return "Trailer: " + announced + "\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks + trailer + "\r\n"
 	}
-	plain, trueDigests, falseDigests := addHeader("Accept: */*"), formatDigests(content), formatDigests("other")
+	plain := addHeader("Accept: */*")
+	trueDigests := formatDigests(content)
+	falseDigests := formatDigests("other")
 
 	cases := []uploadCase{
 		{"plain", "", "1.1", plain, 201},

@@ -151,7 +151,8 @@ func TestListingsMatchModel(t *testing.T) {
 		cluster.PutObject(t, name, nil)
 		receipt, err := cluster.Client.Append(t.Context(), name, []byte("frame"), client.Pinned())
 		testutil.RequireNoError(t, err)
-		objects, files = append(objects, name), append(files, receipt.File)
+		objects = append(objects, name)
+		files = append(files, receipt.File)
 	}
 	for range queryCount {
 		name := drawName(random)
@@ -194,7 +195,8 @@ func checkObjectInterfaces(t *testing.T, cluster *gateway.Cluster, objects []str
 }
 
 func checkFiles(t *testing.T, cluster *gateway.Cluster, files []string, directory, after string, limit int) {
-	prefix, expected := strings.TrimSuffix(directory, "/"), listModel(files, directory, after, false)
+	prefix := strings.TrimSuffix(directory, "/")
+	expected := listModel(files, directory, after, false)
 	description := fmt.Sprintf("(%q, after=%q, limit=%d)", prefix, after, limit)
 	actual := collectEntries(t, cluster.Client.ListFiles(t.Context(), prefix, client.StartAfter(after)), func(f client.File) string { return f.Name })
 	expectNames(t, "ListFiles"+description, actual, expected)
@@ -203,7 +205,9 @@ func checkFiles(t *testing.T, cluster *gateway.Cluster, files []string, director
 	actual = nil
 	for isLastPage := false; !isLastPage; {
 		result := fetchPage(t, cluster, "/v1/files", url.Values{"prefix": {prefix}, "after": {after}, "limit": {fmt.Sprint(limit)}})
-		actual, after, isLastPage = append(actual, result.Files...), result.NextAfter, result.NextAfter == ""
+		actual = append(actual, result.Files...)
+		after = result.NextAfter
+		isLastPage = result.NextAfter == ""
 	}
 	expectNames(t, "GET /v1/files"+description, actual, expected)
 }

@@ -27,7 +27,7 @@ func openClient(t *testing.T, config client.Config) *client.Client {
 	return store
 }
 
-// checkAppendAndRead appends within P5's limit, reads the blob back, and returns its receipt.
+// checkAppendAndRead appends within the recovery timeout, reads the blob back, and returns its receipt.
 func checkAppendAndRead(t *testing.T, store *client.Client) client.Receipt {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), history.RecoveryTimeout)
@@ -54,11 +54,12 @@ type loadedCluster struct {
 	recorder *history.Recorder
 }
 
-// runUnderLoad calls injectFaults, and then checks P5 and the recorded history.
+// runUnderLoad calls injectFaults, and then checks recovery and the recorded history.
 func runUnderLoad(t *testing.T, config localcluster.Config, injectFaults func(*loadedCluster)) {
 	config.Chains = 1
 	c := &loadedCluster{Cluster: clustertest.Start(t, config), t: t}
-	c.store, c.registry = openClient(t, c.ClientConfig()), openRegistry(t, c.RegistryConfig())
+	c.store = openClient(t, c.ClientConfig())
+	c.registry = openRegistry(t, c.RegistryConfig())
 	var mutex sync.Mutex
 	var operations []history.Operation
 	c.recorder = history.NewRecorder(platform.System{}, func(operation history.Operation) {
@@ -132,7 +133,7 @@ func (c *loadedCluster) fetchEpoch() uint64 {
 	return status.Chains[0].Epoch
 }
 
-// changeEpoch restarts a server, which re-enters through a new epoch (R9), and
+// changeEpoch restarts a server, which re-enters through a new epoch, and
 // checks that the registry holds the servers' whole history.
 func (c *loadedCluster) changeEpoch(serverName string) {
 	c.t.Helper()

@@ -74,7 +74,8 @@ func stopDev(t *testing.T, dev *exec.Cmd, file clusterFile, signal syscall.Signa
 
 func TestDevStartsStopsAndReopens(t *testing.T) {
 	t.Parallel()
-	directory, basePort := filepath.Join(newLoggedDirectory(t), "a b,c"), reservePorts(t, 18)
+	directory := filepath.Join(newLoggedDirectory(t), "a b,c")
+	basePort := reservePorts(t, 18)
 	dev, file := startDev(t, directory, "--base-port", strconv.Itoa(basePort), "--disks", "2")
 	if len(file.Endpoints) != 6 || len(file.Nodes) != 9 {
 		t.Fatalf("cluster.json = %+v, expected 6 endpoints and 9 nodes", file)
@@ -146,7 +147,8 @@ func TestKilledDevLeavesNoProcess(t *testing.T) {
 
 func TestDevRefusesInvalidStart(t *testing.T) {
 	t.Parallel()
-	directory, basePort := t.TempDir(), reservePorts(t, 18)
+	directory := t.TempDir()
+	basePort := reservePorts(t, 18)
 	listener, err := net.Listen("tcp", formatAddress(basePort+3))
 	testutil.RequireNoError(t, err)
 	defer listener.Close()

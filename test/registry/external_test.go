@@ -39,10 +39,12 @@ func issueCredentials(t *testing.T, directory, clusterID string) *security.Crede
 func startStockEtcd(t *testing.T, basePort int, credentials *security.Credentials) *clientv3.Client {
 	t.Helper()
 	config := embed.NewConfig()
-	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	config.Dir = t.TempDir()
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	config.ListenClientUrls = []url.URL{{Scheme: "https", Host: formatAddress(basePort)}}
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: formatAddress(basePort + 1)}}
-	config.AdvertiseClientUrls, config.AdvertisePeerUrls = config.ListenClientUrls, config.ListenPeerUrls
+	config.AdvertiseClientUrls = config.ListenClientUrls
+	config.AdvertisePeerUrls = config.ListenPeerUrls
 	config.InitialCluster = config.InitialClusterFromName(config.Name)
 	config.ClientTLSInfo = transport.TLSInfo{
 		CertFile: credentials.CertificateFile(), KeyFile: credentials.KeyFile(), TrustedCAFile: credentials.CAFile(), ClientCertAuth: true,
@@ -56,7 +58,8 @@ func startStockEtcd(t *testing.T, basePort int, credentials *security.Credential
 
 func TestServersUseExistingEtcd(t *testing.T) {
 	t.Parallel()
-	directory, basePort := newLoggedDirectory(t), reservePorts(t, 5)
+	directory := newLoggedDirectory(t)
+	basePort := reservePorts(t, 5)
 	credentials := issueCredentials(t, filepath.Join(directory, "etcd"), "etcd")
 	etcd := startStockEtcd(t, basePort, credentials)
 	_, err := etcd.Put(t.Context(), "/other/key", "other value")
@@ -84,7 +87,8 @@ reserve = "8MiB"
 		if output, err := exec.Command(command[0], append(command[1:], "--format-only")...).CombinedOutput(); err != nil {
 			t.Fatalf("--format-only: %v: %s", err, output)
 		}
-		servers, processes = append(servers, server), append(processes, startCommand(t, command, filepath.Join(directory, "logs", server.Name+".log")))
+		servers = append(servers, server)
+		processes = append(processes, startCommand(t, command, filepath.Join(directory, "logs", server.Name+".log")))
 	}
 	registry := openRegistry(t, etcdregistry.Config{ClusterID: "external", Endpoints: []string{formatAddress(basePort)}, TLS: credentials.ClientTLS()})
 	_, err = registry.Initialize(cluster.NewMap("external", [][]cluster.Server{servers}), callTimeout)

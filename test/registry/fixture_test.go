@@ -42,7 +42,9 @@ func startCommand(t *testing.T, arguments []string, logPath string) *exec.Cmd {
 	testutil.RequireNoError(t, err)
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stdout = logFile
+	command.Stderr = logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testutil.RequireNoError(t, command.Start())
 	t.Cleanup(func() { killCommand(command) })
 	return command

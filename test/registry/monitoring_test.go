@@ -28,7 +28,8 @@ func scrapeMetrics(address string) ([]byte, error) {
 func TestStatusAndMetricsShowTheQuotaAndTheQuorum(t *testing.T) {
 	t.Parallel()
 	local := clustertest.Start(t, localcluster.Config{Chains: 1})
-	server, registryNode := local.Nodes()[0], local.Nodes()[3]
+	server := local.Nodes()[0]
+	registryNode := local.Nodes()[3]
 	waitForReports := func(expectedStatus, expectedMetric string) {
 		t.Helper()
 		testutil.WaitUntil(t, "status and metrics show the registry's state", func() error {
@@ -36,7 +37,8 @@ func TestStatusAndMetricsShowTheQuotaAndTheQuorum(t *testing.T) {
 			if !strings.Contains(string(actual), expectedStatus) {
 				return fmt.Errorf("status = %q, error %w; expected %q", actual, err, expectedStatus)
 			}
-			if actual, err = scrapeMetrics(server.HTTPAddress); !strings.Contains(string(actual), "\n"+expectedMetric+"\n") {
+			actual, err = scrapeMetrics(server.HTTPAddress)
+			if !strings.Contains(string(actual), "\n"+expectedMetric+"\n") {
 				return fmt.Errorf("the scrape lacks %q, error %w", expectedMetric, err)
 			}
 			return nil

@@ -60,7 +60,8 @@ func TestNodesIgnoreProxyVariables(t *testing.T) {
 
 func TestNodesListenOnAnAddressThatTheirCertificateLacks(t *testing.T) {
 	t.Parallel()
-	g, directory := newNodeGroup(t, 3), issueNodeCredentials(t, "localhost")
+	g := newNodeGroup(t, 3)
+	directory := issueNodeCredentials(t, "localhost")
 	credentials, err := security.LoadCredentials(directory)
 	testutil.RequireNoError(t, err)
 	config := etcdregistry.Config{ClusterID: "test", TLS: credentials.ClientTLS()}
@@ -75,7 +76,8 @@ func TestNodesListenOnAnAddressThatTheirCertificateLacks(t *testing.T) {
 
 func TestWaitingNodeLogsWhyItsProbeFailed(t *testing.T) {
 	t.Parallel()
-	g, directory := newNodeGroup(t, 3), issueNodeCredentials(t, "127.0.0.1")
+	g := newNodeGroup(t, 3)
+	directory := issueNodeCredentials(t, "127.0.0.1")
 	for index := range 3 {
 		g.startNamedNode(index, "localhost", nil, "--credentials", directory)
 	}

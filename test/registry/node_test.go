@@ -170,7 +170,8 @@ func TestOverlappingRestartsLoseNoEntry(t *testing.T) {
 			t.Logf("seed=%d", seed)
 			random := rand.New(rand.NewPCG(seed, 0))
 			g := startNodeGroup(t, nodeCount)
-			stop, result := make(chan struct{}), make(chan error, 1)
+			stop := make(chan struct{})
+			result := make(chan error, 1)
 			go func() { result <- g.appendUntil(stop) }()
 			for range 30 {
 				indexes := random.Perm(nodeCount)[:1+random.IntN(1+random.IntN(nodeCount))]

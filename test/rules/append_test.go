@@ -35,7 +35,8 @@ func TestR1EveryMemberVerifiesWhatItReceives(t *testing.T) {
 
 		s.b.filterFrame = func(_ protocol.Type, _ string, body []byte) bool {
 			if index := bytes.Index(body, []byte("intact")); index >= 0 {
-				body[index], s.b.filterFrame = 'I', nil
+				body[index] = 'I'
+				s.b.filterFrame = nil
 			}
 			return true
 		}
@@ -59,7 +60,9 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, record.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		redirect.Kind = record.KindRedirect
+		redirect.Name = protocol.FileName{Prefix: "prefix", Chain: 1}.String()
+		redirect.payload = ""
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
 	})
@@ -187,7 +190,8 @@ func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
 
 func TestR4StaleHeadDoesNotAnswerFromItsIndex(t *testing.T) {
 	runScript(t, func(s *script) {
-		original, stale := s.newWrite(record.KindObject, "name", 0, "first"), s.readLatestProjection().ID()
+		original := s.newWrite(record.KindObject, "name", 0, "first")
+		stale := s.readLatestProjection().ID()
 		s.sendWrite(original).expectReceipt()
 		s.isolate(s.a)
 		s.waitForMembers(s.b, s.c)

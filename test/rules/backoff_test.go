@@ -31,7 +31,7 @@ func TestServersBackOffFromOverloadedRegistry(t *testing.T) {
 	})
 }
 
-// After a restart of the whole fleet, the registry's work per chain decides whether P5 holds.
+// After a restart of the whole fleet, the registry's work per chain decides whether appends resume in time.
 func TestRestartedChainCallsRegistryFromOneServer(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.registry.latency = 200 * time.Millisecond

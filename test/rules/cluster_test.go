@@ -1,4 +1,4 @@
-// Package rules specifies rules R1 to R16 of docs/guarantees.md as scripts. Each script
+// Package rules specifies the protocol rules of docs/guarantees.md as scripts. Each script
 // runs real servers on the simulation's scheduler, network and disks, brings them into
 // the one state that a rule is about, and checks their answers to single requests.
 package rules
@@ -49,10 +49,13 @@ type script struct {
 func runScript(t *testing.T, steps func(s *script)) {
 	for seed := range uint64(seedCount) {
 		s := &script{scheduler: scheduler.New(seed), registry: memoryRegistry{streams: map[string][]registry.Entry{}}}
-		s.network, s.control = network.New(s.scheduler), s.scheduler.NewProcess("control")
+		s.network = network.New(s.scheduler)
+		s.control = s.scheduler.NewProcess("control")
 		s.sockets = s.network.AddHost("client").Attach(s.control)
 		s.control.Go(func() {
-			s.a, s.b, s.c = s.addMachine("a"), s.addMachine("b"), s.addMachine("c")
+			s.a = s.addMachine("a")
+			s.b = s.addMachine("b")
+			s.c = s.addMachine("c")
 			initial := cluster.NewMap(clusterID, [][]cluster.Server{describeServers(s.a, s.b, s.c)})
 			s.registry.appendEntry(registry.MapStream, registry.Entry{Number: initial.Version, Value: initial.Encode()})
 			s.waitForMembers(s.a, s.b, s.c)
@@ -158,7 +161,9 @@ func (s *script) findTail() *machine { return s.findMachine(s.readLatestProjecti
 func (s *script) configureSuccessor() cluster.Configuration {
 	latest := s.readLatestProjection()
 	next := latest.Configuration
-	next.Epoch, next.Parent, next.Seals = latest.Epoch+1, latest.ID(), []cluster.Seal{{Epoch: latest.Epoch}}
+	next.Epoch = latest.Epoch + 1
+	next.Parent = latest.ID()
+	next.Seals = []cluster.Seal{{Epoch: latest.Epoch}}
 	return next
 }
 
@@ -170,7 +175,7 @@ func (s *script) commitProjection(configuration cluster.Configuration) *cluster.
 }
 
 // reorderMembers acts as a proposer on an idle chain. It puts members in an order that
-// the servers would not prefer, which R14 allows.
+// the servers would not prefer, which is still a valid projection.
 func (s *script) reorderMembers(members ...*machine) {
 	s.Helper()
 	next := s.configureSuccessor()
@@ -189,7 +194,7 @@ func (s *script) reorderMembers(members ...*machine) {
 	s.waitForMembers(members...)
 }
 
-// suspendEpochChanges makes the registry unreachable, so that no server seals another (R10).
+// suspendEpochChanges makes the registry unreachable, so that no server seals another.
 func (s *script) suspendEpochChanges() {
 	for _, m := range s.machines {
 		m.isRegistryUnreachable = true

@@ -67,7 +67,9 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind, redirect.Name, redirect.payload = record.KindRedirect, record.FileName{Prefix: "prefix", Chain: 1}.String(), ""
+		redirect.Kind = record.KindRedirect
+		redirect.Name = protocol.FileName{Prefix: "prefix", Chain: 1}.String()
+		redirect.payload = ""
 		s.sendWrite(redirect).expectReceipt()
 		s.sendWrite(s.newKeyedAppend("key", "blob")).expectNextChain(1)
 	})

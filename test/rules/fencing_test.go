@@ -9,7 +9,8 @@ import (
 
 func TestR6EveryRequestInAnOlderEpochIsRefused(t *testing.T) {
 	runScript(t, func(s *script) {
-		receipt, older := s.appendBlob("first"), s.readLatestProjection().ID()
+		receipt := s.appendBlob("first")
+		older := s.readLatestProjection().ID()
 		s.reorderMembers(s.a, s.b, s.c)
 		for _, refused := range []*call{
 			s.sendWriteTo(s.a, older, s.newAppend("second")),
@@ -88,7 +89,8 @@ func TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			runScript(t, func(s *script) {
-				receipt, epoch := s.appendBlob("first"), s.readLatestProjection().ID()
+				receipt := s.appendBlob("first")
+				epoch := s.readLatestProjection().ID()
 				s.suspendEpochChanges()
 				s.c.isRegistryUnreachable = !testCase.hasRegistry
 				for _, silent := range s.machines[:testCase.silentCount] {
@@ -129,7 +131,8 @@ func TestR7ReadDoesNotUseAConfirmationThatStartedEarlier(t *testing.T) {
 
 func TestR7OnlyTheTailServesReads(t *testing.T) {
 	runScript(t, func(s *script) {
-		receipt, epoch := s.appendBlob("first"), s.readLatestProjection().ID()
+		receipt := s.appendBlob("first")
+		epoch := s.readLatestProjection().ID()
 		s.sendReadTo(s.a, epoch, receipt).expectError(protocol.WrongEpoch)
 		s.sendReadTo(s.b, epoch, receipt).expectError(protocol.WrongEpoch)
 	})

@@ -151,7 +151,8 @@ func (m *machine) simulateDisk(operation memoryfilesystem.Operation, path string
 func (m *machine) findPayload(payload string) (path string, offset int64) {
 	m.disks.VisitDurable(dataDirectory, func(candidate string, data []byte) {
 		if index := bytes.Index(data, []byte(payload)); index >= 0 && isLogPath(candidate) {
-			path, offset = candidate, int64(index)
+			path = candidate
+			offset = int64(index)
 		}
 	})
 	return path, offset

@@ -18,7 +18,8 @@ type memoryRegistry struct {
 }
 
 func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
-	if isStored = entry.Number > uint64(len(r.streams[stream])); isStored {
+	isStored = entry.Number > uint64(len(r.streams[stream]))
+	if isStored {
 		r.streams[stream] = append(r.streams[stream], entry)
 	}
 	return isStored

@@ -25,7 +25,7 @@ func TestR14LostBatchDoesNotBlockTheRepairOfLaterSegments(t *testing.T) {
 				return nil
 			}
 			s.c.injectDiskError = nil
-			return syscall.EIO // The log continues in a second segment (R5).
+			return syscall.EIO // The log continues in a second segment.
 		}
 		s.appendBlob("repairable")
 		s.sleep(settleDuration)

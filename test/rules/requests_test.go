@@ -45,7 +45,8 @@ func (c *call) waitForResponse() ([]byte, error) {
 
 func (c *call) expectPending() *call {
 	c.script.Helper()
-	if c.script.sleep(settleDuration); c.pending.IsDone() {
+	c.script.sleep(settleDuration)
+	if c.pending.IsDone() {
 		body, err := c.waitForResponse()
 		c.script.Fatalf("response = %q, %v; expected none yet", body, err)
 	}
@@ -121,7 +122,10 @@ func (s *script) newKeyedAppend(key, payload string) write {
 }
 
 func (w write) asForward(chain uint64) write {
-	w.Kind, w.IsForward, w.Offset, w.payload = record.KindRedirect, true, chain, ""
+	w.Kind = record.KindRedirect
+	w.IsForward = true
+	w.Offset = chain
+	w.payload = ""
 	return w
 }
 

@@ -82,7 +82,8 @@ func (s *script) appendToHeadOnly(previous protocol.Receipt, payload string) pro
 
 func TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted(t *testing.T) {
 	runScript(t, func(s *script) {
-		extension, isCopied := s.appendToHeadOnly(s.appendBlob("first"), "extension"), false
+		extension := s.appendToHeadOnly(s.appendBlob("first"), "extension")
+		isCopied := false
 		s.registry.beforeAppend = func(registry.Entry) { isCopied = s.b.holdsPayload("extension") }
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
@@ -295,7 +296,7 @@ func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
 		s.expectUnheard(1, "c")
 
 		s.c.kill()
-		s.c.startWithFormat() // Declares the disk lost (R15).
+		s.c.startWithFormat() // Declares the disk lost.
 		s.waitForFinalSeals()
 	})
 }

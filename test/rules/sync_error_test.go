@@ -9,7 +9,8 @@ import (
 
 func TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError(t *testing.T) {
 	runScriptPerMember(t, func(s *script, member *machine) {
-		first, expectedEpoch := s.appendBlob("first"), s.readLatestProjection().Epoch
+		first := s.appendBlob("first")
+		expectedEpoch := s.readLatestProjection().Epoch
 		failedPath, _ := member.findPayload("first")
 		hasFailed := false
 		member.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {

@@ -113,10 +113,12 @@ func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 	otherTLS.RootCAs = anonymous.RootCAs
 	otherToken, _, err := other.IssueToken("admin", "", 0)
 	testutil.RequireNoError(t, err)
-	adminToken, revokedToken := createToken(t, c, "admin", "--role=admin"), createToken(t, c, "revoked", "--role=admin")
+	adminToken := createToken(t, c, "admin", "--role=admin")
+	revokedToken := createToken(t, c, "revoked", "--role=admin")
 	c.Run("admin", "token", "revoke", "revoked")
 
-	appendClasses, readClasses := []class{classDiscover, classWrite, classDescribe}, []class{classDiscover, classDescribe, classRead, classMonitor}
+	appendClasses := []class{classDiscover, classWrite, classDescribe}
+	readClasses := []class{classDiscover, classDescribe, classRead, classMonitor}
 	dataClasses := slices.Concat(appendClasses, readClasses)
 	return []caller{
 		{name: "no encryption", token: adminToken, failsHandshake: true},
@@ -192,7 +194,9 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			{Kind: record.KindRedirect, Name: file, Key: record.ComputeKey(prefix, "key")},
 			{Kind: record.KindRedirect, Name: prefix, Key: record.ComputeKey(prefix, "forwarded")},
 		} {
-			logRecord.Length, logRecord.Checksum, logRecord.Request.Sequence = 1, checksum.Compute([]byte{0}), uint64(len(requests))
+			logRecord.Length = 1
+			logRecord.Checksum = checksum.Compute([]byte{0})
+			logRecord.Request.Sequence = uint64(len(requests))
 			body := (&protocol.WriteRequest{Epoch: epoch, Record: logRecord, IsForward: logRecord.Kind == record.KindRedirect && logRecord.Name == prefix}).Append(nil)
 			requests = append(requests, frameRequest{protocol.TypeWrite, classWrite, append(body, make([]byte, logRecord.PayloadBytes())...), isOutsideScope})
 		}
@@ -216,7 +220,8 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 			classDescribe: {{Mode: protocol.ReadManifest, Name: prefix + "/object"}},
 		} {
 			for _, read := range reads {
-				read.Epoch, read.Length = epoch, uint64(len(storedContent))
+				read.Epoch = epoch
+				read.Length = uint64(len(storedContent))
 				requests = append(requests, frameRequest{protocol.TypeRead, readClass, read.Append(nil), isOutsideScope})
 			}
 		}

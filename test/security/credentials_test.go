@@ -112,7 +112,8 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 		}
 		for path, expected := range expectedModes {
 			info, err := os.Stat(path)
-			if testutil.RequireNoError(t, err); info.Mode().Perm() != expected {
+			testutil.RequireNoError(t, err)
+			if info.Mode().Perm() != expected {
 				t.Errorf("mode of %s = %04o, expected %04o", path, info.Mode().Perm(), expected)
 			}
 		}
@@ -133,7 +134,8 @@ func TestCertificatesAreRenewedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 3})
 	c.WaitForVoters()
-	load, startTime := c.StartLoad(), time.Now()
+	load := c.StartLoad()
+	startTime := time.Now()
 	config := loadNodeTLS(t, c.Directory.OperatorDirectory())
 	server := c.FindNode("h0-s0")
 	path := filepath.Join(c.Directory.NodeDirectory(server), security.NodeFileName)

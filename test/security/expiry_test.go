@@ -78,7 +78,8 @@ func appendThroughGateway(t *testing.T, c *deploymenttest.Cluster, name string) 
 	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}).Do(request)
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusCreated {
+	body, _ := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusCreated {
 		t.Errorf("response = %d %s, expected %d", response.StatusCode, body, http.StatusCreated)
 	}
 }

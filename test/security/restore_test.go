@@ -23,7 +23,8 @@ func TestAppendTokenRestoresOnlyWhatTheServersCanProve(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	createToken(t, c, "writer", "--role=append", "--scope=lab1")
-	writer, random := c.NewClient(c.JoinPath("writer")), rand.NewChaCha8([32]byte{1})
+	writer := c.NewClient(c.JoinPath("writer"))
+	random := rand.NewChaCha8([32]byte{1})
 	const bufferBytes, blobBytes = 1 << 20, 256 << 10
 	for _, testCase := range []struct {
 		name                    string
@@ -105,7 +106,8 @@ func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, n
 func TestAppendTokenRepeatsAnObjectWithoutSHA256(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
-	rawWriter, writer := createWriter(t, c), c.NewClient(c.JoinPath("writer"))
+	rawWriter := createWriter(t, c)
+	writer := c.NewClient(c.JoinPath("writer"))
 	for name, sizeBytes := range map[string]int{"inline": 1000, "blob": 200_000} {
 		content := make([]byte, sizeBytes)
 		_, _ = rand.NewChaCha8([32]byte{name[0]}).Read(content)

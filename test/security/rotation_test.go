@@ -39,7 +39,8 @@ func expectCertificateAccepted(t *testing.T, c *deploymenttest.Cluster, config *
 			conn, err := tls.Dial("tcp", listener.FormatAddress(), config)
 			testutil.RequireNoError(t, err)
 			// In TLS 1.3 a refusal is an alert that follows the handshake.
-			_, _ = conn.SetDeadline(time.Now().Add(testutil.WaitTimeout)), conn.CloseWrite()
+			_ = conn.SetDeadline(time.Now().Add(testutil.WaitTimeout))
+			_ = conn.CloseWrite()
 			_, err = io.Copy(io.Discard, conn)
 			if actual := err == nil || !strings.Contains(err.Error(), "remote error: tls:"); actual != expected {
 				t.Errorf("port %d of %s: accepted = %t with error %v, expected %t", listener.Port, node.Name, actual, err, expected)

@@ -58,7 +58,8 @@ func TestConnectionWithoutValidTokenIsClosed(t *testing.T) {
 		for _, frame := range frames {
 			conn.Send(frame)
 			_, body, err := conn.ReadFrame()
-			if body.Release(); err != nil {
+			body.Release()
+			if err != nil {
 				return err
 			}
 		}

@@ -64,7 +64,8 @@ func testOtherCommands(t *testing.T, f fixture, recipes []recipe, variables ...s
 			t.Fatal(err)
 		}
 		r := findRecipe(recipes, "fsspec")
-		r.code, r.expected = string(code), f.expectedOutputs["rclone"]
+		r.code = string(code)
+		r.expected = f.expectedOutputs["rclone"]
 		expectSuccess(t, []recipe{r}, variables...)
 	})
 }

@@ -32,7 +32,8 @@ type fixture struct {
 
 func createFixture(t *testing.T) fixture {
 	t.Helper()
-	runDirectory, rawDirectory := t.TempDir(), t.TempDir()
+	runDirectory := t.TempDir()
+	rawDirectory := t.TempDir()
 	bamPath := filepath.Join(runDirectory, "reads.bam")
 	runProgram(t, generateSAM(), "samtools", "view", "--bam", "--fast", "-o", bamPath)
 	runProgram(t, nil, "samtools", "index", bamPath)
@@ -72,7 +73,8 @@ func generateSAM() []byte {
 	for _, name := range chromosomes {
 		for position := 1; position+readLength < chromosomeLength; position += readSpacing {
 			for index := range readLength {
-				bases[index], qualities[index] = "ACGT"[random.IntN(4)], byte('5'+random.IntN(20))
+				bases[index] = "ACGT"[random.IntN(4)]
+				qualities[index] = byte('5' + random.IntN(20))
 			}
 			fmt.Fprintf(sam, "r%d\t0\t%s\t%d\t60\t%dM\t*\t0\t0\t%s\t%s\n", position, name, position, readLength, bases[:], qualities[:])
 		}
@@ -90,7 +92,8 @@ func (f fixture) upload(t *testing.T, cluster *gateway.Cluster) {
 // readTree may be called from any goroutine.
 func readTree(t *testing.T, directory string) fileTree {
 	t.Helper()
-	tree, files := fileTree{}, os.DirFS(directory)
+	tree := fileTree{}
+	files := os.DirFS(directory)
 	err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			tree[name], err = fs.ReadFile(files, name)

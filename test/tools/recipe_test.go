@@ -59,9 +59,11 @@ func loadRecipes(t *testing.T, f fixture) (open, secure []recipe) {
 	for tool, expected := range f.expectedOutputs {
 		recipes := readCodeBlocks(t, tool)
 		for index := range recipes {
-			recipes[index].expected, recipes[index].moduleDirectory = expected, moduleDirectory
+			recipes[index].expected = expected
+			recipes[index].moduleDirectory = moduleDirectory
 		}
-		open, secure = append(open, recipes[0]), append(secure, recipes[len(recipes)-1])
+		open = append(open, recipes[0])
+		secure = append(secure, recipes[len(recipes)-1])
 	}
 	return open, secure
 }
@@ -79,7 +81,8 @@ func (r recipe) run(t *testing.T, variables ...string) error {
 	defer cancel()
 	interpreter := map[string][]string{"sh": {"bash", "-euc"}, "python": {findCondaProgram(t, "python"), "-c"}}[r.language]
 	command := exec.CommandContext(ctx, interpreter[0], interpreter[1], r.code)
-	command.Dir, command.WaitDelay = t.TempDir(), time.Second
+	command.Dir = t.TempDir()
+	command.WaitDelay = time.Second
 	defer os.RemoveAll(command.Dir)
 	// Nothing else is inherited, so that no proxy or configuration of the user's applies.
 	command.Env = append([]string{"HOME=" + t.TempDir(), "PYTHONPATH=" + r.moduleDirectory, "PATH=" + os.Getenv("PATH") + ":" + filepath.Dir(findCondaProgram(t, "rclone"))}, variables...)
@@ -120,7 +123,8 @@ func runProgram(t *testing.T, input []byte, program string, arguments ...string)
 	t.Helper()
 	var diagnostics bytes.Buffer
 	command := exec.CommandContext(t.Context(), program, arguments...)
-	command.Stdin, command.Stderr = bytes.NewReader(input), &diagnostics
+	command.Stdin = bytes.NewReader(input)
+	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
 		t.Fatalf("%s %q (installed by .ci/install-tools): %v\n%s", program, arguments, err, &diagnostics)

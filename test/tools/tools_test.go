@@ -105,7 +105,9 @@ func testKilledTails(t *testing.T, recipes []recipe, cluster *gateway.Cluster) {
 
 // refuseResponse and cutOffResponse imitate the two ways in which a server reports trouble.
 func refuseResponse(response *http.Response) {
-	response.StatusCode, response.Header, response.ContentLength = http.StatusServiceUnavailable, http.Header{}, -1
+	response.StatusCode = http.StatusServiceUnavailable
+	response.Header = http.Header{}
+	response.ContentLength = -1
 	response.Body = io.NopCloser(strings.NewReader(`{"error":"unavailable","message":"injected"}`))
 }
 

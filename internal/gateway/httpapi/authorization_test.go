@@ -84,7 +84,8 @@ func TestEveryRouteChecksRoleScopeAndRevocation(t *testing.T) {
 
 func TestServerWithoutMapIsUnavailable(t *testing.T) {
 	h := newTestHandler(nil)
-	h.VerifyToken, h.ClusterMap = verifyTestToken, func() *cluster.Map { return nil }
+	h.VerifyToken = verifyTestToken
+	h.ClusterMap = func() *cluster.Map { return nil }
 	server := startServer(t, h)
 	for _, path := range []string{"/healthz", "/v1/objects/a"} {
 		expectStatus(t, path, sendRequest(t, server, "GET", path, nil, "Authorization", "Bearer admin"), http.StatusServiceUnavailable)
@@ -100,7 +101,8 @@ func TestRevocationEndsRunningDownload(t *testing.T) {
 		_, laterError := x.Write([]byte("secret"))
 		return errors.Join(err, laterError)
 	})
-	h.VerifyToken, h.ClusterMap = verifyTestToken, clusterMap.Load
+	h.VerifyToken = verifyTestToken
+	h.ClusterMap = clusterMap.Load
 	actual := sendRequest(t, startServer(t, h), "GET", "/test/a", nil, "Authorization", "Bearer read")
 	if actual.bodyError == nil || strings.Contains(string(actual.body), "secret") {
 		t.Errorf("read %d bytes with error %v, expected an abort", len(actual.body), actual.bodyError)

@@ -23,7 +23,8 @@ func checkPreconditions(request *http.Request, current *validators) (isNotModifi
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 	hasTime := current != nil && !current.modified.IsZero()
 
-	if list := joinHeader(request, "If-Match"); hasHeader(request, "If-Match") {
+	list := joinHeader(request, "If-Match")
+	if hasHeader(request, "If-Match") {
 		if !current.matchList(list, false) {
 			return false, protocol.Errorf(preconditionFailed, "If-Match %.100q does not match", list)
 		}

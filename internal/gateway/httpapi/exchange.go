@@ -107,7 +107,8 @@ func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
 		}
 		x.commitResponse()
 		count, err := x.writer.Write(step)
-		if writtenBytes += count; err != nil {
+		writtenBytes += count
+		if err != nil {
 			return writtenBytes, fmt.Errorf("write response body: %w", err)
 		}
 	}

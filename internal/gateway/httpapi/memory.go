@@ -69,7 +69,8 @@ func (l *memoryLease) growTo(sizeBytes int64) error {
 // that the transfer must observe. It is called at most once.
 func (l *memoryLease) acquireWindow(transferBytes int64) (windowBytes int, err error) {
 	shareBytes := int64(minWindowBytes)
-	if l.isStream = transferBytes > minWindowBytes; l.isStream {
+	l.isStream = transferBytes > minWindowBytes
+	if l.isStream {
 		l.budget.mutex.Lock()
 		l.budget.streamCount++
 		spareBytes := l.budget.limitBytes/4 - l.budget.usedBytes

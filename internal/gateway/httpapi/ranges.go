@@ -34,7 +34,8 @@ func parseRanges(header string) ([]rangeSpec, error) {
 	}
 	var specs []rangeSpec
 	for element := range strings.SplitSeq(list, ",") {
-		if element = strings.Trim(element, " \t"); element == "" {
+		element = strings.Trim(element, " \t")
+		if element == "" {
 			continue
 		}
 		spec, isValid := parseRangeSpec(element)
@@ -75,7 +76,8 @@ func (s rangeSpec) isClosed() bool { return s.first != omitted && s.last != omit
 
 // clamp returns the part of s within size bytes. Its length is zero if there is none.
 func (s rangeSpec) clamp(size int64) byteRange {
-	start, end := min(s.first, size), size
+	start := min(s.first, size)
+	end := size
 	switch {
 	case s.first == omitted:
 		start = max(size-s.last, 0)

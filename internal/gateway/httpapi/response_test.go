@@ -78,7 +78,8 @@ func TestFailureInMidBodyAbortsConnection(t *testing.T) {
 }
 
 func TestAbandonedRequestIsCanceled(t *testing.T) {
-	started, results := make(chan struct{}), make(chan error, 1)
+	started := make(chan struct{})
+	results := make(chan error, 1)
 	server := startServer(t, newTestHandler(func(x *exchange) error {
 		close(started)
 		<-x.ctx.Done()

@@ -79,7 +79,8 @@ func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 
 // findRoute returns the route of x's request and sets x.name.
 func findRoute(routes []route, x *exchange) (*route, error) {
-	method, path := x.request.Method, x.request.URL.Path
+	method := x.request.Method
+	path := x.request.URL.Path
 	if (method == http.MethodGet || method == http.MethodHead || method == methodPropfind) && strings.Contains(path, "/./") {
 		path = colonGuardPattern.ReplaceAllString(path, "$1")
 	}

@@ -54,7 +54,8 @@ func TestTokenThatEndsDuringLastReadStoresNothing(t *testing.T) {
 			blob.Release()
 			return x.sendCreated("/test/a", nil)
 		})
-		h.VerifyToken, h.ClusterMap = verifyTestToken, clusterMap.Load
+		h.VerifyToken = verifyTestToken
+		h.ClusterMap = clusterMap.Load
 		actual := sendRequest(t, startServer(t, h), "PUT", "/test/a", strings.NewReader("x"), "Authorization", "Bearer append")
 		expectStatus(t, name, actual, http.StatusUnauthorized)
 	}

@@ -34,7 +34,8 @@ func (h *handler) findDirectoryProperties(x *exchange) error {
 	if err := x.memory.growTo(listingBytes); err != nil {
 		return err
 	}
-	format, entries := webdavIndex, h.Client.ListObjects(x.ctx, x.name, client.Delimited())
+	format := webdavIndex
+	entries := h.Client.ListObjects(x.ctx, x.name, client.Delimited())
 	if depth == "0" {
 		// The first entry proves that the directory exists.
 		format.writeEntry = func(io.Writer, indexedDirectory, client.Object) error { return nil }

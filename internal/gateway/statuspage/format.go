@@ -38,7 +38,8 @@ func formatByteRate(bytesPerSecond float64) string {
 func formatRate(perSecond float64) string { return humanize.Comma(int64(math.Ceil(perSecond))) }
 
 func formatLatency(latency time.Duration) string {
-	switch milliseconds := latency.Seconds() * 1000; {
+	milliseconds := latency.Seconds() * 1000
+	switch {
 	case latency == 0:
 		return noValue
 	case latency < 10*time.Millisecond:

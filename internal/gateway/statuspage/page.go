@@ -91,7 +91,8 @@ func (p *Page) RenderChain(ctx context.Context, id int) ([]byte, error) {
 	chain := current.view.Chains[id]
 	page := chainPage{Cluster: current.view, Chain: chain, Problems: groupProblems([]*chainView{chain}, nil)}
 	epochs, err := p.source.Epochs(ctx, id)
-	page.Epochs, page.EpochsError = slices.Clone(epochs[max(len(epochs)-maxListedEpochs, 0):]), err
+	page.Epochs = slices.Clone(epochs[max(len(epochs)-maxListedEpochs, 0):])
+	page.EpochsError = err
 	slices.Reverse(page.Epochs)
 	return executeTemplate("chain.html", page)
 }

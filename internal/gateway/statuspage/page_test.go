@@ -61,7 +61,8 @@ func (s *fakeSource) Epochs(context.Context, int) ([]*client.Projection, error) 
 }
 
 func removeTail(chain *client.ChainStatus) {
-	chain.Absent, chain.Members = []string{chain.Members[2].Name}, chain.Members[:2]
+	chain.Absent = []string{chain.Members[2].Name}
+	chain.Members = chain.Members[:2]
 }
 
 func renderOverview(t *testing.T, page *Page) string {
@@ -78,7 +79,8 @@ func expectInOrder(t *testing.T, page string, expected ...string) {
 	t.Helper()
 	for _, text := range expected {
 		var isFound bool
-		if _, page, isFound = strings.Cut(page, text); !isFound {
+		_, page, isFound = strings.Cut(page, text)
+		if !isFound {
 			t.Fatalf("the page lacks %q at its position in %q", text, expected)
 		}
 	}
@@ -106,7 +108,8 @@ func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 			for id := 100; id < 200; id++ {
 				removeTail(&status.Chains[id])
 			}
-			status.Chains[7].Members[2].MissingBytes, status.Chains[7].RepairSeconds = new(uint64(5e9)), new(600.0)
+			status.Chains[7].Members[2].MissingBytes = new(uint64(5e9))
+			status.Chains[7].RepairSeconds = new(600.0)
 			status.Chains[332].ProvisionalSeals = []client.ProvisionalSeal{{Epoch: 4, Unheard: []string{"s"}, Commands: []string{"chainstore admin x"}}}
 			status.Registry = append(status.Registry, client.RegistryNode{Name: "registry-1", Role: "unreachable"})
 		}}))
@@ -121,9 +124,12 @@ func TestNamesStayText(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		page := New(&fakeSource{chainCount: 1, modify: func(status *client.Status) {
 			chain := &status.Chains[0]
-			status.ClusterID, status.Registry[0].Name, status.Unreachable = markup, markup, []string{markup}
+			status.ClusterID = markup
+			status.Registry[0].Name = markup
+			status.Unreachable = []string{markup}
 			chain.Members[0].Name, chain.Reason, chain.Alarms = markup, markup, []string{markup}
-			status.Servers[0].Name, status.Servers[0].Disks = markup, []protocol.DiskStatus{{ID: markup, Path: markup, State: protocol.DiskFailed}}
+			status.Servers[0].Name = markup
+			status.Servers[0].Disks = []protocol.DiskStatus{{ID: markup, Path: markup, State: protocol.DiskFailed}}
 		}})
 		chainPage, err := page.RenderChain(t.Context(), 0)
 		if err != nil {

@@ -30,7 +30,8 @@ func groupProblems(chains []*chainView, clusterProblems []health.Problem) (group
 		for _, problem := range problems {
 			index := slices.IndexFunc(groups, func(group problemGroup) bool { return group.Condition == problem.Condition })
 			if index < 0 {
-				index, groups = len(groups), append(groups, problemGroup{Condition: problem.Condition})
+				index = len(groups)
+				groups = append(groups, problemGroup{Condition: problem.Condition})
 			}
 			if group := &groups[index]; len(group.Details) < maxProblemDetails {
 				group.Details = append(group.Details, detail{chain, problem.Text})

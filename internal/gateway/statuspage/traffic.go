@@ -51,7 +51,8 @@ func (f flow) Percentile(percent float64) time.Duration {
 		if count > 0 && rank <= float64(count) {
 			return lowerBound + time.Duration(float64(upperBound-lowerBound)*rank/float64(count))
 		}
-		rank, lowerBound = rank-float64(count), upperBound
+		rank -= float64(count)
+		lowerBound = upperBound
 	}
 	return 0
 }

@@ -47,7 +47,8 @@ const roleAbsent = "absent"
 
 func newClusterView(previous, current sample) *clusterView {
 	view := &clusterView{Status: current.Status, Time: current.time, RateInterval: current.time.Sub(previous.time)}
-	previousReports, reports := health.IndexReports(previous.Status), health.IndexReports(current.Status)
+	previousReports := health.IndexReports(previous.Status)
+	reports := health.IndexReports(current.Status)
 	for _, status := range current.Chains {
 		chain := newChainView(status, reports)
 		for _, server := range chain.Servers {

@@ -82,7 +82,8 @@ func (c *Chain) addDiskUsage(report *client.ServerStatus) {
 	}
 	var totalBytes, availableBytes uint64
 	for _, disk := range report.Disks {
-		totalBytes, availableBytes = totalBytes+disk.TotalBytes, availableBytes+disk.AvailableBytes
+		totalBytes += disk.TotalBytes
+		availableBytes += disk.AvailableBytes
 	}
 	c.UsedFraction = max(c.UsedFraction, ComputeUsedFraction(totalBytes, availableBytes))
 }

@@ -31,7 +31,8 @@ func TestAssessChain(t *testing.T) {
 		{"low space", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 9}} }, "healthy [low space]"},
 	}
 	for _, testCase := range testCases {
-		status, first := chain{Epoch: 1, Writable: true}, &report{Name: "a"}
+		status := chain{Epoch: 1, Writable: true}
+		first := &report{Name: "a"}
 		for _, name := range []string{"a", "b", "c"} {
 			status.Members = append(status.Members, client.MemberStatus{Name: name, Reachable: true})
 		}

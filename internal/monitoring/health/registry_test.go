@@ -18,7 +18,8 @@ func TestRegistryProblems(t *testing.T) {
 		"full":          {client.RegistryNode{SizeBytes: 100, QuotaBytes: 100, IsFull: true}, "has reached its quota"},
 		"no leader":     {client.RegistryNode{IsLeaderless: true}, "no registry quorum"},
 	} {
-		testCase.node.Name, testCase.node.Role = "r", "voter"
+		testCase.node.Name = "r"
+		testCase.node.Role = "voter"
 		actual := FindClusterProblems(client.Status{Registry: []client.RegistryNode{testCase.node}})
 		if len(actual) != min(len(testCase.expected), 1) || len(actual) == 1 && !strings.Contains(actual[0].Text, testCase.expected) {
 			t.Errorf("%s: problems = %v, expected %q", name, actual, testCase.expected)

@@ -103,7 +103,9 @@ func padHistory(history *cluster.History, length uint64) (padded *cluster.Histor
 	for padded = history; err == nil && padded.Length() < length; {
 		parent := padded.Latest()
 		next := parent.Configuration
-		next.Epoch, next.Parent, next.Seals = parent.Epoch+1, parent.ID(), seal.ListOpenSeals(padded)
+		next.Epoch = parent.Epoch + 1
+		next.Parent = parent.ID()
+		next.Seals = seal.ListOpenSeals(padded)
 		next.Members = []cluster.Member{{Name: parent.Head().Name, Address: parent.Head().Address}}
 		next.Reason = "a discarded epoch had this number"
 		padded, err = padded.Extend([]*cluster.Projection{cluster.NewProjection(next)})

@@ -7,7 +7,7 @@ import (
 )
 
 // CheckFormat refuses to format the server called name, none of whose disks is present,
-// if they may hold the last copy of something. Formatting declares them lost (R15).
+// if they may hold the last copy of something. Formatting declares them lost.
 func (s *Session) CheckFormat(ctx context.Context, m *cluster.Map, name string) error {
 	snapshot, err := s.takeSnapshot(ctx, m, func(m *cluster.Map) []cluster.Server {
 		if chain := m.FindChain(name); chain != nil {

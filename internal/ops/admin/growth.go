@@ -64,7 +64,8 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 		if domain := deployment.DescribeSharedDomain(members); domain != "" {
 			plan.addEffect("warning: %s holds more than one copy of chain %d", domain, chain.ID)
 		}
-		plan.watchedChains, memberNames = append(plan.watchedChains, chain.ID), append(memberNames, listNames(members)...)
+		plan.watchedChains = append(plan.watchedChains, chain.ID)
+		memberNames = append(memberNames, listNames(members)...)
 	}
 	for _, spare := range spares {
 		if findSpare(plan.Next, spare.Name) < 0 {
@@ -84,7 +85,8 @@ func planRepeatedAddition(s Snapshot, servers []cluster.Server) *Plan {
 	for _, server := range servers {
 		if chain := s.Map.FindChain(server.Name); chain != nil && !chain.IsLost(server.Name) {
 			plan.addEffect("%s is already in chain %d", server.Name, chain.ID)
-			plan.watchedChains, memberNames = append(plan.watchedChains, chain.ID), append(memberNames, server.Name)
+			plan.watchedChains = append(plan.watchedChains, chain.ID)
+			memberNames = append(memberNames, server.Name)
 		} else if findSpare(s.Map, server.Name) < 0 {
 			return nil
 		}
@@ -117,7 +119,8 @@ func PlanRevoke(s Snapshot, tokenID string) (*Plan, error) {
 	plan := &Plan{Next: s.Map.Next()}
 	version := s.Map.Version
 	if !slices.Contains(s.Map.RevokedTokens, tokenID) {
-		plan.Next.RevokedTokens, version = append(plan.Next.RevokedTokens, tokenID), plan.Next.Version
+		plan.Next.RevokedTokens = append(plan.Next.RevokedTokens, tokenID)
+		version = plan.Next.Version
 	}
 	plan.addEffect("token %s is revoked", tokenID)
 	plan.describePending = func(s Snapshot) string {

@@ -43,7 +43,7 @@ func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {
 }
 
 // PlanDeclareServersLost abandons servers that are permanently powered off. They
-// then count as fenced and heard (R10, R12). A spare just leaves the map.
+// then count as fenced and heard. A spare just leaves the map.
 func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*Plan, error) {
 	plan := &Plan{Next: s.Map.Next()}
 	var lostNames []string
@@ -62,7 +62,8 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 		case s.Statuses[name] != nil:
 			return nil, refusef("server %s still answers at %s: power it off first, or use `chainstore admin replace`", name, server.Address)
 		default:
-			plan.Next.FindChain(name).FindServer(name).State, lostNames = cluster.ServerLost, append(lostNames, name)
+			plan.Next.FindChain(name).FindServer(name).State = cluster.ServerLost
+			lostNames = append(lostNames, name)
 		}
 	}
 	predictedMap := plan.Next.Next()
@@ -103,7 +104,8 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	if err != nil {
 		return nil, err
 	}
-	plan, status := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}, s.Statuses[name]
+	plan := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}
+	status := s.Statuses[name]
 	if slices.Contains(server.LostDisks, diskName) {
 		plan.addEffect("disk %s of %s is already lost", diskName, name)
 		return plan.finish(s.Map)
@@ -150,7 +152,7 @@ func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStat
 
 // PlanDeclareRangesLost abandons the log ranges that every server of a chain
 // reports missing or damaged, so that repair finishes. With waivesProof, servers
-// may also prove absence without any lost range of that chain (R14).
+// may also prove absence without any lost range of that chain.
 func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan, error) {
 	if int(chainID) >= len(s.Map.Chains) {
 		return nil, invalidf("chain is %d, expected 0 to %d", chainID, len(s.Map.Chains)-1)

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 )
 
-// minimumCopies is the number of members that a chain needs to accept writes (R2).
+// minimumCopies is the number of members that a chain needs to accept writes.
 const minimumCopies = 2
 
 // selectServers returns the names of the chain servers that have one of names or
@@ -101,7 +101,7 @@ func PlanUndrain(s Snapshot, names []string) (*Plan, error) {
 
 // PlanReplace assigns a spare to the chain of the server called name. If
 // spareName is empty, it selects a running spare in another failure domain. The
-// old server stays in the map until the others hold all that it holds (R14).
+// old server stays in the map until the others hold all that it holds.
 func PlanReplace(s Snapshot, name, spareName string) (*Plan, error) {
 	chain, server, err := findServer(s.Map, name)
 	if err != nil {

@@ -45,7 +45,8 @@ func buildSnapshot() Snapshot {
 func commitEpoch(s Snapshot, seals []cluster.Seal, memberNames ...string) {
 	projection := buildProjection(s.findLatestProjection(&s.Map.Chains[0]), seals, memberNames...)
 	for _, name := range memberNames {
-		s.Statuses[name].Projection, s.Statuses[name].IsServing = projection, true
+		s.Statuses[name].Projection = projection
+		s.Statuses[name].IsServing = true
 	}
 }
 

@@ -31,8 +31,8 @@ type Rebuild struct {
 	Timeout time.Duration
 }
 
-// RebuildRegistry fills an empty registry from the servers' projection stores
-// (R16). It seals every server that is not lost, stores each chain's history,
+// RebuildRegistry fills an empty registry from the servers' projection stores.
+// It seals every server that is not lost, stores each chain's history,
 // discards the branches without receipts that contradict it, and stores the newest
 // map last: servers ignore a registry without a map, so an interrupted rebuild
 // can be repeated. m is any version of the map.
@@ -115,7 +115,8 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	if err != nil {
 		return nil, nil, err
 	}
-	restorations, projectionCount := make([]chainRestoration, len(plan.Next.Chains)), uint64(0)
+	restorations := make([]chainRestoration, len(plan.Next.Chains))
+	projectionCount := uint64(0)
 	for chainID, chain := range plan.Next.Chains {
 		// The servers are in the order of their chains.
 		chainBranches := branches[:len(chain.UsableServers())]
@@ -235,7 +236,8 @@ func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluste
 		if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: uint64(len(projections)) + 1}, &page); err != nil {
 			return branch{}, err
 		}
-		projections, committedEpochs = append(projections, page.Projections...), append(committedEpochs, page.CommittedEpochs...)
+		projections = append(projections, page.Projections...)
+		committedEpochs = append(committedEpochs, page.CommittedEpochs...)
 		isComplete = len(page.Projections) < protocol.MaxHistoryPage
 	}
 	history, err := validateHistory(m, m.FindChain(server.Name).ID, projections)

@@ -109,7 +109,8 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 		if err != nil {
 			return Snapshot{}, err
 		}
-		snapshot, newest := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{}}, m
+		snapshot := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{}}
+		newest := m
 		for index, status := range statuses {
 			if status == nil {
 				continue
@@ -186,7 +187,8 @@ func (s *Session) WaitUntilComplete(ctx context.Context, plan *Plan, timeout tim
 		pending := ""
 		switch {
 		case err == nil:
-			m, pending = snapshot.Map, plan.describePending(snapshot)
+			m = snapshot.Map
+			pending = plan.describePending(snapshot)
 		case ctx.Err() != nil || protocol.AsError(err).Code != protocol.Unavailable:
 			return err
 		default:

@@ -114,7 +114,8 @@ func (s Snapshot) listCompleteCopies(chain *cluster.Chain, excludedStates ...clu
 // describeIncomplete says why the server called name is not yet a serving, full
 // member that lacks nothing. It returns "" if it is.
 func (s Snapshot) describeIncomplete(chain *cluster.Chain, name string) string {
-	status, latest := s.Statuses[name], s.findLatestProjection(chain)
+	status := s.Statuses[name]
+	latest := s.findLatestProjection(chain)
 	switch {
 	case status == nil:
 		return name + " does not answer"
@@ -170,7 +171,7 @@ func isDiskAbsent(disk protocol.DiskStatus) bool {
 	return disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed
 }
 
-// checkHeard requires that server answers and has each of its disks (R12).
+// checkHeard requires that server answers and has each of its disks.
 func (s Snapshot) checkHeard(server cluster.Server) error {
 	status := s.Statuses[server.Name]
 	if status == nil {

@@ -69,7 +69,8 @@ func TestConnectionsShareFewerPrefixesByPopularity(t *testing.T) {
 		{1, map[string]int{"p/0": 36, "p/1": 18, "p/2": 12}},
 	}
 	for _, testCase := range testCases {
-		table, actual := newPrefixTable("p", 3, 66, testCase.exponent), map[string]int{}
+		table := newPrefixTable("p", 3, 66, testCase.exponent)
+		actual := map[string]int{}
 		for connection := range 66 {
 			actual[table.choosePrefix(connection)]++
 		}
@@ -79,13 +80,13 @@ func TestConnectionsShareFewerPrefixesByPopularity(t *testing.T) {
 	}
 }
 
-func TestGroupExtentsJoinsOnlyAdjacentBlobs(t *testing.T) {
+func TestGroupBlobRunsJoinsOnlyAdjacentBlobs(t *testing.T) {
 	blobs := []blob{
 		{"b", 40, 10, 6}, {"a", 10, 10, 2}, {"a", 0, 10, 1}, {"a", 20, 10, 3},
 		{"a", 31, 9, 4}, {"a", 31, 9, 4}, {"b", 50, 100, 7},
 	}
 	var actual [][]uint64
-	for _, group := range groupExtents(blobs, 25) {
+	for _, group := range groupBlobRuns(blobs, 25) {
 		var ids []uint64
 		for _, member := range group {
 			ids = append(ids, member.id)
@@ -93,7 +94,7 @@ func TestGroupExtentsJoinsOnlyAdjacentBlobs(t *testing.T) {
 		actual = append(actual, ids)
 	}
 	if expected := [][]uint64{{1, 2}, {3}, {4}, {4}, {6}, {7}}; !slices.EqualFunc(actual, expected, slices.Equal) {
-		t.Errorf("extents = %v, expected %v", actual, expected)
+		t.Errorf("runs = %v, expected %v", actual, expected)
 	}
 }
 
@@ -137,9 +138,11 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 // BenchmarkGenerator measures what the generator adds to the client's cost of one append.
 func BenchmarkGenerator(b *testing.B) {
 	mixed, _ := findProfile("mixed")
-	generator, m := newPayloadGenerator(), newMeter()
+	generator := newPayloadGenerator()
+	m := newMeter()
 	for b.Loop() {
-		start, sizeBytes := time.Now(), mixed.drawSize()
+		start := time.Now()
+		sizeBytes := mixed.drawSize()
 		payload, buffers := generator.generate(rand.Uint64(), sizeBytes)
 		buffers.Put(payload)
 		m.recordAppend(0, sizeBytes, fullCopyCount, start, time.Now())

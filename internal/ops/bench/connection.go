@@ -16,7 +16,7 @@ type connection struct {
 	index  int
 	client *client.Client
 	// dataSet is this connection's part of a read-only load.
-	dataSet []extent
+	dataSet []blobRun
 
 	mutex        sync.Mutex
 	receiptCount int
@@ -28,7 +28,7 @@ type connection struct {
 func (c *connection) runOperation(ctx context.Context, sizeBytes int, scheduled time.Time) error {
 	var err error
 	if sizeBytes == 0 {
-		if target := c.chooseExtent(); target != nil {
+		if target := c.chooseBlobRun(); target != nil {
 			err = c.measureRead(ctx, target, scheduled)
 		}
 	} else {
@@ -51,8 +51,8 @@ func (c *connection) measureAppend(ctx context.Context, sizeBytes int, scheduled
 	return nil
 }
 
-func (c *connection) measureRead(ctx context.Context, target extent, scheduled time.Time) error {
-	if err := c.load.checkExtent(ctx, c.client, target); err != nil {
+func (c *connection) measureRead(ctx context.Context, target blobRun, scheduled time.Time) error {
+	if err := c.load.checkBlobRun(ctx, c.client, target); err != nil {
 		return err
 	}
 	c.load.meter.recordRead(c.index, target.length(), time.Since(scheduled))
@@ -64,7 +64,8 @@ func (c *connection) appendBlob(ctx context.Context, sizeBytes int) (blob, int, 
 	id := rand.Uint64()
 	payload, buffers := c.load.payloads.generate(id, sizeBytes)
 	defer buffers.Put(payload)
-	prefix, start := c.load.prefixes.choosePrefix(c.index), time.Now()
+	prefix := c.load.prefixes.choosePrefix(c.index)
+	start := time.Now()
 	receipt, err := c.client.Append(ctx, prefix, *payload, c.load.appendOptions...)
 	if onAppend := c.load.config.OnAppend; onAppend != nil {
 		onAppend(Append{Connection: c.index, Prefix: prefix, Data: *payload, Start: start, End: time.Now(), Receipt: receipt, Err: err})
@@ -88,8 +89,8 @@ func (c *connection) keepBlob(stored blob, interval int) {
 	c.receiptCount++
 }
 
-// chooseExtent returns a random target for a read, or nil if there is none yet.
-func (c *connection) chooseExtent() extent {
+// chooseBlobRun returns a random target for a read, or nil if there is none yet.
+func (c *connection) chooseBlobRun() blobRun {
 	if len(c.dataSet) > 0 {
 		return c.dataSet[rand.IntN(len(c.dataSet))]
 	}
@@ -105,11 +106,11 @@ func (c *connection) chooseExtent() extent {
 // warmUp opens the sockets that the timed interval needs.
 func (c *connection) warmUp(ctx context.Context) error {
 	if len(c.dataSet) > 0 {
-		return c.load.checkExtent(ctx, c.client, c.dataSet[0][:1])
+		return c.load.checkBlobRun(ctx, c.client, c.dataSet[0][:1])
 	}
 	stored, _, err := c.appendBlob(ctx, stampInterval)
 	if err != nil || c.load.config.ReadFraction == 0 {
 		return err
 	}
-	return c.load.checkExtent(ctx, c.client, extent{stored})
+	return c.load.checkBlobRun(ctx, c.client, blobRun{stored})
 }

@@ -21,11 +21,12 @@ func (a Append) Operation() history.Operation {
 		Length:   uint64(len(a.Data)),
 		Checksum: checksum.Compute(a.Data),
 		Copies:   a.Receipt.Copies,
-		Result:   history.Extent{Name: a.Receipt.File, Offset: uint64(a.Receipt.Offset), Length: uint64(a.Receipt.Length), Checksum: a.Receipt.Checksum},
+		Result:   history.Descriptor{Name: a.Receipt.File, Offset: uint64(a.Receipt.Offset), Length: uint64(a.Receipt.Length), Checksum: a.Receipt.Checksum},
 	}
 	operation.Seed = uint64(operation.Checksum)
 	if a.Err != nil {
-		operation.Error, operation.Message = protocol.AsError(a.Err).Code, a.Err.Error()
+		operation.Error = protocol.AsError(a.Err).Code
+		operation.Message = a.Err.Error()
 	}
 	return operation
 }

@@ -114,7 +114,8 @@ func (l *Load) writeDataSet(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(preparationConcurrency, (256<<20)/l.profile[0].sizeBytes))
 	for index, sentBytes := 0, uint64(0); sentBytes < l.config.DataSetBytes && groupContext.Err() == nil; index++ {
-		c, sizeBytes := l.connections[index%len(l.connections)], l.profile.drawSize()
+		c := l.connections[index%len(l.connections)]
+		sizeBytes := l.profile.drawSize()
 		sentBytes += uint64(sizeBytes)
 		group.Go(func() error {
 			stored, _, err := c.appendBlob(groupContext, sizeBytes)
@@ -125,10 +126,10 @@ func (l *Load) writeDataSet(ctx context.Context) error {
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	extents := groupExtents(l.collectBlobs(), int64(l.config.ReadBytes))
+	runs := groupBlobRuns(l.collectBlobs(), int64(l.config.ReadBytes))
 	for index, c := range l.connections {
-		start, end := index*len(extents)/len(l.connections), (index+1)*len(extents)/len(l.connections)
-		c.dataSet = extents[start:max(end, start+1)]
+		start, end := index*len(runs)/len(l.connections), (index+1)*len(runs)/len(l.connections)
+		c.dataSet = runs[start:max(end, start+1)]
 	}
 	return nil
 }
@@ -197,7 +198,8 @@ func (l *Load) Finish(ctx context.Context) (Result, error) {
 		result.MaxGapMilliseconds = 0
 	}
 	verified, failedReads, err := l.verifyBlobs(ctx)
-	result.Verified, result.Mismatches = verified, l.mismatches.Load()
+	result.Verified = verified
+	result.Mismatches = l.mismatches.Load()
 	result.Errors += failedReads
 	if failure := l.firstFailure.Load(); failure != nil {
 		result.FirstFailure = *failure

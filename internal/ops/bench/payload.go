@@ -37,7 +37,8 @@ func findProfile(name string) (profile, error) {
 }
 
 func (p profile) drawSize() int {
-	remainder, index := rand.IntN(1000), 0
+	remainder := rand.IntN(1000)
+	index := 0
 	for remainder >= p[index].weight {
 		remainder -= p[index].weight
 		index++

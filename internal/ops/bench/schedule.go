@@ -61,9 +61,11 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 	queue := make(chan operation)
 	defer close(queue)
 
-	capacity, computeCost := int64(maxOutstandingBytes), func(next operation) int64 { return int64(next.sizeBytes + operationOverheadBytes) }
+	capacity := int64(maxOutstandingBytes)
+	computeCost := func(next operation) int64 { return int64(next.sizeBytes + operationOverheadBytes) }
 	if l.config.InFlight > 0 {
-		capacity, computeCost = int64(l.config.InFlight*l.config.Connections), func(operation) int64 { return 1 }
+		capacity = int64(l.config.InFlight * l.config.Connections)
+		computeCost = func(operation) int64 { return 1 }
 	}
 	outstanding := semaphore.NewWeighted(capacity)
 	runWorker := func(next operation) {

@@ -17,7 +17,7 @@ import (
 const (
 	verifyClientCount = 4
 	verifyConcurrency = 32
-	verifyExtentBytes = 1 << 20
+	verifyRunBytes    = 1 << 20
 )
 
 // blob is the location and identity of an acknowledged append.
@@ -27,32 +27,32 @@ type blob struct {
 	id             uint64
 }
 
-// extent is a non-empty run of adjacent blobs in one file, which one read covers.
-type extent []blob
+// blobRun is a non-empty sequence of adjacent blobs in one file, which one read covers.
+type blobRun []blob
 
-func (e extent) length() int64 {
-	last := e[len(e)-1]
-	return last.offset + last.length - e[0].offset
+func (r blobRun) length() int64 {
+	last := r[len(r)-1]
+	return last.offset + last.length - r[0].offset
 }
 
-// groupExtents sorts blobs and joins adjacent ones into extents of up to
-// maxBytes. A larger blob is an extent of its own.
-func groupExtents(blobs []blob, maxBytes int64) []extent {
+// groupBlobRuns sorts blobs and joins adjacent ones into runs of up to
+// maxBytes. A larger blob is a run of its own.
+func groupBlobRuns(blobs []blob, maxBytes int64) []blobRun {
 	slices.SortFunc(blobs, func(a, b blob) int {
 		return cmp.Or(strings.Compare(a.file, b.file), cmp.Compare(a.offset, b.offset))
 	})
-	var extents []extent
+	var runs []blobRun
 	for start, end := 0, 1; start < len(blobs); end++ {
 		if end < len(blobs) {
 			previous, next := blobs[end-1], blobs[end]
-			if next.file == previous.file && next.offset == previous.offset+previous.length && extent(blobs[start:end+1]).length() <= maxBytes {
+			if next.file == previous.file && next.offset == previous.offset+previous.length && blobRun(blobs[start:end+1]).length() <= maxBytes {
 				continue
 			}
 		}
-		extents = append(extents, blobs[start:end])
+		runs = append(runs, blobs[start:end])
 		start = end
 	}
-	return extents
+	return runs
 }
 
 // collectBlobs returns the blobs that the connections kept. No operation may be running.
@@ -64,9 +64,9 @@ func (l *Load) collectBlobs() []blob {
 	return slices.Concat(parts...)
 }
 
-// checkExtent reads target and counts each blob with other bytes as a mismatch.
+// checkBlobRun reads target and counts each blob with other bytes as a mismatch.
 // An unwritten range is a mismatch too; any other failed read is an error.
-func (l *Load) checkExtent(ctx context.Context, reader *client.Client, target extent) error {
+func (l *Load) checkBlobRun(ctx context.Context, reader *client.Client, target blobRun) error {
 	first := target[0]
 	data, err := reader.Read(ctx, first.file, first.offset, target.length())
 	if err != nil && !errors.Is(err, client.ErrUnwritten) {
@@ -95,12 +95,12 @@ func (l *Load) verifyBlobs(ctx context.Context) (verified, failedReads uint64, e
 	var verifiedCount, failedCount atomic.Uint64
 	var group errgroup.Group
 	group.SetLimit(verifyConcurrency)
-	for index, target := range groupExtents(l.collectBlobs(), verifyExtentBytes) {
+	for index, target := range groupBlobRuns(l.collectBlobs(), verifyRunBytes) {
 		if failedCount.Load() > 0 {
 			break
 		}
 		group.Go(func() error {
-			if err := l.checkExtent(ctx, readers[index%len(readers)], target); err != nil {
+			if err := l.checkBlobRun(ctx, readers[index%len(readers)], target); err != nil {
 				failedCount.Add(1)
 				l.reportFailure(err)
 			} else {

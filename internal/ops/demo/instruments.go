@@ -74,7 +74,8 @@ func runInstrument(ctx context.Context, config client.Config, prefix string, isF
 			return nil, err
 		}
 		seed := rand.Uint64()
-		content, start := generateContent(seed), time.Now()
+		content := generateContent(seed)
+		start := time.Now()
 		receipt, err := store.Append(ctx, prefix, content)
 		if err != nil {
 			return nil, fmt.Errorf("append to prefix %q: %w", prefix, err)

@@ -118,7 +118,8 @@ func (d Directory) writeConfiguration(node Node, fileName string, configuration 
 	if err != nil {
 		return err
 	}
-	content, filePath := append([]byte(configurationHeader), encoded...), filepath.Join(d.NodeDirectory(node), fileName)
+	content := append([]byte(configurationHeader), encoded...)
+	filePath := filepath.Join(d.NodeDirectory(node), fileName)
 	switch existing, err := os.ReadFile(filePath); {
 	case err != nil:
 		result.CreatedNodes = append(result.CreatedNodes, node.Name)

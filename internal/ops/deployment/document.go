@@ -74,13 +74,15 @@ func (d *document) indexKeys() {
 	d.keyLines = map[string]int{}
 	var parser unstable.Parser
 	parser.Reset(d.content)
-	table, tableCounts := "", map[string]int{}
+	table := ""
+	tableCounts := map[string]int{}
 	for parser.NextExpression() {
 		expression := parser.Expression()
 		var parts []string
 		var line int
 		for keys := expression.Key(); keys.Next(); {
-			parts, line = append(parts, string(keys.Node().Data)), parser.Shape(keys.Node().Raw).Start.Line
+			parts = append(parts, string(keys.Node().Data))
+			line = parser.Shape(keys.Node().Raw).Start.Line
 		}
 		key := strings.ToLower(strings.Join(parts, ".")) // The decoder ignores case.
 		switch expression.Kind {

@@ -192,7 +192,8 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 		return p.errorf(table+".address", "address %q has %d values, but name %q has %d", group.Address, len(addresses), group.Name, len(names))
 	}
 	for index, name := range names {
-		template.name, template.address = name, addresses[index]
+		template.name = name
+		template.address = addresses[index]
 		switch address := net.ParseIP(template.address); {
 		case !namePattern.MatchString(name):
 			return p.errorf(table+".name", "host name is %q, %s", name, nameRule)

@@ -101,7 +101,8 @@ func assignDisks(host host, previous []Node) []Node {
 	if host.serverCount == 0 {
 		return nil
 	}
-	servers, userCounts := make([]Node, host.serverCount), map[string]int{}
+	servers := make([]Node, host.serverCount)
+	userCounts := map[string]int{}
 	addDisk := func(server *Node, disk string) {
 		server.Disks = append(server.Disks, disk)
 		userCounts[disk]++
@@ -159,7 +160,8 @@ func buildFirstMap(inventory *Inventory, spareCount int) *cluster.Map {
 	}
 	chains, spares := PlaceChains(servers, spareCount)
 	firstMap := cluster.NewMap(inventory.ClusterID, chains)
-	firstMap.Spares, firstMap.SpareDelaySeconds = spares, uint64(DefaultSpareDelay/time.Second)
+	firstMap.Spares = spares
+	firstMap.SpareDelaySeconds = uint64(DefaultSpareDelay / time.Second)
 	return firstMap
 }
 
@@ -190,7 +192,8 @@ func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.
 	chainCounts := map[string]int{}
 	for _, chain := range firstMap.Chains {
 		if domain := DescribeSharedDomain(chain.Servers); domain != "" {
-			if chainCounts[domain]++; chainCounts[domain] == 1 {
+			chainCounts[domain]++
+			if chainCounts[domain] == 1 {
 				domains = append(domains, domain)
 			}
 		}

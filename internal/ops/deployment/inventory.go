@@ -139,5 +139,5 @@ func (d Directory) ReadFirstMap() (*cluster.Map, error) {
 }
 
 // RemoveFirstMap records that the registry was initialized, so that the map is
-// never loaded into a registry that has since lost its data (R16).
+// never loaded into a registry that has since lost its data.
 func (d Directory) RemoveFirstMap() error { return os.RemoveAll(d.firstMapFile()) }

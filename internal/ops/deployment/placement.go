@@ -68,10 +68,12 @@ func (p *serverPool) hasDistinctHosts(chainCount int) bool {
 
 // popBestServer removes and returns the first server with the highest score.
 func (p *serverPool) popBestServer(computeScore func(cluster.Server) score) cluster.Server {
-	bestIndex, bestScore := 0, computeScore(p.servers[0])
+	bestIndex := 0
+	bestScore := computeScore(p.servers[0])
 	for index, server := range p.servers {
 		if candidate := computeScore(server); slices.Compare(candidate[:], bestScore[:]) > 0 {
-			bestIndex, bestScore = index, candidate
+			bestIndex = index
+			bestScore = candidate
 		}
 	}
 	best := p.servers[bestIndex]
@@ -139,7 +141,8 @@ func balanceRoles(chains [][]cluster.Server) {
 			counts[hostPosition{host, to}]--
 			counts[hostPosition{host, from}]++
 			chain[from], chain[to] = chain[to], chain[from]
-			isVisited[index], hasExchanged = true, true
+			isVisited[index] = true
+			hasExchanged = true
 			isUnbalanced = counts[hostPosition{host, from}] > counts[hostPosition{host, to}]+1
 		}
 		return hasExchanged

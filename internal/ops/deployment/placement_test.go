@@ -23,9 +23,12 @@ func buildServers(rackCount int, serverCounts []int) []cluster.Server {
 
 // checkPlacement verifies each guarantee in the comment of PlaceChains.
 func checkPlacement(servers []cluster.Server, chains [][]cluster.Server, spares []cluster.Server) error {
-	placed, positionCounts, rackCounts := map[string]bool{}, map[string][]int{}, map[string]int{}
+	placed := map[string]bool{}
+	positionCounts := map[string][]int{}
+	rackCounts := map[string]int{}
 	for _, server := range slices.Concat(append(chains, spares)...) {
-		placed[server.Name], positionCounts[server.Host] = true, make([]int, cluster.ReplicaCount)
+		placed[server.Name] = true
+		positionCounts[server.Host] = make([]int, cluster.ReplicaCount)
 	}
 	if len(placed) != len(servers) || len(chains)*cluster.ReplicaCount+len(spares) != len(servers) {
 		return fmt.Errorf("%d distinct servers are placed, expected %d", len(placed), len(servers))

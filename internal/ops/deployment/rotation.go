@@ -37,8 +37,11 @@ func (d Directory) RotateAuthority(ctx context.Context, step string, keepsTokens
 	if err != nil {
 		return RotationResult{}, err
 	}
-	nodes, phase := inventory.listNodes(), int(authority.RotationPhase())
-	if lastStep, nextStep := RotationSteps[phase], RotationSteps[(phase+1)%len(RotationSteps)]; step == nextStep {
+	nodes := inventory.listNodes()
+	phase := int(authority.RotationPhase())
+	lastStep := RotationSteps[phase]
+	nextStep := RotationSteps[(phase+1)%len(RotationSteps)]
+	if step == nextStep {
 		// The last step may have been interrupted.
 		if err := d.updateCredentials(authority, nodes); err != nil {
 			return RotationResult{}, err

@@ -32,7 +32,8 @@ func expandDisks(patterns []string) ([]string, error) {
 			if !path.IsAbs(disk) || disk != strings.TrimSpace(disk) {
 				return nil, fmt.Errorf("disk is %q, expected an absolute path without surrounding white space", disk)
 			}
-			if disk = path.Clean(disk); slices.Contains(disks, disk) {
+			disk = path.Clean(disk)
+			if slices.Contains(disks, disk) {
 				return nil, fmt.Errorf("disk %q is listed twice", disk)
 			}
 			disks = append(disks, disk)

@@ -11,12 +11,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// RecoveryTimeout is the time within which appends succeed after failures stop (P5).
+// RecoveryTimeout is the time within which appends succeed after failures stop.
 const RecoveryTimeout = 15 * time.Second
 
 // Violation is a result that a promise or a rule forbids.
 type Violation struct {
-	// Promise is "P1" to "P5", or a rule such as "R4".
+	// Promise identifies the violated promise or rule of docs/guarantees.md.
 	Promise string `json:"promise"`
 	Message string `json:"message"`
 	// Operations holds the offending operation, then any that it contradicts.
@@ -35,7 +35,7 @@ func (v Violation) String() string {
 type Report struct {
 	// Outcomes counts operations by "KIND ok" or "KIND ERROR_CODE".
 	Outcomes map[string]int `json:"outcomes"`
-	// RecoveryCount is the number of fault-free periods in which P5 was checked.
+	// RecoveryCount is the number of fault-free periods in which recovery was checked.
 	RecoveryCount int `json:"recovery_count"`
 	// Violations are ordered by the end of the offending operation.
 	Violations []Violation `json:"violations"`
@@ -61,9 +61,10 @@ type checker struct {
 	report     Report
 }
 
-// Check verifies operations against P1 to P5. It assumes that no chain lost every
-// copy of a record, and that every write under the recorded names is included.
-// clockSkew bounds the difference between the recorders' clocks. P5 is checked
+// Check verifies operations for durability, write-once, read-after-write, fencing and recovery.
+// It assumes that no chain lost every copy of a record, and that every write under the recorded
+// names is included.
+// clockSkew bounds the difference between the recorders' clocks. Recovery is checked
 // only after faults that the history lists.
 func Check(operations []Operation, clockSkew time.Duration) *Report {
 	c := &checker{clockSkew: int64(clockSkew), report: Report{Outcomes: map[string]int{}}}

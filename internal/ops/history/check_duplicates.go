@@ -45,7 +45,7 @@ func (c *checker) checkDuplicates(files []*fileEvidence) {
 		}
 	}
 
-	firstBlobs := map[appendIdentity]Extent{}
+	firstBlobs := map[appendIdentity]Descriptor{}
 	for _, file := range files {
 		for _, seen := range file.observations {
 			// A payload below one cell does not identify its append.
@@ -53,7 +53,8 @@ func (c *checker) checkDuplicates(files []*fileEvidence) {
 			if o == nil || o.Key == "" && !o.IsPinned || o.Length < cellBytes {
 				continue
 			}
-			identity, blob := identifyAppend(o), Extent{Name: file.name, Offset: seen.Start}
+			identity := identifyAppend(o)
+			blob := Descriptor{Name: file.name, Offset: seen.Start}
 			if first, exists := firstBlobs[identity]; !exists {
 				firstBlobs[identity] = blob
 			} else if first != blob && !isExempt[identity] {

@@ -21,7 +21,7 @@ type epochWitness struct {
 	operation *Operation
 }
 
-// checkFencing verifies P4 for the requests that named their epoch.
+// checkFencing verifies that no server in an older epoch served a request that named its epoch.
 func (c *checker) checkFencing() {
 	witnesses := map[uint32][]epochWitness{} // By chain; both epochs and ends increase.
 	for _, o := range c.operations {
@@ -75,7 +75,7 @@ func (c *checker) findRecoveries() []recovery {
 	return recoveries
 }
 
-// checkRecovery verifies P5: once no fault was active for RecoveryTimeout, no
+// checkRecovery verifies that once no fault was active for RecoveryTimeout, no
 // append fails, and none that started before is still waiting.
 func (c *checker) checkRecovery() {
 	recoveries := c.findRecoveries()

@@ -14,7 +14,7 @@ import (
 // fragments without a whole cell, of appends without a receipt, are legitimate.
 const maxUnattributedBytes = 16 * cellBytes
 
-// checkFiles verifies P1 to P3 for every file.
+// checkFiles verifies durability, write-once and read-after-write for every file.
 func (c *checker) checkFiles(files []*fileEvidence) {
 	for _, file := range files {
 		slices.SortStableFunc(file.observations, func(a, b observation) int { return cmp.Compare(a.Start, b.Start) })
@@ -70,7 +70,8 @@ func (c *checker) checkBlobs(file *fileEvidence) rangeset.Set {
 		if current.Overlaps(previous.Range) {
 			c.addViolation("P2", fmt.Sprintf("blobs %v and %v of file %s overlap", previous.Range, current.Range, file.name), current.witness, previous.witness)
 		}
-		previous, written = current, written.Add(current.Range)
+		previous = current
+		written = written.Add(current.Range)
 	}
 	for _, current := range file.observations {
 		if gaps := written.Gaps(current.Range); gaps.Length() > maxUnattributedBytes {

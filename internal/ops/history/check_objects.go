@@ -13,12 +13,12 @@ import (
 // means that it found the object absent.
 type objectStep struct {
 	operation *Operation
-	value     Extent
+	value     Descriptor
 }
 
 // showsObject reports whether the step proves that the object exists.
 func (s objectStep) showsObject() bool {
-	return s.value != Extent{} && (s.operation.Error == "" || s.operation.Error == protocol.Written)
+	return s.value != Descriptor{} && (s.operation.Error == "" || s.operation.Error == protocol.Written)
 }
 
 // checkObjects verifies that the operations on each object name are linearizable.
@@ -39,11 +39,12 @@ func (c *checker) checkObject(name string, steps []objectStep) {
 	if firstIndex < 0 {
 		return
 	}
-	first, rejected := steps[firstIndex].operation, map[Extent]bool{}
+	first := steps[firstIndex].operation
+	rejected := map[Descriptor]bool{}
 	var winner objectStep
 	for _, step := range steps {
 		switch {
-		case step.value == Extent{} && c.precedes(first, step.operation):
+		case step.value == Descriptor{} && c.precedes(first, step.operation):
 			c.addViolation("P3", fmt.Sprintf("object %q is absent after it was seen", name), step.operation, first)
 		case !step.showsObject():
 		case step.operation.Error == protocol.Written:
@@ -67,7 +68,7 @@ func (c *checker) collectObjectSteps() map[string][]objectStep {
 	for _, o := range c.selectOperations(KindPutObject, KindGetObject, KindStatObject) {
 		switch {
 		case o.Kind == KindPutObject && (o.mayTakeEffect() || o.Error == protocol.Written):
-			value := Extent{Name: o.Name, Length: o.Length, Checksum: o.Checksum}
+			value := Descriptor{Name: o.Name, Length: o.Length, Checksum: o.Checksum}
 			if o.Error == "" && o.Result != value {
 				c.addViolation("P1", "stored object does not match the request", o)
 			}
@@ -96,8 +97,8 @@ func (c *checker) collectObjectSteps() map[string][]objectStep {
 }
 
 // indexListing returns the entries of a listing by name.
-func (c *checker) indexListing(o *Operation) map[string]Extent {
-	listed := make(map[string]Extent, len(o.Entries))
+func (c *checker) indexListing(o *Operation) map[string]Descriptor {
+	listed := make(map[string]Descriptor, len(o.Entries))
 	for _, entry := range o.Entries {
 		listed[entry.Name] = entry
 	}

@@ -15,7 +15,8 @@ var objectModel = porcupine.Model{
 	Init: func() any { return uint64(0) },
 	Step: func(state, input, _ any) (bool, any) {
 		o, _ := input.(Operation)
-		switch value := uint64(o.Checksum); {
+		value := uint64(o.Checksum)
+		switch {
 		case o.Kind != KindPutObject:
 			return state == uint64(o.Result.Checksum), state
 		case o.Error == protocol.Written:
@@ -35,7 +36,8 @@ func TestObjectCheckAgreesWithPorcupine(t *testing.T) {
 		var operations []Operation
 		var calls []porcupine.Operation
 		for range 1 + random.IntN(6) {
-			put, get := newPut(random.Uint64N(3)), newGet(random.Uint64N(2))
+			put := newPut(random.Uint64N(3))
+			get := newGet(random.Uint64N(2))
 			o := []Operation{put, withError(put, protocol.Written), withError(put, protocol.Unavailable), get, withError(get, protocol.NotFound)}[random.IntN(5)]
 			o.Start = random.Int64N(10)
 			o.End = o.Start + random.Int64N(6)
@@ -43,9 +45,11 @@ func TestObjectCheckAgreesWithPorcupine(t *testing.T) {
 			if o.Error == protocol.Unavailable {
 				call.Return = math.MaxInt64
 			}
-			operations, calls = append(operations, o), append(calls, call)
+			operations = append(operations, o)
+			calls = append(calls, call)
 		}
-		err, expected := Check(operations, 0).Err(), porcupine.CheckOperations(objectModel, calls)
+		err := Check(operations, 0).Err()
+		expected := porcupine.CheckOperations(objectModel, calls)
 		if actual := err == nil; actual != expected {
 			t.Fatalf("seed=%d: is_linearizable = %t, expected %t: %v\n%+v", seed, actual, expected, err, operations)
 		}

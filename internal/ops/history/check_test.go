@@ -25,8 +25,8 @@ func formatFile(epoch uint64) string {
 
 func newPayload(seed uint64) []byte { return GeneratePayload(seed, blobBytes) }
 
-func newChunk(seed, offset uint64) Extent {
-	return Extent{Offset: offset, Length: blobBytes, Checksum: checksum.Compute(newPayload(seed))}
+func newChunk(seed, offset uint64) Descriptor {
+	return Descriptor{Offset: offset, Length: blobBytes, Checksum: checksum.Compute(newPayload(seed))}
 }
 
 func newAppend(seed, offset uint64) Operation {
@@ -37,12 +37,14 @@ func newAppend(seed, offset uint64) Operation {
 
 func newWrite(seed, offset uint64) Operation {
 	o := newAppend(seed, offset)
-	o.Kind, o.Name, o.Offset = KindWrite, testFile, offset
+	o.Kind = KindWrite
+	o.Name = testFile
+	o.Offset = offset
 	return o
 }
 
 func newReserve(offset, length uint64) Operation {
-	return Operation{Kind: KindReserve, Name: testPrefix, Length: length, Result: Extent{Name: testFile, Offset: offset, Length: length}, Copies: 3}
+	return Operation{Kind: KindReserve, Name: testPrefix, Length: length, Result: Descriptor{Name: testFile, Offset: offset, Length: length}, Copies: 3}
 }
 
 func newRead(offset uint64, data []byte) Operation {
@@ -53,19 +55,19 @@ func newUnwrittenRead(offset uint64) Operation {
 	return withError(newRead(offset, newPayload(0)), protocol.Unwritten)
 }
 
-func newChunkListing(chunks ...Extent) Operation {
+func newChunkListing(chunks ...Descriptor) Operation {
 	return Operation{Kind: KindListChunks, Name: testFile, Entries: chunks}
 }
 
-func newCat(blobs ...Extent) Operation {
+func newCat(blobs ...Descriptor) Operation {
 	for index := range blobs {
 		blobs[index].Name = testFile
 	}
 	return Operation{Kind: KindCat, Name: testPrefix, Entries: blobs}
 }
 
-func newObject(seed uint64) Extent {
-	return Extent{Name: "run/1", Length: blobBytes, Checksum: checksum.Compute(newPayload(seed))}
+func newObject(seed uint64) Descriptor {
+	return Descriptor{Name: "run/1", Length: blobBytes, Checksum: checksum.Compute(newPayload(seed))}
 }
 
 func newPut(seed uint64) Operation {
@@ -78,7 +80,10 @@ func newGet(seed uint64) Operation {
 }
 
 func withError(o Operation, code protocol.Code) Operation {
-	o.Error, o.Result, o.Copies, o.Data = code, Extent{}, 0, nil
+	o.Error = code
+	o.Result = Descriptor{}
+	o.Copies = 0
+	o.Data = nil
 	return o
 }
 
@@ -88,7 +93,8 @@ func withKey(o Operation) Operation {
 }
 
 func inFirstEpoch(o Operation) Operation {
-	o.Server, o.Epoch = "server-0", 1
+	o.Server = "server-0"
+	o.Epoch = 1
 	return o
 }
 
@@ -158,8 +164,9 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 }
 
 func TestCheckDetectsViolations(t *testing.T) {
-	failedAppend, fault := withError(newAppend(1, 0), protocol.Unavailable), withTimes(Operation{Kind: KindFault}, 0, 10)
-	fileEntry := Extent{Name: testFile, Length: blobBytes}
+	failedAppend := withError(newAppend(1, 0), protocol.Unavailable)
+	fault := withTimes(Operation{Kind: KindFault}, 0, 10)
+	fileEntry := Descriptor{Name: testFile, Length: blobBytes}
 	testCases := []struct {
 		name, expected string
 		operations     []Operation
@@ -191,7 +198,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"omitted file", "P3: list_files", []Operation{newAppend(1, 0), {Kind: KindListFiles, Name: "lab"}}},
 		{"stale size", "P3: file_size", []Operation{newAppend(1, 0), newAppend(2, blobBytes), {Kind: KindFileSize, Name: testFile, Result: fileEntry}}},
 		{"size without a chunk", "P3: list_chunks", []Operation{{Kind: KindFileSize, Name: testFile, Result: fileEntry}, newChunkListing()}},
-		{"repeated file", "P2: listing repeats", []Operation{newAppend(1, 0), {Kind: KindListFiles, Name: "lab", Entries: []Extent{fileEntry, fileEntry}}}},
+		{"repeated file", "P2: listing repeats", []Operation{newAppend(1, 0), {Kind: KindListFiles, Name: "lab", Entries: []Descriptor{fileEntry, fileEntry}}}},
 		{"cat omits a blob", "P3: cat", []Operation{newAppend(1, 0), newCat()}},
 		{"cat repeats a blob", "R4: cat", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(1, blobBytes))}},
 		{"cat returns other bytes", "P2: no write", []Operation{newAppend(1, 0), newCat(newChunk(1, 0), newChunk(2, blobBytes))}},
@@ -210,7 +217,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"object not found", "P3: object", []Operation{newPut(1), withError(newGet(1), protocol.NotFound)}},
 		{"object with other bytes", "P2: object", []Operation{newPut(1), newGet(2)}},
 		{"omitted object", "P3: object", []Operation{newPut(1), {Kind: KindListObjects, Name: "run/"}}},
-		{"unknown object", "P2: listing has", []Operation{{Kind: KindListObjects, Name: "run/", Entries: []Extent{newObject(1)}}}},
+		{"unknown object", "P2: listing has", []Operation{{Kind: KindListObjects, Name: "run/", Entries: []Descriptor{newObject(1)}}}},
 		{"stale head", "P4", []Operation{{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(newAppend(1, 0))}},
 		{"stale tail", "P4", []Operation{modifyOperation(newAppend(1, 0), func(o *Operation) { o.Result.Name = formatFile(2) }), inFirstEpoch(newUnwrittenRead(0))}},
 		{"late append", "P5", []Operation{fault, withTimes(newAppend(1, 0), 5, 26)}},

@@ -146,7 +146,8 @@ func (e *evidenceCollector) findSource(candidates []*Operation, file string, off
 // addRead records the bytes of a read. Writes are atomic, so a part of a payload
 // also shows that the rest of it is written.
 func (e *evidenceCollector) addRead(o *Operation) {
-	file, offset := e.getFile(o.Name), o.Offset
+	file := e.getFile(o.Name)
+	offset := o.Offset
 	for _, span := range o.Data {
 		spanRange := rangeset.Range{Start: offset, End: offset + span.Length}
 		file.observations = append(file.observations, observation{Range: spanRange, witness: o, content: span})
@@ -175,7 +176,7 @@ func (e *evidenceCollector) addChunks(o *Operation) {
 	}
 }
 
-func (e *evidenceCollector) addChunk(file string, chunk Extent, witness *Operation) {
+func (e *evidenceCollector) addChunk(file string, chunk Descriptor, witness *Operation) {
 	if source := e.findSource(e.writesByChecksum[chunk.Checksum], file, chunk.Offset, witness); source != nil && source.Length == chunk.Length {
 		e.getFile(file).addBlob(chunk.Offset, source, witness)
 	} else {

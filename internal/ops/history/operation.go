@@ -1,5 +1,5 @@
 // Package history records what clients send to a cluster and get back, and
-// checks the record against the promises P1 to P5.
+// checks the record against the promises of docs/guarantees.md.
 //
 // A Workload issues random operations through a Recorder. A Writer stores them
 // as JSON lines, and Read loads them again. Check takes the operations of any
@@ -43,8 +43,8 @@ const (
 	KindFault Kind = "fault"
 )
 
-// Extent is a receipt, a chunk, a listed file or an object.
-type Extent struct {
+// Descriptor describes a receipt, a chunk, a listed file or an object.
+type Descriptor struct {
 	// Name is the file or the object.
 	Name     string       `json:"name,omitempty"`
 	Offset   uint64       `json:"offset,omitempty"`
@@ -53,8 +53,8 @@ type Extent struct {
 }
 
 // Range returns the file range that e covers.
-func (e Extent) Range() rangeset.Range {
-	return rangeset.Range{Start: e.Offset, End: e.Offset + e.Length}
+func (d Descriptor) Range() rangeset.Range {
+	return rangeset.Range{Start: d.Offset, End: d.Offset + d.Length}
 }
 
 // Operation is one client call with its result, or one fact about the cluster.
@@ -79,7 +79,7 @@ type Operation struct {
 	Chain  uint32 `json:"chain,omitempty"`
 	Epoch  uint64 `json:"epoch,omitempty"`
 	// HidesRecords marks a fault during which a chain may be unable to prove that a
-	// record is absent (R8), so that a keyed or pinned append may be stored twice.
+	// record is absent, so that a keyed or pinned append may be stored twice.
 	HidesRecords bool `json:"hides_records,omitempty"`
 	// WasOriginalHidden marks a keyed or pinned append that may be stored twice, because the
 	// injector of the faults saw them hide its first record from a later attempt.
@@ -89,12 +89,12 @@ type Operation struct {
 	Error   protocol.Code `json:"error,omitempty"`
 	Message string        `json:"message,omitempty"`
 	// Result is the receipt, the object, or the file with its size as Length.
-	Result Extent `json:"result,omitzero"`
-	Copies int    `json:"copies,omitempty"`
+	Result Descriptor `json:"result,omitzero"`
+	Copies int        `json:"copies,omitempty"`
 	// Data holds the bytes of a read.
 	Data []Span `json:"data,omitempty"`
 	// Entries holds a complete listing, or the blobs of Cat.
-	Entries []Extent `json:"entries,omitempty"`
+	Entries []Descriptor `json:"entries,omitempty"`
 }
 
 // Range returns the requested file range.

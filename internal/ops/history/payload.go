@@ -72,14 +72,18 @@ func encodeSpans(data []byte) []Span {
 		if index > maxCellIndex {
 			continue
 		}
-		payload, position, start := Span{Seed: seed}, index*cellBytes, cellStart
+		payload := Span{Seed: seed}
+		position := index * cellBytes
+		start := cellStart
 		for start > 0 && position > 0 && data[start-1] == payload.getByte(position-1) {
-			start, position = start-1, position-1
+			start--
+			position--
 		}
 		end := cellStart + measureMatch(data[cellStart:], seed, index)
 		appendLiteral(data[:start])
 		spans = append(spans, Span{Length: uint64(end - start), Seed: seed, Position: position})
-		data, cellStart = data[end:], -1
+		data = data[end:]
+		cellStart = -1
 	}
 	appendLiteral(data)
 	return spans

@@ -63,13 +63,20 @@ func (c *Client) Direct(address string, chain uint32, epoch uint64) *Client {
 }
 
 func (c *Client) record(o Operation, call func(o *Operation) error) Operation {
-	o.Client, o.Server, o.Chain, o.Epoch = c.origin.Client, c.origin.Server, c.origin.Chain, c.origin.Epoch
+	o.Client = c.origin.Client
+	o.Server = c.origin.Server
+	o.Chain = c.origin.Chain
+	o.Epoch = c.origin.Epoch
 	o.Start = c.recorder.readClock()
 	err := call(&o)
 	o.End = c.recorder.readClock()
 	if err != nil {
-		o.Error, o.Message = protocol.AsError(err).Code, err.Error()
-		o.Result, o.Copies, o.Data, o.Entries = Extent{}, 0, nil, nil
+		o.Error = protocol.AsError(err).Code
+		o.Message = err.Error()
+		o.Result = Descriptor{}
+		o.Copies = 0
+		o.Data = nil
+		o.Entries = nil
 	}
 	c.recorder.sink(o)
 	return o
@@ -83,11 +90,12 @@ func (c *Client) recordWrite(o Operation, call func(o *Operation, payload []byte
 }
 
 func (o *Operation) setReceipt(receipt client.Receipt, err error) error {
-	o.Result, o.Copies = Extent{receipt.File, uint64(receipt.Offset), uint64(receipt.Length), receipt.Checksum}, receipt.Copies
+	o.Result = Descriptor{receipt.File, uint64(receipt.Offset), uint64(receipt.Length), receipt.Checksum}
+	o.Copies = receipt.Copies
 	return err
 }
 
-func collectEntries[T any](o *Operation, listing iter.Seq2[T, error], convert func(T) Extent) error {
+func collectEntries[T any](o *Operation, listing iter.Seq2[T, error], convert func(T) Descriptor) error {
 	for item, err := range listing {
 		if err != nil {
 			return err
@@ -97,8 +105,8 @@ func collectEntries[T any](o *Operation, listing iter.Seq2[T, error], convert fu
 	return nil
 }
 
-func convertObject(object client.Object) Extent {
-	return Extent{Name: object.Name, Length: uint64(object.Size), Checksum: object.Checksum}
+func convertObject(object client.Object) Descriptor {
+	return Descriptor{Name: object.Name, Length: uint64(object.Size), Checksum: object.Checksum}
 }
 
 // Append appends the payload of seed. An empty key means no idempotency key.
@@ -143,7 +151,7 @@ func (c *Client) Read(ctx context.Context, file string, offset, length uint64) O
 func (c *Client) FileSize(ctx context.Context, file string) Operation {
 	return c.record(Operation{Kind: KindFileSize, Name: file}, func(o *Operation) error {
 		size, err := c.client.FileSize(ctx, file)
-		o.Result = Extent{Name: file, Length: uint64(size)}
+		o.Result = Descriptor{Name: file, Length: uint64(size)}
 		return err
 	})
 }
@@ -151,8 +159,8 @@ func (c *Client) FileSize(ctx context.Context, file string) Operation {
 // ListChunks lists the written ranges of a file.
 func (c *Client) ListChunks(ctx context.Context, file string) Operation {
 	return c.record(Operation{Kind: KindListChunks, Name: file}, func(o *Operation) error {
-		return collectEntries(o, c.client.ListChunks(ctx, file), func(chunk client.Chunk) Extent {
-			return Extent{Offset: uint64(chunk.Offset), Length: uint64(chunk.Length), Checksum: chunk.Checksum}
+		return collectEntries(o, c.client.ListChunks(ctx, file), func(chunk client.Chunk) Descriptor {
+			return Descriptor{Offset: uint64(chunk.Offset), Length: uint64(chunk.Length), Checksum: chunk.Checksum}
 		})
 	})
 }
@@ -160,8 +168,8 @@ func (c *Client) ListChunks(ctx context.Context, file string) Operation {
 // ListFiles lists the files of a prefix and of the prefixes below it.
 func (c *Client) ListFiles(ctx context.Context, prefix string) Operation {
 	return c.record(Operation{Kind: KindListFiles, Name: prefix}, func(o *Operation) error {
-		return collectEntries(o, c.client.ListFiles(ctx, prefix), func(file client.File) Extent {
-			return Extent{Name: file.Name, Length: uint64(file.Size)}
+		return collectEntries(o, c.client.ListFiles(ctx, prefix), func(file client.File) Descriptor {
+			return Descriptor{Name: file.Name, Length: uint64(file.Size)}
 		})
 	})
 }
@@ -169,8 +177,8 @@ func (c *Client) ListFiles(ctx context.Context, prefix string) Operation {
 // Cat reads every blob of a prefix.
 func (c *Client) Cat(ctx context.Context, prefix string) Operation {
 	return c.record(Operation{Kind: KindCat, Name: prefix}, func(o *Operation) error {
-		return collectEntries(o, c.client.Cat(ctx, prefix), func(blob client.Blob) Extent {
-			return Extent{blob.File, uint64(blob.Offset), uint64(len(blob.Data)), checksum.Compute(blob.Data)}
+		return collectEntries(o, c.client.Cat(ctx, prefix), func(blob client.Blob) Descriptor {
+			return Descriptor{blob.File, uint64(blob.Offset), uint64(len(blob.Data)), checksum.Compute(blob.Data)}
 		})
 	})
 }
@@ -193,7 +201,7 @@ func (c *Client) GetObject(ctx context.Context, name string) Operation {
 		}
 		var content bytes.Buffer
 		err = reader.WriteRange(ctx, &content, 0, reader.Size)
-		o.Result = Extent{Name: name, Length: uint64(content.Len()), Checksum: checksum.Compute(content.Bytes())}
+		o.Result = Descriptor{Name: name, Length: uint64(content.Len()), Checksum: checksum.Compute(content.Bytes())}
 		return err
 	})
 }

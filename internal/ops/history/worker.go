@@ -35,7 +35,8 @@ func (w *worker) issueOperation(ctx context.Context) Operation {
 	case percent < 36:
 		return w.issueKeyedAppend(ctx)
 	case percent < 43:
-		name, seed := w.pickObjectName(), w.salt+w.random.Uint64N(4)
+		name := w.pickObjectName()
+		seed := w.salt + w.random.Uint64N(4)
 		seed += uint64(checksum.Compute([]byte(name)))
 		return w.client.PutObject(ctx, name, seed, w.computeLength(seed))
 	case percent < 46:
@@ -53,14 +54,14 @@ func (w *worker) issueOperation(ctx context.Context) Operation {
 // issueFileOperation works on an existing file, sometimes with a direct request.
 func (w *worker) issueFileOperation(ctx context.Context) Operation {
 	percent := w.random.IntN(100)
-	extents := &w.blobs
+	descriptors := &w.blobs
 	switch {
 	case percent < 26:
-		extents = &w.reservations
+		descriptors = &w.reservations
 	case percent < 32:
-		extents = &w.unconfirmed
+		descriptors = &w.unconfirmed
 	}
-	target, exists := w.pickExtent(extents)
+	target, exists := w.pickDescriptor(descriptors)
 	if !exists {
 		return w.issueReserve(ctx, w.client)
 	}
@@ -121,13 +122,13 @@ func (w *worker) pickObjectName() string {
 	return fmt.Sprintf("%s/%d", w.formatDirectory("objects"), w.pickNameIndex())
 }
 
-func (w *worker) pickExtent(extents *[]Extent) (extent Extent, exists bool) {
+func (w *worker) pickDescriptor(descriptors *[]Descriptor) (descriptor Descriptor, exists bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(*extents) == 0 {
-		return Extent{}, false
+	if len(*descriptors) == 0 {
+		return Descriptor{}, false
 	}
-	return (*extents)[w.pickRecentIndex(len(*extents))], true
+	return (*descriptors)[w.pickRecentIndex(len(*descriptors))], true
 }
 
 // pickDirectClient addresses any server of file's chain in an epoch near the
@@ -152,7 +153,8 @@ func (w *worker) issueAppend(ctx context.Context, c *Client, isPinned bool) Oper
 
 // issueKeyedAppend repeats keys, and rarely misuses one with other bytes.
 func (w *worker) issueKeyedAppend(ctx context.Context) Operation {
-	prefix, key := w.formatDirectory("files")+"/keyed", fmt.Sprintf("key-%d", w.pickNameIndex())
+	prefix := w.formatDirectory("files") + "/keyed"
+	key := fmt.Sprintf("key-%d", w.pickNameIndex())
 	seed := w.salt + uint64(checksum.Compute([]byte(prefix+key)))
 	if w.random.IntN(16) == 0 {
 		seed = w.random.Uint64()
@@ -166,7 +168,7 @@ func (w *worker) issueReserve(ctx context.Context, c *Client) Operation {
 
 // issueWrite writes one part of a reservation, or a range that straddles two
 // parts or the reservation's end.
-func (w *worker) issueWrite(ctx context.Context, c *Client, reservation Extent) Operation {
+func (w *worker) issueWrite(ctx context.Context, c *Client, reservation Descriptor) Operation {
 	length := reservation.Length / reservationParts
 	offset := reservation.Offset + length*w.random.Uint64N(reservationParts)
 	if w.random.IntN(5) == 0 {
@@ -176,7 +178,7 @@ func (w *worker) issueWrite(ctx context.Context, c *Client, reservation Extent) 
 }
 
 // issueRead reads target, a part of it, a range across its neighbors, or the bytes after it.
-func (w *worker) issueRead(ctx context.Context, c *Client, target Extent) Operation {
+func (w *worker) issueRead(ctx context.Context, c *Client, target Descriptor) Operation {
 	start, end := target.Offset, target.Offset+target.Length
 	switch w.random.IntN(6) {
 	case 0:

@@ -38,9 +38,9 @@ type Workload struct {
 	mutex          sync.Mutex
 	operationCount int
 	// blobs and reservations are the receipts so far, oldest first.
-	blobs, reservations []Extent
+	blobs, reservations []Descriptor
 	// unconfirmed holds the ranges of the writes without a receipt.
-	unconfirmed []Extent
+	unconfirmed []Descriptor
 	// latestEpochs holds, by chain, the highest epoch in a receipt.
 	latestEpochs map[uint32]uint64
 	objectNames  map[string]bool
@@ -79,7 +79,7 @@ func (w *Workload) learnResult(o *Operation) {
 	case o.Kind == KindPutObject:
 		w.objectNames[o.Name] = true
 	case o.Kind == KindWrite && o.Error != "":
-		w.unconfirmed = append(w.unconfirmed, Extent{Name: o.Name, Offset: o.Offset, Length: o.Length})
+		w.unconfirmed = append(w.unconfirmed, Descriptor{Name: o.Name, Offset: o.Offset, Length: o.Length})
 	case o.Error != "":
 	case o.Kind == KindReserve:
 		w.reservations = append(w.reservations, o.Result)

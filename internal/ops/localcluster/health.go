@@ -67,7 +67,8 @@ func newChainCheck(ctx context.Context, store *client.Client, require func(clust
 			return err
 		}
 		if clusterMap.Version != mapVersion {
-			mapVersion, pending = clusterMap.Version, slices.Clone(clusterMap.Chains)
+			mapVersion = clusterMap.Version
+			pending = slices.Clone(clusterMap.Chains)
 		}
 		status, err := store.Status(ctx)
 		if err != nil {

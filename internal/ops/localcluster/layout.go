@@ -32,7 +32,7 @@ type layout struct {
 	BasePort      int    `json:"base_port"`
 	Secure        bool   `json:"secure"`
 	// IsInitialized is set before the first server starts. From then on an empty
-	// registry must be rebuilt, not initialized (R16).
+	// registry must be rebuilt, not initialized.
 	IsInitialized bool `json:"is_initialized"`
 }
 

@@ -50,7 +50,9 @@ func planNodes(config Config, l layout) []Node {
 		port := l.BasePort + portsPerNode*index
 		node := Node{Chain: -1, Address: formatAddress(port)}
 		if index < l.countServers() {
-			node.Name, node.Kind, node.HTTPAddress = fmt.Sprintf("server-%d", index), KindServer, formatAddress(port+1)
+			node.Name = fmt.Sprintf("server-%d", index)
+			node.Kind = KindServer
+			node.HTTPAddress = formatAddress(port + 1)
 			if chain := index / cluster.ReplicaCount; chain < l.Chains {
 				node.Chain = chain
 			}
@@ -58,7 +60,9 @@ func planNodes(config Config, l layout) []Node {
 				node.DataDirectories = append(node.DataDirectories, filepath.Join(config.Directory, node.Name, fmt.Sprintf("disk-%d", disk)))
 			}
 		} else {
-			node.Name, node.Kind, node.PeerAddress = fmt.Sprintf("registry-%d", index-l.countServers()), KindRegistry, formatAddress(port+1)
+			node.Name = fmt.Sprintf("registry-%d", index-l.countServers())
+			node.Kind = KindRegistry
+			node.PeerAddress = formatAddress(port + 1)
 			node.DataDirectories = []string{filepath.Join(config.Directory, node.Name)}
 		}
 		node.advertisedAddress = node.Address
@@ -103,6 +107,7 @@ func (c *Cluster) buildInitialMap() *cluster.Map {
 	}
 	memberCount := len(servers) - c.layout.Spares
 	clusterMap := cluster.NewMap(c.layout.ClusterID, slices.Collect(slices.Chunk(servers[:memberCount], cluster.ReplicaCount)))
-	clusterMap.Spares, clusterMap.SpareDelaySeconds = servers[memberCount:], uint64(spareDelay.Seconds())
+	clusterMap.Spares = servers[memberCount:]
+	clusterMap.SpareDelaySeconds = uint64(spareDelay.Seconds())
 	return clusterMap
 }

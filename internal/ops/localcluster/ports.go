@@ -48,7 +48,8 @@ func ReservePorts(count int) (*PortRange, error) {
 
 // reserveBlocks reserves as many of the blocks that cover a range as it can.
 func reserveBlocks(base, count int) (ports *PortRange, isComplete bool) {
-	ports, isComplete = &PortRange{Base: base}, true
+	ports = &PortRange{Base: base}
+	isComplete = true
 	for port := max(base-base%portBlockSize, firstFreePort); port < min(base+count, lastFreePort); port += portBlockSize {
 		if socket, err := net.ListenPacket("udp", formatAddress(port)); err == nil {
 			ports.sockets = append(ports.sockets, socket)

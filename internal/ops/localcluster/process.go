@@ -23,7 +23,9 @@ func startProcess(arguments []string, logPath string, hasLowPriority bool) (*pro
 	}
 	defer logFile.Close()
 	p := &process{command: exec.Command(arguments[0], arguments[1:]...), exit: make(chan struct{})}
-	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = logFile, logFile, newProcessAttributes()
+	p.command.Stdout = logFile
+	p.command.Stderr = logFile
+	p.command.SysProcAttr = newProcessAttributes()
 	startError := make(chan error)
 	go func() {
 		// The kernel sends the parent-death signal when the forking thread exits, so

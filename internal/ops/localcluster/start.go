@@ -116,7 +116,8 @@ func (c *Cluster) checkNode(node *Node) error {
 		if !c.layout.IsInitialized {
 			return fmt.Errorf("%s cannot use its address: %w; stop the process that holds it or choose another --base-port", node.Name, err)
 		}
-		if node.PID = findProcess(node.Command); node.PID == 0 {
+		node.PID = findProcess(node.Command)
+		if node.PID == 0 {
 			return fmt.Errorf("%s cannot use its address: %w; stop the process that holds it", node.Name, err)
 		}
 		c.reportProgress("%s is already running as process %d, and will be left running.", node.Name, node.PID)
@@ -189,7 +190,7 @@ func (c *Cluster) waitForClusterMap(ctx context.Context, registry *etcdregistry.
 	return clusterMap, err
 }
 
-// selectServers omits the servers that were declared lost, which must stay off (R10).
+// selectServers omits the servers that were declared lost, which must stay off.
 func (c *Cluster) selectServers(clusterMap *cluster.Map) []Node {
 	return slices.DeleteFunc(slices.Clone(c.servers()), func(node Node) bool {
 		chain := clusterMap.FindChain(node.Name)

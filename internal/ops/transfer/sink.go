@@ -55,7 +55,8 @@ func (w *directWriter) Write(data []byte) (writtenBytes int, err error) {
 		if start+count == directWriteBytes {
 			w.startWrite(directWriteBytes)
 		}
-		writtenBytes, w.sizeBytes = writtenBytes+count, w.sizeBytes+int64(count)
+		writtenBytes += count
+		w.sizeBytes += int64(count)
 	}
 	return writtenBytes, nil
 }
@@ -67,7 +68,8 @@ func (w *directWriter) findSlot() (slot *directSlot, start int) {
 
 func (w *directWriter) startWrite(length int) {
 	slot, start := w.findSlot()
-	offset, result := w.sizeBytes-int64(start), make(chan error, 1)
+	offset := w.sizeBytes - int64(start)
+	result := make(chan error, 1)
 	slot.result = result
 	go func() {
 		_, err := w.file.WriteAt(slot.block.Bytes[:length], offset)
@@ -77,7 +79,8 @@ func (w *directWriter) startWrite(length int) {
 
 func (s *directSlot) waitForWrite() (err error) {
 	if s.result != nil {
-		err, s.result = <-s.result, nil
+		err = <-s.result
+		s.result = nil
 	}
 	return err
 }
@@ -89,7 +92,8 @@ func (w *directWriter) Close() (err error) {
 		w.startWrite((length + buffer.Alignment - 1) / buffer.Alignment * buffer.Alignment)
 	}
 	for index := range w.slots {
-		if writeError := w.slots[index].waitForWrite(); err == nil {
+		writeError := w.slots[index].waitForWrite()
+		if err == nil {
 			err = writeError
 		}
 		w.slots[index].block.Release()

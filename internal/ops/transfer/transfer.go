@@ -110,7 +110,8 @@ func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Su
 			case ctx.Err() != nil || slices.ContainsFunc(stoppingErrors, func(target error) bool { return errors.Is(err, target) }):
 				stop(err)
 			default:
-				if summary.FailedCount++; firstFailure == nil {
+				summary.FailedCount++
+				if firstFailure == nil {
 					firstFailure = err
 				}
 				if c.OnFailure != nil {

@@ -32,11 +32,15 @@ func disableProxies() error {
 
 func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
 	config := embed.NewConfig()
-	config.Name, config.Dir = n.Name, n.directory.etcdPath()
+	config.Name = n.Name
+	config.Dir = n.directory.etcdPath()
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(n.Logger))
-	config.TickMs, config.ElectionMs = uint(heartbeatInterval.Milliseconds()), uint(electionTimeout.Milliseconds())
-	config.QuotaBackendBytes, config.MaxRequestBytes = quotaBytes, maxRequestBytes
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, compactionRetention
+	config.TickMs = uint(heartbeatInterval.Milliseconds())
+	config.ElectionMs = uint(electionTimeout.Milliseconds())
+	config.QuotaBackendBytes = quotaBytes
+	config.MaxRequestBytes = maxRequestBytes
+	config.AutoCompactionMode = embed.CompactorModePeriodic
+	config.AutoCompactionRetention = compactionRetention
 	config.EnableGRPCGateway = false
 	// The strict check refuses a change until the members have been connected for
 	// 5 s. It is not needed: only a stopped member is removed, and only a learner added.
@@ -60,10 +64,12 @@ func (n *node) startEtcd(plan startPlan) (*embed.Etcd, error) {
 		config.TlsMinVersion = "TLS1.3"
 	}
 
-	config.InitialCluster, config.ClusterState = n.formatInitialCluster(plan), embed.ClusterStateFlagExisting
+	config.InitialCluster = n.formatInitialCluster(plan)
+	config.ClusterState = embed.ClusterStateFlagExisting
 	if plan.mode == modeBootstrap {
 		// A new token gives new IDs, so etcd rejects messages from an earlier registry.
-		config.ClusterState, config.InitialClusterToken = embed.ClusterStateFlagNew, rand.Text()
+		config.ClusterState = embed.ClusterStateFlagNew
+		config.InitialClusterToken = rand.Text()
 	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {

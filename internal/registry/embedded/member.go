@@ -28,7 +28,8 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 		return nil, err
 	}
 	defer conn.Close()
-	client, own := etcdserverpb.NewClusterClient(conn), n.ownPeer()
+	client := etcdserverpb.NewClusterClient(conn)
+	own := n.ownPeer()
 	for _, member := range quorum.committedMembers {
 		if member.ID == n.unusedLearnerID {
 			return quorum.committedMembers, nil
@@ -56,7 +57,8 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	exclusion, clientFailure := make(chan struct{}), make(chan error, 1)
+	exclusion := make(chan struct{})
+	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
 	go n.promoteMember(ctx, etcd.Server)
 	go func() {

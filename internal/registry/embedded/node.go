@@ -2,7 +2,7 @@
 //
 // A node cannot tell its own disk from an old copy of it, and Raft is unsafe if a
 // member forgets what it acknowledged. So a starting node keeps etcd stopped,
-// probes the other nodes, and then does one of the following (R16):
+// probes the other nodes, and then does one of the following:
 //
 //   - If they have a quorum without it, it removes its member, discards its data,
 //     joins as a learner under a new member ID, and is promoted once it has caught up.

@@ -14,7 +14,7 @@ var ErrNotInitialized = errors.New("registry holds no cluster map")
 
 // Initialize stores clusterMap, which must be version 1, unless the registry
 // already has a map. It reports whether it stored the map. It is only for a new
-// cluster: the registry of a cluster that holds data must be rebuilt (R16).
+// cluster: the registry of a cluster that holds data must be rebuilt.
 func (c *Client) Initialize(clusterMap *cluster.Map, timeout time.Duration) (bool, error) {
 	if err := clusterMap.Validate(); err != nil {
 		return false, fmt.Errorf("initialize registry: %w", err)

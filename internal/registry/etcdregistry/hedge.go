@@ -45,7 +45,8 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	results := make(chan result)
-	nextIndex, pendingCount := int(c.preferredIndex.Load()), 0
+	nextIndex := int(c.preferredIndex.Load())
+	pendingCount := 0
 	hedgeDelay := max(minHedgeDelay, latencyFactor*time.Duration(c.recentLatency.Load()))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -67,7 +68,9 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 				case <-ctx.Done():
 				}
 			}()
-			nextIndex, attemptCount, pendingCount = index+1, attemptCount+1, pendingCount+1
+			nextIndex = index + 1
+			attemptCount++
+			pendingCount++
 		case result := <-results:
 			pendingCount--
 			if result.err == nil {

@@ -183,7 +183,8 @@ func TestAppendSucceedsAfterItsFirstResponseIsLost(t *testing.T) {
 
 func TestUnreachableNodes(t *testing.T) {
 	t.Parallel()
-	address, closedAddress := startNode(t), reserveAddress(t)
+	address := startNode(t)
+	closedAddress := reserveAddress(t)
 	if _, err := openClient(t, "a", closedAddress).LatestNumber("stream", 200*time.Millisecond); err == nil {
 		t.Error("LatestNumber succeeded without a node")
 	}

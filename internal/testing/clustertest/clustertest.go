@@ -51,7 +51,8 @@ var buildExecutable = sync.OnceValues(func() (path string, err error) {
 func runGo(directory string, arguments ...string) (string, error) {
 	var diagnostics strings.Builder
 	command := exec.Command("go", arguments...)
-	command.Dir, command.Stderr = directory, &diagnostics
+	command.Dir = directory
+	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w\n%s", command, err, &diagnostics)

@@ -63,7 +63,9 @@ func Start(t *testing.T, config Config) *Cluster {
 	ports, err := localcluster.ReservePorts(portCount)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
-	config.HostCount, config.DiskCount, config.RegistryCount = cmp.Or(config.HostCount, 3), cmp.Or(config.DiskCount, 1), cmp.Or(config.RegistryCount, 1)
+	config.HostCount = cmp.Or(config.HostCount, 3)
+	config.DiskCount = cmp.Or(config.DiskCount, 1)
+	config.RegistryCount = cmp.Or(config.RegistryCount, 1)
 	c := &Cluster{Config: config, t: t, root: t.TempDir(), basePort: ports.Base, processes: map[string]*exec.Cmd{}}
 	c.Directory = deployment.Directory(filepath.Join(c.root, "lab's deployment"))
 	// The commands find the binary on the path, as the scripts in deploy/ do.
@@ -143,7 +145,9 @@ func (c *Cluster) Restart(name string, extraArguments ...string) {
 	logFile := c.openLog(name)
 	defer logFile.Close()
 	command := exec.Command(c.JoinPath("chainstore"), append(c.BuildNodeArguments(name), extraArguments...)...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stdout = logFile
+	command.Stderr = logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testutil.RequireNoError(c.t, command.Start())
 	c.processes[name] = command
 }
@@ -207,7 +211,9 @@ func (c *Cluster) TryProgram(program string, arguments ...string) (string, error
 	ctx, cancel := context.WithTimeout(c.t.Context(), testutil.WaitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", slices.Concat([]string{"-c", `. "$0" && exec "$@"`, c.Directory.EnvironmentFile(), program}, arguments)...)
-	command.Dir, command.Env, command.WaitDelay = c.root, append(os.Environ(), "PATH="+c.root+":"+os.Getenv("PATH")), time.Second
+	command.Dir = c.root
+	command.Env = append(os.Environ(), "PATH="+c.root+":"+os.Getenv("PATH"))
+	command.WaitDelay = time.Second
 	output, err := command.CombinedOutput()
 	c.appendLog("commands", fmt.Appendf(nil, "$ %s %s\n%s", program, strings.Join(arguments, " "), output))
 	return string(bytes.TrimSpace(output)), err

@@ -64,7 +64,8 @@ func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(
 func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.rows, c.isDirty = slices.Clone(c.rows), true
+	c.rows = slices.Clone(c.rows)
+	c.isDirty = true
 	for key, value := range rows {
 		inserted := row{bytes.Clone(key), bytes.Clone(value)}
 		if position, exists := slices.BinarySearchFunc(c.rows, key, compareKey); exists {
@@ -86,7 +87,8 @@ func (c *catalog) NewIterator() (index.Iterator, error) {
 func (c *catalog) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	wasDirty, c.isDirty = c.isDirty, isDirty
+	wasDirty = c.isDirty
+	c.isDirty = isDirty
 	return c.rows, wasDirty
 }
 

@@ -187,7 +187,8 @@ func (f *FileSystem) Restore(path string, snapshot Snapshot) {
 	defer f.mutex.Unlock()
 	names := splitPath(path)
 	if len(names) == 0 {
-		if f.root = snapshot.root.clone(); f.root == nil {
+		f.root = snapshot.root.clone()
+		if f.root == nil {
 			f.root = newDirectory()
 		}
 		return

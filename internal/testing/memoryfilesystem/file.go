@@ -40,7 +40,8 @@ func (c *content) write(data []byte, offset int64) {
 	written := rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(data))}
 	c.data = extendWithZeros(c.data, int(written.End))
 	copy(c.data[offset:], data)
-	c.dirty, c.lost = c.dirty.Add(written), c.lost.Subtract(rangeset.Set{written})
+	c.dirty = c.dirty.Add(written)
+	c.lost = c.lost.Subtract(rangeset.Set{written})
 }
 
 func (c *content) sync() {
@@ -131,7 +132,8 @@ func (f *file) WriteBuffers(buffers [][]byte, offset int64) error {
 			return err
 		}
 		if limit := f.computeSizeLimit(); end > limit {
-			end, err = limit, syscall.ENOSPC
+			end = limit
+			err = syscall.ENOSPC
 		}
 		for _, data := range buffers {
 			if offset < end {
@@ -159,7 +161,8 @@ func (f *file) Allocate(sizeBytes int64) error {
 func (f *file) Sync() error {
 	return f.run(OperationSync, func(injected error) error {
 		if injected != nil {
-			f.node.lost, f.node.dirty = f.node.lost.Union(f.node.dirty), nil
+			f.node.lost = f.node.lost.Union(f.node.dirty)
+			f.node.dirty = nil
 			return injected
 		}
 		f.node.sync()

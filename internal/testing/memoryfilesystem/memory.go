@@ -153,12 +153,14 @@ func wrapError(operation Operation, path string, err error) error {
 
 // Open implements filesystem.FileSystem.
 func (f *FileSystem) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
-	operation, opened := OperationOpen, &file{fileSystem: f, path: path, flags: flags}
+	operation := OperationOpen
+	opened := &file{fileSystem: f, path: path, flags: flags}
 	if flags&filesystem.Create != 0 {
 		operation = OperationCreate
 	}
 	err := f.runInDirectory(operation, path, filepath.Dir(path), func(directory *node) error {
-		opened.node, opened.generation = directory.entries[filepath.Base(path)], f.generation
+		opened.node = directory.entries[filepath.Base(path)]
+		opened.generation = f.generation
 		switch {
 		case operation == OperationCreate && opened.node != nil:
 			return syscall.EEXIST
@@ -253,7 +255,8 @@ func (f *FileSystem) Lock(directory string) (io.Closer, error) {
 		if f.locks[found] {
 			return filesystem.ErrLocked
 		}
-		f.locks[found], lock = true, &directoryLock{f, found, f.generation}
+		f.locks[found] = true
+		lock = &directoryLock{f, found, f.generation}
 		return nil
 	})
 	if err != nil {

@@ -51,7 +51,8 @@ func writeChunks(file filesystem.File, chunkCount int, fill func(chunk []byte, o
 	group.SetLimit(copyConcurrency)
 	for index := range chunkCount {
 		group.Go(func() error {
-			chunk, offset := buffer.Get(copyChunkBytes), int64(index)*copyChunkBytes
+			chunk := buffer.Get(copyChunkBytes)
+			offset := int64(index) * copyChunkBytes
 			defer chunk.Release()
 			if _, err := fill(chunk.Bytes, offset); err != nil {
 				return err

@@ -62,7 +62,8 @@ const proposalDelay = 100 * time.Millisecond
 func runProposerCrash(ctx context.Context, options Options, report *Report) error {
 	return RunTestbed(ctx, options, Layout{Chains: 1, HasProxies: true}, func(t *Testbed) error {
 		random := rand.New(rand.NewPCG(options.Seed, 0))
-		crashCount, interruptedCount := 0, 0
+		crashCount := 0
+		interruptedCount := 0
 		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
 			for end := time.Now().Add(cmp.Or(options.Duration, 30*time.Second)); time.Now().Before(end); crashCount++ {
 				isInterrupted, err := t.crashProposer(ctx, crashCount%len(roles), drawDuration(random, 0, 2*proposalDelay))

@@ -33,7 +33,7 @@ type plannedFault struct {
 }
 
 // faultKind plans one fault on a chain or on the registry. plan returns nil if
-// the fault does not fit the episode or could break the assumptions of P1.
+// the fault does not fit the episode or could break the assumption that one copy of each record survives.
 type faultKind struct {
 	name   string
 	weight int
@@ -73,7 +73,8 @@ func (s *soakCluster) planEpisode(chains []client.ChainStatus) *episode {
 	e := &episode{soakCluster: s, idleNodes: s.ListAllNodes()}
 	focus := s.random.IntN(len(chains))
 	for faultCount := 1 + s.random.IntN(maxFaultsPerEpisode); len(e.faults) < faultCount; {
-		kind, chain := drawFaultKind(s.random), focus
+		kind := drawFaultKind(s.random)
+		chain := focus
 		if s.random.IntN(3) == 0 {
 			chain = s.random.IntN(len(chains))
 		}
@@ -145,7 +146,8 @@ func planOnServers(count int, inject func(*Testbed, ...string) (undoFunc, error)
 
 func (e *episode) planLinkFault(chain client.ChainStatus) injectFunc {
 	servers := e.shuffle(e.listServers(chain.ID))
-	from, to := servers[:1], [][]string{servers[1:2], servers[1:2], servers[1:], e.listNodes(localcluster.KindRegistry)}[e.random.IntN(4)]
+	from := servers[:1]
+	to := [][]string{servers[1:2], servers[1:2], servers[1:], e.listNodes(localcluster.KindRegistry)}[e.random.IntN(4)]
 	rules := [][]faultproxy.Rule{
 		faultproxy.Partition(from, to),
 		{{From: from, To: to}},
@@ -245,7 +247,8 @@ func (e *episode) corruptFile(file *os.File, random *rand.Rand) error {
 	if err != nil || info.Size() == 0 {
 		return err
 	}
-	offset, action := random.Int64N(info.Size()), []string{"flip", "flip", "truncate", "delete"}[random.IntN(4)]
+	offset := random.Int64N(info.Size())
+	action := []string{"flip", "flip", "truncate", "delete"}[random.IntN(4)]
 	e.options.Logger.Info("corrupting a file", "action", action, "path", file.Name(), "offset", offset)
 	switch action {
 	case "truncate":
@@ -263,7 +266,7 @@ func (e *episode) corruptFile(file *os.File, random *rand.Rand) error {
 }
 
 // planRegistryOutage kills or pauses any number of registry nodes. While one has
-// not caught up after a loss, that could leave no quorum without an operator (R16).
+// not caught up after a loss, that could leave no quorum without an operator.
 func (e *episode) planRegistryOutage(client.ChainStatus) injectFunc {
 	if e.isRegistryAtRisk {
 		return nil
@@ -298,5 +301,5 @@ func (e *episode) planClusterKill(client.ChainStatus) injectFunc {
 	return func() (undoFunc, error) { return e.Kill(e.ListAllNodes()...) }
 }
 
-// isLastIdentity protects one copy of a disk's identity, without which the disk needs an operator (R15).
+// isLastIdentity protects one copy of a disk's identity, without which the disk needs an operator.
 func isLastIdentity(path string) bool { return filepath.Base(path) == "identity.copy" }

@@ -136,7 +136,8 @@ func (t *Testbed) applyRules(description string, rules []faultproxy.Rule) undoFu
 
 // FreezeDisk blocks every write to a server's disk. It needs Layout.HasLoopDisks.
 func (t *Testbed) FreezeDisk(name string) (thaw undoFunc, err error) {
-	end, disk := t.startFault("freeze the disk of %s", name), t.loopDisks[name]
+	end := t.startFault("freeze the disk of %s", name)
+	disk := t.loopDisks[name]
 	// A process that waits for a frozen disk cannot be killed, so the thaw precedes the cluster's stop.
 	t.addCleanup(func() { _ = disk.thaw() })
 	return func() error {

@@ -38,7 +38,8 @@ func mountLoopDisk(imagePath, directory string) (*loopDisk, error) {
 		return nil, fmt.Errorf("%w: mounting a loop device needs root", errUnsupported)
 	}
 	d := &loopDisk{shell: exec.Command("sh", "-c", loopDiskScript, "sh", imagePath, directory)}
-	d.shell.Stderr, d.shell.SysProcAttr = &d.messages, &syscall.SysProcAttr{Setpgid: true}
+	d.shell.Stderr = &d.messages
+	d.shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var err error
 	if d.input, err = d.shell.StdinPipe(); err != nil {
 		return nil, err
@@ -50,7 +51,8 @@ func mountLoopDisk(imagePath, directory string) (*loopDisk, error) {
 	if err := d.shell.Start(); err != nil {
 		return nil, err
 	}
-	if d.statuses = bufio.NewScanner(output); !d.statuses.Scan() {
+	d.statuses = bufio.NewScanner(output)
+	if !d.statuses.Scan() {
 		d.unmount()
 		return nil, fmt.Errorf("%w: cannot mount a loop device on %s: %s", errUnsupported, directory, bytes.TrimSpace(d.messages.Bytes()))
 	}

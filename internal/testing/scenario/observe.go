@@ -58,7 +58,7 @@ func (t *Testbed) AppendBlob(ctx context.Context, prefix string) (history.Operat
 }
 
 // WaitForAppends returns the time until every chain has acknowledged an append.
-// It fails if that exceeds the limit of P5, so it is called when faults stop.
+// It fails if that exceeds history.RecoveryTimeout, so it is called when faults stop.
 func (t *Testbed) WaitForAppends(ctx context.Context) (time.Duration, error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, history.RecoveryTimeout)
@@ -90,7 +90,8 @@ func (t *Testbed) WaitForChain(ctx context.Context, chain int, description strin
 		if err != nil {
 			return err
 		}
-		if latest = chains[chain]; !condition(latest) {
+		latest = chains[chain]
+		if !condition(latest) {
 			return fmt.Errorf("chain %d is not %s: %s", chain, description, formatJSON(latest))
 		}
 		return nil

@@ -101,7 +101,8 @@ func (o outage) run(ctx context.Context, options Options, report *Report) error 
 		if err != nil {
 			return err
 		}
-		gap, latency := newFigure("max_gap_ms", measured.MaxGapMilliseconds), newFigure("small_max_ms", measured.SmallMaxMilliseconds)
+		gap := newFigure("max_gap_ms", measured.MaxGapMilliseconds)
+		latency := newFigure("small_max_ms", measured.SmallMaxMilliseconds)
 		if o.layout.Chains > 1 {
 			latency = latency.atMost(float64(maxSmallLatency.Milliseconds())).markSpeed()
 		} else if o.maxGap > 0 {

@@ -57,7 +57,8 @@ func (t *Testbed) runClients(clientCount int, run func(index int, c *client.Clie
 		group.Go(func() error {
 			opened, err := t.NewClient()
 			ready.Done()
-			if ready.Wait(); err == nil {
+			ready.Wait()
+			if err == nil {
 				defer opened.Close()
 				err = run(index, opened)
 			}

@@ -28,9 +28,11 @@ func listFlappingCases() []Case {
 // prepareFlapping returns a case in which a random server pauses once per period.
 func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 	return func(ctx context.Context, options Options, report *Report) error {
-		chainCount, duration := cmp.Or(options.Chains, 20), cmp.Or(options.Duration, defaultDuration)
+		chainCount := cmp.Or(options.Chains, 20)
+		duration := cmp.Or(options.Duration, defaultDuration)
 		return RunTestbed(ctx, options, Layout{Chains: chainCount}, func(t *Testbed) error {
-			random, servers := rand.New(rand.NewPCG(options.Seed, 0)), t.listNodes(localcluster.KindServer)
+			random := rand.New(rand.NewPCG(options.Seed, 0))
+			servers := t.listNodes(localcluster.KindServer)
 			pauseCount := 0
 			load := bench.Config{Profile: "4k", Connections: 30 * chainCount, Rate: 100 * float64(chainCount)}
 			measured, err := t.measureFaults(ctx, report, load, func() error {
@@ -62,11 +64,13 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 func runPausesNearTimeout(ctx context.Context, options Options, report *Report) error {
 	const shortestPause, longestPause, gap = 4500 * time.Millisecond, 5700 * time.Millisecond, 3 * time.Second
 	return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
-		random, servers := rand.New(rand.NewPCG(options.Seed, 0)), t.listServers(0)
+		random := rand.New(rand.NewPCG(options.Seed, 0))
+		servers := t.listServers(0)
 		pauseCount := 0
 		measured, err := t.measureFaults(ctx, report, backgroundLoad, func() error {
 			for end := time.Now().Add(cmp.Or(options.Duration, time.Minute)); time.Now().Before(end); pauseCount++ {
-				target, pause := servers[pauseCount%len(servers)], drawDuration(random, shortestPause, longestPause)
+				target := servers[pauseCount%len(servers)]
+				pause := drawDuration(random, shortestPause, longestPause)
 				if err := holdFault(ctx, pause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
 					return err
 				}

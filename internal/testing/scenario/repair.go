@@ -141,13 +141,15 @@ func (r *repairRun) followRepair(ctx context.Context, load *bench.Load) error {
 			if err := holdFault(ctx, 0, func() (undoFunc, error) { return r.Kill(r.target) }); err != nil {
 				return err
 			}
-			r.copiedBytes, status.Counters.RepairedBytes = r.copiedBytes+status.Counters.RepairedBytes, 0
+			r.copiedBytes += status.Counters.RepairedBytes
+			status.Counters.RepairedBytes = 0
 		}
 		if status, err = r.waitForProgress(ctx, load, status.Counters.RepairedBytes); err != nil {
 			return err
 		}
 	}
-	r.during, r.copiedBytes = load.Sample(), r.copiedBytes+status.Counters.RepairedBytes
+	r.during = load.Sample()
+	r.copiedBytes += status.Counters.RepairedBytes
 	r.peakMemoryBytes, err = r.MeasurePeakMemory(r.target)
 	return err
 }

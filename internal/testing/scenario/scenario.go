@@ -1,6 +1,6 @@
 // Package scenario injects faults into a cluster of real local processes under
 // load, measures what clients see, and checks the recorded history against the
-// promises P1 to P5.
+// promises of docs/guarantees.md.
 //
 // A Scenario is a list of cases, each of which runs on a new Testbed. A case
 // fails if a promise is broken, and reports figures that may miss their targets.
@@ -163,12 +163,14 @@ func newFigure[T number](name string, value T) Figure {
 }
 
 func (f Figure) atMost(limit float64) Figure {
-	f.Target, f.Missed = fmt.Sprintf("<= %g", limit), f.Value > limit
+	f.Target = fmt.Sprintf("<= %g", limit)
+	f.Missed = f.Value > limit
 	return f
 }
 
 func (f Figure) atLeast(limit float64) Figure {
-	f.Target, f.Missed = fmt.Sprintf(">= %g", limit), f.Value < limit
+	f.Target = fmt.Sprintf(">= %g", limit)
+	f.Missed = f.Value < limit
 	return f
 }
 

@@ -68,7 +68,7 @@ type soakCluster struct {
 	endMissingRecords func()
 	// rollBacks holds the old copies of disks, by node. Testbed.mutex guards it.
 	rollBacks    map[string]func() error
-	keptReceipts []history.Extent
+	keptReceipts []history.Descriptor
 }
 
 func (s *soakCluster) runRounds(ctx context.Context) error {
@@ -106,7 +106,7 @@ func (s *soakCluster) runRound(ctx context.Context) error {
 	return s.checkKeptReceipts(ctx, operations)
 }
 
-// runEpisode runs a few overlapping faults, and checks P5 when they have stopped.
+// runEpisode runs a few overlapping faults, and checks that appends succeed in time once they have stopped.
 func (s *soakCluster) runEpisode(ctx context.Context) error {
 	status, err := s.admin.Status(ctx)
 	if err != nil {
@@ -128,7 +128,8 @@ func (s *soakCluster) runEpisode(ctx context.Context) error {
 
 // addRisk is called before a disk of chain loses data.
 func (s *soakCluster) addRisk(chain int) {
-	if s.atRisk[chain] = true; s.endMissingRecords == nil {
+	s.atRisk[chain] = true
+	if s.endMissingRecords == nil {
 		s.endMissingRecords = s.AllowMissingRecords()
 	}
 }
@@ -152,7 +153,7 @@ func (s *soakCluster) repairCorruption(ctx context.Context) error {
 	return err
 }
 
-// checkKeptReceipts reads a sample of all earlier rounds' appends (P1), and mixes in those of operations.
+// checkKeptReceipts reads a sample of all earlier rounds' appends, and mixes in those of operations.
 func (s *soakCluster) checkKeptReceipts(ctx context.Context, operations []history.Operation) error {
 	for _, kept := range s.keptReceipts {
 		receipt := client.Receipt{File: kept.Name, Offset: int64(kept.Offset), Length: int64(kept.Length), Checksum: kept.Checksum}

@@ -88,7 +88,7 @@ func (s *staleMember) replace(ctx context.Context, inject func(t *Testbed, name 
 
 // writeInNextEpoch makes the stale member's state wrong: the prefix gets a new
 // file, and the end of the reservation gets written.
-func (s *staleMember) writeInNextEpoch(ctx context.Context, reserved history.Extent) error {
+func (s *staleMember) writeInNextEpoch(ctx context.Context, reserved history.Descriptor) error {
 	if _, err := s.WaitForRemoval(ctx, 0, s.name); err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (s *staleMember) writeInNextEpoch(ctx context.Context, reserved history.Ext
 
 // startRequests sends every kind of request to the member in its epoch, without
 // waiting for earlier answers, so that a paused member finds many when it resumes.
-func (s *staleMember) startRequests(ctx context.Context, saved, reserved history.Extent) (stop func(), err error) {
+func (s *staleMember) startRequests(ctx context.Context, saved, reserved history.Descriptor) (stop func(), err error) {
 	opened, err := s.OpenClient(IsolatedClients, 0)
 	if err != nil {
 		return nil, err
@@ -154,9 +154,11 @@ func (s *staleMember) summarize() []Figure {
 			servedBefore++
 		case request.Start < s.changeTime:
 		case isServed:
-			sentAfter, servedAfter = sentAfter+1, servedAfter+1
+			sentAfter++
+			servedAfter++
 		case request.Error == protocol.WrongEpoch:
-			sentAfter, refusedAfter = sentAfter+1, refusedAfter+1
+			sentAfter++
+			refusedAfter++
 		default:
 			sentAfter++
 		}

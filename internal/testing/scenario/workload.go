@@ -59,14 +59,14 @@ func (t *Testbed) saveHistory() error {
 }
 
 // AllowMissingRecords states that until end is called, disks may lack records
-// that they had, so that an idempotency key may get a second receipt (R8). The
-// history's own check of P5 is suspended meanwhile; WaitForAppends covers it.
+// that they had, so that an idempotency key may get a second receipt. The
+// history's own check of recovery is suspended meanwhile; WaitForAppends covers it.
 func (t *Testbed) AllowMissingRecords() (end func()) {
 	return t.recorder.StartFault("disks may lack records", true)
 }
 
 // RunWorkload calls injectFaults while clients issue random operations of every
-// kind. injectFaults undoes its faults. RunWorkload then checks P5, waits for
+// kind. injectFaults undoes its faults. RunWorkload then checks recovery, waits for
 // every chain to be healthy, reads everything back and checks the history.
 // It adds the recovery time and the size of the history to report.
 func (t *Testbed) RunWorkload(ctx context.Context, report *Report, injectFaults func() error) error {
@@ -93,7 +93,7 @@ func (t *Testbed) RunWorkload(ctx context.Context, report *Report, injectFaults 
 }
 
 // listProvisionalPeriods returns a fault for each epoch with a provisional seal, in
-// which absence has no proof (R12). The proposers share this machine's clock.
+// which absence has no proof. The proposers share this machine's clock.
 func (t *Testbed) listProvisionalPeriods(ctx context.Context) (periods []history.Operation, err error) {
 	const commitAllowance = 2 * time.Second
 	for chain := range t.chainPrefixes {
@@ -137,7 +137,8 @@ func (t *Testbed) injectAndRecover(ctx context.Context, injectFaults func() erro
 func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) (stop func(abort bool), err error) {
 	var clients []*client.Client
 	for index := range workloadClientCount {
-		group, timeout := OrdinaryClients, []time.Duration{0, 4 * time.Second}[index%2]
+		group := OrdinaryClients
+		timeout := []time.Duration{0, 4 * time.Second}[index%2]
 		if t.proxies != nil && index < workloadClientCount/4 {
 			group = IsolatedClients
 		}
@@ -170,7 +171,8 @@ func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) 
 func (t *Testbed) RunLoad(ctx context.Context, config bench.Config, during func(*bench.Load) error) (bench.Result, error) {
 	config.NewClient = t.NewClient
 	if config.Rate > 0 {
-		config.Rate, config.Connections = cmp.Or(t.options.Rate, config.Rate), cmp.Or(t.options.Connections, config.Connections)
+		config.Rate = cmp.Or(t.options.Rate, config.Rate)
+		config.Connections = cmp.Or(t.options.Connections, config.Connections)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

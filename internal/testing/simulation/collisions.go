@@ -18,7 +18,7 @@ import (
 var collisionMask = binary.LittleEndian.AppendUint64([]byte{1}, uint64(checksum.Compute([]byte{1})^checksum.Compute([]byte{0})))
 
 // appendCollisions repeats each acknowledged key with other bytes of the same length and checksum.
-// No fault hides a record any more, so each must be refused (P1, R4).
+// No fault hides a record any more, so each must be refused.
 func (s *simulation) appendCollisions(c *clientHost) error {
 	isChecked := map[record.Digest]bool{}
 	for _, o := range s.operations {

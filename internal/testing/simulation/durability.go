@@ -114,10 +114,10 @@ func collectRanges(batches []storedBatch) map[uint64]rangeset.Set {
 // admitLoss reports whether the promises would still hold if target had only the
 // remaining batches, and if so records the loss. Every other batch of it must have
 // a copy on a server that stays. While a seal is not final that must be a member of
-// the batch's epoch, since only they are asked (P1, R12).
+// the batch's epoch, since only they are asked.
 //
 // The first loss in an epoch may also destroy a last copy above the seal: a batch
-// with one copy was neither committed (R1) nor made visible by an epoch change (R11).
+// with one copy was neither committed nor made visible by an epoch change.
 func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 	chain := s.findChain(target)
 	if chain == nil || target.isLeaving || s.hasUnmergedBatch(chain) {
@@ -139,7 +139,7 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		isFinal := isSealed && seal.IsFinal()
 		needsMember := !isFinal && projections[b.epoch-1].FindMember(target.name) >= 0
 		hasCopy := slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
-			// A member that was heard without the batch had lost its disk (P1). An abandoned
+			// A member that was heard without the batch had lost its disk. An abandoned
 			// proposal may have copied it there since, but that member is not asked again.
 			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.Unheard, server.Name) && slices.Contains(seal.Unheard, target.name) {
 				return false
@@ -174,12 +174,16 @@ func (s *simulation) admitDamage(target *machine, isDamaged func(storedBatch) bo
 // end of an open segment destroys batches that have yet to be committed, and nothing
 // shows where their other copies will be, so it must be the first loss in its epoch.
 func (s *simulation) admitSegmentDamage(target *machine, path string, damaged rangeset.Range) bool {
-	chain, syncedBytes := s.findChain(target), uint64(0)
+	chain := s.findChain(target)
+	syncedBytes := uint64(0)
 	if chain == nil {
 		return false
 	}
 	var hasDurableName bool
-	target.disks.VisitDurable(path, func(_ string, data []byte) { hasDurableName, syncedBytes = true, uint64(len(data)) })
+	target.disks.VisitDurable(path, func(_ string, data []byte) {
+		hasDurableName = true
+		syncedBytes = uint64(len(data))
+	})
 	log, start := parseSegmentPath(path)
 	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
 	mayBeOpen := target.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())

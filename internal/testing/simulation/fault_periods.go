@@ -30,7 +30,7 @@ func (p faultPeriods) overlaps(start, end time.Duration) bool {
 	return slices.ContainsFunc(p, func(period faultPeriod) bool { return period.start <= end && period.end >= start })
 }
 
-// affects reports whether a fault was active at or after start, or so shortly before it that recovery may be incomplete (P5).
+// affects reports whether a fault was active at or after start, or so shortly before it that recovery may be incomplete.
 func (p faultPeriods) affects(start time.Duration) bool {
 	return p.overlaps(start-history.RecoveryTimeout, math.MaxInt64)
 }

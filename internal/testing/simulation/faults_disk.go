@@ -165,7 +165,8 @@ func (s *simulation) emptyDisks(m *machine) {
 		for _, directory := range directories {
 			m.disks.Delete(directory)
 		}
-		m.needsFormat, m.backup = true, nil
+		m.needsFormat = true
+		m.backup = nil
 	}
 }
 
@@ -187,7 +188,8 @@ func (s *simulation) restoreBackup(m *machine) {
 	if m.backup == nil {
 		return
 	}
-	directories, backup := s.pickDirectories(m), memoryfilesystem.New()
+	directories := s.pickDirectories(m)
+	backup := memoryfilesystem.New()
 	backup.Restore("/", *m.backup)
 	isRestored := isUnder(directories)
 	restored := slices.DeleteFunc(scanBatches(backup), func(b storedBatch) bool { return !isRestored(b) })
@@ -258,7 +260,8 @@ func (s *simulation) damageFile(m *machine, path string) {
 
 // damageContent damages the file at path, which holds content, at offset.
 func (s *simulation) damageContent(m *machine, path string, content []byte, offset uint64) {
-	class, blockStart := classifyFile(path), offset/batch.Alignment*batch.Alignment
+	class := classifyFile(path)
+	blockStart := offset / batch.Alignment * batch.Alignment
 	admit := func(kind string, start, end uint64) bool {
 		damaged := rangeset.Range{Start: start, End: end}
 		if class == "segment" && !s.admitSegmentDamage(m, path, damaged) {

@@ -38,7 +38,8 @@ func (s *simulation) addChain(*machine) {
 	if len(s.machines)+cluster.ReplicaCount > maxMachineCount {
 		return
 	}
-	servers, chainCount := s.addServers(cluster.ReplicaCount), len(s.registry.clusterMap.Chains)
+	servers := s.addServers(cluster.ReplicaCount)
+	chainCount := len(s.registry.clusterMap.Chains)
 	s.changeMap(
 		func(next *cluster.Map) { next.AddChain(servers) },
 		func(current *cluster.Map) bool { return len(current.Chains) > chainCount })
@@ -86,7 +87,8 @@ func (s *simulation) loseDisk(target *machine) {
 			if len(disks) < 2 || hasMissingDisk(disks) || len(s.findChain(target).FindServer(target.name).LostDisks) > 0 {
 				return
 			}
-			if s.stopServer(target, true); !s.admitDamage(target, isUnder([]string{lost.Path})) {
+			s.stopServer(target, true)
+			if !s.admitDamage(target, isUnder([]string{lost.Path})) {
 				return
 			}
 			s.recordLoss(target, "lost disk", lost.Path)

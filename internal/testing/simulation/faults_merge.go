@@ -23,7 +23,8 @@ func (s *simulation) damageEveryCopy(target *machine) {
 			s.stopServer(m, isPowerLoss)
 		}
 		for index, b := range s.findLastCopies(group) {
-			m, partBytes := group[index], b.fileRange.Length()/cluster.ReplicaCount
+			m := group[index]
+			partBytes := b.fileRange.Length() / cluster.ReplicaCount
 			// Most of a small batch is padding, so its first bytes are favored.
 			if b.fileRange.Length() < record.BlockBytes {
 				partBytes = min(partBytes, 100)
@@ -34,7 +35,8 @@ func (s *simulation) damageEveryCopy(target *machine) {
 			m.ledger.addCopy(b, s.Now())
 			m.ledger.damagedRanges[b.path] = m.ledger.damagedRanges[b.path].Add(damaged)
 			m.disks.FlipBit(b.path, int64(offset))
-			s.injection.lossEpochs[s.findChain(m).ID], s.injection.unmergedBatches[s.findChain(m).ID] = b.epoch, b.getID()
+			s.injection.lossEpochs[s.findChain(m).ID] = b.epoch
+			s.injection.unmergedBatches[s.findChain(m).ID] = b.getID()
 		}
 		s.runConcurrently(len(group), func(index int) {
 			s.hold()
@@ -54,7 +56,8 @@ func (s *simulation) findLastCopies(group []*machine) []storedBatch {
 	if latest == nil || latest.Epoch <= s.injection.lossEpochs[chain.ID] {
 		return nil
 	}
-	logs, end := make([][]storedBatch, len(group)), uint64(math.MaxUint64)
+	logs := make([][]storedBatch, len(group))
+	end := uint64(math.MaxUint64)
 	for index, m := range group {
 		logs[index] = scanLog(m, latest.ID())
 		if m.isLeaving || latest.FindMember(m.name) < 0 || len(logs[index]) == 0 {

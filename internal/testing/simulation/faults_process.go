@@ -63,7 +63,8 @@ func (s *simulation) stopServer(m *machine, isPowerLoss bool) {
 // unless nil, is applied to the first and perhaps to the others.
 func newOutage(serverCount int, modifyDisks func(*simulation, *machine)) func(*simulation, *machine) {
 	return func(s *simulation, target *machine) {
-		count, isPowerLoss := serverCount, s.DrawBool(0.5)
+		count := serverCount
+		isPowerLoss := s.DrawBool(0.5)
 		if count == 0 {
 			count = 1 + s.Random.IntN(3)
 		}
@@ -141,7 +142,8 @@ func (s *simulation) failProposer(target *machine) {
 
 // jumpClock sets a clock ahead permanently, or behind temporarily.
 func (s *simulation) jumpClock(target *machine) {
-	process, jump := target.process, s.DrawDuration(0, pick(s.Scheduler, 10*time.Second, time.Hour))
+	process := target.process
+	jump := s.DrawDuration(0, pick(s.Scheduler, 10*time.Second, time.Hour))
 	if process == nil {
 		return
 	}

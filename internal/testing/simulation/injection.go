@@ -118,7 +118,8 @@ func (s *simulation) injectFaults() {
 		}
 		s.monitor.initialEpochCount = s.countEpochs()
 	}
-	s.injection.lossEpochs, s.injection.unmergedBatches = map[uint32]uint64{}, map[uint32]batchID{}
+	s.injection.lossEpochs = map[uint32]uint64{}
+	s.injection.unmergedBatches = map[uint32]batchID{}
 	endFaults := s.recorder.StartFault("fault phase", false)
 	s.injection.end = s.Now() + s.profile.faultDuration
 	s.runConcurrently(s.profile.injectorCount, func(int) {
@@ -131,7 +132,8 @@ func (s *simulation) injectFaults() {
 }
 
 func (s *simulation) injectRandomFault() {
-	f, target := pick(s.Scheduler, s.profile.faults...), s.pickMachine()
+	f := pick(s.Scheduler, s.profile.faults...)
+	target := s.pickMachine()
 	if s.profile.isLossy && s.DrawBool(0.5) {
 		s.takeBackup(s.pickMachine())
 	}

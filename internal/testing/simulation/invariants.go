@@ -67,13 +67,15 @@ type frameDecoder map[*network.Conn]int
 func (d frameDecoder) decodeFrames(conn *network.Conn, data []byte) iter.Seq[frame] {
 	const headerBytes = 16
 	if remainingBytes := d[conn]; remainingBytes > 0 {
-		d[conn], data = max(remainingBytes-len(data), 0), data[min(remainingBytes, len(data)):]
+		d[conn] = max(remainingBytes-len(data), 0)
+		data = data[min(remainingBytes, len(data)):]
 	}
 	return func(yield func(frame) bool) {
 		for len(data) > 0 {
 			end := headerBytes + int(binary.LittleEndian.Uint32(data[4:]))
 			if end > len(data) && protocol.Type(data[3]) == protocol.TypeBatch {
-				d[conn], end = end-len(data), len(data)
+				d[conn] = end - len(data)
+				end = len(data)
 			}
 			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end], len(data) - end}) {
 				return
@@ -133,7 +135,8 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 			continue
 		}
 		if chain := s.findChain(s.findOwner(conn)); chain != nil {
-			request.chain, request.committedEpoch = chain.ID, uint64(len(s.registry.histories[chain.ID]))
+			request.chain = chain.ID
+			request.committedEpoch = uint64(len(s.registry.histories[chain.ID]))
 			s.monitor.requests[callKey{conn, f.callID}] = request
 		}
 	}
@@ -212,9 +215,9 @@ func describeWrite(write *protocol.WriteRequest) string {
 	return "deduplicated retry"
 }
 
-// checkCopies verifies that the record of a receipt is synced on as many servers as it claims (R1, R2).
+// checkCopies verifies that the record of a receipt is synced on as many servers as it claims.
 func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
-	batches := s.records.byReceipt[history.Extent{Name: receipt.File, Offset: receipt.Offset, Length: receipt.Length}]
+	batches := s.records.byReceipt[history.Descriptor{Name: receipt.File, Offset: receipt.Offset, Length: receipt.Length}]
 	var holders []string
 	for _, m := range s.machines {
 		isHeld := func(id batchID) bool {
@@ -251,8 +254,10 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	}
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
-		sealed, added := s.registry.histories[next.Chain][seal.Epoch-1], rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
-		uncommitted, uncopied := s.findMissing(sealed, sealed.ID(), added, 0), s.findMissing(next, sealed.ID(), added, parent.Epoch)
+		sealed := s.registry.histories[next.Chain][seal.Epoch-1]
+		added := rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
+		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0)
+		uncopied := s.findMissing(next, sealed.ID(), added, parent.Epoch)
 		if len(uncommitted) > 0 {
 			s.counters["seal: includes uncommitted batches"]++
 		}

@@ -48,7 +48,7 @@ func (s *simulation) isUnfinishedCopy(m *machine, b storedBatch) bool {
 }
 
 // checkSealReport verifies that a report which can make a seal final omits no
-// committed batch that was intact on the sender's disks throughout the call (R12).
+// committed batch that was intact on the sender's disks throughout the call.
 func (s *simulation) checkSealReport(sender *machine, request sealRequest, response frame) error {
 	var report protocol.SealResponse
 	if response.frameType != protocol.TypeReply || json.Unmarshal(response.body, &report) != nil {
@@ -69,7 +69,7 @@ func (s *simulation) checkSealReport(sender *machine, request sealRequest, respo
 }
 
 // checkIndexCoverage verifies that a server which claims to have read all its disks has indexed
-// each committed batch that it started with and still has. It would report a gap as absence (R8, R14).
+// each committed batch that it started with and still has. It would report a gap as absence.
 func (s *simulation) checkIndexCoverage(m *machine) {
 	if m.server == nil {
 		return

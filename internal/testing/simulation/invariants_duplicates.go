@@ -14,7 +14,7 @@ import (
 )
 
 // A head may store a request or a key a second time only if it could not find the first
-// record (R4, R8). This file decides that from the registry, the disks and the injected faults.
+// record. This file decides that from the registry, the disks and the injected faults.
 
 // recordIndex holds every record that a server has written to a segment.
 type recordIndex struct {
@@ -22,7 +22,7 @@ type recordIndex struct {
 	// byIdentity holds the appends, reservations, redirects and forwards.
 	byIdentity map[recordIdentity][]loggedRecord
 	// byReceipt holds the batches of the records that a receipt can describe.
-	byReceipt map[history.Extent][]batchID
+	byReceipt map[history.Descriptor][]batchID
 	// arrivals holds the time at which a request first reached a server in an epoch.
 	arrivals map[attemptID]time.Duration
 	// forwardedKeys maps the digest of a forward to its idempotency key.
@@ -34,7 +34,7 @@ type recordIndex struct {
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
-		batches: map[batchID]bool{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Extent][]batchID{},
+		batches: map[batchID]bool{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Descriptor][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
 		hiddenKeys: map[record.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
 	}
@@ -75,7 +75,7 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	}
 	s.records.batches[id] = true
 	for _, entry := range b.Entries {
-		receipt := history.Extent{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
+		receipt := history.Descriptor{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
 		if entry.Kind == record.KindWrite || entry.Kind == record.KindObject {
 			continue

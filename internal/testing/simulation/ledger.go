@@ -126,7 +126,7 @@ func (g *observedSegment) Sync() error {
 }
 
 // runOperation verifies that the segment is not used after an error, since a later
-// sync can succeed although the device lacks the earlier bytes (R5).
+// sync can succeed although the device lacks the earlier bytes.
 func (g *observedSegment) runOperation(verb string, operation func() error) error {
 	if g.disks.failedPaths[g.path] {
 		g.disks.simulation.failf("R5: %s %s %s after a write or sync of it failed", g.disks.machine.name, verb, g.path)

@@ -120,7 +120,9 @@ func (s *simulation) startServer(m *machine) {
 	}
 	s.tracef("%s starts", m.name)
 	process := s.NewProcess(m.name)
-	m.process, m.initialBatches, m.replicatedLogs = process, scanBatches(m.disks), map[cluster.EpochID]bool{}
+	m.process = process
+	m.initialBatches = scanBatches(m.disks)
+	m.replicatedLogs = map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
@@ -154,7 +156,8 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	if err != nil {
 		return err
 	}
-	m.store, m.needsFormat = store, m.needsFormat && hasMissingDisk(store.Health().Disks)
+	m.store = store
+	m.needsFormat = m.needsFormat && hasMissingDisk(store.Health().Disks)
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
@@ -180,7 +183,8 @@ func (s *simulation) killServer(m *machine) {
 	if m.process != nil {
 		m.process.Kill()
 	}
-	m.process, m.server = nil, nil
+	m.process = nil
+	m.server = nil
 	m.host.CloseSockets()
 	m.disks.Restart()
 }

@@ -36,9 +36,9 @@ type profile struct {
 	// isBenign limits the faults to short pauses, which must change no epoch.
 	isBenign bool
 	// isLossy allows faults that destroy synced data. It excludes a rollback of the
-	// registry (R16), and automatic replacement, which trusts unverified replicas (R14).
+	// registry, and automatic replacement, which trusts unverified replicas.
 	isLossy bool
-	// hasRollback allows a rollback of the registry, and so no replacement of a server (R16).
+	// hasRollback allows a rollback of the registry, and so no replacement of a server.
 	hasRollback bool
 }
 
@@ -72,12 +72,16 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		isLossy:            s.DrawBool(0.6),
 	}
 	if p.isBenign {
-		p.faults, p.injectorCount = []*fault{&shortPauseFault}, 1
+		p.faults = []*fault{&shortPauseFault}
+		p.injectorCount = 1
 		return p
 	}
-	if p.focus = pick(s, 0, 0, 0, 0, areaStorage, areaStorage, areaDevice, areaStorage|areaDevice, areaMembership, areaStorage|areaMembership); p.focus != 0 {
-		p.chainCount, p.isLossy = 1, p.isLossy || p.focus&areaStorage != 0
-		p.meanFaultGap, p.injectorCount = 200*time.Millisecond, pick(s, 2, 3, 5)
+	p.focus = pick(s, 0, 0, 0, 0, areaStorage, areaStorage, areaDevice, areaStorage|areaDevice, areaMembership, areaStorage|areaMembership)
+	if p.focus != 0 {
+		p.chainCount = 1
+		p.isLossy = p.isLossy || p.focus&areaStorage != 0
+		p.meanFaultGap = 200 * time.Millisecond
+		p.injectorCount = pick(s, 2, 3, 5)
 		p.maxHoldDuration = pick(s, time.Second, 3*time.Second, 12*time.Second)
 	}
 	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
@@ -85,8 +89,13 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	p.faults = drawFaults(s, &p)
 	if p.focus == 0 && s.DrawBool(0.2) {
 		// Keyed appends move only between full chains, and the workload issues few of them.
-		p.chainCount, p.diskCount, p.operationInterval, p.maxBlobBytes = pick(s, 2, 3), 1, 40*time.Millisecond, 2*kibibyte
-		p.meanFaultGap, p.injectorCount, p.maxHoldDuration = 200*time.Millisecond, pick(s, 2, 3), 3*time.Second
+		p.chainCount = pick(s, 2, 3)
+		p.diskCount = 1
+		p.operationInterval = 40 * time.Millisecond
+		p.maxBlobBytes = 2 * kibibyte
+		p.meanFaultGap = 200 * time.Millisecond
+		p.injectorCount = pick(s, 2, 3)
+		p.maxHoldDuration = 3 * time.Second
 		p.faults = append(p.faults, slices.Repeat([]*fault{&fullDiskFault}, 3*len(p.faults))...)
 	}
 	return p

@@ -27,7 +27,8 @@ const (
 
 // checkRecovery runs the fault-free phase.
 func (s *simulation) checkRecovery(stopWorkload func()) error {
-	epochCount, loadEnd := s.countEpochs(), s.Now()+pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
+	epochCount := s.countEpochs()
+	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
 	err := s.probeChains()
 	s.Sleep(loadEnd - s.Now())
 	stopWorkload()
@@ -36,7 +37,7 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 		s.formatEmptyDisks()
 		err = s.waitUntil(convergenceTimeout, s.checkConvergence)
 	}
-	// Conflicting histories stop a chain, but must raise an alarm (R16).
+	// Conflicting histories stop a chain, but must raise an alarm.
 	if s.registry.hasForked && slices.ContainsFunc(s.machines, isHalted) {
 		s.counters["registry: fork raised an alarm"]++
 		s.registry.hasStoppedChain = true
@@ -64,12 +65,14 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	return s.checkEpochCounts(epochCount)
 }
 
-// probeChains checks P5 on each chain, with a client that lived through the faults.
+// probeChains checks that an append to each chain succeeds in time, with a client that lived through the faults.
 func (s *simulation) probeChains() error {
-	start, chains := s.Now(), s.registry.clusterMap.Chains
+	start := s.Now()
+	chains := s.registry.clusterMap.Chains
 	errs := make([]error, len(chains))
 	s.runConcurrently(len(chains), func(index int) {
-		prefix, c := "probe", pick(s.Scheduler, s.clients...)
+		prefix := "probe"
+		c := pick(s.Scheduler, s.clients...)
 		for placement.Rank(chains, []byte(prefix))[0] != chains[index].ID {
 			prefix += "+"
 		}
@@ -132,7 +135,8 @@ func (s *simulation) formatEmptyDisks() {
 // checkConvergence returns nil if every chain is back to full members with complete replicas and final seals.
 func (s *simulation) checkConvergence() error {
 	for _, chain := range s.registry.clusterMap.Chains {
-		latest, servers := s.registry.findLatestProjection(chain.ID), chain.UsableServers()
+		latest := s.registry.findLatestProjection(chain.ID)
+		servers := chain.UsableServers()
 		if latest == nil || len(servers) != cluster.ReplicaCount || len(latest.Members) != cluster.ReplicaCount {
 			return fmt.Errorf("chain %d has servers %v, and epoch %v does not have %d members", chain.ID, servers, latest.ID(), cluster.ReplicaCount)
 		}
@@ -218,7 +222,8 @@ func (s *simulation) countEpochs() (count int) {
 
 // checkEpochCounts checks that no chain flaps. faultPhaseCount epochs existed when the faults stopped.
 func (s *simulation) checkEpochCounts(faultPhaseCount int) error {
-	count, recoveryLimit := s.countEpochs(), maxRecoveryEpochs*len(s.registry.histories)
+	count := s.countEpochs()
+	recoveryLimit := maxRecoveryEpochs * len(s.registry.histories)
 	switch {
 	case s.profile.isBenign && count > s.monitor.initialEpochCount:
 		return fmt.Errorf("short pauses caused %d epoch changes", count-s.monitor.initialEpochCount)

@@ -32,7 +32,7 @@ type registryStore struct {
 	// projections holds every committed projection, including those that a fork replaced.
 	projections map[cluster.EpochID]*cluster.Projection
 	// hasForked is true once a number was committed again with another value, and hasStoppedChain
-	// if that halted a server. mayBreakFencing is true if a rollback voided P4 (R16).
+	// if that halted a server. mayBreakFencing is true if a rollback voided fencing.
 	hasForked, hasStoppedChain, mayBreakFencing bool
 }
 
@@ -162,7 +162,9 @@ type registryClient struct {
 
 // call runs action at some instant, which may be after call has timed out, or never.
 func (c registryClient) call(timeout time.Duration, action func(store *registryStore)) error {
-	s, store, host := c.simulation, c.simulation.registry, c.machine.host
+	s := c.simulation
+	store := c.simulation.registry
+	host := c.machine.host
 	s.ExitIfKilled()
 	replied := s.NewSignal()
 	delay := s.network.DrawLatency(host, store.host) + s.DrawDuration(0, s.profile.maxDiskLatency)

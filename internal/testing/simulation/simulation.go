@@ -3,7 +3,7 @@
 // of the cluster, the mix of faults, the workload and every interleaving.
 //
 // A run injects faults under load, then stops them and requires the cluster to
-// recover. It fails on any violation of P1 to P5 in the clients' history, of an
+// recover. It fails on any violation of a promise in the clients' history, of an
 // invariant that it observes on the wire, on the disks or in the registry, or of
 // the bounds on recovery.
 package simulation
@@ -107,11 +107,15 @@ func (s *simulation) runPhases() error {
 }
 
 func (s *simulation) startCluster() error {
-	s.DelayProbability, s.MaxDelay = s.profile.taskDelayProbability, s.profile.maxTaskDelay
+	s.DelayProbability = s.profile.taskDelayProbability
+	s.MaxDelay = s.profile.maxTaskDelay
 	s.network = network.New(s.Scheduler)
-	s.network.MaxLatency, s.network.WindowBytes = s.profile.maxNetworkLatency, s.profile.windowBytes
-	s.network.OnWrite, s.network.OnArrival = s.observeWrite, s.observeArrival
-	s.monitor, s.records = newMonitor(), newRecordIndex()
+	s.network.MaxLatency = s.profile.maxNetworkLatency
+	s.network.WindowBytes = s.profile.windowBytes
+	s.network.OnWrite = s.observeWrite
+	s.network.OnArrival = s.observeArrival
+	s.monitor = newMonitor()
+	s.records = newRecordIndex()
 	s.recorder = history.NewRecorder(s.control, s.recordOperation)
 	s.workload = history.NewWorkload(history.WorkloadConfig{
 		Runtime: s.control, Prefix: "load", MaxBlobBytes: s.profile.maxBlobBytes, Interval: s.profile.operationInterval,
@@ -123,7 +127,8 @@ func (s *simulation) startCluster() error {
 	}
 	clusterMap := cluster.NewMap(clusterID, groups)
 	if s.profile.hasSpare {
-		clusterMap.Spares, clusterMap.SpareDelaySeconds = s.addServers(1), 3
+		clusterMap.Spares = s.addServers(1)
+		clusterMap.SpareDelaySeconds = 3
 	}
 	s.registry = newRegistryStore(s, clusterMap)
 	for range s.profile.clientCount {
@@ -168,7 +173,8 @@ func (s *simulation) recordOperation(operation history.Operation) {
 // lacks the writes in flight, so only omissions and stale answers are certain in it.
 func (s *simulation) checkHistory(isComplete bool) error {
 	s.markHiddenAppends()
-	report, reported := history.Check(s.operations, 0), history.Report{}
+	report := history.Check(s.operations, 0)
+	reported := history.Report{}
 	for outcome, count := range report.Outcomes {
 		s.counters["operation: "+outcome] += count
 	}

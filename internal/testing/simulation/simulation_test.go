@@ -82,7 +82,8 @@ func TestSeeds(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	var virtualTime time.Duration
-	totals, seedCounts := map[string]int{}, map[string]int{}
+	totals := map[string]int{}
+	seedCounts := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -128,7 +129,11 @@ func TestSeedsUntilAViolation(t *testing.T) {
 func TestSeedsWithReplacedDisks(t *testing.T) {
 	createProfile := func(s *scheduler.Scheduler) profile {
 		p := drawProfile(s)
-		p.diskCount, p.isLossy, p.isBenign, p.hasSpare, p.hasRollback = 2, true, false, false, false
+		p.diskCount = 2
+		p.isLossy = true
+		p.isBenign = false
+		p.hasSpare = false
+		p.hasRollback = false
 		p.faults = []*fault{{name: "restart with an empty disk", inject: newOutage(1, (*simulation).emptyDisks)}}
 		return p
 	}
@@ -141,7 +146,8 @@ func TestSeedsWithReplacedDisks(t *testing.T) {
 
 func TestSeedDeterminesTheRun(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/20; seed++ {
-		expected, actual := Run(seed, nil), Run(seed, io.Discard)
+		expected := Run(seed, nil)
+		actual := Run(seed, io.Discard)
 		if actual.TraceHash != expected.TraceHash || !maps.Equal(actual.Counters, expected.Counters) {
 			t.Errorf("seed=%d: trace hash = %x, expected %x", seed, actual.TraceHash, expected.TraceHash)
 		}

@@ -43,7 +43,8 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 	c.ServerName = c.fetchChains(t)[0].Members[0].Name
 	nodes := c.Nodes()
 	address := nodes[slices.IndexFunc(nodes, func(node localcluster.Node) bool { return node.Name == c.ServerName })].HTTPAddress
-	if c.URL = "http://" + address; config.Secure {
+	c.URL = "http://" + address
+	if config.Secure {
 		c.URL = "https://" + address
 	}
 	return c

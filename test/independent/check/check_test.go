@@ -116,7 +116,8 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 			f.add(newChunk(probeBlob, 9))
 		},
 		"append with an unknown outcome is stored": func(f *fixture) {
-			f.secondAppend.Outcome, f.secondAppend.HasShortTimeout = history.Unavailable, true
+			f.secondAppend.Outcome = history.Unavailable
+			f.secondAppend.HasShortTimeout = true
 		},
 		"unwritten during the write":      func(f *fixture) { f.write.Start = f.unwrittenRead.Start.Add(-time.Millisecond) },
 		"unwritten within the clock skew": func(f *fixture) { f.read.Outcome, f.ClockSkew = history.Unwritten, 10*time.Second },
@@ -126,7 +127,8 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 			swapFirstBlobs(f)
 		},
 		"commands within the clock skew are reordered": func(f *fixture) {
-			f.secondAppend.Writer, f.ClockSkew = "", time.Second
+			f.secondAppend.Writer = ""
+			f.ClockSkew = time.Second
 			swapFirstBlobs(f)
 		},
 	}

@@ -81,7 +81,8 @@ func newFixture() *fixture {
 	f.fault = &history.Fault{Name: "kill", Start: f.staleRead.Start, End: f.staleRead.End}
 	f.Faults = []*history.Fault{f.fault}
 	f.probe = f.add(newAppend(probeBlob, 4))
-	f.probe.IsProbe, f.probe.IsPinned = true, true
+	f.probe.IsProbe = true
+	f.probe.IsPinned = true
 
 	f.firstChunk = f.add(newChunk(firstBlob, 0))
 	for index, blob := range []payload.Payload{secondBlob, keyedBlob, reservedBlob, probeBlob} {
@@ -105,7 +106,8 @@ func (f *fixture) addBlobs() {
 	f.reservation = f.add(history.Operation{Kind: history.Reserve, Name: prefix, Range: history.Range{Length: blobSize}, Receipt: reserved, Copies: 2})
 	f.unwrittenRead = f.add(history.Operation{Kind: history.Read, Range: reserved, Outcome: history.Unwritten})
 	f.write = f.add(newAppend(reservedBlob, 3))
-	f.write.Kind, f.write.Range = history.Write, reserved
+	f.write.Kind = history.Write
+	f.write.Range = reserved
 	f.conflictingWrite = f.add(history.Operation{Kind: history.Write, Name: prefix, Range: reserved, Payload: collidingBytes, Outcome: history.Written})
 
 	spanningBytes := slices.Concat(firstBlob.Generate()[90:], secondBlob.Generate()[:10])
@@ -125,7 +127,9 @@ func (f *fixture) addObject() {
 // acknowledge gives operation the response to original.
 func acknowledge(operation, original *history.Operation) {
 	operation.Outcome = history.OK
-	operation.Receipt, operation.Checksum, operation.Copies = original.Receipt, original.Checksum, original.Copies
+	operation.Receipt = original.Receipt
+	operation.Checksum = original.Checksum
+	operation.Copies = original.Copies
 }
 
 func swapFirstBlobs(f *fixture) {

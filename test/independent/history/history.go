@@ -141,7 +141,8 @@ type Operation struct {
 // String returns the operation's line of the history, without its listing.
 func (o *Operation) String() string {
 	summary := *o
-	summary.Entries, summary.Blobs = nil, nil
+	summary.Entries = nil
+	summary.Blobs = nil
 	encoded, _ := json.Marshal(summary) // Every field can be encoded.
 	return string(encoded)
 }

@@ -89,7 +89,8 @@ func newFencingRole(probe *history.Operation) role {
 			if w.random.IntN(2) == 0 {
 				request = history.Operation{Kind: history.Append, Name: w.Target.BlobRoot() + "/fencing", Payload: payload.New(w.random, payload.MinSize)}
 			}
-			request.Chain, request.Epoch = chain, epoch
+			request.Chain = chain
+			request.Epoch = epoch
 			w.session.ExecuteDirect(request, address, fencingTimeout)
 		}
 	}

@@ -177,14 +177,17 @@ func (n *Network) forward(f flow, source, destination net.Conn) {
 func (n *Network) waitForLink(f flow) (isDropped bool) {
 	for {
 		n.mutex.Lock()
-		rules, removal := n.rules, n.nextRemoval
+		rules := n.rules
+		removal := n.nextRemoval
 		n.mutex.Unlock()
 		// Identifying a caller takes milliseconds, for which no other link may wait.
 		var delay time.Duration
 		isBlocked := false
 		for _, rule := range rules {
 			if rule.appliesTo(f) {
-				delay, isBlocked, isDropped = delay+rule.Delay, isBlocked || rule.Effect != DelayBytes, isDropped || rule.Effect == DropBytes
+				delay += rule.Delay
+				isBlocked = isBlocked || rule.Effect != DelayBytes
+				isDropped = isDropped || rule.Effect == DropBytes
 			}
 		}
 		if !isBlocked {

@@ -71,7 +71,8 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		}
 	}
 	count := copy(destination, c.received[0])
-	if c.received[0] = c.received[0][count:]; len(c.received[0]) == 0 {
+	c.received[0] = c.received[0][count:]
+	if len(c.received[0]) == 0 {
 		c.received = slices.Delete(c.received, 0, 1)
 	}
 	c.peer.windowUsedBytes -= count
@@ -116,7 +117,8 @@ func (c *Conn) waitFor(signal *scheduler.Signal, deadline time.Duration, failure
 	case failure != nil:
 		return failure
 	case deadline != platform.NoTimeout:
-		if deadline -= c.network.scheduler.Now(); deadline <= 0 {
+		deadline -= c.network.scheduler.Now()
+		if deadline <= 0 {
 			return os.ErrDeadlineExceeded
 		}
 	}
@@ -150,7 +152,8 @@ func (c *Conn) Close() error {
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	c.isClosed, c.received = true, nil
+	c.isClosed = true
+	c.received = nil
 	c.sockets.conns = slices.DeleteFunc(c.sockets.conns, func(conn *Conn) bool { return conn == c })
 	c.sendPacket(packet{err: io.EOF})
 	c.readable.Notify()
@@ -182,7 +185,8 @@ func (c *Conn) transmitPackets() {
 			s.After(c.retransmissionTimeout, c.transmitPackets)
 			return
 		}
-		c.unsent, c.retransmissionTimeout = slices.Delete(c.unsent, 0, 1), 0
+		c.unsent = slices.Delete(c.unsent, 0, 1)
+		c.retransmissionTimeout = 0
 		if s.DrawBool(c.network.ResetProbability) {
 			p = packet{err: syscall.ECONNRESET}
 			c.receivePacket(p)

@@ -67,7 +67,8 @@ func (n *Network) Block(sender, receiver *Host) (unblock func()) {
 	link := [2]*Host{sender, receiver}
 	n.blockCounts[link]++
 	return func() {
-		if n.blockCounts[link]--; n.blockCounts[link] == 0 {
+		n.blockCounts[link]--
+		if n.blockCounts[link] == 0 {
 			delete(n.blockCounts, link)
 		}
 	}
@@ -93,7 +94,8 @@ type Sockets struct {
 
 // Attach powers the host on and makes process its only process.
 func (h *Host) Attach(process *scheduler.Process) *Sockets {
-	h.isPoweredOff, h.sockets = false, &Sockets{host: h, process: process}
+	h.isPoweredOff = false
+	h.sockets = &Sockets{host: h, process: process}
 	return h.sockets
 }
 
@@ -112,10 +114,12 @@ func (h *Host) CloseSockets() {
 func (h *Host) PowerOff() {
 	if h.sockets != nil {
 		for _, conn := range h.sockets.conns {
-			conn.isClosed, conn.unsent = true, nil
+			conn.isClosed = true
+			conn.unsent = nil
 		}
 	}
-	h.isPoweredOff, h.sockets = true, nil
+	h.isPoweredOff = true
+	h.sockets = nil
 }
 
 // Listen implements platform.Network.
@@ -129,7 +133,8 @@ func (s *Sockets) Listen(address string) (platform.Listener, error) {
 
 // Dial implements platform.Network.
 func (s *Sockets) Dial(address string, timeout time.Duration) (platform.Conn, error) {
-	n, target := s.host.network, s.host.network.hosts[address]
+	n := s.host.network
+	target := s.host.network.hosts[address]
 	if target == nil {
 		return nil, newDialError(syscall.EHOSTUNREACH)
 	}

@@ -26,10 +26,12 @@ func runWithLink(t *testing.T, test func(link *testLink)) {
 	t.Helper()
 	s := scheduler.New(1)
 	link := &testLink{Scheduler: s, network: New(s), process: s.NewProcess("test")}
-	link.clientHost, link.serverHost = link.network.AddHost("client"), link.network.AddHost("server")
+	link.clientHost = link.network.AddHost("client")
+	link.serverHost = link.network.AddHost("server")
 	link.process.Go(func() {
 		listener, err := link.serverHost.Attach(link.process).Listen("server")
-		if link.sockets = link.clientHost.Attach(link.process); err == nil {
+		link.sockets = link.clientHost.Attach(link.process)
+		if err == nil {
 			link.clientEnd, err = link.sockets.Dial("server", time.Second)
 		}
 		if err == nil {

@@ -78,7 +78,8 @@ func (s *Scheduler) Stop(failure error) {
 // Run executes tasks and timers until Stop, then kills every process. A panic in a
 // task, a deadlock and a livelock are failures.
 func (s *Scheduler) Run() error {
-	intervalEnd, intervalFirstStep := livelockInterval, uint64(0)
+	intervalEnd := livelockInterval
+	intervalFirstStep := uint64(0)
 	for !s.isStopped {
 		s.stepCount++
 		switch {
@@ -92,7 +93,8 @@ func (s *Scheduler) Run() error {
 			s.Stop(fmt.Errorf("deadlock at %v: no task is runnable and no timer is set", s.now))
 		}
 		if s.now > intervalEnd {
-			intervalEnd, intervalFirstStep = s.now+livelockInterval, s.stepCount
+			intervalEnd = s.now + livelockInterval
+			intervalFirstStep = s.stepCount
 		} else if s.stepCount-intervalFirstStep > maxStepsPerInterval {
 			s.Stop(fmt.Errorf("livelock at %v: %d steps within %v", s.now, maxStepsPerInterval, livelockInterval))
 		}
@@ -102,7 +104,8 @@ func (s *Scheduler) Run() error {
 }
 
 func (s *Scheduler) runRandomTask() {
-	index, last := s.Random.IntN(len(s.runnable)), len(s.runnable)-1
+	index := s.Random.IntN(len(s.runnable))
+	last := len(s.runnable) - 1
 	t := s.runnable[index]
 	s.runnable[index] = s.runnable[last]
 	s.runnable = s.runnable[:last]
@@ -181,6 +184,7 @@ func (h *timerHeap) Push(value any) {
 
 func (h *timerHeap) Pop() any {
 	timer := (*h)[len(*h)-1]
-	*h, timer.index = (*h)[:len(*h)-1], -1
+	*h = (*h)[:len(*h)-1]
+	timer.index = -1
 	return timer
 }
