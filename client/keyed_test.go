@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -89,13 +90,23 @@ func TestKeyedAppendSkipsFullChains(t *testing.T) {
 
 func TestRepeatedKeyFailsWhileItsBlobIsUnreadable(t *testing.T) {
 	runKeyedFixture(t, func(k keyedFixture) {
-		_, err := k.appendBlob(k.owner)
+		expected, err := k.appendBlob(k.owner)
 		k.requireSuccess(err)
 		for _, server := range k.others[0].servers {
 			server.kill()
 		}
+		start := k.scheduler.Now()
 		_, err = k.appendBlob()
 		ExpectCode(t, err, ErrUnavailable)
+		if duration := k.scheduler.Now() - start; duration > DefaultTimeout+time.Second {
+			t.Errorf("the append failed after %v, expected at most the timeout of %v", duration, DefaultTimeout)
+		}
+		for _, server := range k.others[0].servers {
+			server.start()
+		}
+		if actual, err := k.appendBlob(); err != nil || actual != expected {
+			t.Errorf("receipt after the restart = %+v, %v; expected %+v", actual, err, expected)
+		}
 	})
 }
 

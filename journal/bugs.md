@@ -109,3 +109,24 @@ Each replacement was checked by someone who did not write it.
 | A lost chain over HTTP | It assumed which chain held the end of the object, and now looks that up |
 | Damage to every catalog file | It flipped a byte in the empty table of an interrupted compaction, and panicked |
 | A chain fills up | A pinned append that was refused for space may have the code `unavailable`, if an earlier attempt crossed an epoch change |
+
+### Expectations that changed with the behaviour after b6cd9d4
+
+Someone who wrote none of these changes reviewed each of them. In every row the old expectation no longer holds.
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `TestMergeHistories` and its mutant | It refused every conflict, although a branch without receipts can be discarded | As strict. `TestPlanRestorationKeepsEveryReceipt` refuses a conflict whose branches may both have receipts, `TestValidateHistoryRefusesGapsAndNewerMaps` has the other two refusals, and two mutants replace the one |
+| `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays unheard, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
+| `TestR12MembersWithDifferentBatchesThatNeverReportTogether` | A flipped bit no longer leaves a gap | Stricter: it keeps that case and adds a zeroed batch |
+| Two `TestMerge` cases | Copies with different flipped bits can be merged | As strict. The old inputs must now merge to the exact bytes, and the same bit in every copy is still corrupt |
+| `TestRepeatedKeyDoesNotWaitForTheChainOfItsBlob` | It expected a receipt for bytes that nobody had compared or could read | Its replacement had lost the time limit and the receipt. It now fails within the timeout, and gets the first receipt once the chain is back |
+| `TestR4ForwardAndBlobOfAKeyExcludeEachOther` | A forward has no bytes to compare, so it gets no receipt | It had lost the receipt. The blob that follows the refusal must now get the first one |
+| `TestR2RedirectDoesNotCountTheOwnersMembers` | The key's owner no longer acknowledges a blob of another chain | It had lost the repeated append. That refusal's bound blob must now have 2 copies |
+| `putLargeObject` | Blobs have their own prefix | As strict: it still needs exactly one chain with the last blob |
+| `TestDevRefusesInvalidStart`, `TestNodeRefusesInvalidStart` | A repeated flag is an error | Same messages. The case of four peers had become one of two; both are now tested |
+| The storage model's delimited listing | It copied the bug: after `a/` it skipped the entries of `a/` itself | Stricter. A subdirectory that equals `After` is still omitted, since it is not greater |
+| `TestStableReaderDetectsChanges` | A source that is open for writing is refused | As strict: the same changes, through a descriptor that is opened later |
+| The fsspec listing | The recipe has its own module | Replaced by `check_fsspec.py`; refused and cut-off listings were added |
+| The simulation's exemptions | One loss exempted a server for good, and a log message excused every duplicate | Stricter: an exemption names a batch or a key, and follows from the injected faults. A new fault changes what each seed draws |
+| Eleven other mutant edits | The matched code changed | Every mutant keeps its name and its test |

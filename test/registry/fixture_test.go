@@ -176,10 +176,14 @@ func (g *nodeGroup) buildCommand(index int) []string {
 		clustertest.BuildExecutable(g.t), "registry", "--name", formatNodeName(index),
 		"--listen", g.formatClientAddress(index), "--data-dir", g.formatDataPath(index),
 	}
+	return append(command, g.buildPeerFlags()...)
+}
+
+func (g *nodeGroup) buildPeerFlags() (flags []string) {
 	for peer := range g.processes {
-		command = append(command, "--peers", formatNodeName(peer)+"="+formatAddress(g.basePort+2*peer+1))
+		flags = append(flags, "--peers", formatNodeName(peer)+"="+formatAddress(g.basePort+2*peer+1))
 	}
-	return command
+	return flags
 }
 
 func (g *nodeGroup) start(indexes ...int) {

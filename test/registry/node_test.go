@@ -227,6 +227,7 @@ func TestNodeRefusesInvalidStart(t *testing.T) {
 		{1, []string{"--data-dir", g.formatDataPath(2)}, `belongs to registry node "registry-2"`},
 		{1, []string{"--name", "other"}, `no entry for --name "other"`},
 		{1, []string{"--peers", "registry-1=" + formatAddress(g.basePort+3), "--peers", "second=" + formatAddress(g.basePort+5)}, "expected 1, 3 or 5"},
+		{1, append(g.buildPeerFlags(), "--peers", "fourth="+g.formatClientAddress(1)), "expected 1, 3 or 5"},
 		{1, []string{"--peers", "nameless"}, "expected NAME=HOST:PORT"},
 		{1, []string{"--listen", ":" + strconv.Itoa(g.basePort+2)}, "--insecure"},
 	} {

@@ -65,6 +65,10 @@ func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 		redirect.payload = ""
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
+		refusal := s.sendWrite(s.newKeyedAppend("key", "blob")).expectError(protocol.NoSpace)
+		if refusal.BoundBlob == nil || refusal.BoundBlob.Copies != 2 {
+			s.Fatalf("bound blob = %+v, expected 2 copies", refusal.BoundBlob)
+		}
 	})
 }
 
@@ -181,8 +185,9 @@ func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
 			calls = append(calls, s.sendWrite(w).expectPending())
 		}
 		s.c.isSyncBlocked = false
-		calls[0].expectReceipt()
+		receipt := calls[0].expectReceipt()
 		calls[1].expectError(protocol.InvalidArgument)
+		expectEqual(s, "receipt after the refused forward", s.sendWrite(stored).expectReceipt(), receipt)
 		calls[2].expectNextChain(0)
 		calls[3].expectNextChain(0)
 	})

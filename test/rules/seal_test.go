@@ -301,6 +301,22 @@ func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
 	})
 }
 
+func TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.c.dropFrames(protocol.TypeWatermark)
+		s.sendWrite(s.newAppend("committed")).expectPending()
+		s.a.corruptPayload("committed")
+		s.b.corruptPayload("committed")
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.expectUnheard(1, "a", "b", "c")
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerLost })
+		s.waitForFinalSeals()
+		s.sendRead(first).expectData("first")
+	})
+}
+
 func TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.killAll()
