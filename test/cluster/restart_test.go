@@ -165,8 +165,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 		// The slow link keeps the repair from finishing, on any hardware.
 		defer f.AllowMissingRecords()()
 		restartEmptied := f.kill(emptied...)
-		restoreLink, err := f.DisturbLinks(faultproxy.Rule{From: []string{complete}, To: emptied, Effect: faultproxy.DelayBytes, Delay: 20 * time.Millisecond})
-		f.check(err)
+		restoreLink := f.DisturbLinks(faultproxy.Rule{From: []string{complete}, To: emptied, Effect: faultproxy.DelayBytes, Delay: 20 * time.Millisecond})
 		for _, name := range emptied {
 			f.check(f.EmptyDisks(name))
 		}

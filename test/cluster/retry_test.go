@@ -28,8 +28,7 @@ func TestRetryAfterLostReplyGetsOriginalReceipt(t *testing.T) {
 				first, err := writer.Append(f.ctx, "retry", []byte("first"))
 				f.check(err)
 
-				heal, err := f.DisturbLinks(faultproxy.Rule{From: f.members, To: []string{scenario.IsolatedClients}, Effect: faultproxy.DropBytes})
-				f.check(err)
+				heal := f.DisturbLinks(faultproxy.Rule{From: f.members, To: []string{scenario.IsolatedClients}, Effect: faultproxy.DropBytes})
 				data := []byte("the reply to this append is lost")
 				var actual client.Receipt
 				done := make(chan error, 1)

@@ -16,13 +16,13 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 )
 
 const awkwardName = `run 7/é+%41?#&<b>"x"`
 
 func TestAPI(t *testing.T) {
-	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
+	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
 	for name, test := range map[string]func(*testing.T, caller){
 		"append and read":     testAppendAndRead,
 		"bad appends":         testBadAppends,
@@ -47,7 +47,7 @@ func formatRange(offset, length int64) string {
 
 func testAppendAndRead(t *testing.T, c caller) {
 	for _, size := range []int{1, 4096, 8 << 20} {
-		expected := gateway.GenerateContent(size)
+		expected := clustertest.GenerateContent(size)
 		sum := client.ComputeChecksum(expected)
 		receipt := c.expectReceipt("POST", formatPath("/v1/append/", awkwardName), expected, "X-Checksum", sum.String())
 		if receipt.Length != int64(size) || receipt.Checksum != sum || receipt.Copies != 3 || !strings.HasPrefix(receipt.File, awkwardName+"/") {
@@ -145,7 +145,7 @@ func testFileListing(t *testing.T, c caller) {
 
 func testObjectSizes(t *testing.T, c caller) {
 	for _, size := range []int{0, 1, 100_000, 20<<20 + 3} {
-		expected := gateway.GenerateContent(size)
+		expected := clustertest.GenerateContent(size)
 		name := fmt.Sprintf("%s/%d.html", awkwardName, size)
 		created := c.expectStatus(201, "PUT", formatPath("/v1/objects/", name), expected, "Content-Type", "text/html")
 		if object := decodeJSON[client.Object](t, created.body); object.Name != name || object.Checksum != client.ComputeChecksum(expected) {
@@ -170,7 +170,7 @@ func testObjectSizes(t *testing.T, c caller) {
 
 func testObjectRanges(t *testing.T, c caller) {
 	const size, path = 18_000_000, "/v1/objects/ranges"
-	content := gateway.GenerateContent(size)
+	content := clustertest.GenerateContent(size)
 	etag := c.expectStatus(201, "PUT", path, content).Header.Get("Etag")
 	for header, expected := range map[string][2]int{
 		"bytes=0-0":                 {0, 1},

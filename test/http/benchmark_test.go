@@ -10,15 +10,15 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 )
 
 // BenchmarkGateway times each operation through the Go client and through HTTP, on one cluster.
 func BenchmarkGateway(b *testing.B) {
 	const largeBytes, smallBytes = 512 << 20, 4 << 10
-	c := newCaller(b, gateway.Start(b, localcluster.Config{}))
+	c := newCaller(b, clustertest.StartHTTP(b, localcluster.Config{}))
 	ctx := b.Context()
-	content := gateway.GenerateContent(largeBytes)
+	content := clustertest.GenerateContent(largeBytes)
 	c.PutObject(b, "large", content)
 	small := c.expectReceipt("POST", "/v1/append/small", content[:smallBytes])
 	var nameCount atomic.Int64

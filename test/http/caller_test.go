@@ -10,18 +10,18 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 )
 
 // caller sends requests to a cluster's gateway. It follows no redirects.
 type caller struct {
-	*gateway.Cluster
+	*clustertest.HTTPCluster
 	t         testing.TB
 	transport *http.Transport
 	token     string
 }
 
-func newCaller(t testing.TB, cluster *gateway.Cluster) caller {
+func newCaller(t testing.TB, cluster *clustertest.HTTPCluster) caller {
 	config := cluster.ClientConfig()
 	transport := &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 256}
 	t.Cleanup(transport.CloseIdleConnections)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
 // largeObjectBytes exceeds a stream's read-ahead and the socket buffers, so a
@@ -59,8 +59,8 @@ func (c caller) putLargeObject(content []byte) (name string, lastChain int) {
 
 func TestRequestsWaitOutFailOver(t *testing.T) {
 	t.Parallel()
-	c := newCaller(t, gateway.Start(t, localcluster.Config{RegistryNodes: 1}))
-	expected := gateway.GenerateContent(largeObjectBytes)
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1}))
+	expected := clustertest.GenerateContent(largeObjectBytes)
 	c.PutObject(t, "run/large", expected)
 	download := c.openDownload("/v1/objects/run/large")
 
@@ -82,13 +82,13 @@ func TestRequestsWaitOutFailOver(t *testing.T) {
 
 func TestLostChainIsNeverAbsence(t *testing.T) {
 	t.Parallel()
-	c := newCaller(t, gateway.Start(t, localcluster.Config{RegistryNodes: 1}))
+	c := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1}))
 	// These names hash to both chains.
 	const nameCount = 16
 	for index := range nameCount {
 		c.PutObject(t, fmt.Sprintf("run/%d", index), []byte("abc"))
 	}
-	expected := gateway.GenerateContent(largeObjectBytes)
+	expected := clustertest.GenerateContent(largeObjectBytes)
 	// Placement follows the load, so only the chain of the last blob is sure to be needed after the read-ahead.
 	name, lostChain := c.putLargeObject(expected)
 	nodes := c.Nodes()

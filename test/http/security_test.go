@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
 func TestTokensLimitCallers(t *testing.T) {
 	t.Parallel()
-	admin := newCaller(t, gateway.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
+	admin := newCaller(t, clustertest.StartHTTP(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
 	anonymous, instrument, analyst := admin, admin, admin
 	var analystTokenID string
 	anonymous.token = ""

@@ -16,8 +16,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
 // sendRaw sends text on a new connection and returns the response's status and body.
@@ -140,7 +140,7 @@ func checkUpload(c caller, name, content string, testCase uploadCase) {
 }
 
 func TestUploadIsStoredAsSentOrRefused(t *testing.T) {
-	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
+	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
 	// The first content is inline in an object's manifest, and the second is not.
 	for _, content := range []string{"12\r\nis not a chunk size, although it is hexadecimal", strings.Repeat("ACGT", 20_000)} {
 		t.Run(fmt.Sprint(len(content), " bytes"), func(t *testing.T) {

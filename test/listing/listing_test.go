@@ -18,8 +18,8 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/cli"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
 const seed, nameCount, queryCount = 1, 150, 150
@@ -82,7 +82,7 @@ func collectEntries[T any](t *testing.T, values iter.Seq2[T, error], getName fun
 	return entries
 }
 
-func runListCommand(t *testing.T, cluster *gateway.Cluster, arguments ...string) (entries []entry) {
+func runListCommand(t *testing.T, cluster *clustertest.HTTPCluster, arguments ...string) (entries []entry) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	arguments = append(arguments, "--json", "--endpoints", strings.Join(cluster.ClientConfig().Endpoints, ","))
@@ -99,7 +99,7 @@ type page struct {
 }
 
 // fetchPage returns an empty page for 404.
-func fetchPage(t *testing.T, cluster *gateway.Cluster, path string, query url.Values) (result page) {
+func fetchPage(t *testing.T, cluster *clustertest.HTTPCluster, path string, query url.Values) (result page) {
 	t.Helper()
 	target := url.URL{Path: path, RawQuery: query.Encode()}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.URL+target.String(), nil)
@@ -115,7 +115,7 @@ func fetchPage(t *testing.T, cluster *gateway.Cluster, path string, query url.Va
 }
 
 // fetchProperties returns the names that the links of a WebDAV listing resolve to, or none for 404.
-func fetchProperties(t *testing.T, cluster *gateway.Cluster, name, depth string) (entries []entry) {
+func fetchProperties(t *testing.T, cluster *clustertest.HTTPCluster, name, depth string) (entries []entry) {
 	t.Helper()
 	target := url.URL{Path: "/v1/objects/" + name}
 	request, err := http.NewRequestWithContext(t.Context(), "PROPFIND", cluster.URL+target.String(), nil)
@@ -143,7 +143,7 @@ func fetchProperties(t *testing.T, cluster *gateway.Cluster, name, depth string)
 }
 
 func TestListingsMatchModel(t *testing.T) {
-	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
+	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
 	random := rand.New(rand.NewPCG(seed, 0))
 	var objects, files []string
 	for range nameCount {
@@ -166,14 +166,14 @@ func TestListingsMatchModel(t *testing.T) {
 	}
 }
 
-func checkClientObjects(t *testing.T, cluster *gateway.Cluster, objects []string, namePrefix, after string) {
+func checkClientObjects(t *testing.T, cluster *clustertest.HTTPCluster, objects []string, namePrefix, after string) {
 	for isDelimited, options := range map[bool][]client.ListOption{false: {client.StartAfter(after)}, true: {client.StartAfter(after), client.Delimited()}} {
 		actual := collectEntries(t, cluster.Client.ListObjects(t.Context(), namePrefix, options...), func(o client.Object) string { return o.Name })
 		expectNames(t, fmt.Sprintf("ListObjects(%q, after=%q, delimited=%t)", namePrefix, after, isDelimited), actual, listModel(objects, namePrefix, after, isDelimited))
 	}
 }
 
-func checkObjectInterfaces(t *testing.T, cluster *gateway.Cluster, objects []string, namePrefix string) {
+func checkObjectInterfaces(t *testing.T, cluster *clustertest.HTTPCluster, objects []string, namePrefix string) {
 	expectNames(t, "ls -r "+namePrefix, runListCommand(t, cluster, "ls", "-r", namePrefix), listModel(objects, namePrefix, "", false))
 
 	expected := listModel(objects, namePrefix, "", true)
@@ -194,7 +194,7 @@ func checkObjectInterfaces(t *testing.T, cluster *gateway.Cluster, objects []str
 	expectNames(t, "ls "+namePrefix, runListCommand(t, cluster, "ls", namePrefix), expected)
 }
 
-func checkFiles(t *testing.T, cluster *gateway.Cluster, files []string, directory, after string, limit int) {
+func checkFiles(t *testing.T, cluster *clustertest.HTTPCluster, files []string, directory, after string, limit int) {
 	prefix := strings.TrimSuffix(directory, "/")
 	expected := listModel(files, directory, after, false)
 	description := fmt.Sprintf("(%q, after=%q, limit=%d)", prefix, after, limit)

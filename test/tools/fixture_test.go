@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/test/http/gateway"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 )
 
 const (
@@ -41,7 +41,7 @@ func createFixture(t *testing.T) fixture {
 
 	run := readTree(t, runDirectory)
 	for index, name := range []string{"empty", "notes/a b+c.txt", "notes/été 100%.txt", "notes/%41?x#y", `notes/<b>&"'.html`, "http.log", "15:04.tif", "15:04/c:d/e", "é ?#/z"} {
-		run[name] = gateway.GenerateContent(index * 1000)
+		run[name] = clustertest.GenerateContent(index * 1000)
 	}
 	alignments := runProgram(t, nil, "samtools", "view", bamPath, region)
 	if len(alignments) == 0 {
@@ -82,7 +82,7 @@ func generateSAM() []byte {
 	return sam.Bytes()
 }
 
-func (f fixture) upload(t *testing.T, cluster *gateway.Cluster) {
+func (f fixture) upload(t *testing.T, cluster *clustertest.HTTPCluster) {
 	t.Helper()
 	for name, content := range f.run {
 		cluster.PutObject(t, runPrefix+name, content)

@@ -21,8 +21,8 @@ import (
 	"testing/iotest"
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
-	"github.com/rivenmoor/chainstore/test/http/gateway"
 )
 
 // fewRetries makes rclone report a permanent failure sooner.
@@ -31,7 +31,7 @@ var fewRetries = []string{"RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=2"}
 func TestOpenCluster(t *testing.T) {
 	f := createFixture(t)
 	recipes, _ := loadRecipes(t, f)
-	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1})
+	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
 	f.upload(t, cluster)
 
 	t.Run("healthy", func(t *testing.T) { expectSuccess(t, recipes, "URL="+cluster.URL) })
@@ -47,7 +47,7 @@ func TestOpenCluster(t *testing.T) {
 func TestSecureCluster(t *testing.T) {
 	f := createFixture(t)
 	_, recipes := loadRecipes(t, f)
-	cluster := gateway.Start(t, localcluster.Config{RegistryNodes: 1, Secure: true})
+	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: true})
 	f.upload(t, cluster)
 	listVariables := func(scope string) []string {
 		token, _ := cluster.IssueToken(t, access.RoleRead, scope)
@@ -77,7 +77,7 @@ func expectSuccess(t *testing.T, recipes []recipe, variables ...string) {
 }
 
 // testKilledTails kills the tails while every tool runs in a loop.
-func testKilledTails(t *testing.T, recipes []recipe, cluster *gateway.Cluster) {
+func testKilledTails(t *testing.T, recipes []recipe, cluster *clustertest.HTTPCluster) {
 	var isKilled atomic.Bool
 	var warmedUp, loops sync.WaitGroup
 	for _, recipe := range recipes {
@@ -120,7 +120,7 @@ func cutOffResponse(response *http.Response) {
 
 // runWithFaults runs each recipe through a proxy that damages every response for
 // a path that ends in one of pathSuffixes.
-func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Response), cluster *gateway.Cluster, pathSuffixes ...string) {
+func runWithFaults(t *testing.T, recipes []recipe, damageResponse func(*http.Response), cluster *clustertest.HTTPCluster, pathSuffixes ...string) {
 	target, err := url.Parse(cluster.URL)
 	if err != nil {
 		t.Fatal(err)

@@ -95,7 +95,7 @@ func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time
 		return false, err
 	}
 	survivors := exclude(members, members[victimIndex])
-	restoreLinks, _ := t.DisturbLinks(faultproxy.Rule{From: survivors, To: survivors, Effect: faultproxy.DelayBytes, Delay: proposalDelay})
+	restoreLinks := t.DisturbLinks(faultproxy.Rule{From: survivors, To: survivors, Effect: faultproxy.DelayBytes, Delay: proposalDelay})
 	restartVictim, err := t.Kill(members[victimIndex])
 	if err != nil {
 		return false, err

@@ -48,7 +48,7 @@ var faultKinds = []faultKind{
 	{name: "kill_chain", weight: 2, plan: planOnServers(3, (*Testbed).Kill)},
 	{name: "pause", weight: 8, plan: planOnServers(1, (*Testbed).Pause)},
 	{name: "pause_two", weight: 2, plan: planOnServers(2, (*Testbed).Pause)},
-	{name: "isolate", weight: 5, plan: planOnServers(1, func(t *Testbed, names ...string) (undoFunc, error) { return t.Isolate(names[0], IsolatedClients) })},
+	{name: "isolate", weight: 5, plan: planOnServers(1, func(t *Testbed, names ...string) (undoFunc, error) { return t.Isolate(names[0], IsolatedClients), nil })},
 	{name: "link", weight: 10, plan: (*episode).planLinkFault},
 	{name: "empty_disk", weight: 4, plan: (*episode).planEmptyDisk},
 	{name: "copy_or_roll_back_disk", weight: 8, plan: (*episode).planRollBack},
@@ -156,7 +156,7 @@ func (e *episode) planLinkFault(chain client.ChainStatus) injectFunc {
 		{{From: from, To: to, Effect: faultproxy.BlockConnections}},
 		{{From: from, To: to, Effect: faultproxy.DelayBytes, Delay: drawDuration(e.random, 0, time.Second).Round(time.Millisecond)}},
 	}[e.random.IntN(6)]
-	return func() (undoFunc, error) { return e.DisturbLinks(rules...) }
+	return func() (undoFunc, error) { return e.DisturbLinks(rules...), nil }
 }
 
 // planDiskFault kills count servers of chain and calls damage on each while it

@@ -114,14 +114,14 @@ func (t *Testbed) Pause(names ...string) (resume undoFunc, err error) {
 }
 
 // DisturbLinks applies rules to the network. It needs Layout.HasProxies.
-func (t *Testbed) DisturbLinks(rules ...faultproxy.Rule) (heal undoFunc, err error) {
-	return t.applyRules(fmt.Sprint(rules), rules), nil
+func (t *Testbed) DisturbLinks(rules ...faultproxy.Rule) (heal undoFunc) {
+	return t.applyRules(fmt.Sprint(rules), rules)
 }
 
 // Isolate cuts a group of nodes and clients off from all others. It needs Layout.HasProxies.
-func (t *Testbed) Isolate(group ...string) (heal undoFunc, err error) {
+func (t *Testbed) Isolate(group ...string) (heal undoFunc) {
 	everyone := append(t.ListAllNodes(), OrdinaryClients, IsolatedClients)
-	return t.applyRules("isolate "+strings.Join(group, ", "), faultproxy.Partition(group, exclude(everyone, group...))), nil
+	return t.applyRules("isolate "+strings.Join(group, ", "), faultproxy.Partition(group, exclude(everyone, group...)))
 }
 
 func (t *Testbed) applyRules(description string, rules []faultproxy.Rule) undoFunc {

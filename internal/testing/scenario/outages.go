@@ -61,20 +61,20 @@ func listPartitionCases() []Case {
 	}
 	for _, link := range [][2]int{{head, middle}, {middle, tail}, {head, tail}} {
 		addCase(fmt.Sprintf("between-%s-and-%s", roles[link[0]], roles[link[1]]), func(t *Testbed, members []string) (undoFunc, error) {
-			return t.DisturbLinks(faultproxy.Partition([]string{members[link[0]]}, []string{members[link[1]]})...)
+			return t.DisturbLinks(faultproxy.Partition([]string{members[link[0]]}, []string{members[link[1]]})...), nil
 		})
 	}
 	for _, link := range [][2]int{{head, middle}, {tail, middle}} {
 		for effect, kind := range []string{faultproxy.BlockBytes: "bytes", faultproxy.BlockConnections: "connections"} {
 			addCase(fmt.Sprintf("%s-from-%s-to-%s", kind, roles[link[0]], roles[link[1]]), func(t *Testbed, members []string) (undoFunc, error) {
-				return t.DisturbLinks(faultproxy.Rule{From: []string{members[link[0]]}, To: []string{members[link[1]]}, Effect: faultproxy.Effect(effect)})
+				return t.DisturbLinks(faultproxy.Rule{From: []string{members[link[0]]}, To: []string{members[link[1]]}, Effect: faultproxy.Effect(effect)}), nil
 			})
 		}
 	}
 	addCase("connections-to-head", func(t *Testbed, members []string) (undoFunc, error) {
-		return t.DisturbLinks(faultproxy.Rule{From: members[middle:], To: members[:middle], Effect: faultproxy.BlockConnections})
+		return t.DisturbLinks(faultproxy.Rule{From: members[middle:], To: members[:middle], Effect: faultproxy.BlockConnections}), nil
 	})
-	addCase("isolated-middle", func(t *Testbed, members []string) (undoFunc, error) { return t.Isolate(members[middle]) })
+	addCase("isolated-middle", func(t *Testbed, members []string) (undoFunc, error) { return t.Isolate(members[middle]), nil })
 	return cases
 }
 

@@ -29,7 +29,7 @@ func listStaleCases() []Case {
 		index := slices.Index(roles, role)
 		cases = append(cases,
 			Case{"paused-" + role, prepareStaleMember(index, func(t *Testbed, name string) (undoFunc, error) { return t.Pause(name) })},
-			Case{"cut-off-" + role, prepareStaleMember(index, func(t *Testbed, name string) (undoFunc, error) { return t.Isolate(name, IsolatedClients) })})
+			Case{"cut-off-" + role, prepareStaleMember(index, func(t *Testbed, name string) (undoFunc, error) { return t.Isolate(name, IsolatedClients), nil })})
 	}
 	return cases
 }

@@ -1,5 +1,4 @@
-// Package gateway starts a cluster of real processes for tests of its HTTP interface.
-package gateway
+package clustertest
 
 import (
 	"bytes"
@@ -11,15 +10,14 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
-	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 const recoveryTimeout = 90 * time.Second
 
-// Cluster is a running cluster with one server chosen to take HTTP requests.
-type Cluster struct {
+// HTTPCluster is a running cluster with one server chosen to take HTTP requests.
+type HTTPCluster struct {
 	*localcluster.Cluster
 	// Client has the admin role.
 	Client *client.Client
@@ -29,10 +27,10 @@ type Cluster struct {
 	URL string
 }
 
-// Start starts a cluster that is stopped when the test ends.
-func Start(t testing.TB, config localcluster.Config) *Cluster {
+// StartHTTP starts a cluster that is stopped when the test ends.
+func StartHTTP(t testing.TB, config localcluster.Config) *HTTPCluster {
 	t.Helper()
-	c := &Cluster{Cluster: clustertest.Start(t, config)}
+	c := &HTTPCluster{Cluster: Start(t, config)}
 	var err error
 	if c.Client, err = client.New(c.ClientConfig()); err != nil {
 		t.Fatalf("create client: %v", err)
@@ -51,7 +49,7 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 }
 
 // WaitForRecovery returns once every chain has all of its members and data.
-func (c *Cluster) WaitForRecovery(t testing.TB) {
+func (c *HTTPCluster) WaitForRecovery(t testing.TB) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 	defer cancel()
@@ -61,7 +59,7 @@ func (c *Cluster) WaitForRecovery(t testing.TB) {
 }
 
 // KillTails sends SIGKILL to the current tail of every chain.
-func (c *Cluster) KillTails(t testing.TB) {
+func (c *HTTPCluster) KillTails(t testing.TB) {
 	t.Helper()
 	for _, chain := range c.fetchChains(t) {
 		index := slices.IndexFunc(chain.Members, func(member client.MemberStatus) bool { return member.Role == "tail" })
@@ -75,7 +73,7 @@ func (c *Cluster) KillTails(t testing.TB) {
 }
 
 // PutObject stores an object through the Go client.
-func (c *Cluster) PutObject(t testing.TB, name string, content []byte) {
+func (c *HTTPCluster) PutObject(t testing.TB, name string, content []byte) {
 	t.Helper()
 	if _, err := c.Client.PutObject(t.Context(), name, bytes.NewReader(content)); err != nil {
 		t.Fatalf("put object %q: %v", name, err)
@@ -83,7 +81,7 @@ func (c *Cluster) PutObject(t testing.TB, name string, content []byte) {
 }
 
 // IssueToken returns a new token of a secure cluster, and its ID.
-func (c *Cluster) IssueToken(t testing.TB, role access.Role, scope string) (token, id string) {
+func (c *HTTPCluster) IssueToken(t testing.TB, role access.Role, scope string) (token, id string) {
 	t.Helper()
 	authority, err := security.OpenAuthority(c.AuthorityDirectory())
 	if err == nil {
@@ -95,7 +93,7 @@ func (c *Cluster) IssueToken(t testing.TB, role access.Role, scope string) (toke
 	return token, id
 }
 
-func (c *Cluster) fetchChains(t testing.TB) []client.ChainStatus {
+func (c *HTTPCluster) fetchChains(t testing.TB) []client.ChainStatus {
 	t.Helper()
 	status, err := c.Client.Status(t.Context())
 	if err != nil {
