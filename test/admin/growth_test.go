@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -19,7 +20,7 @@ import (
 
 func findReceiptChain(t *testing.T, file string) uint32 {
 	t.Helper()
-	name, err := protocol.ParseFileName(file)
+	name, err := record.ParseFileName(file)
 	testutil.RequireNoError(t, err)
 	return name.Chain
 }

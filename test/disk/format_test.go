@@ -24,7 +24,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-2.zip")
@@ -169,7 +168,7 @@ func TestWriteArchive(t *testing.T) {
 			key := fmt.Sprintf("key-%d-%d", round, number)
 			description.Receipts[key] = appendKeyed(t, store, key)
 			digest := record.ComputeKey(archivePrefix, key)
-			name, _ := protocol.ParseFileName(description.Receipts[key].File)
+			name, _ := record.ParseFileName(description.Receipts[key].File)
 			if clusterMap, err := store.ClusterMap(ctx); err == nil && clusterMap.SlotOwner(cluster.ComputeSlot(digest[:])) != name.Chain {
 				redirectCount++
 			}

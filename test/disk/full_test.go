@@ -14,10 +14,10 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // fixture is a cluster in which the first servers have small filesystems.
@@ -46,7 +46,7 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 		prefix := fmt.Sprint("prefix-", number)
 		receipt, err := f.store.Append(t.Context(), prefix, []byte(prefix), client.Pinned())
 		testutil.RequireNoError(t, err)
-		if name, _ := protocol.ParseFileName(receipt.File); name.Chain == 0 {
+		if name, _ := record.ParseFileName(receipt.File); name.Chain == 0 {
 			f.prefix = prefix
 		}
 	}
@@ -121,7 +121,7 @@ func (f *fixture) checkAppendsMoveOrAreRefused() {
 		f.t.Fatalf("pinned append %d: error = %v, expected no_space", len(f.receipts), err)
 	}
 	receipt, err := f.store.Append(f.t.Context(), f.prefix, generateBlob(0))
-	if name, _ := protocol.ParseFileName(receipt.File); err != nil || name.Chain != 1 {
+	if name, _ := record.ParseFileName(receipt.File); err != nil || name.Chain != 1 {
 		f.t.Fatalf("Append = %+v, %v; expected a receipt of chain 1", receipt, err)
 	}
 }

@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // largeObjectBytes exceeds a stream's read-ahead and the socket buffers, so a
@@ -43,7 +43,7 @@ func (c caller) putLargeObject(content []byte) (name string, lastChain int) {
 			testutil.RequireNoError(c.t, err)
 			data, err := c.Client.Read(c.t.Context(), file.Name, 0, file.Size)
 			testutil.RequireNoError(c.t, err)
-			fileName, err := protocol.ParseFileName(file.Name)
+			fileName, err := record.ParseFileName(file.Name)
 			testutil.RequireNoError(c.t, err)
 			if bytes.Contains(data, content[len(content)-64:]) {
 				chains = append(chains, int(fileName.Chain))

@@ -185,17 +185,22 @@ func TestEpochChangeWaitsForRegistry(t *testing.T) {
 	})
 }
 
+// rejoinAndRequireVote restarts the node rejoining, and then changes the epoch while the
+// node stopped is down, so that the quorum needs the former.
+func (c *loadedCluster) rejoinAndRequireVote(rejoining, stopped string) {
+	c.restartNodes(rejoining)
+	waitForVoters(c.t, c.registry)
+	c.killNodes(stopped)
+	c.changeEpoch("server-0")
+	c.restartNodes(stopped)
+}
+
 func TestRegistryNodeWithEmptyDisk(t *testing.T) {
 	t.Parallel()
 	runUnderLoad(t, localcluster.Config{Secure: true}, func(c *loadedCluster) {
 		c.killNodes("registry-0")
 		emptyDirectory(t, c.findDirectory("registry-0"))
-		c.restartNodes("registry-0")
-		waitForVoters(t, c.registry)
-		// The emptied node is now needed for a quorum.
-		c.killNodes("registry-1")
-		c.changeEpoch("server-0")
-		c.restartNodes("registry-1")
+		c.rejoinAndRequireVote("registry-0", "registry-1")
 	})
 }
 
@@ -210,11 +215,7 @@ func TestRegistryNodeWithOldDisk(t *testing.T) {
 
 		c.killNodes("registry-1")
 		restore()
-		c.restartNodes("registry-1")
-		waitForVoters(t, c.registry)
-		c.killNodes("registry-2")
-		c.changeEpoch("server-0")
-		c.restartNodes("registry-2")
+		c.rejoinAndRequireVote("registry-1", "registry-2")
 	})
 }
 

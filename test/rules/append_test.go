@@ -59,10 +59,7 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 
 func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 	runScript(t, func(s *script) {
-		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind = record.KindRedirect
-		redirect.Name = protocol.FileName{Prefix: "prefix", Chain: 1}.String()
-		redirect.payload = ""
+		redirect := s.newKeyedAppend("key", "blob").asRedirect(1)
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		expectEqual(s, "copies of a retry", s.sendWrite(redirect).expectReceipt().Copies, 2)
 		refusal := s.sendWrite(s.newKeyedAppend("key", "blob")).expectError(protocol.NoSpace)

@@ -66,10 +66,7 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 
 func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 	runScript(t, func(s *script) {
-		redirect := s.newKeyedAppend("key", "blob")
-		redirect.Kind = record.KindRedirect
-		redirect.Name = protocol.FileName{Prefix: "prefix", Chain: 1}.String()
-		redirect.payload = ""
+		redirect := s.newKeyedAppend("key", "blob").asRedirect(1)
 		s.sendWrite(redirect).expectReceipt()
 		s.sendWrite(s.newKeyedAppend("key", "blob")).expectNextChain(1)
 	})

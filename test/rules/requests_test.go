@@ -129,6 +129,14 @@ func (w write) asForward(chain uint64) write {
 	return w
 }
 
+// asRedirect returns the record that binds the key of w to a blob on chain.
+func (w write) asRedirect(chain uint32) write {
+	w.Kind = record.KindRedirect
+	w.Name = record.FileName{Prefix: "prefix", Chain: chain}.String()
+	w.payload = ""
+	return w
+}
+
 func (w write) asRetry() write {
 	w.IsRetry = true
 	return w

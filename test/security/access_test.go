@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
@@ -163,7 +164,7 @@ func TestEveryListenerRefusesEveryUnauthorizedRequest(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		files[prefix] = receipt.File
 	}
-	file, err := protocol.ParseFileName(files["lab1"])
+	file, err := record.ParseFileName(files["lab1"])
 	testutil.RequireNoError(t, err)
 	expectEveryReadMode(t, buildFrameRequests(file.Epoch, files))
 	for _, caller := range buildCallers(t, c) {

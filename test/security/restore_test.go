@@ -64,7 +64,7 @@ func TestAppendTokenCannotGuessAShortBlob(t *testing.T) {
 	for _, options := range [][]client.AppendOption{nil, {client.WithIdempotencyKey("unknown to the writer")}} {
 		receipt, err := c.Client.Append(t.Context(), "answers", []byte("yes"), options...)
 		testutil.RequireNoError(t, err)
-		file, err := protocol.ParseFileName(receipt.File)
+		file, err := record.ParseFileName(receipt.File)
 		testutil.RequireNoError(t, err)
 		head, epoch := connectToHead(t, c, writer, file.Chain)
 
@@ -89,7 +89,7 @@ func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, n
 	if len(content) > manifest.DefaultLayout.InlineBytes {
 		receipt, err := c.Client.Append(t.Context(), name, content)
 		testutil.RequireNoError(t, err)
-		file, err := protocol.ParseFileName(receipt.File)
+		file, err := record.ParseFileName(receipt.File)
 		testutil.RequireNoError(t, err)
 		stored.Root = manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: uint64(receipt.Offset), Length: stored.Size, Checksum: stored.Checksum, Span: stored.Size}}}
 	}
