@@ -86,17 +86,17 @@ func runProposerCrash(ctx context.Context, options Options, report *Report) erro
 	})
 }
 
-// crashProposer kills the member at victimIndex, and the proposer at delay after
+// crashProposer kills the member at targetIndex, and the proposer at delay after
 // it has sealed itself. Only the first target returns until the chain takes
 // appends, so the proposer's change is finished by others.
-func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time.Duration) (isInterrupted bool, err error) {
+func (t *Testbed) crashProposer(ctx context.Context, targetIndex int, delay time.Duration) (isInterrupted bool, err error) {
 	members, epoch, err := t.ListMembers(ctx, 0)
 	if err != nil {
 		return false, err
 	}
-	survivors := exclude(members, members[victimIndex])
+	survivors := exclude(members, members[targetIndex])
 	restoreLinks := t.DisturbLinks(faultproxy.Rule{From: survivors, To: survivors, Effect: faultproxy.DelayBytes, Delay: proposalDelay})
-	restartVictim, err := t.Kill(members[victimIndex])
+	restartTarget, err := t.Kill(members[targetIndex])
 	if err != nil {
 		return false, err
 	}
@@ -109,7 +109,7 @@ func (t *Testbed) crashProposer(ctx context.Context, victimIndex int, delay time
 		return false, err
 	}
 	remaining, err := t.FetchServerStatus(ctx, exclude(survivors, proposer)[0])
-	if err = errors.Join(err, restoreLinks(), platform.SleepContext(ctx, 2*time.Second), restartVictim()); err != nil {
+	if err = errors.Join(err, restoreLinks(), platform.SleepContext(ctx, 2*time.Second), restartTarget()); err != nil {
 		return false, err
 	}
 	_, err = t.WaitForAppends(ctx)
