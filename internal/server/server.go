@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -15,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -81,7 +83,8 @@ func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
 }
 
 func (s *Server) patchMembers(view *epoch.View, location record.Location, payload []byte) error {
-	request := protocol.PatchRequest{Batch: protocol.LogRange{Log: location.Log, Range: location.Batch}, Position: location.Position}
+	target := storage.LocatePayload(&location, rangeset.Range{End: uint64(len(payload))})
+	request := protocol.PatchRequest{Batch: protocol.LogRange{Log: location.Log, Range: location.Batch}, Position: target.Range.Start}
 	return s.runPerMember(view, func(name string) error { return s.repairer.PatchServer(name, request, payload) })
 }
 

@@ -12,29 +12,29 @@ const (
 	maxPrefetchBytes = 512 << 10
 )
 
-// Prefetch starts to load the small payloads of entries for ReadAt, which reports any
+// prefetch starts to load the small payloads of reads for ReadAt, which reports any
 // error. One task thereby fills the device's queue, and the kernel's read-ahead, which
 // would load other files' blobs, is not triggered. See journal/cold-reads.md.
-func (s *Store) Prefetch(entries []record.Entry) {
-	for len(entries) > 0 {
-		first := &entries[0].Location
+func (s *Store) prefetch(reads []PayloadRead) {
+	for len(reads) > 0 {
+		first := &reads[0].Entry.Location
 		view, err := s.viewExtent(first.Log, first.Position)
 		count := 1
-		for count < len(entries) && entries[count].Location.Log == first.Log && view.Overlaps(entries[count].Location.Batch) {
+		for count < len(reads) && reads[count].Entry.Location.Log == first.Log && view.Overlaps(reads[count].Entry.Location.Batch) {
 			count++
 		}
 		if err == nil && view.isReadable {
-			s.files.prefetch(fileKey{segment: view.segment}, joinSmallPayloads(entries[:count], view.segment.start))
+			s.files.prefetch(fileKey{segment: view.segment}, joinSmallPayloads(reads[:count], view.segment.start))
 		}
-		entries = entries[count:]
+		reads = reads[count:]
 	}
 }
 
 // joinSmallPayloads returns the ranges that cover the payloads of at most one block,
 // in a segment that starts at log offset segmentStart.
-func joinSmallPayloads(entries []record.Entry, segmentStart uint64) (ranges []rangeset.Range) {
-	for position := range entries {
-		entry := &entries[position]
+func joinSmallPayloads(reads []PayloadRead, segmentStart uint64) (ranges []rangeset.Range) {
+	for position := range reads {
+		entry := reads[position].Entry
 		if entry.Length > record.BlockBytes {
 			continue
 		}

@@ -2,16 +2,19 @@ package storage_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
 // observedFileSystem records the ranges that are read and prefetched in any file.
 type observedFileSystem struct {
 	filesystem.FileSystem
+	mutex             sync.Mutex
 	reads, prefetches []rangeset.Range
 }
 
@@ -29,6 +32,8 @@ func (f *observedFileSystem) Open(path string, flags filesystem.Flags) (filesyst
 }
 
 func (f observedFile) ReadAt(destination []byte, offset int64) (int, error) {
+	f.observer.mutex.Lock()
+	defer f.observer.mutex.Unlock()
 	f.observer.reads = append(f.observer.reads, rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))})
 	return f.File.ReadAt(destination, offset)
 }
@@ -45,6 +50,15 @@ func (m *machine) startObserved() (*observedFileSystem, *modelLog) {
 	m.writeLog(log)
 	observer.reads = nil
 	return observer, log
+}
+
+// readPayloads reads entries in one call. It adds one that is not stored, because a single read is not prefetched.
+func (m *machine) readPayloads(entries []record.Entry) {
+	var reads []storage.PayloadRead
+	for _, entry := range append(entries, record.Entry{}) {
+		reads = append(reads, storage.PayloadRead{Entry: &entry, Destination: make([]byte, entry.Length)})
+	}
+	m.ReadPayloads(reads, func(int, error) {})
 }
 
 func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
@@ -71,7 +85,7 @@ func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
 				entries = append(entries, record.Entry{Record: record.Record{Length: payload.Length()}, Location: record.Location{Log: log.id, Batch: payload, Position: payload.Start}})
 			}
 			observer.prefetches = nil
-			if m.Prefetch(entries); !slices.Equal(observer.prefetches, testCase.expected) {
+			if m.readPayloads(entries); !slices.Equal(observer.prefetches, testCase.expected) {
 				t.Errorf("%s: prefetched %v, expected %v", testCase.name, observer.prefetches, testCase.expected)
 			}
 		}
@@ -89,7 +103,7 @@ func TestPrefetchUsesTheOffsetsOfEachSegment(t *testing.T) {
 			entries = append(entries, record.Entry{Record: record.Record{Length: 5}, Location: record.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + 100}})
 		}
 		expected := []rangeset.Range{{Start: 100, End: 105}, {Start: 100, End: 105}}
-		if m.Prefetch(entries); !slices.Equal(observer.prefetches, expected) {
+		if m.readPayloads(entries); !slices.Equal(observer.prefetches, expected) {
 			t.Errorf("prefetched %v, expected %v", observer.prefetches, expected)
 		}
 	})

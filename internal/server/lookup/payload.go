@@ -1,38 +1,57 @@
 package lookup
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // ReadPayload fills destination with verified bytes of entry's payload, starting
 // at payloadOffset. A block that is missing or damaged here comes from a peer.
 func (f Finder) ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error {
-	end := payloadOffset + uint64(len(destination))
-	span := rangeset.Range{
-		Start: payloadOffset / record.BlockBytes * record.BlockBytes,
-		End:   min((end+record.BlockBytes-1)/record.BlockBytes*record.BlockBytes, entry.Length),
-	}
-	if span.Length() == uint64(len(destination)) {
-		return f.readBlocks(entry, span, destination)
-	}
-	blocks := buffer.Get(int(span.Length()))
-	defer blocks.Release()
-	err := f.readBlocks(entry, span, blocks.Bytes)
-	copy(destination, blocks.Bytes[payloadOffset-span.Start:])
-	return err
+	return f.ReadPayloads([]storage.PayloadRead{{Entry: entry, Offset: payloadOffset, Destination: destination}})
 }
 
-// readBlocks fills data with the block-aligned range span of entry's payload.
-func (f Finder) readBlocks(entry *record.Entry, span rangeset.Range, data []byte) error {
+// ReadPayloads is ReadPayload for many entries, which the store can read together.
+func (f Finder) ReadPayloads(reads []storage.PayloadRead) error {
+	blockReads := slices.Clone(reads)
+	for index, read := range reads {
+		span := rangeset.Range{
+			Start: read.Offset / record.BlockBytes * record.BlockBytes,
+			End:   min((read.Range().End+record.BlockBytes-1)/record.BlockBytes*record.BlockBytes, read.Entry.Length),
+		}
+		if span != read.Range() {
+			blocks := buffer.Get(int(span.Length()))
+			defer blocks.Release()
+			blockReads[index] = storage.PayloadRead{Entry: read.Entry, Offset: span.Start, Destination: blocks.Bytes}
+		}
+	}
+	errs := make([]error, len(reads))
+	f.Node.Store.ReadPayloads(blockReads, func(index int, readError error) {
+		read, blocks := reads[index], blockReads[index]
+		errs[index] = f.completeBlocks(blocks, readError)
+		if blocks.Range() != read.Range() {
+			copy(read.Destination, blocks.Destination[read.Offset-blocks.Offset:])
+		}
+	})
+	if len(errs) == 1 {
+		return errs[0]
+	}
+	return errors.Join(errs...)
+}
+
+// completeBlocks verifies the result of a local read of whole blocks, and replaces the invalid ones.
+func (f Finder) completeBlocks(read storage.PayloadRead, readError error) error {
+	entry, span, data := read.Entry, read.Range(), read.Destination
 	n, location := f.Node, &entry.Location
 	invalid := rangeset.Set{span}
-	if n.Store.ReadAt(location.Log, location.Position+span.Start, data) == nil {
+	if readError == nil {
 		if invalid = findInvalidBlocks(entry, span.Start, data); len(invalid) == 0 {
 			return nil
 		}
@@ -44,8 +63,7 @@ func (f Finder) readBlocks(entry *record.Entry, span rangeset.Range, data []byte
 	for _, peer := range n.Topology().ListAnsweringPeers() {
 		var remaining rangeset.Set
 		for _, blocks := range invalid {
-			logRange := rangeset.Range{Start: location.Position + blocks.Start, End: location.Position + blocks.End}
-			body, err := peer.Fetch(protocol.FetchRequest{LogRange: protocol.LogRange{Log: location.Log, Range: logRange}, Mode: protocol.FetchBlocks}, peerTimeout)
+			body, err := peer.Fetch(protocol.FetchRequest{LogRange: storage.LocatePayload(location, blocks), Mode: protocol.FetchBlocks}, peerTimeout)
 			if err == nil && uint64(len(body.Bytes)) == blocks.Length() {
 				copy(data[blocks.Start-span.Start:], body.Bytes)
 				remaining = remaining.Union(findInvalidBlocks(entry, blocks.Start, body.Bytes))
@@ -55,7 +73,7 @@ func (f Finder) readBlocks(entry *record.Entry, span rangeset.Range, data []byte
 			body.Release()
 		}
 		if invalid = remaining; len(invalid) == 0 {
-			n.Logger.Debug("block read from a peer", "epoch", location.Log.Number, "position", location.Position, "peer", peer.Name)
+			n.Logger.Debug("block read from a peer", "epoch", location.Log.Number, "batch", location.Batch, "peer", peer.Name)
 			return nil
 		}
 	}
@@ -73,8 +91,9 @@ func (f Finder) readBlocks(entry *record.Entry, span rangeset.Range, data []byte
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
 // It returns DataLost only if every server has proven that it has no valid copy (R14).
 func (f Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []byte) error {
-	n, position := f.Node, entry.Location.Position+payloadOffset
-	target := protocol.LogRange{Log: entry.Location.Log, Range: rangeset.Range{Start: position, End: position + uint64(len(block))}}
+	n := f.Node
+	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
+	target := storage.LocatePayload(&entry.Location, damaged)
 	var damagedCopies [][]byte
 	takeValidCopy := func(copies []byte) bool {
 		for candidate := range slices.Chunk(copies, len(block)) {
@@ -104,7 +123,6 @@ func (f Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []
 		}
 		isProven = isProven && err == nil
 	}
-	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	if isProven {
 		cause := protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)
 		return &lostBlockError{cause, damagedCopies}

@@ -3,7 +3,6 @@
 package tail
 
 import (
-	"errors"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -17,13 +16,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
-	// readConcurrency is the number of blobs of one request that are read at a time.
-	readConcurrency = 32
 	// listedEntryBytes is the memory that is reserved per entry of a listing.
 	listedEntryBytes = 2 << 10
 )
@@ -142,16 +140,13 @@ func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *proto
 
 // readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
 func (t *Tail) readChunks(chunks []record.Entry, dataOffset uint64, data []byte) error {
-	if len(chunks) > 1 {
-		t.node.Store.Prefetch(chunks)
-	}
-	errs := make([]error, len(chunks))
-	platform.RunParallel(t.node.Runtime, len(chunks), readConcurrency, func(index int) {
+	reads := make([]storage.PayloadRead, len(chunks))
+	for index := range chunks {
 		chunk := &chunks[index]
 		part := chunk.Range().Intersect(rangeset.Range{Start: dataOffset, End: dataOffset + uint64(len(data))})
-		errs[index] = t.finder.ReadPayload(chunk, part.Start-chunk.Offset, data[part.Start-dataOffset:part.End-dataOffset])
-	})
-	return errors.Join(errs...)
+		reads[index] = storage.PayloadRead{Entry: chunk, Offset: part.Start - chunk.Offset, Destination: data[part.Start-dataOffset : part.End-dataOffset]}
+	}
+	return t.finder.ReadPayloads(reads)
 }
 
 func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
