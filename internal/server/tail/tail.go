@@ -10,8 +10,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/client/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -116,7 +116,7 @@ func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arriva
 
 // visitChunks calls visit with successive pages of the contiguous chunks that
 // cover the range of read, or returns Unwritten at the first proven hole.
-func (t *Tail) visitChunks(view *epoch.View, file protocol.FileName, read *protocol.ReadRequest, visit func(chunks []record.Entry) error) error {
+func (t *Tail) visitChunks(view *epoch.View, file record.FileName, read *protocol.ReadRequest, visit func(chunks []record.Entry) error) error {
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
