@@ -27,7 +27,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 		}
 	}
 	mayRead := session.principal.Authorize(access.Read, nil) == nil
-	s.node.Runtime.Go(func() {
+	s.config.Runtime.Go(func() {
 		receipt, err := s.head.Compare(compare, payload, mayRead)
 		if err != nil {
 			request.Fail(err)
@@ -55,7 +55,7 @@ func (s *Server) handlePatch(_ *session, request *transport.Request) error {
 	var patch protocol.PatchRequest
 	payload, err := patch.Decode(request.Body.Bytes)
 	if err == nil {
-		s.node.Runtime.Go(func() { request.ReplyJSON(struct{}{}, s.repairer.Patch(patch, payload)) })
+		s.config.Runtime.Go(func() { request.ReplyJSON(struct{}{}, s.repairer.Patch(patch, payload)) })
 	}
 	return err
 }

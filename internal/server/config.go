@@ -26,9 +26,9 @@ type Config struct {
 	Network  platform.Network
 	Registry registry.Registry
 	// Listener is bound to the server's address before Store is opened. Holding
-	// both fences the previous process (R10).
+	// both fences the previous process.
 	Listener platform.Listener
-	// Store is open. New recovers it.
+	// Store is open. New recovers it, and the caller closes it after Server.Close.
 	Store  *storage.Store
 	Logger *slog.Logger
 	// Authenticate may be nil, which makes every caller a member.

@@ -3,11 +3,9 @@ package server
 import (
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/head"
-	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -35,7 +33,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeHello:          {"", smallRequestBytes, true, (*session).handleHello},
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, answerJSON(s.describeTopology)},
 		protocol.TypeWrite:          {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
-		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONLater(s.head.CheckSpace)},
+		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONAsync(s.head.CheckSpace)},
 		protocol.TypeCompare:        {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
 		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
@@ -44,46 +42,50 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeRegistryStatus: {access.Monitor, smallRequestBytes, false, s.handleRegistryStatus},
 		protocol.TypeHistory:        {access.Monitor, smallRequestBytes, true, answerJSON(s.pageHistory)},
 
-		protocol.TypeChangeMap: {access.Administer, configurationBytes, false, answerJSONLater(s.changeMap)},
-		protocol.TypeVerify:    {access.Administer, smallRequestBytes, false, answerJSONLater(s.repairer.Verify)},
-		protocol.TypeLosses:    {access.Administer, smallRequestBytes, false, answerJSONLater(s.listLosses)},
-		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSONLater(s.manager.Freeze)},
+		protocol.TypeChangeMap: {access.Administer, configurationBytes, false, answerJSONAsync(s.changeMap)},
+		protocol.TypeVerify:    {access.Administer, smallRequestBytes, false, answerJSONAsync(s.repairer.Verify)},
+		protocol.TypeLosses:    {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
+		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSONAsync(s.manager.Freeze)},
 
-		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, answerJSON(s.manager.AnswerHeartbeat)},
+		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
-		protocol.TypeSeal:      {access.Replicate, configurationBytes, true, answerJSONLater(s.manager.Seal)},
-		protocol.TypeFill:      {access.Replicate, smallRequestBytes, true, answerJSONLater(s.fillRange)},
-		protocol.TypeAdopt:     {access.Replicate, configurationBytes, true, answerJSONLater(s.adoptProjection)},
-		protocol.TypeLookup:    {access.Replicate, smallRequestBytes, true, answerJSONLater(s.answerLookup)},
-		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, s.handleFetch},
+		protocol.TypeSeal:      {access.Replicate, configurationBytes, true, answerJSONAsync(s.manager.Seal)},
+		protocol.TypeFill:      {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.fillRange)},
+		protocol.TypeAdopt:     {access.Replicate, configurationBytes, true, answerJSONAsync(s.adoptProjection)},
+		protocol.TypeLookup:    {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.answerLookup)},
+		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, handleJSON(s.handleFetch)},
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
-		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.listHoldings)},
+		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.Held)},
 		protocol.TypePatch:     {access.Replicate, record.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
 	}
 }
 
-// answerJSON adapts a function that does not block.
-func answerJSON[Input, Output any](answer func(Input) (Output, error)) handler {
-	return func(_ *session, request *transport.Request) error {
-		var input Input
-		if err := request.DecodeJSON(&input); err != nil {
-			return err
-		}
-		request.ReplyJSON(answer(input))
-		return nil
-	}
-}
-
-// answerJSONLater adapts a function that blocks, by giving it a task.
-func answerJSONLater[Input, Output any](answer func(Input) (Output, error)) handler {
+// handleJSON adapts a function that takes a decoded request and replies to it.
+func handleJSON[Input any](handle func(session *session, request *transport.Request, input Input)) handler {
 	return func(session *session, request *transport.Request) error {
 		var input Input
 		if err := request.DecodeJSON(&input); err != nil {
 			return err
 		}
-		session.server.node.Runtime.Go(func() { request.ReplyJSON(answer(input)) })
+		handle(session, request, input)
 		return nil
 	}
+}
+
+// answerJSON adapts a function that neither blocks nor fails.
+func answerJSON[Input, Output any](answer func(Input) Output) handler {
+	return handleJSON(func(_ *session, request *transport.Request, input Input) { request.ReplyJSON(answer(input), nil) })
+}
+
+// answerJSONAsync adapts a function that blocks, by giving it a task.
+func answerJSONAsync[Input, Output any](answer func(Input) (Output, error)) handler {
+	return handleJSON(func(session *session, request *transport.Request, input Input) {
+		session.server.config.Runtime.Go(func() { request.ReplyJSON(answer(input)) })
+	})
+}
+
+func (s *Server) handleHeartbeat(_ *session, request *transport.Request, heartbeat protocol.Heartbeat) {
+	request.ReplyJSON(s.manager.AnswerHeartbeat(heartbeat))
 }
 
 func (s *Server) handleWrite(session *session, request *transport.Request) (err error) {
@@ -143,14 +145,14 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 	return nil
 }
 
-func (s *Server) describeTopology(request protocol.TopologyRequest) (protocol.TopologyResponse, error) {
-	response := protocol.TopologyResponse{ClusterID: s.node.ClusterID, Projection: s.keeper.View().Projection}
-	if topology := s.node.Topology(); topology.MapVersion() > request.KnownMapVersion {
-		response.Map = topology.Map
-	} else if topology.MapVersion() < request.KnownMapVersion {
-		s.keeper.RequestCatchUp()
+func (s *Server) describeTopology(request protocol.TopologyRequest) protocol.TopologyResponse {
+	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Projection: s.epochs.View().Projection}
+	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > request.KnownMapVersion {
+		response.Map = snapshot.Map
+	} else if snapshot.MapVersion() < request.KnownMapVersion {
+		s.epochs.RequestCatchUp()
 	}
-	return response, nil
+	return response
 }
 
 func (s *Server) handleStatus(_ *session, request *transport.Request) error {
@@ -159,17 +161,17 @@ func (s *Server) handleStatus(_ *session, request *transport.Request) error {
 }
 
 func (s *Server) handleRegistryStatus(_ *session, request *transport.Request) error {
-	s.node.Runtime.Go(func() { request.ReplyJSON(s.node.Registry.ListNodes(registryStatusTimeout), nil) })
+	s.config.Runtime.Go(func() { request.ReplyJSON(s.config.Registry.ListNodes(registryStatusTimeout), nil) })
 	return nil
 }
 
-func (s *Server) pageHistory(request protocol.HistoryRequest) (protocol.HistoryResponse, error) {
-	page := s.keeper.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)
-	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.keeper.ListCommittedEpochs(page)}, nil
+func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryResponse {
+	page := s.epochs.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)
+	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page)}
 }
 
 func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
-	if err := s.node.RefreshMap(); err != nil {
+	if err := s.topology.RefreshMap(); err != nil {
 		return struct{}{}, err
 	}
 	current := s.ClusterMap()
@@ -177,7 +179,7 @@ func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
 		if err := current.ValidateSuccessor(&next); err != nil {
 			return struct{}{}, protocol.Errorf(protocol.InvalidArgument, "%v", err)
 		}
-		if isCommitted, err := s.node.CommitMap(&next); isCommitted || err != nil {
+		if isCommitted, err := s.topology.CommitMap(&next); isCommitted || err != nil {
 			return struct{}{}, err
 		}
 	}
@@ -187,7 +189,7 @@ func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
 func (s *Server) handleConfirm(_ *session, request *transport.Request) error {
 	id, err := protocol.DecodeEpoch(request.Body.Bytes)
 	if err == nil {
-		request.Reply([]byte{byte(s.keeper.AnswerConfirmation(id))}, nil)
+		request.Reply([]byte{byte(s.epochs.AnswerConfirmation(id))}, nil)
 	}
 	return err
 }
@@ -197,31 +199,22 @@ func (s *Server) fillRange(request protocol.FillRequest) (struct{}, error) {
 }
 
 func (s *Server) adoptProjection(projection cluster.Projection) (struct{}, error) {
-	err := s.keeper.Adopt([]*cluster.Projection{&projection})
+	err := s.epochs.Adopt([]*cluster.Projection{&projection})
 	if err != nil {
-		s.keeper.RequestCatchUp()
+		s.epochs.RequestCatchUp()
 	}
 	return struct{}{}, err
 }
 
 func (s *Server) answerLookup(request protocol.LookupRequest) (protocol.LookupResponse, error) {
-	if !request.Query.HasValidLimit() || s.node.Topology().Chain == nil {
-		return protocol.LookupResponse{}, protocol.Errorf(protocol.InvalidArgument, "limit %d is invalid, or %s is in no chain", request.Query.Limit, s.node.Name)
+	if !request.Query.HasValidLimit() || s.topology.Snapshot().Chain == nil {
+		return protocol.LookupResponse{}, protocol.Errorf(protocol.InvalidArgument, "limit %d is invalid, or %s is in no chain", request.Query.Limit, s.config.Name)
 	}
-	return lookup.Finder{Node: s.node}.Answer(s.keeper.View().History, request)
+	return s.finder.Answer(s.epochs.View().History, request)
 }
 
-func (s *Server) handleFetch(_ *session, request *transport.Request) error {
-	var fetch protocol.FetchRequest
-	err := request.DecodeJSON(&fetch)
-	if err == nil {
-		s.node.Runtime.Go(func() { s.repairer.ServeFetch(request, fetch) })
-	}
-	return err
-}
-
-func (s *Server) listHoldings(log cluster.EpochID) (rangeset.Set, error) {
-	return s.repairer.Held(log), nil
+func (s *Server) handleFetch(_ *session, request *transport.Request, fetch protocol.FetchRequest) {
+	s.config.Runtime.Go(func() { s.repairer.ServeFetch(request, fetch) })
 }
 
 // handleReplicate occupies the connection's reader until the stream ends.
@@ -230,7 +223,7 @@ func (s *Server) handleReplicate(_ *session, request *transport.Request) error {
 	if err != nil {
 		return err
 	}
-	view, err := s.keeper.Admit(id)
+	view, err := s.epochs.Admit(id)
 	if err == nil {
 		view.Replica.ServeUpstream(request.Detach())
 	}

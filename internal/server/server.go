@@ -1,5 +1,26 @@
 // Package server assembles a storage server from its components, and
 // authenticates and dispatches its requests.
+//
+// Each component declares the interfaces that it uses in its Config, and uses only
+// components in later rows:
+//
+//	head, tail, manager
+//	lookup, repair
+//	epoch
+//	topology, replication
+//
+// # Lock order
+//
+// A task that holds a lock takes only locks in later rows:
+//
+//  1. head.Head.mutex; manager.Manager.mutex; epoch.Tracker.adoption
+//  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex
+//  3. replication.Replica.mutex; head's claimTable.mutex
+//  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
+//
+// Only adoption is held across disk or network I/O. A seal fails the pending writes with
+// epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3. A claim of
+// the head is held from a write's lookup to its commit, and is acquired with no lock held.
 package server
 
 import (
@@ -12,71 +33,125 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/head"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/manager"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// Server is one storage process. It has no shutdown: a crash is the only way it ends.
+// Server is one storage server. It may crash at any time, so Close saves nothing.
 type Server struct {
-	config    Config
-	node      *node.Node
-	keeper    *epoch.Keeper
+	config Config
+	// incarnation is drawn at random for each process, so a restarted server is a
+	// member of no existing epoch.
+	incarnation uint64
+	// tasks runs all work that does not belong to a request.
+	tasks     *platform.TaskGroup
+	topology  *topology.Tracker
+	epochs    *epoch.Tracker
+	finder    *lookup.Finder
 	repairer  *repair.Repairer
 	manager   *manager.Manager
 	head      *head.Head
 	tail      *tail.Tail
 	transport *transport.Server
 	routes    map[protocol.Type]route
+
+	registry       *stats.CountingRegistry
+	appends, reads stats.Operations
+	logWrites      stats.DiskTimer
 }
 
-// New recovers the store and returns a server that is not a member of any epoch (R9).
+// New recovers the store and returns a server that is not a member of any epoch.
 func New(config Config) (*Server, error) {
-	n := &node.Node{
-		ClusterID: config.ClusterID, Name: config.Name, Incarnation: max(config.Runtime.Uint64(), 1),
-		Runtime: config.Runtime, Network: config.Network, Store: config.Store, Logger: config.Logger,
+	s := &Server{
+		config: config, incarnation: max(config.Runtime.Uint64(), 1), tasks: platform.NewTaskGroup(config.Runtime),
+		registry: &stats.CountingRegistry{Registry: config.Registry}, transport: transport.NewServer(config.Runtime, config.Logger),
 	}
-	n.Registry = n.Counters.CountRequests(config.Registry)
-	keeper, err := epoch.Open(n, config.Sizes)
+	s.topology = topology.NewTracker(topology.Config{
+		ClusterID: config.ClusterID, Name: config.Name, Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
+		Registry: s.registry, Store: config.Store,
+	})
+	var err error
+	s.epochs, err = epoch.Open(epoch.Config{
+		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes,
+		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
+		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites,
+	})
 	if err != nil {
 		return nil, err
 	}
-	if encoded := n.Store.LoadClusterMap(); encoded != nil {
-		stored, err := cluster.DecodeMap(encoded)
-		if err == nil {
-			err = n.InstallMap(stored)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("load the stored cluster map: %w", err)
-		}
+	if err := s.loadClusterMap(); err != nil {
+		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}
-	s := &Server{config: config, node: n, keeper: keeper, repairer: repair.New(n, keeper), tail: tail.New(n, keeper), transport: transport.NewServer(n.Runtime, n.Logger)}
-	s.manager = manager.New(n, keeper, s.repairer)
-	s.head = head.New(head.Config{Node: n, Keeper: keeper, SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers})
+	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology})
+	s.repairer = repair.New(repair.Config{
+		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Store: config.Store, Topology: s.topology, Epochs: s.epochs,
+	})
+	s.manager = manager.New(manager.Config{
+		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
+		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
+		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
+	})
+	s.head = head.New(head.Config{
+		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,
+		SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
+	})
+	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Reads: &s.reads})
 	s.routes = s.buildRoutes()
 	return s, nil
 }
 
-// Run serves until the listener is closed.
-func (s *Server) Run() error {
-	runtime := s.node.Runtime
-	runtime.Go(s.keeper.RunRegistryPolling)
-	runtime.Go(s.manager.Run)
-	runtime.Go(s.repairer.Run)
-	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
-		runtime.Go(func() { s.repairer.RunScrubber(rate) })
+func (s *Server) loadClusterMap() error {
+	encoded := s.config.Store.LoadClusterMap()
+	if encoded == nil {
+		return nil
 	}
-	return s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
+	stored, err := cluster.DecodeMap(encoded)
+	if err != nil {
+		return err
+	}
+	return s.topology.InstallMap(stored)
+}
+
+// Run serves until Close, which returns nil, or until the listener is closed.
+func (s *Server) Run() error {
+	s.tasks.Go(s.epochs.RunRegistryPolling)
+	s.tasks.Go(s.manager.Run)
+	s.tasks.Go(s.repairer.Run)
+	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
+		s.tasks.Go(func() { s.repairer.RunScrubber(rate) })
+	}
+	err := s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
 		return &session{server: s, conn: conn}
 	})
+	if s.tasks.IsStopped() {
+		return nil
+	}
+	return err
+}
+
+// Close closes the listener and every connection, and returns once the server no longer
+// uses Config.Store or Config.Registry. It waits for the disk and registry calls in
+// progress. Peers and clients observe a crash. Call it once.
+func (s *Server) Close() error {
+	s.tasks.Stop()
+	err := s.config.Listener.Close()
+	// These two end the requests that wait for a commit or for a peer.
+	s.epochs.Close()
+	s.topology.Close()
+	s.transport.Close()
+	s.tasks.Wait()
+	return err
 }
 
 // ClusterMap returns the latest known map, or nil.
-func (s *Server) ClusterMap() *cluster.Map { return s.node.Topology().Map }
+func (s *Server) ClusterMap() *cluster.Map { return s.topology.Snapshot().Map }
 
 func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
 	return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
@@ -91,6 +166,6 @@ func (s *Server) patchMembers(view *epoch.View, location record.Location, payloa
 func (s *Server) runPerMember(view *epoch.View, run func(name string) error) error {
 	members := view.Projection.Members
 	errs := make([]error, len(members))
-	platform.RunParallel(s.node.Runtime, len(members), len(members), func(index int) { errs[index] = run(members[index].Name) })
+	platform.RunParallel(s.config.Runtime, len(members), len(members), func(index int) { errs[index] = run(members[index].Name) })
 	return errors.Join(errs...)
 }

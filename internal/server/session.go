@@ -71,7 +71,7 @@ func (s *session) authorize(permission access.Permission) error {
 	case err == nil, errors.Is(err, protocol.PermissionDenied):
 		s.wasValid, s.validUntil = true, s.principal.Expiry
 	case errors.Is(err, protocol.Unauthenticated):
-		now := s.server.node.Runtime.Now()
+		now := s.server.config.Runtime.Now()
 		if s.validUntil.IsZero() || now.Before(s.validUntil) {
 			s.validUntil = now
 		}
@@ -87,9 +87,9 @@ func (s *session) checkCredential(permission access.Permission) error {
 	if s.principal.TokenID != "" {
 		clusterMap := s.server.ClusterMap()
 		if clusterMap == nil {
-			return protocol.Errorf(protocol.Unavailable, "%s has no cluster map yet", s.server.node.Name)
+			return protocol.Errorf(protocol.Unavailable, "%s has no cluster map yet", s.server.config.Name)
 		}
-		if err := s.principal.CheckExpiry(s.server.node.Runtime.Now()); err != nil {
+		if err := s.principal.CheckExpiry(s.server.config.Runtime.Now()); err != nil {
 			return err
 		}
 		revokedTokens = clusterMap.RevokedTokens

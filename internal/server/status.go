@@ -15,25 +15,25 @@ func (s *Server) ConnectionCount() int { return s.transport.ConnectionCount() }
 
 // Status returns this server's view of itself. It does not block.
 func (s *Server) Status() protocol.ServerStatus {
-	n, view := s.node, s.keeper.View()
-	topology, health, deficit := n.Topology(), n.Store.Health(), s.repairer.MeasureDeficit(view)
+	view := s.epochs.View()
+	snapshot, health, deficit := s.topology.Snapshot(), s.config.Store.Health(), s.repairer.MeasureDeficit(view)
 	status := protocol.ServerStatus{
-		Name: n.Name, ClusterID: n.ClusterID, Incarnation: n.Incarnation, MapVersion: topology.MapVersion(),
+		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(),
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull,
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
 		Counters: protocol.Counters{
-			Overloads: s.transport.OverloadCount(), Wedges: n.Counters.Wedges.Load(), ChecksumErrors: health.ChecksumErrors,
-			RepairedBytes: n.Counters.RepairedBytes.Load(), ScrubbedBytes: n.Counters.ScrubbedBytes.Load(),
-			RegistryRequests: n.Counters.RegistryRequests.Load(),
+			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors,
+			RepairedBytes: s.repairer.RepairedBytes(), ScrubbedBytes: s.repairer.ScrubbedBytes(),
+			RegistryRequests: s.registry.RequestCount(),
 		},
 	}
-	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = n.Counters.Appends.Snapshot()
-	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = n.Counters.Reads.Snapshot()
-	if view.Projection != nil && topology.Chain != nil {
+	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
+	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
+	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = &deficit.MissingBytes
 	}
-	if cause := s.keeper.HaltCause(); cause != nil {
+	if cause := s.epochs.HaltCause(); cause != nil {
 		alarm := "halted: " + cause.Error()
 		status.HasConflict = epoch.IsConflict(cause)
 		if status.HasConflict {

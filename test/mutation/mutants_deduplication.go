@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"server/head/head.go", "h.attempts.retried.get(w.Record.Request)", "false && h.attempts.retried.get(w.Record.Request)"},
+		{"server/head/head.go", "h.attempts.retried.Contains(w.Record.Request)", "false && h.attempts.retried.Contains(w.Record.Request)"},
 	}},
 	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
 		{"server/head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
@@ -43,7 +43,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
 	}},
 	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
-		{"server/head/conflicts.go", "h.Keeper.Confirm(w.view)", "error(nil)"},
+		{"server/head/conflicts.go", "h.Epochs.Confirm(w.view)", "error(nil)"},
 	}},
 	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
 		{"server/head/compare.go", "log == view.Projection.ID()", "true"},

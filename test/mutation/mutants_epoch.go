@@ -6,13 +6,13 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/admission.go", "return requested.Number == current.Number &&", "return requested.Number < current.Number || requested.Number == current.Number &&"},
 	}},
 	{"R6", "A replication stream is accepted in any epoch", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
-		{"server/routes.go", "s.keeper.Admit(id)", "s.keeper.Admit(cluster.EpochID{Number: max(id.Number, s.keeper.View().History.Length())})"},
+		{"server/routes.go", "s.epochs.Admit(id)", "s.epochs.Admit(cluster.EpochID{Number: max(id.Number, s.epochs.View().History.Length())})"},
 	}},
 	{"R6", "A peer's lookup is answered in any epoch", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
 		{"server/lookup/finder.go", "history.Latest().ID() != request.Epoch", "false && history.Latest().ID() != request.Epoch"},
 	}},
 	{"R6", "A refusal carries no projection", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
-		{"server/epoch/keeper.go", ", Projection: v.Projection}", "}"},
+		{"server/epoch/tracker.go", ", Projection: v.Projection}", "}"},
 	}},
 	{"R6", "An older epoch wedges the server", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
 		{"server/epoch/admission.go", "requested.Number >= current.Number && ", ""},
@@ -21,24 +21,24 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/admission.go", "requested.Checksum == 0 ||", "true ||"},
 	}},
 	{"R6", "A wedged server keeps serving (no wedge)", nameScript("TestR6UnknownEpochWedgesUntilOneConfirmation"), []edit{
-		{"server/epoch/admission.go", "k.clearedWedges.Load() < k.node.Counters.Wedges.Load()", "false && k.clearedWedges.Load() < k.node.Counters.Wedges.Load()"},
+		{"server/epoch/admission.go", "t.clearedWedgeCount.Load() < t.wedgeCount.Load()", "false && t.clearedWedgeCount.Load() < t.wedgeCount.Load()"},
 	}},
 	{"R6", "A failed confirmation clears the wedge", nameScript("TestR6UnknownEpochWedgesUntilOneConfirmation"), []edit{
 		{"server/epoch/confirmation.go", "if isConfirmed {", "if true {"},
 	}},
 	{"R6", "No confirmation clears the wedge", nameScript("TestR6UnknownEpochWedgesUntilOneConfirmation"), []edit{
-		{"server/epoch/confirmation.go", "k.clearedWedges.Store(wedgeCount)", "_ = wedgeCount"},
+		{"server/epoch/confirmation.go", "t.clearedWedgeCount.Store(wedgeCount)", "_ = wedgeCount"},
 	}},
 	{"R6", "The epoch is not checked again at commit", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
 		{"server/replication/replica.go", "\tcase r.IsSealed():\n", ""},
 		{"server/replication/replica.go", "r.IsSealed() || watermark <=", "watermark <="},
 	}},
 	{"R6", "Adopting an epoch leaves the previous one running", nameScript("TestR6WriteInFlightFailsWhenANewerEpochIsAdopted"), []edit{
-		{"server/epoch/keeper.go", "k.SealThrough(projections[len(projections)-1].Epoch - 1)", ""},
+		{"server/epoch/tracker.go", "t.SealThrough(projections[len(projections)-1].Epoch - 1)", ""},
 	}},
 
 	{"R7", "A read is not confirmed", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
-		{"server/tail/tail.go", "t.keeper.StartConfirmation(view, ", "func(done func(error)) { done(nil) }("},
+		{"server/tail/tail.go", "t.Epochs.StartConfirmation(view, ", "func(done func(error)) { done(nil) }("},
 	}},
 	{"R7", "A majority confirms", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
 		{"server/epoch/confirmation.go", "== len(projection.Members)-1", ">= len(projection.Members)/2"},
@@ -53,10 +53,10 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/confirmation.go", "err == nil && len(entries)", "err != nil || len(entries)"},
 	}},
 	{"R7", "There is no registry path", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
-		{"server/epoch/confirmation.go", "n.Runtime.Go(c.askRegistry)", ""},
+		{"server/epoch/confirmation.go", "t.Runtime.Go(c.askRegistry)", ""},
 	}},
 	{"R7", "A sealed server acts as the second server", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{
-		{"server/epoch/admission.go", "k.sealedThrough >= id.Number || ", ""},
+		{"server/epoch/admission.go", "t.sealedThrough >= id.Number || ", ""},
 	}},
 	{"R7", "A read joins a confirmation that has started", nameScript("TestR7ReadDoesNotUseAConfirmationThatStartedEarlier"), []edit{
 		{"server/epoch/confirmation.go", "for _, waiter := range waiters {", "waiters, c.waiters = append(waiters, c.waiters...), nil; for _, waiter := range waiters {"},
@@ -72,6 +72,6 @@ var _ = registerMutants([]mutant{
 		{"server/server.go", "max(config.Runtime.Uint64(), 1)", "1"},
 	}},
 	{"R9", "A server serves in any epoch that has its name", nameScript("TestR9RestartedServerDoesNotServeInItsOldEpoch"), []edit{
-		{"server/epoch/keeper.go", "view.Projection.HasProcess(k.node.Name, k.node.Incarnation)", "view.Projection.FindMember(k.node.Name) >= 0"},
+		{"server/epoch/tracker.go", "view.Projection.HasProcess(t.Name, t.Incarnation)", "view.Projection.FindMember(t.Name) >= 0"},
 	}},
 })

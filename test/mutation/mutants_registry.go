@@ -12,22 +12,22 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/admission.go", " || view.History.Length() > id.Number", ""},
 	}},
 	{"R16", "Servers use an emptied registry", nameScript("TestR16EmptyRegistryIsNotUsed"), []edit{
-		{"server/node/node.go", "version == 0", "false && version == 0"},
+		{"server/topology/tracker.go", "version == 0", "false && version == 0"},
 	}},
 	{"R16", "Epochs are not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
 		{"server/epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
 	}},
 	{"R16", "The map is not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
-		{"server/node/node.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
+		{"server/topology/tracker.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
 	}},
 	{"R16", "A conflict with the registry does not halt the chain", nameScript("TestR16ConflictWithTheRegistryHaltsTheChain"), []edit{
-		{"server/epoch/keeper.go", "k.Halt(err)", ""},
+		{"server/epoch/tracker.go", "t.Halt(err)", ""},
 	}},
 	{"R16", "A conflict with a peer does not halt the chain", nameScript("TestR16ConflictWithAPeerHaltsTheChain"), []edit{
 		{"server/manager/heartbeat.go", "view.History.Contradicts(heartbeat.Epoch)", "false && view.History.Contradicts(heartbeat.Epoch)"},
 	}},
 	{"R16", "A frozen server keeps serving", nameScript("TestR16FrozenServerStopsServing"), []edit{
-		{"server/manager/report.go", "m.keeper.SealThrough(view.History.Length())", "_ = view"},
+		{"server/manager/report.go", "m.Epochs.SealThrough(view.History.Length())", "_ = view"},
 	}},
 	{"R16", "A rebuild does not seal the servers", testID{"test/admin", "TestRebuildSealsEveryServerBeforeItStoresAnEpoch"}, []edit{
 		{"ops/admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},

@@ -3,7 +3,7 @@ package main
 // Mutants of repair and data loss.
 var _ = registerMutants([]mutant{
 	{"R14", "Only a member supplies log ranges", nameScript("TestR14ServerOutsideTheEpochSuppliesTheLastCopy"), []edit{
-		{"server/repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.keeper.View().IsServing():"},
+		{"server/repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.Epochs.View().IsServing():"},
 	}},
 	{"R14", "A retiring server leaves before the others hold everything", nameScript("TestR14RetiringServerStaysUntilTheOthersHoldEverything"), []edit{
 		{"server/membership/replacement.go", " || *heartbeat.MissingBytes > 0", ""},
@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"server/membership/replacement.go", "slices.Contains(seal.Unheard, name)", "false && slices.Contains(seal.Unheard, name)"},
 	}},
 	{"R14", "A block is `data_lost` without all answers", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"server/lookup/payload.go", " && len(peers) == len(topology.Peers)", ""},
+		{"server/lookup/payload.go", " && len(peers) == len(snapshot.Peers)", ""},
 	}},
 	{"R14", "A block is `data_lost` although a disk is missing", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"server/lookup/payload.go", "isProven = isProven && err == nil", ""},
@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) })", "f.searchCopies(entry, start, block)"},
 	}},
 	{"R14", "A log range is `data_lost` without all answers", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"server/lookup/finder.go", " && len(responses) == len(f.Node.Topology().Peers)+1", ""},
+		{"server/lookup/finder.go", " && len(responses) == len(f.Topology.Snapshot().Peers)+1", ""},
 	}},
 	{"R14", "A log range is `data_lost` although a disk is missing", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"server/lookup/finder.go", " || !response.HasAllDisks", ""},

@@ -3,13 +3,13 @@ package main
 // Mutants of seals and epoch changes.
 var _ = registerMutants([]mutant{
 	{"R10", "A proposer seals without reading the registry", nameScript("TestR10NobodyIsSealedWhileTheRegistryIsUnreachable"), []edit{
-		{"server/manager/proposal.go", "p.keeper.SynchronizeWithRegistry()", "error(nil)"},
+		{"server/manager/proposal.go", "p.Epochs.SynchronizeWithRegistry()", "error(nil)"},
 	}},
 	{"R10", "A seal request only reports", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
-		{"server/manager/report.go", "m.keeper.SealThrough(request.Epoch.Number)", ""},
+		{"server/manager/report.go", "m.Epochs.SealThrough(request.Epoch.Number)", ""},
 	}},
 	{"R10", "A seal before adoption is ignored", nameScript("TestR10SealHoldsForAnEpochThatIsAdoptedLater"), []edit{
-		{"server/epoch/keeper.go", "k.sealedThrough < view.Projection.Epoch", "true"},
+		{"server/epoch/tracker.go", "t.sealedThrough < view.Projection.Epoch", "true"},
 	}},
 	{"R10", "A seal covers only the adopted epoch", nameScript("TestR10SealHoldsForAnEpochThatIsAdoptedLater"), []edit{
 		{"server/manager/report.go", "SealThrough(request.Epoch.Number)", "SealThrough(view.History.Length())"},
@@ -61,14 +61,14 @@ var _ = registerMutants([]mutant{
 		{"registry/etcdregistry/registry.go", "Key: key, RangeEnd: end, Target", "Key: end, RangeEnd: end, Target"},
 	}},
 	{"R11", "A projection is used although it was not stored", nameScript("TestR11ProjectionIsStoredBeforeItIsUsed"), []edit{
-		{"server/epoch/keeper.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
+		{"server/epoch/tracker.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
 	}},
 	{"R11", "The parent checksum is not checked", nameScript("TestR11ProjectionWithAnotherParentIsRefused"), []edit{
 		{"format/cluster/history.go", "projection.Parent != next.Latest().ID()", "projection.Parent.Number != next.Length()"},
 	}},
 
 	{"R12", "Two reports make a seal final", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"server/seal/seal.go", "; hasWitness {", "; hasWitness || len(reports) >= 2 {"},
+		{"server/seal/seal.go", "if hasWitness {", "if hasWitness || len(reports) >= 2 {"},
 	}},
 	{"R12", "A restarted process is a witness", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"server/manager/report.go", "report := protocol.LogReport{", "report := protocol.LogReport{IsWitness: true, "},
@@ -89,7 +89,7 @@ var _ = registerMutants([]mutant{
 		{"server/membership/plan.go", "!slices.Contains(provisional.BeyondGap, name)", "true"},
 	}},
 	{"R12", "A witness does not make the seal final", nameScript("TestR12SurvivingProcessMakesTheSealFinal"), []edit{
-		{"server/seal/seal.go", "; hasWitness {", "; false && hasWitness {"},
+		{"server/seal/seal.go", "if hasWitness {", "if false && hasWitness {"},
 	}},
 	{"R12", "A member with a missing disk is heard", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
 		{"server/seal/seal.go", "if report.HasAllDisks {", "if true {"},

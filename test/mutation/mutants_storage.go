@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
 	}},
 	{"R5", "A member keeps serving after a write error", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
-		{"server/epoch/keeper.go", "k.SealThrough(projection.Epoch)", ""},
+		{"server/epoch/tracker.go", "t.SealThrough(projection.Epoch)", ""},
 	}},
 
 	{"R15", "Recovery stops at a damaged batch", testID{"internal/storage", "TestRecoveryScansPastDamage"}, []edit{

@@ -159,7 +159,8 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 		serverConfig.Authenticate = config.Credentials.Authenticate
 	}
 	var err error
-	// The address and the directory locks each fence the previous process (R10).
+	// The address and the directory locks each fence the previous process, so a server
+	// that answers proves that its predecessor commits nothing more.
 	if serverConfig.Listener, err = serverConfig.Network.Listen(config.Address); err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}

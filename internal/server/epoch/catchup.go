@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
-	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -30,7 +30,7 @@ const (
 )
 
 // RequestCatchUp makes RunRegistryPolling look for newer epochs now.
-func (k *Keeper) RequestCatchUp() { k.catchUpSignal.Notify() }
+func (t *Tracker) RequestCatchUp() { t.catchUpSignal.Notify() }
 
 // DrawBackoff returns a random delay to follow registry calls that began at start.
 func DrawBackoff(runtime platform.Runtime, start time.Time) time.Duration {
@@ -38,57 +38,58 @@ func DrawBackoff(runtime platform.Runtime, start time.Time) time.Duration {
 	return limit/4 + time.Duration(runtime.Uint64()%uint64(limit*3/4+1))
 }
 
-// RunRegistryPolling keeps the cluster map and the history equal to the registry's. It never returns.
-func (k *Keeper) RunRegistryPolling() {
-	runtime := k.node.Runtime
-	if k.node.Topology().Chain != nil {
-		k.waitForPoll(restartPollInterval)
+// RunRegistryPolling keeps the cluster map and the history equal to the registry's, until Runtime stops.
+func (t *Tracker) RunRegistryPolling() {
+	runtime := t.Runtime
+	if t.Topology.Snapshot().Chain != nil {
+		t.waitForPoll(restartPollInterval)
 	}
-	for hasFailed, firstStart := false, runtime.Now(); ; {
-		hadChain, start := k.node.Topology().Chain != nil, runtime.Now()
-		err := k.SynchronizeWithRegistry()
+	for hasFailed, firstStart := false, runtime.Now(); !runtime.IsStopped(); {
+		hadChain, start := t.Topology.Snapshot().Chain != nil, runtime.Now()
+		err := t.SynchronizeWithRegistry()
 		if err != nil && !hasFailed {
-			k.node.Logger.Warn("registry synchronization failed", "error", err)
+			t.Logger.Warn("registry synchronization failed", "error", err)
 		}
-		if hasFailed = err != nil; !hadChain {
-			k.NotifySubscribers()
+		hasFailed = err != nil
+		if !hadChain {
+			t.NotifySubscribers()
 		}
 		interval := sparePollInterval
-		if topology := k.node.Topology(); topology.Chain != nil {
+		if snapshot := t.Topology.Snapshot(); snapshot.Chain != nil {
 			interval = chainPollInterval
-		} else if topology.Map == nil {
+		} else if snapshot.Map == nil {
 			interval = min(max(start.Sub(firstStart)/4, sparePollInterval/4), 2*sparePollInterval)
 		}
-		platform.Sleep(runtime, max(minimumPollInterval, DrawBackoff(runtime, start)))
-		k.waitForPoll(interval)
+		runtime.Sleep(max(minimumPollInterval, DrawBackoff(runtime, start)))
+		t.waitForPoll(interval)
 	}
 }
 
 // waitForPoll returns after RequestCatchUp, or after half to all of interval, which
 // spreads the polls of servers that started together.
-func (k *Keeper) waitForPoll(interval time.Duration) {
-	k.catchUpSignal.Wait(context.Background(), interval/2+time.Duration(k.node.Runtime.Uint64()%uint64(interval/2)))
+func (t *Tracker) waitForPoll(interval time.Duration) {
+	t.catchUpSignal.Wait(t.Runtime.Context(), interval/2+time.Duration(t.Runtime.Uint64()%uint64(interval/2)))
 }
 
 // SynchronizeWithRegistry adopts the registry's newer map and projections, and
-// restores those that it lost in a rollback (R16). After success the registry
+// restores those that it lost in a rollback. After success the registry
 // held this server's latest epoch, and no newer one, at some time during the call.
-func (k *Keeper) SynchronizeWithRegistry() error {
-	n := k.node
-	if err := n.RefreshMap(); err != nil || n.Topology().Chain == nil {
+func (t *Tracker) SynchronizeWithRegistry() error {
+	if err := t.Topology.RefreshMap(); err != nil || t.Topology.Snapshot().Chain == nil {
 		return err
 	}
-	stream := registry.ChainStream(n.Topology().Chain.ID)
+	stream := registry.ChainStream(t.Topology.Snapshot().Chain.ID)
 	for {
-		history := k.View().History
-		projections, err := k.readProjections(stream, history.Length(), protocol.MaxHistoryPage)
+		history := t.View().History
+		projections, err := t.readProjections(stream, history.Length(), protocol.MaxHistoryPage)
 		switch {
 		case err != nil:
 			return err
 		case len(projections) == 0 && history.Length() > 0:
-			err = k.restoreRegistry(stream, history)
+			err = t.restoreRegistry(stream, history)
 		default:
-			if err = k.Adopt(projections); len(projections) < protocol.MaxHistoryPage {
+			err = t.Adopt(projections)
+			if len(projections) < protocol.MaxHistoryPage {
 				return err
 			}
 		}
@@ -98,8 +99,8 @@ func (k *Keeper) SynchronizeWithRegistry() error {
 	}
 }
 
-func (k *Keeper) readProjections(stream string, fromEpoch uint64, limit int) ([]*cluster.Projection, error) {
-	entries, err := k.node.Registry.Read(stream, fromEpoch, limit, node.RegistryTimeout)
+func (t *Tracker) readProjections(stream string, fromEpoch uint64, limit int) ([]*cluster.Projection, error) {
+	entries, err := t.Registry.Read(stream, fromEpoch, limit, topology.RegistryTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("read %s from epoch %d: %w", stream, fromEpoch, err)
 	}
@@ -113,60 +114,59 @@ func (k *Keeper) readProjections(stream string, fromEpoch uint64, limit int) ([]
 }
 
 // ReadLatestProjection returns the registry's last projection of any chain, or nil.
-func (k *Keeper) ReadLatestProjection(chain uint32) (*cluster.Projection, error) {
+func (t *Tracker) ReadLatestProjection(chain uint32) (*cluster.Projection, error) {
 	stream := registry.ChainStream(chain)
-	latest, err := k.node.Registry.LatestNumber(stream, node.RegistryTimeout)
+	latest, err := t.Registry.LatestNumber(stream, topology.RegistryTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("read the latest epoch of %s: %w", stream, err)
 	}
-	projections, err := k.readProjections(stream, latest, 1)
+	projections, err := t.readProjections(stream, latest, 1)
 	if err != nil || len(projections) == 0 {
 		return nil, err
 	}
 	return projections[0], nil
 }
 
-func (k *Keeper) restoreRegistry(stream string, history *cluster.History) error {
-	n := k.node
-	latest, err := k.ReadLatestProjection(history.Latest().Chain)
+func (t *Tracker) restoreRegistry(stream string, history *cluster.History) error {
+	latest, err := t.ReadLatestProjection(history.Latest().Chain)
 	if err == nil && latest != nil {
-		err = k.Adopt([]*cluster.Projection{latest}) // Detects a conflict.
+		err = t.Adopt([]*cluster.Projection{latest}) // Detects a conflict.
 	}
 	if err != nil {
 		return err
 	}
 	for _, projection := range history.Page(latest.ID().Number+1, protocol.MaxHistoryPage) {
-		isStored, err := n.Registry.Append(stream, registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, node.RegistryTimeout)
+		isStored, err := t.Registry.Append(stream, registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, topology.RegistryTimeout)
 		if err != nil || !isStored {
 			return err
 		}
-		n.Logger.Warn("restored an epoch that the registry had lost", "epoch", projection.Epoch)
+		t.Logger.Warn("restored an epoch that the registry had lost", "epoch", projection.Epoch)
 	}
 	return nil
 }
 
 // CatchUpFromPeer adopts the newer map and projections that a peer's heartbeat announced.
-func (k *Keeper) CatchUpFromPeer(peer *node.Peer) error {
-	n, heartbeat := k.node, peer.LastHeartbeat()
-	if known := n.Topology().MapVersion(); heartbeat.MapVersion > known {
+func (t *Tracker) CatchUpFromPeer(peer *topology.Peer) error {
+	heartbeat := peer.LastHeartbeat()
+	if known := t.Topology.Snapshot().MapVersion(); heartbeat.MapVersion > known {
 		var response protocol.TopologyResponse
 		err := peer.Control.CallJSON(context.Background(), protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known}, &response, peerTimeout)
 		if err == nil && response.Map != nil {
 			if err = response.Map.Validate(); err == nil {
-				err = n.InstallMap(response.Map)
+				err = t.Topology.InstallMap(response.Map)
 			}
 		}
 		if err != nil {
 			return fmt.Errorf("fetch the cluster map: %w", err)
 		}
 	}
-	for heartbeat.Epoch.Number > k.View().History.Length() {
+	for heartbeat.Epoch.Number > t.View().History.Length() {
 		var response protocol.HistoryResponse
-		request := protocol.HistoryRequest{FromEpoch: k.View().History.Length() + 1}
+		request := protocol.HistoryRequest{FromEpoch: t.View().History.Length() + 1}
 		if err := peer.Control.CallJSON(context.Background(), protocol.TypeHistory, request, &response, peerTimeout); err != nil {
 			return fmt.Errorf("fetch the history from epoch %d: %w", request.FromEpoch, err)
 		}
-		if err := k.Adopt(response.Projections); err != nil || len(response.Projections) < protocol.MaxHistoryPage {
+		if err := t.Adopt(response.Projections); err != nil || len(response.Projections) < protocol.MaxHistoryPage {
 			return err
 		}
 	}

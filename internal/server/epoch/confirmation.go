@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -39,22 +38,22 @@ type confirmationWaiter struct {
 
 // StartConfirmation calls done with nil once a confirmation that started after
 // this call has shown that view's epoch is current, and with a WrongEpoch error
-// otherwise (R7). done must not block.
-func (k *Keeper) StartConfirmation(view *View, done func(err error)) {
-	c := &k.confirmer
+// otherwise. done must not block.
+func (t *Tracker) StartConfirmation(view *View, done func(err error)) {
+	c := &t.confirmer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.waiters = append(c.waiters, confirmationWaiter{view, done})
 	if !c.isRunning {
 		c.isRunning = true
-		k.node.Runtime.Go(k.runConfirmations)
+		t.Runtime.Go(t.runConfirmations)
 	}
 }
 
 // Confirm is StartConfirmation that waits for the result.
-func (k *Keeper) Confirm(view *View) (err error) {
-	finished := k.node.Runtime.NewSignal()
-	k.StartConfirmation(view, func(result error) {
+func (t *Tracker) Confirm(view *View) (err error) {
+	finished := t.Runtime.NewSignal()
+	t.StartConfirmation(view, func(result error) {
 		err = result
 		finished.Notify()
 	})
@@ -62,8 +61,8 @@ func (k *Keeper) Confirm(view *View) (err error) {
 	return err
 }
 
-func (k *Keeper) runConfirmations() {
-	for c := &k.confirmer; ; {
+func (t *Tracker) runConfirmations() {
+	for c := &t.confirmer; ; {
 		c.mutex.Lock()
 		waiters := c.waiters
 		c.waiters, c.isRunning = nil, len(waiters) > 0
@@ -71,18 +70,18 @@ func (k *Keeper) runConfirmations() {
 		if len(waiters) == 0 {
 			return
 		}
-		view, wedgeCount := k.View(), k.node.Counters.Wedges.Load()
-		isConfirmed := view.IsServing() && k.confirmEpoch(view.Projection) && view.IsServing()
+		view, wedgeCount := t.View(), t.wedgeCount.Load()
+		isConfirmed := view.IsServing() && t.confirmEpoch(view.Projection) && view.IsServing()
 		if isConfirmed {
-			k.clearedWedges.Store(wedgeCount)
+			t.clearedWedgeCount.Store(wedgeCount)
 		} else {
-			k.RequestCatchUp()
+			t.RequestCatchUp()
 		}
 		for _, waiter := range waiters {
 			if isConfirmed && waiter.view == view {
 				waiter.done(nil)
 			} else {
-				waiter.done(k.View().NewWrongEpochError("%s could not confirm that epoch %d is current", k.node.Name, waiter.view.Projection.Epoch))
+				waiter.done(t.View().NewWrongEpochError("%s could not confirm that epoch %d is current", t.Name, waiter.view.Projection.Epoch))
 			}
 		}
 	}
@@ -90,7 +89,7 @@ func (k *Keeper) runConfirmations() {
 
 // confirmation is one attempt to confirm an epoch.
 type confirmation struct {
-	node       *node.Node
+	*Config
 	projection *cluster.Projection
 	progress   platform.Signal
 	calls      []*transport.Call
@@ -101,35 +100,34 @@ type confirmation struct {
 	registryAnswer atomic.Pointer[bool]
 }
 
-func (k *Keeper) confirmEpoch(projection *cluster.Projection) bool {
-	n := k.node
-	c := &confirmation{node: n, projection: projection, progress: n.Runtime.NewSignal()}
+func (t *Tracker) confirmEpoch(projection *cluster.Projection) bool {
+	c := &confirmation{Config: &t.Config, projection: projection, progress: t.Runtime.NewSignal()}
 	defer c.abandonCalls()
 	c.askPeers(true)
-	start, hasAskedRegistry := n.Runtime.Now(), false
+	start, hasAskedRegistry := t.Runtime.Now(), false
 	for {
 		c.collectAnswers()
-		elapsed, isRegistryCurrent := n.Runtime.Now().Sub(start), c.registryAnswer.Load()
+		elapsed, isRegistryCurrent := t.Runtime.Now().Sub(start), c.registryAnswer.Load()
 		hasSecondServer := c.answerCounts[protocol.ConfirmServing]+c.answerCounts[protocol.ConfirmNotSealed] > 0
 		switch {
 		case c.answerCounts[protocol.ConfirmSuperseded] > 0:
 			return false
 		case projection.IsWritable() && c.answerCounts[protocol.ConfirmServing] == len(projection.Members)-1:
-			k.confirmer.usedRegistry = false
+			t.confirmer.usedRegistry = false
 			return true
 		case isRegistryCurrent != nil && *isRegistryCurrent && (hasSecondServer || !projection.IsWritable()):
-			if !k.confirmer.usedRegistry {
-				n.Logger.Debug("epoch confirmed through the registry", "epoch", projection.Epoch)
+			if !t.confirmer.usedRegistry {
+				t.Logger.Debug("epoch confirmed through the registry", "epoch", projection.Epoch)
 			}
-			k.confirmer.usedRegistry = true
+			t.confirmer.usedRegistry = true
 			return true
 		case elapsed >= confirmationTimeout || isRegistryCurrent != nil && len(c.calls) == 0:
 			return false
 		case hasAskedRegistry:
 			c.progress.Wait(context.Background(), confirmationTimeout-elapsed)
-		case k.confirmer.usedRegistry || elapsed >= registryDelay || len(c.calls) == 0 || c.failureCount > 0:
+		case t.confirmer.usedRegistry || elapsed >= registryDelay || len(c.calls) == 0 || c.failureCount > 0:
 			hasAskedRegistry = true
-			n.Runtime.Go(c.askRegistry)
+			t.Runtime.Go(c.askRegistry)
 			c.askPeers(false)
 		default:
 			c.progress.Wait(context.Background(), registryDelay-elapsed)
@@ -142,7 +140,7 @@ func (c *confirmation) askPeers(isMember bool) {
 	if !c.projection.IsWritable() {
 		return
 	}
-	for _, peer := range c.node.Topology().Peers {
+	for _, peer := range c.Topology.Snapshot().Peers {
 		if isMember == (c.projection.FindMember(peer.Name) >= 0) {
 			c.calls = append(c.calls, peer.Control.Start(protocol.TypeConfirm, protocol.AppendEpoch(nil, c.projection.ID()), nil, c.progress))
 		}
@@ -150,7 +148,7 @@ func (c *confirmation) askPeers(isMember bool) {
 }
 
 func (c *confirmation) askRegistry() {
-	entries, err := c.node.Registry.Read(registry.ChainStream(c.projection.Chain), c.projection.Epoch, 2, confirmationTimeout)
+	entries, err := c.Registry.Read(registry.ChainStream(c.projection.Chain), c.projection.Epoch, 2, confirmationTimeout)
 	c.registryAnswer.Store(new(err == nil && len(entries) == 1 && bytes.Equal(entries[0].Value, c.projection.Encoded())))
 	c.progress.Notify()
 }

@@ -17,10 +17,10 @@ func IsConflict(err error) bool {
 
 // ListCommittedEpochs returns the numbers of those of projections in whose log this
 // server has seen a commit.
-func (k *Keeper) ListCommittedEpochs(projections []*cluster.Projection) (numbers []uint64) {
+func (t *Tracker) ListCommittedEpochs(projections []*cluster.Projection) (numbers []uint64) {
 	for _, projection := range projections {
-		replica := k.FindReplica(projection.ID())
-		if k.node.Store.State(projection.ID()).RecordedWatermark > 0 || replica != nil && replica.Watermark() > 0 {
+		replica := t.FindReplica(projection.ID())
+		if t.Store.State(projection.ID()).RecordedWatermark > 0 || replica != nil && replica.Watermark() > 0 {
 			numbers = append(numbers, projection.Epoch)
 		}
 	}
@@ -30,10 +30,10 @@ func (k *Keeper) ListCommittedEpochs(projections []*cluster.Projection) (numbers
 // ReplaceBranch discards the epoch that contradicts replacement and all later ones, and
 // adopts replacement. It does nothing if no epoch contradicts it. The server stays
 // halted until ClearConflict, because a peer may still announce a discarded epoch.
-func (k *Keeper) ReplaceBranch(replacement *cluster.Projection) error {
-	k.adoption.Acquire(k.node.Runtime)
-	defer k.adoption.Release()
-	previous := k.View().History
+func (t *Tracker) ReplaceBranch(replacement *cluster.Projection) error {
+	t.adoption.Acquire(t.Runtime)
+	defer t.adoption.Release()
+	previous := t.View().History
 	if !previous.Contradicts(replacement.ID()) {
 		return nil
 	}
@@ -45,36 +45,36 @@ func (k *Keeper) ReplaceBranch(replacement *cluster.Projection) error {
 		return err
 	}
 	discarded := previous.Page(replacement.Epoch, int(previous.Length()))
-	if committed := k.ListCommittedEpochs(discarded); len(committed) > 0 {
+	if committed := t.ListCommittedEpochs(discarded); len(committed) > 0 {
 		return fmt.Errorf("epochs %v have commits, so epoch %v cannot replace them", committed, replacement.ID())
 	}
-	k.Halt(fmt.Errorf("%w: epoch %v replaces %v", cluster.ErrConflict, replacement.ID(), discarded[0].ID()))
-	if err := k.node.Store.DiscardProjections(replacement.Epoch); err != nil {
+	t.Halt(fmt.Errorf("%w: epoch %v replaces %v", cluster.ErrConflict, replacement.ID(), discarded[0].ID()))
+	if err := t.Store.DiscardProjections(replacement.Epoch); err != nil {
 		return err
 	}
-	if err := k.node.Store.PutProjection(replacement.Epoch, replacement.Encoded()); err != nil {
+	if err := t.Store.PutProjection(replacement.Epoch, replacement.Encoded()); err != nil {
 		return err
 	}
-	k.forgetReplicasOutside(history)
-	k.publishView(history)
-	k.node.Logger.Warn("discarded epochs without receipts", "from_epoch", replacement.Epoch, "epoch_count", len(discarded))
-	k.NotifySubscribers()
+	t.forgetReplicasOutside(history)
+	t.publishView(history)
+	t.Logger.Warn("discarded epochs without receipts", "from_epoch", replacement.Epoch, "epoch_count", len(discarded))
+	t.NotifySubscribers()
 	return nil
 }
 
-func (k *Keeper) forgetReplicasOutside(history *cluster.History) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	maps.DeleteFunc(k.replicas, func(log cluster.EpochID, _ *replication.Replica) bool { return !history.Contains(log) })
+func (t *Tracker) forgetReplicasOutside(history *cluster.History) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.replicas, func(log cluster.EpochID, _ *replication.Replica) bool { return !history.Contains(log) })
 }
 
 // ClearConflict ends a halt that a conflict of histories caused. The process stays sealed
 // through lastEpoch, which must be at least the length of every conflicting history.
-func (k *Keeper) ClearConflict(lastEpoch uint64) {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	if IsConflict(k.haltCause) {
-		k.haltCause, k.sealedThrough = nil, max(lastEpoch, k.View().History.Length())
-		k.node.Logger.Info("conflict of histories resolved", "sealed_through", k.sealedThrough)
+func (t *Tracker) ClearConflict(lastEpoch uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if IsConflict(t.haltCause) && !t.isClosed {
+		t.haltCause, t.sealedThrough = nil, max(lastEpoch, t.View().History.Length())
+		t.Logger.Info("conflict of histories resolved", "sealed_through", t.sealedThrough)
 	}
 }

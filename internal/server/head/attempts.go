@@ -1,6 +1,13 @@
 package head
 
-import "github.com/rivenmoor/chainstore/internal/format/record"
+import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/rivenmoor/chainstore/internal/format/record"
+)
+
+// attemptHistorySize is the number of retries, and of writers, that a head remembers.
+const attemptHistorySize = 128 << 10
 
 // attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
 // attempts that it compares name the same epoch, so one head process sees both. It is not
@@ -8,41 +15,27 @@ import "github.com/rivenmoor/chainstore/internal/format/record"
 type attemptHistory struct {
 	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
 	// be stored after its retry.
-	retried recentMap[record.RequestID, bool]
+	retried *simplelru.LRU[record.RequestID, struct{}]
 	// acknowledged holds each writer's highest acknowledged sequence. The index forgets
 	// the IDs up to it, so a miss proves nothing about them.
-	acknowledged recentMap[record.Digest, uint64]
+	acknowledged *simplelru.LRU[record.Digest, uint64]
+}
+
+func newAttemptHistory() attemptHistory {
+	// The size is valid.
+	retried, _ := simplelru.NewLRU[record.RequestID, struct{}](attemptHistorySize, nil)
+	acknowledged, _ := simplelru.NewLRU[record.Digest, uint64](attemptHistorySize, nil)
+	return attemptHistory{retried, acknowledged}
 }
 
 func (h *attemptHistory) recordAcknowledgment(logRecord *record.Record) {
-	if writer := logRecord.Request.Writer; logRecord.Acknowledged > h.acknowledged.get(writer) {
-		h.acknowledged.set(writer, logRecord.Acknowledged)
+	sequence, _ := h.acknowledged.Peek(logRecord.Request.Writer)
+	if logRecord.Acknowledged > sequence {
+		h.acknowledged.Add(logRecord.Request.Writer, logRecord.Acknowledged)
 	}
 }
 
 func (h *attemptHistory) isAcknowledged(id record.RequestID) bool {
-	return id.Sequence <= h.acknowledged.get(id.Writer)
-}
-
-// generationSize is the least number of recently set keys that a recentMap remembers.
-const generationSize = 64 << 10
-
-// recentMap is a map of bounded size. Its zero value is empty.
-type recentMap[Key comparable, Value any] struct {
-	current, previous map[Key]Value
-}
-
-func (m *recentMap[Key, Value]) set(key Key, value Value) {
-	if m.current == nil || len(m.current) >= generationSize {
-		m.previous, m.current = m.current, map[Key]Value{}
-	}
-	m.current[key] = value
-}
-
-// get returns the zero value for an unknown key.
-func (m *recentMap[Key, Value]) get(key Key) Value {
-	if value, exists := m.current[key]; exists {
-		return value
-	}
-	return m.previous[key]
+	sequence, _ := h.acknowledged.Peek(id.Writer)
+	return id.Sequence <= sequence
 }

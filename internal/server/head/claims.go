@@ -62,7 +62,8 @@ func (t *claimTable) release(c *claim) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.claims[c.key] = slices.DeleteFunc(t.claims[c.key], func(other *claim) bool { return other == c }); len(t.claims[c.key]) == 0 {
+	t.claims[c.key] = slices.DeleteFunc(t.claims[c.key], func(other *claim) bool { return other == c })
+	if len(t.claims[c.key]) == 0 {
 		delete(t.claims, c.key)
 	}
 	c.isReleased = true

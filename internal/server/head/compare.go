@@ -17,7 +17,7 @@ import (
 
 // Compare answers an authorized comparison. mayRead is whether the caller may read data. It blocks.
 func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead bool) (protocol.Receipt, error) {
-	view, err := h.Keeper.Admit(request.Epoch)
+	view, err := h.Epochs.Admit(request.Epoch)
 	if err != nil {
 		return protocol.Receipt{}, err
 	}
@@ -27,7 +27,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 			return protocol.Receipt{}, err
 		}
 	}
-	if err := h.Keeper.Confirm(view); err != nil {
+	if err := h.Epochs.Confirm(view); err != nil {
 		return protocol.Receipt{}, err
 	}
 	var entry *record.Entry
@@ -50,12 +50,12 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
 func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
-	blob, err := h.finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
+	blob, err := h.Finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
 		return nil, err
 	case request.Target == protocol.CompareReadability:
-		return blob, h.finder.CheckPayload(blob)
+		return blob, h.Finder.CheckPayload(blob)
 	case !mayRead && !isRepeatable(blob, request.Key):
 		return nil, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
 	}
@@ -93,7 +93,7 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 		return nil, lookup.ErrOtherBytes
 	}
 	stored := make([]byte, object.Length)
-	readError := h.finder.ReadPayload(object, 0, stored)
+	readError := h.Finder.ReadPayload(object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest that has no metadata.
 		err := h.confirmStored(view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
@@ -118,14 +118,14 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 // readable and equal to payload, from which it restores lost blocks. It returns
 // lookup.ErrOtherBytes if the payloads differ.
 func (h *Head) confirmStored(view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) error {
-	hasLostBlock, err := h.finder.ComparePayload(original, payload, isAuthentic)
+	hasLostBlock, err := h.Finder.ComparePayload(original, payload, isAuthentic)
 	if err != nil {
 		return err
 	}
 	if !hasLostBlock {
 		return h.confirmHeld(view, original, payload)
 	}
-	h.Node.Logger.Warn("restoring a lost blob from a repeated write", "name", original.Name, "range", original.Range())
+	h.Logger.Warn("restoring a lost blob from a repeated write", "name", original.Name, "range", original.Range())
 	if err := h.PatchMembers(view, original.Location, payload); err != nil {
 		// A member that lacks the whole batch can copy it from the patched ones.
 		return h.fillOriginal(view, original, payload)
@@ -137,13 +137,13 @@ func (h *Head) confirmStored(view *epoch.View, original *record.Entry, payload [
 func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []byte) error {
 	log := original.Location.Log
 	if log == view.Projection.ID() {
-		h.Node.Logger.Debug("retry deduplicated", "epoch", log.Number)
+		h.Logger.Debug("retry deduplicated", "epoch", log.Number)
 		return nil
 	}
 	if err := h.fillOriginal(view, original, payload); err != nil {
 		return err
 	}
-	h.Node.Logger.Debug("retry deduplicated across epochs", "epoch", log.Number)
+	h.Logger.Debug("retry deduplicated across epochs", "epoch", log.Number)
 	return nil
 }
 

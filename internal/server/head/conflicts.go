@@ -13,7 +13,7 @@ import (
 
 // admitAfterLookup holds a claim on w's target from before the lookup until w is
 // committed. Every competing record is therefore either committed and found, or
-// not yet admitted (R3).
+// not yet admitted.
 func (h *Head) admitAfterLookup(w *Write) error {
 	key, claimed := claimKey{request: w.Record.Request}, rangeset.Range{End: 1}
 	findOriginal := h.findOriginalAppend
@@ -32,8 +32,9 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if original == nil && err == nil {
 		return h.submitWrite(w)
 	}
-	// The answer comes from the index instead of a commit, so it is a read (R7).
-	if err := h.Keeper.Confirm(w.view); err != nil {
+	// The answer comes from the index instead of a commit, so like a read it needs
+	// a confirmation that the epoch is current.
+	if err := h.Epochs.Confirm(w.view); err != nil {
 		return err
 	}
 	if err != nil {
@@ -77,7 +78,7 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 	// The first attempt takes no claim. If it has been admitted, it is committed
 	// after the wait. If it arrives later, it is refused.
 	h.mutex.Lock()
-	h.attempts.retried.set(w.Record.Request, true)
+	h.attempts.retried.Add(w.Record.Request, struct{}{})
 	h.mutex.Unlock()
 	if err := w.view.Replica.WaitForSubmitted(); err != nil {
 		return nil, err
@@ -117,14 +118,14 @@ func isInPrefix(entry record.Entry, prefix string) bool {
 // if key is zero. It returns nil if there is none, or if that is unprovable.
 func (h *Head) findRequest(w *Write, key record.Digest, matches func(record.Entry) bool) *record.Entry {
 	isOriginal := func(entry record.Entry) bool { return entry.Key == key && matches(entry) }
-	entries, err := h.finder.Find(w.view, lookup.Search{
+	entries, err := h.Finder.Find(w.view, lookup.Search{
 		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
 		FromEpoch:    1,
 		IsSufficient: func(entries []record.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
 	})
 	if err != nil {
-		// Ingest goes on without proof, at the price of a possible second copy (R8).
-		h.Node.Logger.Debug("deduplication miss is unproven", "error", err)
+		// Ingest goes on without proof, at the price of a possible second copy.
+		h.Logger.Debug("deduplication miss is unproven", "error", err)
 	}
 	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
 		return &entries[index]
@@ -143,7 +144,7 @@ func (h *Head) findOriginalWrite(w *Write) (*record.Entry, error) {
 		Query:     protocol.Query{Kind: protocol.QueryChunks, Name: w.Name, Range: w.Range(), Limit: 1},
 		FromEpoch: file.Epoch.Number, IsSufficient: lookup.HasEntry,
 	}
-	chunks, err := h.finder.Find(w.view, search)
+	chunks, err := h.Finder.Find(w.view, search)
 	switch {
 	case err != nil:
 		return nil, err
@@ -153,7 +154,7 @@ func (h *Head) findOriginalWrite(w *Write) (*record.Entry, error) {
 		return nil, protocol.Errorf(protocol.Written, "range %v of file %q overlaps the written range %v", w.Range(), w.Name, chunks[0].Range())
 	}
 	search.Kind = protocol.QueryReservations
-	reservations, err := h.finder.Find(w.view, search)
+	reservations, err := h.Finder.Find(w.view, search)
 	if err == nil && (len(reservations) == 0 || !reservations[0].Range().Contains(w.Range())) {
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v of file %q is not inside one reservation", w.Range(), w.Name)
 	}
@@ -173,7 +174,7 @@ func (h *Head) findOriginalObject(w *Write) (*record.Entry, error) {
 // findObject returns the visible record of an object, or nil if there is provably none.
 func (h *Head) findObject(view *epoch.View, name string) (*record.Entry, error) {
 	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
-	objects, err := h.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	objects, err := h.Finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
 	if err != nil || len(objects) == 0 {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
 // Package head admits writes into the log: it enforces write-once ranges and
-// names (R3), and answers a retry with the original receipt (R4).
+// names, and answers a retry with the original receipt.
 package head
 
 import (
@@ -12,8 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/lookup"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -22,25 +20,12 @@ import (
 // fullChainManifestBytes bounds the manifests that a full chain still takes.
 const fullChainManifestBytes = 4 << 10
 
-// minimumCopies is what every receipt guarantees (R2).
+// minimumCopies is what every receipt guarantees.
 const minimumCopies = 2
-
-// Config holds the dependencies of a Head.
-type Config struct {
-	Node   *node.Node
-	Keeper *epoch.Keeper
-	// SpaceLevel returns the level of the member with the least space.
-	SpaceLevel func() protocol.SpaceLevel
-	// FillMembers returns once every member of view holds a range of an earlier log.
-	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
-	// PatchMembers returns once every member of view holds payload at location.
-	PatchMembers func(view *epoch.View, location record.Location, payload []byte) error
-}
 
 // Head is safe for concurrent use.
 type Head struct {
 	Config
-	finder lookup.Finder
 	claims claimTable
 
 	// mutex orders each first attempt against the retries of the same request.
@@ -50,7 +35,7 @@ type Head struct {
 
 // New returns the write path of a server.
 func New(config Config) *Head {
-	return &Head{Config: config, finder: lookup.Finder{Node: config.Node}, claims: claimTable{runtime: config.Node.Runtime}}
+	return &Head{Config: config, claims: claimTable{runtime: config.Runtime}, attempts: newAttemptHistory()}
 }
 
 // Write is one request on its way through the head.
@@ -69,7 +54,7 @@ type Write struct {
 
 // Handle verifies an authorized write and replies to it asynchronously. It does not block.
 func (h *Head) Handle(w *Write) {
-	w.head, w.arrival, w.item = h, h.Node.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
+	w.head, w.arrival, w.item = h, h.Runtime.Now(), batch.Item{Record: w.Record, Payload: w.Payload}
 	if w.Kind.HasPayload() {
 		actual, blockChecksums := record.ComputeChecksums(w.Payload)
 		if actual != w.Checksum {
@@ -80,13 +65,14 @@ func (h *Head) Handle(w *Write) {
 	} else if w.IsForward {
 		w.item.Record.Key = record.ComputeForwardKey(w.Key, w.Hop)
 	}
-	if w.view = h.Keeper.TryAdmit(w.Epoch); w.view != nil && !w.needsLookup() {
+	w.view = h.Epochs.TryAdmit(w.Epoch)
+	if w.view != nil && !w.needsLookup() {
 		w.failOnError(h.admitWrite(w))
 		return
 	}
-	h.Node.Runtime.Go(func() {
+	h.Runtime.Go(func() {
 		var err error
-		if w.view, err = h.Keeper.Admit(w.Epoch); err == nil {
+		if w.view, err = h.Epochs.Admit(w.Epoch); err == nil {
 			err = h.admitWrite(w)
 		}
 		w.failOnError(err)
@@ -120,7 +106,7 @@ func (h *Head) admitWrite(w *Write) error {
 		return h.admitAfterLookup(w)
 	}
 	defer h.mutex.Unlock()
-	if h.attempts.retried.get(w.Record.Request) {
+	if h.attempts.retried.Contains(w.Record.Request) {
 		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
 	}
 	return h.submitWrite(w)
@@ -132,7 +118,7 @@ func (h *Head) checkRole(view *epoch.View) error {
 		return protocol.Errorf(protocol.Unavailable, "epoch %d of chain %d has one member and is read-only", projection.Epoch, projection.Chain)
 	}
 	if !view.Replica.IsHead() {
-		return view.NewWrongEpochError("%s is not the head", h.Node.Name)
+		return view.NewWrongEpochError("%s is not the head", h.Name)
 	}
 	return nil
 }
@@ -171,14 +157,14 @@ func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
 // CheckSpace returns the chain's ID if it would take a blob in epoch id. Clients
 // choose the target of a forward with it.
 func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
-	view, err := h.Keeper.Admit(id)
+	view, err := h.Epochs.Admit(id)
 	if err == nil {
 		err = cmp.Or(h.checkRole(view), h.checkSpaceLevel(view, false))
 	}
 	if err != nil {
 		return 0, err
 	}
-	return view.Projection.Chain, h.Keeper.Confirm(view)
+	return view.Projection.Chain, h.Epochs.Confirm(view)
 }
 
 // ReleasePayload implements replication.Waiter.
@@ -189,11 +175,10 @@ func (w *Write) ReleasePayload() {
 
 // Complete implements replication.Waiter. entry is held by every member of w.view.
 func (w *Write) Complete(entry *record.Entry, err error) {
-	n := w.head.Node
 	w.head.claims.release(w.claim)
 	switch {
 	case errors.Is(err, replication.ErrSealed):
-		w.Request.Fail(w.head.Keeper.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
+		w.Request.Fail(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
 	case err != nil:
 		w.Request.Fail(err)
 	case w.isForwardedBy(entry):
@@ -204,7 +189,7 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
 	default:
 		receipt := newReceipt(w.view, entry)
-		n.Counters.Appends.Record(entry.PayloadBytes(), n.Runtime.Now().Sub(w.arrival))
+		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.arrival))
 		var storage [256]byte
 		w.Request.Reply(receipt.Append(storage[:0]), nil)
 	}

@@ -33,7 +33,7 @@ func (e *lostBlockError) Error() string { return e.cause.Error() }
 func (e *lostBlockError) Unwrap() error { return e.cause }
 
 // FindBlob returns the record whose range in the file called name is exactly blob, or NotFound.
-func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
+func (f *Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
 	file, err := ResolveFile(view, name)
 	if errors.Is(err, protocol.InvalidArgument) {
 		// To a client, InvalidArgument means that this server does not know its request.
@@ -55,7 +55,7 @@ func (f Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*r
 
 // scanPayload visits consecutive parts of entry's payload: verified bytes, or one block
 // that is lost on every server. It stops at the first other failure.
-func (f Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range, stored []byte, lost *lostBlockError) error) error {
+func (f *Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range, stored []byte, lost *lostBlockError) error) error {
 	length := entry.PayloadBytes()
 	data := buffer.Get(int(min(length, scanBytes)))
 	defer data.Release()
@@ -80,7 +80,7 @@ func (f Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range,
 }
 
 // CheckPayload succeeds if every block of entry's payload can be read.
-func (f Finder) CheckPayload(entry *record.Entry) error {
+func (f *Finder) CheckPayload(entry *record.Entry) error {
 	return f.scanPayload(entry, func(_ rangeset.Range, _ []byte, lost *lostBlockError) error {
 		if lost != nil {
 			return lost
@@ -93,7 +93,7 @@ func (f Finder) CheckPayload(entry *record.Entry) error {
 // that is lost. A checksum proves only a difference, since a caller can choose bytes for
 // any CRC. A lost block therefore counts as equal only if its damaged copies attest it, or
 // if isAuthentic states that a cryptographic digest does. Otherwise the error is DataLost.
-func (f Finder) ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
+func (f *Finder) ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
 	if uint64(len(payload)) != entry.PayloadBytes() || len(findInvalidBlocks(entry, 0, payload)) > 0 {
 		return false, ErrOtherBytes
 	}

@@ -1,5 +1,5 @@
 // Package lookup finds records and their bytes in the local store or a peer's,
-// and decides whether an absence is proven (R8, R14).
+// and decides whether an absence is proven.
 package lookup
 
 import (
@@ -13,7 +13,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -22,8 +21,11 @@ const peerTimeout = 2 * time.Second
 
 // Finder is safe for concurrent use.
 type Finder struct {
-	Node *node.Node
+	Config
 }
+
+// New returns a finder.
+func New(config Config) *Finder { return &Finder{config} }
 
 // Search is a query and the evidence that ends it.
 type Search struct {
@@ -41,7 +43,7 @@ func HasEntry(entries []record.Entry) bool { return len(entries) > 0 }
 // Find returns entries that are sufficient or proven to be complete, as of a
 // time during the call. Otherwise it returns Unavailable or DataLost. view must
 // have a replica.
-func (f Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
+func (f *Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
 	err = repeatAfterLoss(func() (err error) {
 		entries, err = f.findOnce(view, search)
 		return err
@@ -58,7 +60,7 @@ func repeatAfterLoss(search func() error) error {
 	return search()
 }
 
-func (f Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
+func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
 	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {
@@ -78,7 +80,7 @@ func (f Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error
 	if len(provisional) > 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q are heard", provisional[0].Epoch, provisional[0].Unheard)
 	}
-	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Node.Topology().Peers)+1 {
+	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
 		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)
 	}
 	return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
@@ -107,21 +109,20 @@ func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
 }
 
 // queryServers yields the local response, then those of the peers as they arrive.
-func (f Finder) queryServers(history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
+func (f *Finder) queryServers(history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
 	return func(yield func(protocol.LookupResponse) bool) {
-		n := f.Node
 		if response, err := f.Answer(history, request); err == nil && !yield(response) {
 			return
 		}
 		var calls []*transport.Call
-		answered, start := n.Runtime.NewSignal(), n.Runtime.Now()
-		for _, peer := range n.Topology().ListAnsweringPeers() {
+		answered, start := f.Runtime.NewSignal(), f.Runtime.Now()
+		for _, peer := range f.Topology.Snapshot().ListAnsweringPeers() {
 			calls = append(calls, peer.Reads.Start(protocol.TypeLookup, transport.EncodeJSON(request), nil, answered))
 		}
 		for isNeeded := true; len(calls) > 0; {
 			index := slices.IndexFunc(calls, (*transport.Call).IsDone)
 			if index < 0 && isNeeded {
-				isNeeded = answered.Wait(context.Background(), peerTimeout-n.Runtime.Now().Sub(start))
+				isNeeded = answered.Wait(context.Background(), peerTimeout-f.Runtime.Now().Sub(start))
 				continue
 			}
 			index = max(index, 0)
@@ -129,8 +130,9 @@ func (f Finder) queryServers(history *cluster.History, request protocol.LookupRe
 			calls = slices.Delete(calls, index, index+1)
 			var response protocol.LookupResponse
 			if isNeeded && err == nil && json.Unmarshal(body.Bytes, &response) == nil {
-				if isNeeded = yield(response); !isNeeded {
-					n.Logger.Debug("lookup answered by a peer", "kind", request.Query.Kind, "entry_count", len(response.Entries))
+				isNeeded = yield(response)
+				if !isNeeded {
+					f.Logger.Debug("lookup answered by a peer", "kind", request.Query.Kind, "entry_count", len(response.Entries))
 				}
 			}
 			body.Release()
@@ -139,32 +141,33 @@ func (f Finder) queryServers(history *cluster.History, request protocol.LookupRe
 }
 
 // Answer runs a query on the local index and states what that index lacks.
-func (f Finder) Answer(history *cluster.History, request protocol.LookupRequest) (protocol.LookupResponse, error) {
+func (f *Finder) Answer(history *cluster.History, request protocol.LookupRequest) (protocol.LookupResponse, error) {
 	if history.Latest().ID() != request.Epoch {
 		return protocol.LookupResponse{}, protocol.Errorf(protocol.WrongEpoch, "request_epoch=%d server_epoch=%d", request.Epoch.Number, history.Length())
 	}
 	// Coverage can grow through repair and shrink through a catalog rebuild, so it
 	// must hold both before and after the query.
-	response := protocol.LookupResponse{HasAllDisks: f.Node.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
+	response := protocol.LookupResponse{HasAllDisks: f.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
 	var err error
-	if response.Entries, err = f.queryStore(history, request); len(response.Gaps) == 0 {
+	response.Entries, err = f.queryStore(history, request)
+	if len(response.Gaps) == 0 {
 		response.Gaps = f.findGaps(history, request)
 	}
 	return response, err
 }
 
-func (f Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
-	return f.Node.Store.Lookup(request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
+func (f *Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
+	return f.Store.Lookup(request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
 }
 
 // findGaps returns the visible log ranges that the local index does not cover
 // and whose proof no operator has waived.
-func (f Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
+func (f *Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
 	var gaps []protocol.LogRanges
 	for number := max(request.FromEpoch, 1); number <= history.Length(); number++ {
 		log := history.Find(number).ID()
-		missing := f.Node.Store.State(log).Indexed.Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
-		for _, lost := range f.Node.Topology().Chain.LostRanges {
+		missing := f.Store.State(log).Indexed.Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
+		for _, lost := range f.Topology.Snapshot().Chain.LostRanges {
 			if lost.Epoch == number && lost.WaiveProof {
 				missing = missing.Subtract(rangeset.Set{lost.Range})
 			}
@@ -177,7 +180,7 @@ func (f Finder) findGaps(history *cluster.History, request protocol.LookupReques
 }
 
 // ResolveFile parses a file name and checks that its epoch is in view's history,
-// because nothing can be proven about any other file (R8). After a rollback of the
+// because nothing can be proven about any other file. After a rollback of the
 // registry, only a server outside view's epoch may know the file's epoch.
 func ResolveFile(view *epoch.View, name string) (record.FileName, error) {
 	file, err := protocol.ParseFileName(name)

@@ -14,25 +14,25 @@ const lossStepDuration = time.Second
 
 // ListLosses examines the visible log ranges that this server lacks, from cursor on,
 // for about lossStepDuration. watermark bounds the log of history's latest epoch.
-func (f Finder) ListLosses(history *cluster.History, watermark uint64, cursor protocol.LogPosition) (protocol.LossResponse, error) {
-	n, response := f.Node, protocol.LossResponse{}
+func (f *Finder) ListLosses(history *cluster.History, watermark uint64, cursor protocol.LogPosition) (protocol.LossResponse, error) {
+	response := protocol.LossResponse{}
 	cursor.Epoch = max(cursor.Epoch, 1)
-	for start := n.Runtime.Now(); cursor.Epoch <= history.Length() && n.Runtime.Now().Sub(start) < lossStepDuration; {
+	for start := f.Runtime.Now(); cursor.Epoch <= history.Length() && f.Runtime.Now().Sub(start) < lossStepDuration; {
 		log := history.Find(cursor.Epoch).ID()
-		state, length := n.Store.State(log), history.VisibleLength(log, watermark)
+		state, length := f.Store.State(log), history.VisibleLength(log, watermark)
 		gaps := state.Indexed.Subtract(state.Damaged).Gaps(rangeset.Range{Start: min(cursor.Offset, length), End: length})
 		if len(gaps) == 0 {
 			cursor = protocol.LogPosition{Epoch: cursor.Epoch + 1}
 			continue
 		}
-		entries, end, isKnown := n.Store.ListRecords(log, gaps[0])
+		entries, end, isKnown := f.Store.ListRecords(log, gaps[0])
 		if !isKnown {
 			response.Unidentified = append(response.Unidentified, protocol.LogRanges{Epoch: cursor.Epoch, Ranges: rangeset.Set{{Start: gaps[0].Start, End: end}}})
 		}
 		for index := range entries {
 			entry := &entries[index]
 			// A request that has used its time ends at the next batch boundary.
-			if batchStart := entry.Location.Batch.Start; index > 0 && batchStart > entries[index-1].Location.Batch.Start && n.Runtime.Now().Sub(start) >= lossStepDuration {
+			if batchStart := entry.Location.Batch.Start; index > 0 && batchStart > entries[index-1].Location.Batch.Start && f.Runtime.Now().Sub(start) >= lossStepDuration {
 				end = batchStart
 				break
 			}
@@ -51,7 +51,7 @@ func (f Finder) ListLosses(history *cluster.History, watermark uint64, cursor pr
 }
 
 // listLostRanges returns the file ranges of entry's blocks that are lost on every server.
-func (f Finder) listLostRanges(entry *record.Entry) (ranges rangeset.Set, err error) {
+func (f *Finder) listLostRanges(entry *record.Entry) (ranges rangeset.Set, err error) {
 	err = f.scanPayload(entry, func(part rangeset.Range, _ []byte, lost *lostBlockError) error {
 		if lost != nil {
 			ranges = ranges.Add(rangeset.Range{Start: entry.Offset + part.Start, End: entry.Offset + part.End})

@@ -14,12 +14,12 @@ import (
 
 // ReadPayload fills destination with verified bytes of entry's payload, starting
 // at payloadOffset. A block that is missing or damaged here comes from a peer.
-func (f Finder) ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error {
+func (f *Finder) ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error {
 	return f.ReadPayloads([]storage.PayloadRead{{Entry: entry, Offset: payloadOffset, Destination: destination}})
 }
 
 // ReadPayloads is ReadPayload for many entries, which the store can read together.
-func (f Finder) ReadPayloads(reads []storage.PayloadRead) error {
+func (f *Finder) ReadPayloads(reads []storage.PayloadRead) error {
 	blockReads := slices.Clone(reads)
 	for index, read := range reads {
 		span := rangeset.Range{
@@ -33,7 +33,7 @@ func (f Finder) ReadPayloads(reads []storage.PayloadRead) error {
 		}
 	}
 	errs := make([]error, len(reads))
-	f.Node.Store.ReadPayloads(blockReads, func(index int, readError error) {
+	f.Store.ReadPayloads(blockReads, func(index int, readError error) {
 		read, blocks := reads[index], blockReads[index]
 		errs[index] = f.completeBlocks(blocks, readError)
 		if blocks.Range() != read.Range() {
@@ -47,20 +47,20 @@ func (f Finder) ReadPayloads(reads []storage.PayloadRead) error {
 }
 
 // completeBlocks verifies the result of a local read of whole blocks, and replaces the invalid ones.
-func (f Finder) completeBlocks(read storage.PayloadRead, readError error) error {
+func (f *Finder) completeBlocks(read storage.PayloadRead, readError error) error {
 	entry, span, data := read.Entry, read.Range(), read.Destination
-	n, location := f.Node, &entry.Location
+	location := &entry.Location
 	invalid := rangeset.Set{span}
 	if readError == nil {
 		if invalid = findInvalidBlocks(entry, span.Start, data); len(invalid) == 0 {
 			return nil
 		}
 	}
-	if n.Store.State(location.Log).Indexed.Contains(location.Batch) {
-		n.Store.ReportDamage(location.Log, location.Batch)
+	if f.Store.State(location.Log).Indexed.Contains(location.Batch) {
+		f.Store.ReportDamage(location.Log, location.Batch)
 	}
 
-	for _, peer := range n.Topology().ListAnsweringPeers() {
+	for _, peer := range f.Topology.Snapshot().ListAnsweringPeers() {
 		var remaining rangeset.Set
 		for _, blocks := range invalid {
 			body, err := peer.Fetch(protocol.FetchRequest{LogRange: storage.LocatePayload(location, blocks), Mode: protocol.FetchBlocks}, peerTimeout)
@@ -72,8 +72,9 @@ func (f Finder) completeBlocks(read storage.PayloadRead, readError error) error 
 			}
 			body.Release()
 		}
-		if invalid = remaining; len(invalid) == 0 {
-			n.Logger.Debug("block read from a peer", "epoch", location.Log.Number, "batch", location.Batch, "peer", peer.Name)
+		invalid = remaining
+		if len(invalid) == 0 {
+			f.Logger.Debug("block read from a peer", "epoch", location.Log.Number, "batch", location.Batch, "peer", peer.Name)
 			return nil
 		}
 	}
@@ -89,9 +90,8 @@ func (f Finder) completeBlocks(read storage.PayloadRead, readError error) error 
 }
 
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
-// It returns DataLost only if every server has proven that it has no valid copy (R14).
-func (f Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []byte) error {
-	n := f.Node
+// It returns DataLost only if every server has proven that it has no valid copy.
+func (f *Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []byte) error {
 	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	target := storage.LocatePayload(&entry.Location, damaged)
 	var damagedCopies [][]byte
@@ -107,13 +107,13 @@ func (f Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []
 		}
 		return false
 	}
-	copies, err := n.Store.ReadCopies(target.Log, target.Range)
+	copies, err := f.Store.ReadCopies(target.Log, target.Range)
 	if takeValidCopy(copies) {
 		return nil
 	}
-	topology := n.Topology()
-	peers := topology.ListAnsweringPeers()
-	isProven := err == nil && len(peers) == len(topology.Peers)
+	snapshot := f.Topology.Snapshot()
+	peers := snapshot.ListAnsweringPeers()
+	isProven := err == nil && len(peers) == len(snapshot.Peers)
 	for _, peer := range peers {
 		body, err := peer.Fetch(protocol.FetchRequest{LogRange: target, Mode: protocol.FetchCopies}, peerTimeout)
 		isFound := err == nil && takeValidCopy(body.Bytes)

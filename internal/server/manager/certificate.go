@@ -23,22 +23,21 @@ type certificateState struct {
 	failure string
 }
 
-// runCertificateChecks never returns.
+// runCertificateChecks returns when Runtime stops.
 func (m *Manager) runCertificateChecks(network platform.CertifiedNetwork) {
-	n := m.node
-	for ; ; platform.Sleep(n.Runtime, certificateCheckInterval) {
-		chain := n.Topology().Chain
-		if chain == nil || chain.FindServer(n.Name) == nil {
+	for ; !m.Runtime.IsStopped(); m.Runtime.Sleep(certificateCheckInterval) {
+		chain := m.Topology.Snapshot().Chain
+		if chain == nil || chain.FindServer(m.Name) == nil {
 			continue
 		}
-		id, err := network.CheckCertificate(chain.FindServer(n.Name).Address)
+		id, err := network.CheckCertificate(chain.FindServer(m.Name).Address)
 		state := &certificateState{id: id}
 		if err != nil {
 			state.failure = err.Error()
 		}
 		previous := m.certificate.Swap(state)
 		if err != nil && (previous == nil || previous.failure == "") {
-			n.Logger.Error("the certificate is unusable, so this server leaves its chain; renew it with `chainstore admin renew-certificates`", "error", err)
+			m.Logger.Error("the certificate is unusable, so this server leaves its chain; renew it with `chainstore admin renew-certificates`", "error", err)
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 // and adds them to the proposer's report. A reporter whose fragments could not be used does
 // not count as heard, so the seal stays provisional and a later proposal tries again.
 func (p *proposal) mergeFragments(own *protocol.SealResponse) {
-	n := p.node
 	for logIndex, open := range seal.ListOpenSeals(p.base.History) {
 		ranges := seal.FindMergeRanges(p.reports, logIndex)
 		if len(ranges) == 0 {
@@ -22,16 +21,16 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 		for index, report := range p.reports {
 			sources[index] = repair.FragmentSource{Name: report.Name, Fragments: report.Logs[logIndex].Fragments}
 		}
-		merged, err := p.repairer.MergeFragments(p.base.History.Find(open.Epoch).ID(), ranges, sources)
+		merged, err := p.Repairer.MergeFragments(p.base.History.Find(open.Epoch).ID(), ranges, sources)
 		if len(merged) > 0 {
-			n.Logger.Warn("batches merged from damaged copies", "epoch", open.Epoch, "ranges", merged)
+			p.Logger.Warn("batches merged from damaged copies", "epoch", open.Epoch, "ranges", merged)
 			own.Logs[logIndex].Held = own.Logs[logIndex].Held.Union(merged)
 		}
 		for index, source := range sources {
 			report := &p.reports[index]
 			report.Logs[logIndex].Corrupt = source.Corrupt
 			if failure := cmp.Or(source.Err, err); failure != nil && len(source.Fragments) > 0 {
-				n.Logger.Warn("damaged copies were not merged", "epoch", open.Epoch, "server", source.Name, "error", failure)
+				p.Logger.Warn("damaged copies were not merged", "epoch", open.Epoch, "server", source.Name, "error", failure)
 				report.HasAllDisks = false
 			}
 		}
@@ -44,10 +43,10 @@ func (p *proposal) adoptCorruptRanges(resolution seal.Resolution) {
 	for logIndex, ranges := range resolution.Corrupt {
 		log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
 		for _, r := range ranges {
-			p.node.Logger.Error("the seal includes batches that are corrupt on every server", "epoch", log.Number, "range", r)
+			p.Logger.Error("the seal includes batches that are corrupt on every server", "epoch", log.Number, "range", r)
 			for _, member := range p.members {
-				if err := p.repairer.AdoptCorrupt(member.Name, protocol.LogRange{Log: log, Range: r}); err != nil {
-					p.node.Logger.Warn("indexing corrupt batches failed", "server", member.Name, "error", err)
+				if err := p.Repairer.AdoptCorrupt(member.Name, protocol.LogRange{Log: log, Range: r}); err != nil {
+					p.Logger.Warn("indexing corrupt batches failed", "server", member.Name, "error", err)
 				}
 			}
 		}

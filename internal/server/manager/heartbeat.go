@@ -12,7 +12,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
-	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -30,10 +31,10 @@ const (
 
 // buildHeartbeat returns this server's state. The caller holds mutex.
 func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
-	n, now := m.node, m.node.Runtime.Now()
+	now := m.Runtime.Now()
 	m.monitor.Tick(now)
 	isWithin := func(at time.Time, lifetime time.Duration) bool { return !at.IsZero() && now.Sub(at).Abs() < lifetime }
-	measureLatency := func(activity node.DiskActivity) time.Duration {
+	measureLatency := func(activity stats.DiskActivity) time.Duration {
 		latency := m.monitor.MeasureSince(activity.RunningSince)
 		if isWithin(activity.SucceededAt, latencyLifetime) {
 			// Both terms exclude pauses of this process.
@@ -41,15 +42,15 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		}
 		return latency
 	}
-	topology, health, writes, probes := n.Topology(), n.Store.Health(), m.keeper.LogWrites.Activity(), m.probes.Activity()
+	snapshot, health, writes, probes := m.Topology.Snapshot(), m.Store.Health(), m.LogWrites.Activity(), m.probes.Activity()
 	heartbeat := protocol.Heartbeat{
-		ClusterID: n.ClusterID, Chain: topology.Chain.ID, Name: n.Name, Incarnation: n.Incarnation,
-		MapVersion: topology.Map.Version, Epoch: view.Projection.ID(), IsServing: view.IsServing(),
+		ClusterID: m.ClusterID, Chain: snapshot.Chain.ID, Name: m.Name, Incarnation: m.Incarnation,
+		MapVersion: snapshot.Map.Version, Epoch: view.Projection.ID(), IsServing: view.IsServing(),
 		DiskLatency:  measureLatency(probes),
-		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.keeper.IsAdoptionFailing() || m.keeper.HaltCause() != nil,
+		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
 		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
-		MissingBytes: new(m.repairer.FindDeficit(view).MissingBytes),
+		MissingBytes: new(m.Repairer.FindDeficit(view).MissingBytes),
 	}
 	if certificate := m.certificate.Load(); certificate != nil {
 		heartbeat.CertificateID, heartbeat.CertificateError = certificate.id, certificate.failure
@@ -66,7 +67,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	} else if health.IsFull {
 		heartbeat.Space = protocol.SpaceFull
 	}
-	for _, peer := range topology.Peers {
+	for _, peer := range snapshot.Peers {
 		if _, isAnswering := m.monitor.FindHeartbeat(peer.Name); isAnswering {
 			heartbeat.Reaches = append(heartbeat.Reaches, peer.Name)
 		}
@@ -75,76 +76,79 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 }
 
 func (m *Manager) probeDisk() {
-	if err := m.probes.Measure(m.node.Runtime, m.node.Store.Probe); err != nil {
-		m.node.Logger.Warn("test write failed", "error", err)
+	if err := m.probes.Measure(m.Runtime, m.Store.Probe); err != nil {
+		m.Logger.Warn("test write failed", "error", err)
 	}
-	platform.Sleep(m.node.Runtime, probeInterval)
+	m.Runtime.Sleep(probeInterval)
 }
 
 // checkChain refuses a message from another cluster or chain.
 func (m *Manager) checkChain(clusterID string, chainID uint32) error {
-	if chain := m.node.Topology().Chain; chain == nil || chain.ID != chainID || clusterID != m.node.ClusterID {
-		m.keeper.RequestCatchUp()
-		return protocol.Errorf(protocol.InvalidArgument, "%s is not in chain %d of cluster %q", m.node.Name, chainID, clusterID)
+	if chain := m.Topology.Snapshot().Chain; chain == nil || chain.ID != chainID || clusterID != m.ClusterID {
+		m.Epochs.RequestCatchUp()
+		return protocol.Errorf(protocol.InvalidArgument, "%s is not in chain %d of cluster %q", m.Name, chainID, clusterID)
 	}
 	return nil
 }
 
 // AnswerHeartbeat returns this server's state. A heartbeat counts as evidence
 // only when it is a reply, which proves both directions of the link; a request
-// that shows news merely triggers one. It does not block.
+// that shows a changed state merely triggers one. It does not block.
 func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbeat, error) {
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.Heartbeat{}, err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if peer := m.node.Topology().FindPeer(request.Name); peer == nil {
-		m.keeper.RequestCatchUp()
-	} else if signal := m.heartbeatSignals[peer]; signal != nil && hasNews(peer.LastHeartbeat(), &request) {
+	if peer := m.Topology.Snapshot().FindPeer(request.Name); peer == nil {
+		m.Epochs.RequestCatchUp()
+	} else if signal := m.heartbeatSignals[peer]; signal != nil && hasStateChanged(peer.LastHeartbeat(), &request) {
 		signal.Notify()
 	}
-	return m.buildHeartbeat(m.keeper.View()), nil
+	return m.buildHeartbeat(m.Epochs.View()), nil
 }
 
-func hasNews(previous, next *protocol.Heartbeat) bool {
+// hasStateChanged reports whether next differs from previous in a way that can change the membership.
+func hasStateChanged(previous, next *protocol.Heartbeat) bool {
 	return previous.Incarnation != next.Incarnation || previous.Epoch != next.Epoch || previous.HasFailed != next.HasFailed ||
 		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches)
 }
 
-// runHeartbeats watches one peer until it leaves the cluster map.
-func (m *Manager) runHeartbeats(peer *node.Peer, signal platform.Signal) {
-	n := m.node
+// runHeartbeats watches one peer until it leaves the cluster map or Runtime stops.
+func (m *Manager) runHeartbeats(peer *topology.Peer, signal platform.Signal) {
 	var isCatchingUp atomic.Bool
-	verifier := &certificateVerifier{network: n.Network, address: peer.Address}
-	for n.Topology().FindPeer(peer.Name) == peer {
+	verifier := &certificateVerifier{network: m.Network, address: peer.Address}
+	for m.Topology.Snapshot().FindPeer(peer.Name) == peer && !m.Runtime.IsStopped() {
 		wasSilent := peer.IsSilent()
 		if heartbeat, err := m.exchangeHeartbeats(peer, verifier); err != nil {
 			// After a broken connection, the next dial tells whether the process is gone.
 			if !wasSilent {
-				n.Logger.Info("peer stopped answering", "peer", peer.Name, "error", err)
+				m.Logger.Info("peer stopped answering", "peer", peer.Name, "error", err)
 				signal.Notify()
 			}
-		} else if view := m.keeper.View(); view.History.Contradicts(heartbeat.Epoch) {
-			m.keeper.Halt(fmt.Errorf("%w: %s has epoch %v, this server has %v", cluster.ErrConflict, peer.Name, heartbeat.Epoch, view.History.Find(heartbeat.Epoch.Number).ID()))
-		} else if heartbeat.Epoch.Number > view.History.Length() || heartbeat.MapVersion > n.Topology().MapVersion() {
+		} else if view := m.Epochs.View(); view.History.Contradicts(heartbeat.Epoch) {
+			m.Epochs.Halt(fmt.Errorf("%w: %s has epoch %v, this server has %v", cluster.ErrConflict, peer.Name, heartbeat.Epoch, view.History.Find(heartbeat.Epoch.Number).ID()))
+		} else if heartbeat.Epoch.Number > view.History.Length() || heartbeat.MapVersion > m.Topology.Snapshot().MapVersion() {
 			m.startExclusive(&isCatchingUp, func() {
-				if err := m.keeper.CatchUpFromPeer(peer); err != nil {
-					n.Logger.Warn("catching up from a peer failed", "peer", peer.Name, "error", err)
+				if err := m.Epochs.CatchUpFromPeer(peer); err != nil {
+					m.Logger.Warn("catching up from a peer failed", "peer", peer.Name, "error", err)
 				}
 			})
 		}
-		if signal.Wait(context.Background(), heartbeatInterval) {
-			platform.Sleep(n.Runtime, minimumHeartbeatInterval)
+		if signal.Wait(m.Runtime.Context(), heartbeatInterval) {
+			m.Runtime.Sleep(minimumHeartbeatInterval)
 		}
 	}
-	peer.Control.Disconnect()
-	peer.Disconnect()
+	peer.Close()
+	m.Epochs.Unsubscribe(signal)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.heartbeatSignals, peer)
 }
 
-func (m *Manager) exchangeHeartbeats(peer *node.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
+func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
 	m.mutex.Lock()
-	request := m.buildHeartbeat(m.keeper.View())
+	request := m.buildHeartbeat(m.Epochs.View())
 	m.mutex.Unlock()
 
 	response := &protocol.Heartbeat{}
@@ -160,15 +164,15 @@ func (m *Manager) exchangeHeartbeats(peer *node.Peer, verifier *certificateVerif
 		peer.Disconnect()
 	}
 	if errors.Is(err, transport.ErrTimeout) {
-		if view := m.keeper.View(); view.IsServing() {
+		if view := m.Epochs.View(); view.IsServing() {
 			view.Replica.ResetLink(peer.Name)
 		}
 	}
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.monitor.Tick(m.node.Runtime.Now())
-	if err != nil || hasNews(peer.LastHeartbeat(), response) {
+	m.monitor.Tick(m.Runtime.Now())
+	if err != nil || hasStateChanged(peer.LastHeartbeat(), response) {
 		m.tickSignal.Notify()
 	}
 	if err != nil {

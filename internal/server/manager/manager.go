@@ -1,10 +1,9 @@
 // Package manager is the chain manager of one server. It exchanges heartbeats
 // with the chain's other servers, carries out the decisions of package
-// membership, and answers other proposers (R10 to R13).
+// membership, and answers other proposers.
 package manager
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -12,10 +11,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
-	"github.com/rivenmoor/chainstore/internal/server/node"
-	"github.com/rivenmoor/chainstore/internal/server/repair"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -29,12 +27,10 @@ const (
 
 // Manager is safe for concurrent use.
 type Manager struct {
-	node     *node.Node
-	keeper   *epoch.Keeper
-	repairer *repair.Repairer
+	Config
 	// tickSignal makes Run decide at once.
 	tickSignal    platform.Signal
-	probes        node.DiskTimer
+	probes        stats.DiskTimer
 	ownSpaceLevel atomic.Uint32
 	// certificate is nil without TLS.
 	certificate atomic.Pointer[certificateState]
@@ -44,22 +40,22 @@ type Manager struct {
 	mutex   sync.Mutex
 	monitor *membership.Monitor
 	// heartbeatSignals wakes the heartbeat task of each watched peer.
-	heartbeatSignals map[*node.Peer]platform.Signal
+	heartbeatSignals map[*topology.Peer]platform.Signal
 }
 
 // New returns a manager that answers peers. Run makes it act.
-func New(n *node.Node, keeper *epoch.Keeper, repairer *repair.Repairer) *Manager {
+func New(config Config) *Manager {
 	return &Manager{
-		node: n, keeper: keeper, repairer: repairer, tickSignal: n.Runtime.NewSignal(),
-		monitor: membership.NewMonitor(n.Name, n.Runtime.Now()), heartbeatSignals: map[*node.Peer]platform.Signal{},
+		Config: config, tickSignal: config.Runtime.NewSignal(),
+		monitor: membership.NewMonitor(config.Name, config.Runtime.Now()), heartbeatSignals: map[*topology.Peer]platform.Signal{},
 	}
 }
 
 // SpaceLevel returns the level of the member with the least space.
 // It follows the membership at once, because a write that a new member cannot store ends the epoch.
 func (m *Manager) SpaceLevel() protocol.SpaceLevel {
-	level, projection := protocol.SpaceLevel(m.ownSpaceLevel.Load()), m.keeper.View().Projection
-	for _, peer := range m.node.Topology().Peers {
+	level, projection := protocol.SpaceLevel(m.ownSpaceLevel.Load()), m.Epochs.View().Projection
+	for _, peer := range m.Topology.Snapshot().Peers {
 		if peerLevel := peer.LastHeartbeat().Space; peerLevel > level && projection.FindMember(peer.Name) >= 0 {
 			level = peerLevel
 		}
@@ -67,26 +63,27 @@ func (m *Manager) SpaceLevel() protocol.SpaceLevel {
 	return level
 }
 
-// Run watches the chain. It never returns.
+// Run watches the chain until Runtime stops.
 func (m *Manager) Run() {
-	if network, isCertified := m.node.Network.(platform.CertifiedNetwork); isCertified {
-		m.node.Runtime.Go(func() { m.runCertificateChecks(network) })
+	if network, isCertified := m.Network.(platform.CertifiedNetwork); isCertified {
+		m.Runtime.Go(func() { m.runCertificateChecks(network) })
 	}
-	for {
+	for !m.Runtime.IsStopped() {
 		interval := tickInterval
-		if topology := m.node.Topology(); topology.Chain != nil && m.tick(topology) {
+		snapshot := m.Topology.Snapshot()
+		if snapshot.Chain != nil && m.tick(snapshot) {
 			interval = stableTickInterval
 		}
-		m.tickSignal.Wait(context.Background(), interval)
+		m.tickSignal.Wait(m.Runtime.Context(), interval)
 	}
 }
 
-func (m *Manager) tick(topology *node.Topology) (isStable bool) {
-	n, view := m.node, m.keeper.View()
-	if topology.Chain.IsLost(n.Name) {
-		m.keeper.Halt(errors.New("this server was declared lost; power it off"))
+func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
+	view := m.Epochs.View()
+	if snapshot.Chain.IsLost(m.Name) {
+		m.Epochs.Halt(errors.New("this server was declared lost; power it off"))
 	}
-	state := membership.State{History: view.History, Chain: topology.Chain, ChainsVersion: topology.Map.ChainsVersion, SealedAt: m.keeper.SealedAt()}
+	state := membership.State{History: view.History, Chain: snapshot.Chain, ChainsVersion: snapshot.Map.ChainsVersion, SealedAt: m.Epochs.SealedAt()}
 	if view.IsServing() {
 		state.CommitPendingSince = view.Replica.Progress().PendingSince
 	}
@@ -96,23 +93,23 @@ func (m *Manager) tick(topology *node.Topology) (isStable bool) {
 	own := m.buildHeartbeat(view)
 	m.monitor.RecordReply(own)
 	m.ownSpaceLevel.Store(uint32(own.Space))
-	for _, peer := range topology.Peers {
+	for _, peer := range snapshot.Peers {
 		if m.heartbeatSignals[peer] == nil {
-			signal := m.keeper.Subscribe()
+			signal := m.Epochs.Subscribe()
 			m.heartbeatSignals[peer] = signal
-			n.Runtime.Go(func() { m.runHeartbeats(peer, signal) })
+			m.Runtime.Go(func() { m.runHeartbeats(peer, signal) })
 		}
 	}
 
 	// Test writes of a server on probation are compared with those of the members.
-	if !view.IsServing() || len(view.Projection.Members) <= len(topology.ListAnsweringPeers()) {
+	if !view.IsServing() || len(view.Projection.Members) <= len(snapshot.ListAnsweringPeers()) {
 		m.startExclusive(&m.isProbing, m.probeDisk)
 	}
 	if plan := m.monitor.Decide(state); plan != nil {
-		m.startExclusive(&m.isProposing, func() { m.runProposal(view, topology.Chain, plan) })
+		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
 	if view.IsServing() && view.Replica.IsHead() {
-		if next := m.monitor.PlanMapChange(topology.Map, view.History); next != nil {
+		if next := m.monitor.PlanMapChange(snapshot.Map, view.History); next != nil {
 			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
 		}
 	}
@@ -121,7 +118,7 @@ func (m *Manager) tick(topology *node.Topology) (isStable bool) {
 
 func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {
 	if isRunning.CompareAndSwap(false, true) {
-		m.node.Runtime.Go(func() {
+		m.Runtime.Go(func() {
 			task()
 			isRunning.Store(false)
 		})
@@ -129,16 +126,15 @@ func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {
 }
 
 func (m *Manager) changeMap(next *cluster.Map) {
-	n := m.node
-	err := n.RefreshMap()
-	if err == nil && n.Topology().MapVersion() == next.Version-1 {
+	err := m.Topology.RefreshMap()
+	if err == nil && m.Topology.Snapshot().MapVersion() == next.Version-1 {
 		var isCommitted bool
-		if isCommitted, err = n.CommitMap(next); isCommitted {
-			n.Logger.Info("servers of the chain changed in the cluster map", "version", next.Version)
+		if isCommitted, err = m.Topology.CommitMap(next); isCommitted {
+			m.Logger.Info("servers of the chain changed in the cluster map", "version", next.Version)
 		}
 	}
 	if err != nil {
-		n.Logger.Warn("changing the cluster map failed", "version", next.Version, "error", err)
+		m.Logger.Warn("changing the cluster map failed", "version", next.Version, "error", err)
 	}
-	platform.Sleep(n.Runtime, time.Second)
+	m.Runtime.Sleep(time.Second)
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -42,27 +42,26 @@ type proposal struct {
 func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *membership.Plan) {
 	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
 	if err := p.changeEpoch(); err != nil {
-		m.node.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
+		m.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
 		if p.hasReadRegistry {
-			m.keeper.RequestCatchUp()
+			m.Epochs.RequestCatchUp()
 		}
-		platform.Sleep(m.node.Runtime, proposalRetryDelay)
+		m.Runtime.Sleep(proposalRetryDelay)
 	}
 }
 
 func (p *proposal) changeEpoch() error {
-	n := p.node
-	// Sealing without a reachable registry would stop a chain that could go on (R10).
-	start := n.Runtime.Now()
-	if err := p.keeper.SynchronizeWithRegistry(); err != nil {
+	// Sealing without a reachable registry would stop a chain that could go on.
+	start := p.Runtime.Now()
+	if err := p.Epochs.SynchronizeWithRegistry(); err != nil {
 		// Later proposers wait longer, so that a registry that returns gets one proposal per chain.
-		rank := time.Duration(slices.Index(p.plan.Members, n.Name))
-		platform.Sleep(n.Runtime, min(rank, 2)*registryRetryStagger+epoch.DrawBackoff(n.Runtime, start)/4)
+		rank := time.Duration(slices.Index(p.plan.Members, p.Name))
+		p.Runtime.Sleep(min(rank, 2)*registryRetryStagger + epoch.DrawBackoff(p.Runtime, start)/4)
 		return err
 	}
 	p.hasReadRegistry = true
 	// With an older map, a server that joined since would be taken for one that left.
-	if p.keeper.View() != p.base || n.Topology().Chain != p.chain {
+	if p.Epochs.View() != p.base || p.Topology.Snapshot().Chain != p.chain {
 		return errSuperseded
 	}
 	if err := p.checkOlderChains(); err != nil {
@@ -76,27 +75,31 @@ func (p *proposal) changeEpoch() error {
 		return err
 	}
 	p.adoptCorruptRanges(resolution)
+	// A stopping server has closed its peers, so it would omit healthy ones.
+	if p.Runtime.IsStopped() {
+		return errors.New("the server is stopping")
+	}
 	next := cluster.NewProjection(cluster.Configuration{
-		ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
+		ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
-		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Reason: p.plan.Reason, Time: n.Runtime.Now().UTC().Truncate(time.Millisecond),
+		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
-	isCommitted, err := n.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, node.RegistryTimeout)
+	isCommitted, err := p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, topology.RegistryTimeout)
 	if err != nil {
 		return fmt.Errorf("commit epoch %d: %w", next.Epoch, err)
 	}
 	if !isCommitted {
 		return errSuperseded
 	}
-	for _, peer := range n.Topology().ListAnsweringPeers() {
+	for _, peer := range p.Topology.Snapshot().ListAnsweringPeers() {
 		// A peer that misses this learns the epoch from the next heartbeat.
-		n.Runtime.Go(func() { _ = peer.Control.CallJSON(context.Background(), protocol.TypeAdopt, next, nil, adoptTimeout) })
+		p.Runtime.Go(func() { _ = peer.Control.CallJSON(context.Background(), protocol.TypeAdopt, next, nil, adoptTimeout) })
 	}
-	return p.keeper.Adopt([]*cluster.Projection{next})
+	return p.Epochs.Adopt([]*cluster.Projection{next})
 }
 
 func (p *proposal) selectMapVersion() uint64 {
-	version := p.node.Topology().Map.ChainsVersion
+	version := p.Topology.Snapshot().Map.ChainsVersion
 	if p.base.Projection != nil {
 		version = max(version, p.base.Projection.MapVersion)
 	}
@@ -104,16 +107,16 @@ func (p *proposal) selectMapVersion() uint64 {
 }
 
 // checkOlderChains delays the first epoch of an added chain until every older
-// chain refuses listings that omit it (R8).
+// chain refuses listings that omit it.
 func (p *proposal) checkOlderChains() error {
 	if p.base.Projection != nil {
 		return nil
 	}
-	for _, chain := range p.node.Topology().Map.Chains {
+	for _, chain := range p.Topology.Snapshot().Map.Chains {
 		if chain.SinceVersion >= p.chain.SinceVersion {
 			continue
 		}
-		latest, err := p.keeper.ReadLatestProjection(chain.ID)
+		latest, err := p.Epochs.ReadLatestProjection(chain.ID)
 		if err != nil {
 			return err
 		}
@@ -125,17 +128,16 @@ func (p *proposal) checkOlderChains() error {
 }
 
 func (p *proposal) sealServers() error {
-	n := p.node
-	request := protocol.SealRequest{ClusterID: n.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
+	request := protocol.SealRequest{ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
 	for _, open := range seal.ListOpenSeals(p.base.History) {
 		request.Logs = append(request.Logs, p.base.History.Find(open.Epoch).ID())
 	}
 	names := p.plan.Reporters
 	reports, errs := make([]protocol.SealResponse, len(names)), make([]error, len(names))
-	platform.RunParallel(n.Runtime, len(names), len(names), func(index int) {
-		if peer := n.Topology().FindPeer(names[index]); peer != nil {
+	platform.RunParallel(p.Runtime, len(names), len(names), func(index int) {
+		if peer := p.Topology.Snapshot().FindPeer(names[index]); peer != nil {
 			errs[index] = peer.Control.CallJSON(context.Background(), protocol.TypeSeal, request, &reports[index], sealTimeout)
-		} else if names[index] == n.Name {
+		} else if names[index] == p.Name {
 			reports[index], errs[index] = p.Seal(request)
 		}
 	})
@@ -144,9 +146,10 @@ func (p *proposal) sealServers() error {
 		case errors.Is(errs[index], protocol.WrongEpoch):
 			return errs[index]
 		case errs[index] != nil || report.Name != names[index] || len(report.Logs) != len(request.Logs):
-			n.Logger.Warn("server omitted from the proposal", "server", names[index], "error", errs[index])
+			p.Logger.Warn("server omitted from the proposal", "server", names[index], "error", errs[index])
 		default:
-			if p.reports = append(p.reports, report); slices.Contains(p.plan.Members, report.Name) {
+			p.reports = append(p.reports, report)
+			if slices.Contains(p.plan.Members, report.Name) {
 				p.members = append(p.members, report)
 			}
 		}
@@ -155,19 +158,19 @@ func (p *proposal) sealServers() error {
 }
 
 // resolveSeals computes the seals and copies their extensions, and omits each
-// member that cannot store them (R11).
+// member that cannot store them.
 func (p *proposal) resolveSeals() (seal.Resolution, error) {
 	var sealedNames []string
 	for _, report := range p.reports {
 		sealedNames = append(sealedNames, report.Name)
 	}
 	// The reports in members share their logs with those in reports.
-	if index := slices.Index(sealedNames, p.node.Name); index >= 0 && len(p.members) >= 2 {
+	if index := slices.Index(sealedNames, p.Name); index >= 0 && len(p.members) >= 2 {
 		p.mergeFragments(&p.reports[index])
 	}
 	for {
 		switch {
-		case !slices.ContainsFunc(p.members, func(report protocol.SealResponse) bool { return report.Name == p.node.Name }):
+		case !slices.ContainsFunc(p.members, func(report protocol.SealResponse) bool { return report.Name == p.Name }):
 			return seal.Resolution{}, errors.New("the proposer's own disk failed")
 		case !seal.IsFenced(p.base.Projection, p.chain, sealedNames, len(p.members)):
 			return seal.Resolution{}, fmt.Errorf("sealing %q does not fence the epoch for %d members", sealedNames, len(p.members))
@@ -193,13 +196,13 @@ func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, 
 			for _, part := range resolution.Corrupt[logIndex].Gaps(extension) {
 				if errs[index] == nil && !member.Logs[logIndex].Held.Contains(part) {
 					log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
-					errs[index] = p.repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
-					p.node.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
+					errs[index] = p.Repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
+					p.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
 				}
 			}
 		}
 	}
-	platform.RunParallel(p.node.Runtime, len(p.members), len(p.members), fillMember)
+	platform.RunParallel(p.Runtime, len(p.members), len(p.members), fillMember)
 	for index, member := range p.members {
 		// A member may reach the source only through a member that now has a copy.
 		if errors.Is(errs[index], protocol.DataLost) {
@@ -210,7 +213,7 @@ func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, 
 			return nil, errs[index]
 		}
 		if errs[index] != nil {
-			p.node.Logger.Warn("server omitted from the proposal", "server", member.Name, "error", errs[index])
+			p.Logger.Warn("server omitted from the proposal", "server", member.Name, "error", errs[index])
 			failed = append(failed, member.Name)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -20,27 +19,27 @@ const (
 	recentLogBytes = 512 << 20
 )
 
-// Seal seals this server and reports what it holds (R10). It blocks.
+// Seal seals this server and reports what it holds. It blocks.
 func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, error) {
-	n, view := m.node, m.keeper.View()
+	view := m.Epochs.View()
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.SealResponse{}, err
 	}
 	if view.History.Length() > request.Epoch.Number || view.History.Contradicts(request.Epoch) {
-		return protocol.SealResponse{}, view.NewWrongEpochError("%s cannot be sealed in epoch %v", n.Name, request.Epoch)
+		return protocol.SealResponse{}, view.NewWrongEpochError("%s cannot be sealed in epoch %v", m.Name, request.Epoch)
 	}
-	if err := m.keeper.HaltCause(); err != nil {
+	if err := m.Epochs.HaltCause(); err != nil {
 		return protocol.SealResponse{}, err
 	}
 	// A one-member epoch commits nothing and confirms through the registry, so its
-	// reads continue until the next epoch is committed (R13).
+	// reads continue until the next epoch is committed.
 	if view.Projection.ID() != request.Epoch || view.Projection != nil && view.Projection.IsWritable() {
-		m.keeper.SealThrough(request.Epoch.Number)
+		m.Epochs.SealThrough(request.Epoch.Number)
 	}
 
 	// A disk that is read completely only during the report may hold batches that the report omits.
-	initialHealth := n.Store.Health()
-	response, hasReadAll := protocol.SealResponse{Name: n.Name, Incarnation: n.Incarnation}, initialHealth.HasAllDisks && initialHealth.IsCatalogReady
+	initialHealth := m.Store.Health()
+	response, hasReadAll := protocol.SealResponse{Name: m.Name, Incarnation: m.Incarnation}, initialHealth.HasAllDisks && initialHealth.IsCatalogReady
 	for _, log := range request.Logs {
 		report, err := m.reportLog(log)
 		if err != nil {
@@ -48,22 +47,22 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		}
 		// Damaged bytes may complete another server's copy, so this server is not heard without them.
 		if report.Fragments, err = m.listFragments(log, report); err != nil {
-			n.Logger.Warn("listing damaged log ranges failed", "epoch", log.Number, "error", err)
+			m.Logger.Warn("listing damaged log ranges failed", "epoch", log.Number, "error", err)
 			hasReadAll = false
 			m.startExclusive(&m.isRereading, func() { m.waitForFragments(log, report) })
 		}
 		response.Logs = append(response.Logs, report)
-		// A batch that may become readable again may be the last copy, so this server is not heard yet (R12).
+		// A batch that may become readable again may be the last copy, so this server is not heard yet.
 		if unread := m.findUnreadRanges(log, report); len(unread) > 0 {
 			hasReadAll = false
 			m.startExclusive(&m.isRereading, func() { m.rereadRanges(log, unread) })
 		}
 	}
-	health := n.Store.Health()
+	health := m.Store.Health()
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
-	for _, missing := range m.repairer.MeasureDeficit(view).Missing {
+	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.Find(missing.Epoch).ID()) {
 			response.MissingBytes += missing.Ranges.Length()
 		}
@@ -76,7 +75,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 }
 
 func (m *Manager) reportLog(log cluster.EpochID) (protocol.LogReport, error) {
-	store, replica := m.node.Store, m.keeper.FindReplica(log)
+	store, replica := m.Store, m.Epochs.FindReplica(log)
 	if replica != nil && !replica.WaitForWriter(writerTimeout) {
 		return protocol.LogReport{}, fmt.Errorf("a write has not returned for %v", writerTimeout)
 	}
@@ -101,7 +100,7 @@ func (m *Manager) listFragments(log cluster.EpochID, report protocol.LogReport) 
 	if report.IsWitness {
 		return nil, nil
 	}
-	store := m.node.Store
+	store := m.Store
 	fragments, err := store.ListFragments(log, rangeset.Range{Start: report.Watermark, End: math.MaxUint64}, report.Held)
 	// Recovery cannot index a committed batch with damaged metadata, so repair does not see that copy.
 	// It has no effect on the sealed length, so a failure to read it is ignored.
@@ -116,8 +115,8 @@ func (m *Manager) listFragments(log cluster.EpochID, report protocol.LogReport) 
 // waitForFragments returns once listFragments succeeds, or the seal of log is final.
 func (m *Manager) waitForFragments(log cluster.EpochID, report protocol.LogReport) {
 	for {
-		platform.Sleep(m.node.Runtime, rereadInterval)
-		if _, isFinal := m.keeper.View().History.FinalLengths()[log]; isFinal {
+		m.Runtime.Sleep(rereadInterval)
+		if _, isFinal := m.Epochs.View().History.FinalLengths()[log]; isFinal || m.Runtime.IsStopped() {
 			return
 		}
 		if _, err := m.listFragments(log, report); err == nil {
@@ -129,40 +128,40 @@ func (m *Manager) waitForFragments(log cluster.EpochID, report protocol.LogRepor
 // findUnreadRanges returns the indexed ranges above report's watermark that it
 // omits, although their damage is not proven.
 func (m *Manager) findUnreadRanges(log cluster.EpochID, report protocol.LogReport) rangeset.Set {
-	omitted := m.node.Store.State(log).Indexed.Subtract(report.Held.Add(rangeset.Range{End: report.Watermark}))
-	return slices.DeleteFunc(slices.Clone(omitted), func(r rangeset.Range) bool { return m.node.Store.IsDamageProven(log, r) })
+	omitted := m.Store.State(log).Indexed.Subtract(report.Held.Add(rangeset.Range{End: report.Watermark}))
+	return slices.DeleteFunc(slices.Clone(omitted), func(r rangeset.Range) bool { return m.Store.IsDamageProven(log, r) })
 }
 
 // rereadRanges returns once each range is held or proven to be damaged, or the seal
 // of log is final. Background repair ignores these ranges while they are not visible.
 func (m *Manager) rereadRanges(log cluster.EpochID, ranges rangeset.Set) {
-	isUnread := func(r rangeset.Range) bool { return !m.node.Store.IsDamageProven(log, r) }
+	isUnread := func(r rangeset.Range) bool { return !m.Store.IsDamageProven(log, r) }
 	for {
-		for _, r := range ranges.Intersect(m.node.Store.State(log).Damaged) {
-			_ = m.repairer.Fill(protocol.LogRange{Log: log, Range: r}) // It logs its failures.
+		for _, r := range ranges.Intersect(m.Store.State(log).Damaged) {
+			_ = m.Repairer.Fill(protocol.LogRange{Log: log, Range: r}) // It logs its failures.
 		}
-		_, isFinal := m.keeper.View().History.FinalLengths()[log]
-		if isFinal || !slices.ContainsFunc(ranges.Intersect(m.node.Store.State(log).Damaged), isUnread) {
+		_, isFinal := m.Epochs.View().History.FinalLengths()[log]
+		if isFinal || m.Runtime.IsStopped() || !slices.ContainsFunc(ranges.Intersect(m.Store.State(log).Damaged), isUnread) {
 			return
 		}
-		platform.Sleep(m.node.Runtime, rereadInterval)
+		m.Runtime.Sleep(rereadInterval)
 	}
 }
 
-// Freeze seals this server in every epoch that it knows, for a rebuild of the registry (R16). It blocks.
+// Freeze seals this server in every epoch that it knows, for a rebuild of the registry. It blocks.
 func (m *Manager) Freeze(request protocol.FreezeRequest) (protocol.FreezeResponse, error) {
-	n, view := m.node, m.keeper.View()
-	if request.ClusterID != n.ClusterID {
-		return protocol.FreezeResponse{}, protocol.Errorf(protocol.InvalidArgument, "%s is in cluster %q, not %q", n.Name, n.ClusterID, request.ClusterID)
+	view := m.Epochs.View()
+	if request.ClusterID != m.ClusterID {
+		return protocol.FreezeResponse{}, protocol.Errorf(protocol.InvalidArgument, "%s is in cluster %q, not %q", m.Name, m.ClusterID, request.ClusterID)
 	}
-	m.keeper.SealThrough(view.History.Length())
+	m.Epochs.SealThrough(view.History.Length())
 	if request.Replacement != nil {
-		if err := m.keeper.ReplaceBranch(request.Replacement); err != nil {
+		if err := m.Epochs.ReplaceBranch(request.Replacement); err != nil {
 			return protocol.FreezeResponse{}, err
 		}
 	}
 	if request.RestoredEpochCount > 0 {
-		m.keeper.ClearConflict(request.RestoredEpochCount)
+		m.Epochs.ClearConflict(request.RestoredEpochCount)
 	}
-	return protocol.FreezeResponse{Name: n.Name, Epoch: m.keeper.View().Projection.ID(), HasAllDisks: n.Store.Health().HasAllDisks}, nil
+	return protocol.FreezeResponse{Name: m.Name, Epoch: m.Epochs.View().Projection.ID(), HasAllDisks: m.Store.Health().HasAllDisks}, nil
 }

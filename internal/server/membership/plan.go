@@ -119,7 +119,8 @@ func (m *Monitor) findLinkedGroup(names []string, required string) []string {
 			for _, other := range group {
 				isLinked = isLinked && m.areLinked(name, other)
 			}
-			if group = append(group, name); m.isMember(name) {
+			group = append(group, name)
+			if m.isMember(name) {
 				score++
 			}
 		}
@@ -235,7 +236,8 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	}
 	for _, member := range m.projection.Members {
 		heartbeat, _ := m.FindHeartbeat(member.Name)
-		switch isKept := slices.Contains(plan.Members, member.Name); {
+		isKept := slices.Contains(plan.Members, member.Name)
+		switch {
 		case !isKept && m.isSlow(member.Name):
 			return "the disk of " + member.Name + " is much slower than its peers'"
 		case !isKept:

@@ -8,7 +8,7 @@ import (
 )
 
 // PlanMapChange returns the next cluster map if a retiring server of this chain
-// can leave it (R14) or must return to it, or a spare is due to replace an absent one, and nil
+// can leave it or must return to it, or a spare is due to replace an absent one, and nil
 // otherwise. It follows Decide on a serving member.
 func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) *cluster.Map {
 	chain := &current.Chains[m.projection.Chain]

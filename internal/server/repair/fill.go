@@ -10,7 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -22,30 +22,30 @@ const (
 )
 
 // Fill makes this server hold a range of whole batches, without pacing. It moves
-// no watermark and is allowed while sealed or full (R11). DataLost means that the
+// no watermark and is allowed while sealed or full. DataLost means that the
 // peers did not supply the range; any other error is local. It reads an existing copy back.
 func (r *Repairer) Fill(target protocol.LogRange) (err error) {
 	// The index can list a copy that is damaged, or that a restored disk no longer has.
 	for unverified := target.Range; !unverified.IsEmpty(); {
-		if unverified.Start, err = r.node.Store.Verify(target.Log, unverified); err != nil {
+		if unverified.Start, err = r.Store.Verify(target.Log, unverified); err != nil {
 			return err
 		}
 	}
-	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil, r.node.Store.WriteIntoMargin); err != nil {
+	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil, r.Store.WriteIntoMargin); err != nil {
 		return err
 	}
 	if gaps := r.Held(target.Log).Gaps(target.Range); len(gaps) > 0 {
-		return protocol.Errorf(protocol.DataLost, "no peer of %s supplied range %v of log %v", r.node.Name, gaps[0], target.Log)
+		return protocol.Errorf(protocol.DataLost, "no peer of %s supplied range %v of log %v", r.Name, gaps[0], target.Log)
 	}
 	return nil
 }
 
 // FillServer runs Fill on the server called name.
 func (r *Repairer) FillServer(name string, target protocol.LogRange) error {
-	if name == r.node.Name {
+	if name == r.Name {
 		return r.Fill(target)
 	}
-	peer := r.node.Topology().FindPeer(name)
+	peer := r.Topology.Snapshot().FindPeer(name)
 	if peer == nil {
 		return fmt.Errorf("server %q is not in the cluster map", name)
 	}
@@ -54,13 +54,12 @@ func (r *Repairer) FillServer(name string, target protocol.LogRange) error {
 
 // fillRanges copies what it can of ranges, and returns only local failures. pacer may be nil.
 func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *pacer, write batchWriter) error {
-	n := r.node
 	if len(ranges.Subtract(r.Held(log))) == 0 {
 		return nil
 	}
 	sourceCount, peers := 0, r.listSources()
 	for _, peer := range peers {
-		missing := ranges.Subtract(n.Store.State(log).Indexed)
+		missing := ranges.Subtract(r.Store.State(log).Indexed)
 		var available rangeset.Set
 		if len(missing) == 0 || peer.Control.CallJSON(context.Background(), protocol.TypeHoldings, log, &available, holdingsTimeout) != nil {
 			continue
@@ -68,35 +67,34 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *p
 		for _, part := range missing.Intersect(available) {
 			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, pacer, write)
 			if errors.Is(err, errSourceFailed) {
-				n.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
+				r.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
 				break
 			} else if err != nil {
 				return err
 			}
 		}
-		if ranges.Subtract(n.Store.State(log).Indexed).Length() < missing.Length() {
+		if ranges.Subtract(r.Store.State(log).Indexed).Length() < missing.Length() {
 			sourceCount++
 		}
 	}
 	if sourceCount > 1 {
-		n.Logger.Debug("log repaired from several sources", "epoch", log.Number)
+		r.Logger.Debug("log repaired from several sources", "epoch", log.Number)
 	}
-	for _, damaged := range ranges.Intersect(n.Store.State(log).Damaged) {
+	for _, damaged := range ranges.Intersect(r.Store.State(log).Damaged) {
 		r.restoreRange(protocol.LogRange{Log: log, Range: damaged}, peers, pacer)
 	}
 	return nil
 }
 
 // listSources returns the answering peers, starting at a random one to spread the reads.
-func (r *Repairer) listSources() []*node.Peer {
-	peers := r.node.Topology().ListAnsweringPeers()
-	first := r.node.Runtime.Uint64() % uint64(max(len(peers), 1))
+func (r *Repairer) listSources() []*topology.Peer {
+	peers := r.Topology.Snapshot().ListAnsweringPeers()
+	first := r.Runtime.Uint64() % uint64(max(len(peers), 1))
 	return slices.Concat(peers[first:], peers[:first])
 }
 
 // restoreRange tries once to rewrite each damaged segment in a range.
-func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pacer *pacer) {
-	n := r.node
+func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, pacer *pacer) {
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
 			for _, peer := range peers {
@@ -104,7 +102,7 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pa
 				if err != nil {
 					continue
 				}
-				n.Counters.RepairedBytes.Add(uint64(len(body.Bytes)))
+				r.repairedBytes.Add(uint64(len(body.Bytes)))
 				pacer.waitAfter(uint64(len(body.Bytes)))
 				if !yield(body.Bytes) { // The store owns the bytes, so body is not released.
 					return
@@ -113,15 +111,15 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*node.Peer, pa
 		}
 	}
 	for {
-		damaged := n.Store.State(target.Log).Damaged.Intersect(rangeset.Set{}.Add(target.Range))
+		damaged := r.Store.State(target.Log).Damaged.Intersect(rangeset.Set{}.Add(target.Range))
 		if len(damaged) == 0 {
 			return
 		}
-		if err := n.Store.Restore(target.Log, damaged[0], fetchCopies); err != nil {
-			n.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)
+		if err := r.Store.Restore(target.Log, damaged[0], fetchCopies); err != nil {
+			r.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)
 		} else {
-			n.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])
+			r.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])
 		}
-		target.Range.Start = n.Store.FindExtentEnd(target.Log, damaged[0].Start)
+		target.Range.Start = r.Store.FindExtentEnd(target.Log, damaged[0].Start)
 	}
 }

@@ -36,7 +36,7 @@ func (r *Repairer) MergeFragments(log cluster.EpochID, ranges rangeset.Set, sour
 	for _, remaining := range ranges {
 		for !remaining.IsEmpty() {
 			window := rangeset.Range{Start: remaining.Start, End: min(remaining.Start+mergeWindowBytes, remaining.End)}
-			platform.RunParallel(r.node.Runtime, len(sources), len(sources), func(index int) { r.fetchCopies(&sources[index], log, window) })
+			platform.RunParallel(r.Runtime, len(sources), len(sources), func(index int) { r.fetchCopies(&sources[index], log, window) })
 			// A batch that starts in the last part may end beyond the window, and is left to the next one.
 			if window.End < remaining.End {
 				window.End -= batch.MaxBytes
@@ -44,7 +44,7 @@ func (r *Repairer) MergeFragments(log cluster.EpochID, ranges rangeset.Set, sour
 			var batches []*batch.Batch
 			batches, remaining.Start = mergeWindow(log, window, sources)
 			for _, run := range splitConsecutive(batches) {
-				if err := r.node.Store.WriteIntoMargin(run); err != nil {
+				if err := r.Store.WriteIntoMargin(run); err != nil {
 					return merged, err
 				}
 				merged = merged.Add(rangeset.Range{Start: run[0].Offset, End: run[len(run)-1].Range().End})
@@ -152,10 +152,10 @@ func (r *Repairer) AdoptCorrupt(name string, target protocol.LogRange) error {
 
 // fetchFromServer is Peer.Fetch for any server of the chain, this one included.
 func (r *Repairer) fetchFromServer(name string, request protocol.FetchRequest) (*buffer.Buffer, error) {
-	if name == r.node.Name {
+	if name == r.Name {
 		return r.answerFetch(request)
 	}
-	peer := r.node.Topology().FindPeer(name)
+	peer := r.Topology.Snapshot().FindPeer(name)
 	if peer == nil {
 		return nil, fmt.Errorf("server %q is not in the cluster map", name)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 )
 
@@ -34,7 +33,7 @@ const (
 // One task copies; measureSpeed is safe for concurrent use. A nil pacer does not limit.
 type pacer struct {
 	runtime platform.Runtime
-	keeper  *epoch.Keeper
+	epochs  Epochs
 
 	rate                   float64
 	baseline               time.Duration
@@ -63,16 +62,19 @@ func (p *pacer) waitAfter(sizeBytes uint64) {
 	}
 	p.recordSpeed(sizeBytes)
 	now := p.runtime.Now()
-	if p.sampledBytes += sizeBytes; p.rate == 0 {
+	p.sampledBytes += sizeBytes
+	if p.rate == 0 {
 		p.rate = initialRate
 	}
-	switch elapsed := now.Sub(p.adjustedAt); {
+	elapsed := now.Sub(p.adjustedAt)
+	switch {
 	case p.sampledBytes < minimumChunkBytes:
 	case now.Sub(p.baselineAt) >= baselineInterval:
 		p.measureBaseline()
 	case elapsed >= adjustmentInterval:
 		achieved := float64(p.sampledBytes) / elapsed.Seconds()
-		switch latency := p.sampleLatency(); {
+		latency := p.sampleLatency()
+		switch {
 		case latency == 0:
 			p.rate *= 2
 		case p.baseline == 0:
@@ -84,7 +86,8 @@ func (p *pacer) waitAfter(sizeBytes uint64) {
 		}
 		p.rate = min(max(p.rate, minimumRate), maximumRate)
 	}
-	if now = p.runtime.Now(); now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
+	now = p.runtime.Now()
+	if now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
 		p.nextChunkAt = now
 	}
 	p.nextChunkAt = p.nextChunkAt.Add(time.Duration(float64(sizeBytes) / p.rate * float64(time.Second)))
@@ -109,7 +112,7 @@ func (p *pacer) measureBaseline() {
 func (p *pacer) sampleLatency() time.Duration {
 	previous := p.sampled
 	p.sampled, p.sampledBytes, p.adjustedAt = replication.Progress{}, 0, p.runtime.Now()
-	if replica := p.keeper.View().Replica; replica != nil {
+	if replica := p.epochs.View().Replica; replica != nil {
 		p.sampled = replica.Progress()
 	} else {
 		p.rate = initialRate / 2

@@ -14,15 +14,15 @@ const patchTimeout = 10 * time.Second
 
 // Patch makes this server hold payload in a batch that it has indexed.
 func (r *Repairer) Patch(request protocol.PatchRequest, payload []byte) error {
-	return r.node.Store.Patch(request.Batch.Log, request.Batch.Range, request.Position, payload)
+	return r.Store.Patch(request.Batch.Log, request.Batch.Range, request.Position, payload)
 }
 
 // PatchServer runs Patch on the server called name.
 func (r *Repairer) PatchServer(name string, request protocol.PatchRequest, payload []byte) error {
-	if name == r.node.Name {
+	if name == r.Name {
 		return r.Patch(request, payload)
 	}
-	peer := r.node.Topology().FindPeer(name)
+	peer := r.Topology.Snapshot().FindPeer(name)
 	if peer == nil {
 		return fmt.Errorf("server %q is not in the cluster map", name)
 	}

@@ -1,17 +1,14 @@
 // Package repair makes a server hold every visible log range: it copies what is
-// missing, rewrites what is damaged, scrubs, and serves the same to peers (R11, R14).
+// missing, rewrites what is damaged, scrubs, and serves the same to peers.
 package repair
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -24,11 +21,11 @@ const (
 
 // Repairer is safe for concurrent use.
 type Repairer struct {
-	node   *node.Node
-	keeper *epoch.Keeper
-	pacer  *pacer
+	Config
+	pacer *pacer
 	// deficit is the result of the last MeasureDeficit.
-	deficit atomic.Pointer[Deficit]
+	deficit                      atomic.Pointer[Deficit]
+	repairedBytes, scrubbedBytes atomic.Uint64
 }
 
 // Deficit is what a server lacks of the visible logs, apart from ranges that were declared lost.
@@ -42,9 +39,15 @@ type Deficit struct {
 }
 
 // New returns a repairer that copies nothing until Run or Fill is called.
-func New(n *node.Node, keeper *epoch.Keeper) *Repairer {
-	return &Repairer{node: n, keeper: keeper, pacer: &pacer{runtime: n.Runtime, keeper: keeper}}
+func New(config Config) *Repairer {
+	return &Repairer{Config: config, pacer: &pacer{runtime: config.Runtime, epochs: config.Epochs}}
 }
+
+// RepairedBytes returns the number of bytes fetched from peers so far.
+func (r *Repairer) RepairedBytes() uint64 { return r.repairedBytes.Load() }
+
+// ScrubbedBytes returns the number of bytes that the scrubber has read so far.
+func (r *Repairer) ScrubbedBytes() uint64 { return r.scrubbedBytes.Load() }
 
 // findWatermark returns the highest known commit watermark of view's epoch. A
 // server outside the epoch learns it from heartbeats, so it copies committed
@@ -53,8 +56,8 @@ func (r *Repairer) findWatermark(view *epoch.View) uint64 {
 	if view.Replica != nil {
 		return view.Replica.Watermark()
 	}
-	watermark := r.node.Store.State(view.Projection.ID()).RecordedWatermark
-	for _, peer := range r.node.Topology().Peers {
+	watermark := r.Store.State(view.Projection.ID()).RecordedWatermark
+	for _, peer := range r.Topology.Snapshot().Peers {
 		if heartbeat := peer.LastHeartbeat(); heartbeat.Epoch == view.Projection.ID() {
 			watermark = max(watermark, heartbeat.Watermark)
 		}
@@ -64,8 +67,8 @@ func (r *Repairer) findWatermark(view *epoch.View) uint64 {
 
 // MeasureDeficit compares the store with view's history.
 func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
-	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.node.Runtime.Now()}
-	watermark, chain := r.findWatermark(view), r.node.Topology().Chain
+	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.Runtime.Now()}
+	watermark, chain := r.findWatermark(view), r.Topology.Snapshot().Chain
 	for number := uint64(1); number <= view.History.Length() && chain != nil; number++ {
 		log := view.History.Find(number).ID()
 		length := view.History.VisibleLength(log, watermark)
@@ -75,7 +78,8 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 				missing = missing.Subtract(rangeset.Set{lost.Range})
 			}
 		}
-		if deficit.VisibleBytes += length; len(missing) > 0 {
+		deficit.VisibleBytes += length
+		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()
 			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})
 		}
@@ -86,7 +90,7 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 
 // FindDeficit is MeasureDeficit with results reused for checkInterval.
 func (r *Repairer) FindDeficit(view *epoch.View) *Deficit {
-	if deficit := r.deficit.Load(); deficit != nil && deficit.Epoch == view.Projection.ID() && r.node.Runtime.Now().Sub(deficit.measuredAt).Abs() < checkInterval {
+	if deficit := r.deficit.Load(); deficit != nil && deficit.Epoch == view.Projection.ID() && r.Runtime.Now().Sub(deficit.measuredAt).Abs() < checkInterval {
 		return deficit
 	}
 	return r.MeasureDeficit(view)
@@ -95,11 +99,12 @@ func (r *Repairer) FindDeficit(view *epoch.View) *Deficit {
 // BytesPerSecond returns the recent speed of background repair.
 func (r *Repairer) BytesPerSecond() float64 { return r.pacer.measureSpeed() }
 
-// Run repairs in the background. It never returns.
+// Run repairs in the background until Runtime stops.
 func (r *Repairer) Run() {
-	epochChanged := r.keeper.Subscribe()
-	for delay := checkInterval; ; {
-		view := r.keeper.View()
+	epochChanged := r.Epochs.Subscribe()
+	defer r.Epochs.Unsubscribe(epochChanged)
+	for delay := checkInterval; !r.Runtime.IsStopped(); {
+		view := r.Epochs.View()
 		deficit := r.FindDeficit(view)
 		if r.repairDeficit(view, deficit) {
 			delay = checkInterval
@@ -107,27 +112,26 @@ func (r *Repairer) Run() {
 			delay = min(2*delay, maximumRetryDelay)
 		}
 		if deficit.MissingBytes > 0 {
-			r.MeasureDeficit(r.keeper.View())
+			r.MeasureDeficit(r.Epochs.View())
 		}
-		if epochChanged.Wait(context.Background(), delay) {
-			platform.Sleep(r.node.Runtime, checkInterval/10)
+		if epochChanged.Wait(r.Runtime.Context(), delay) {
+			r.Runtime.Sleep(checkInterval / 10)
 		}
 	}
 }
 
 func (r *Repairer) repairDeficit(view *epoch.View, deficit *Deficit) (hasProgress bool) {
-	n := r.node
 	for _, missing := range deficit.Missing {
 		log := view.History.Find(missing.Epoch).ID()
-		err := r.fillRanges(log, missing.Ranges, r.pacer, r.node.Store.Write)
+		err := r.fillRanges(log, missing.Ranges, r.pacer, r.Store.Write)
 		if missing.Ranges.Subtract(r.Held(log)).Length() < missing.Ranges.Length() {
 			hasProgress = true
-			if missing.Epoch < r.keeper.View().History.Length() {
-				n.Store.CloseSegments(log)
+			if missing.Epoch < r.Epochs.View().History.Length() {
+				r.Store.CloseSegments(log)
 			}
 		}
 		if err != nil {
-			n.Logger.Warn("repair failed", "epoch", missing.Epoch, "error", err)
+			r.Logger.Warn("repair failed", "epoch", missing.Epoch, "error", err)
 			break
 		}
 	}

@@ -3,7 +3,6 @@ package repair
 import (
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -26,7 +25,7 @@ const (
 // checkStep verifies about stepBytes of the visible logs from cursor on. It
 // returns the range that it examined, or false at the end of the last log.
 func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (checked protocol.LogRange, ok bool, err error) {
-	view := r.keeper.View()
+	view := r.Epochs.View()
 	for cursor.Epoch = max(cursor.Epoch, 1); cursor.Epoch <= view.History.Length(); *cursor = (protocol.LogPosition{Epoch: cursor.Epoch + 1}) {
 		log := view.History.Find(cursor.Epoch).ID()
 		length := view.History.VisibleLength(log, r.findWatermark(view))
@@ -34,13 +33,13 @@ func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (ch
 			continue
 		}
 		checked = protocol.LogRange{Log: log, Range: rangeset.Range{Start: cursor.Offset, End: length}}
-		if gaps := r.node.Store.State(log).Indexed.Gaps(checked.Range); len(gaps) > 0 && gaps[0].Start == cursor.Offset {
+		if gaps := r.Store.State(log).Indexed.Gaps(checked.Range); len(gaps) > 0 && gaps[0].Start == cursor.Offset {
 			checked.Range = gaps[0]
 		} else {
 			if len(gaps) > 0 {
 				length = gaps[0].Start
 			}
-			checked.Range.End, err = r.node.Store.Verify(log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
+			checked.Range.End, err = r.Store.Verify(log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
 			// Damage that hides the batch boundaries can extend beyond the visible log.
 			checked.Range.End = min(checked.Range.End, length)
 		}
@@ -53,25 +52,24 @@ func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (ch
 }
 
 // RunScrubber reads the whole replica again and again, and leaves what it finds
-// damaged to Run. It never returns.
+// damaged to Run, until Runtime stops.
 func (r *Repairer) RunScrubber(bytesPerSecond uint64) {
-	n := r.node
-	platform.Sleep(n.Runtime, scrubPassDelay/3)
-	for cursor := r.selectScrubStart(); ; {
+	r.Runtime.Sleep(scrubPassDelay / 3)
+	for cursor := r.selectScrubStart(); !r.Runtime.IsStopped(); {
 		checked, ok, err := r.checkStep(&cursor, scrubStepBytes)
 		switch {
 		case !ok:
 			cursor = protocol.LogPosition{}
-			platform.Sleep(n.Runtime, scrubPassDelay)
+			r.Runtime.Sleep(scrubPassDelay)
 		case err != nil:
-			n.Logger.Warn("scrub step failed", "epoch", cursor.Epoch, "offset", cursor.Offset, "error", err)
-			platform.Sleep(n.Runtime, scrubPassDelay)
+			r.Logger.Warn("scrub step failed", "epoch", cursor.Epoch, "offset", cursor.Offset, "error", err)
+			r.Runtime.Sleep(scrubPassDelay)
 		default:
-			sizeBytes := rangeset.Set{checked.Range}.Intersect(n.Store.State(checked.Log).Indexed).Length()
-			n.Counters.ScrubbedBytes.Add(sizeBytes)
+			sizeBytes := rangeset.Set{checked.Range}.Intersect(r.Store.State(checked.Log).Indexed).Length()
+			r.scrubbedBytes.Add(sizeBytes)
 			// selectScrubStart has stored a deficit, and Run keeps it current.
 			rate := max(float64(bytesPerSecond), float64(r.deficit.Load().VisibleBytes)/maximumPassDuration.Seconds())
-			platform.Sleep(n.Runtime, time.Duration(float64(sizeBytes)/rate*float64(time.Second)))
+			r.Runtime.Sleep(time.Duration(float64(sizeBytes) / rate * float64(time.Second)))
 		}
 	}
 }
@@ -79,8 +77,8 @@ func (r *Repairer) RunScrubber(bytesPerSecond uint64) {
 // selectScrubStart returns a batch boundary near a uniformly random byte, so
 // that every byte is scrubbed even if the server restarts more often than a pass ends.
 func (r *Repairer) selectScrubStart() protocol.LogPosition {
-	view := r.keeper.View()
-	offset := r.node.Runtime.Uint64() % max(r.FindDeficit(view).VisibleBytes, 1) / batch.Alignment * batch.Alignment
+	view := r.Epochs.View()
+	offset := r.Runtime.Uint64() % max(r.FindDeficit(view).VisibleBytes, 1) / batch.Alignment * batch.Alignment
 	number := uint64(1)
 	for _, seal := range view.History.Seals() {
 		if offset < seal.Length {
@@ -89,7 +87,7 @@ func (r *Repairer) selectScrubStart() protocol.LogPosition {
 		offset, number = offset-seal.Length, number+1
 	}
 	log := view.History.Find(number).ID()
-	if data, err := r.node.Store.ReadRaw(log, rangeset.Range{Start: offset, End: offset + batch.MaxBytes}); err == nil {
+	if data, err := r.Store.ReadRaw(log, rangeset.Range{Start: offset, End: offset + batch.MaxBytes}); err == nil {
 		defer data.Release()
 		for index := 0; index < len(data.Bytes); index += batch.Alignment {
 			if _, err := batch.PeekLength(data.Bytes[index:], log, offset+uint64(index)); err == nil {
@@ -102,19 +100,21 @@ func (r *Repairer) selectScrubStart() protocol.LogPosition {
 
 // Verify checks and repairs the replica from request.Cursor on, for about verifyDuration.
 func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
-	n, response := r.node, protocol.VerifyResponse{Next: request.Cursor}
+	response := protocol.VerifyResponse{Next: request.Cursor}
 	if request.Cursor.Offset%batch.Alignment != 0 {
 		return response, protocol.Errorf(protocol.InvalidArgument, "cursor offset %d is not a batch boundary", request.Cursor.Offset)
 	}
-	for start := n.Runtime.Now(); n.Runtime.Now().Sub(start) < verifyDuration; {
+	for start := r.Runtime.Now(); r.Runtime.Now().Sub(start) < verifyDuration; {
 		checked, ok, err := r.checkStep(&response.Next, verifyStepBytes)
-		if response.IsDone = !ok; !ok || err != nil {
+		response.IsDone = !ok
+		if !ok || err != nil {
 			return response, err
 		}
 		damaged := r.Held(checked.Log).Gaps(checked.Range)
-		if err = r.fillRanges(checked.Log, damaged, nil, r.node.Store.Write); err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
-			platform.Sleep(n.Runtime, reconnectionDelay)
-			err = r.fillRanges(checked.Log, damaged, nil, r.node.Store.Write)
+		err = r.fillRanges(checked.Log, damaged, nil, r.Store.Write)
+		if err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
+			r.Runtime.Sleep(reconnectionDelay)
+			err = r.fillRanges(checked.Log, damaged, nil, r.Store.Write)
 		}
 		if err != nil {
 			return response, err

@@ -11,7 +11,7 @@ import (
 
 // Held returns the ranges of a log that this server holds.
 func (r *Repairer) Held(log cluster.EpochID) rangeset.Set {
-	state := r.node.Store.State(log)
+	state := r.Store.State(log)
 	return state.Indexed.Subtract(state.Damaged)
 }
 
@@ -41,22 +41,22 @@ func (r *Repairer) answerFetch(fetch protocol.FetchRequest) (data *buffer.Buffer
 	case fetch.Mode == protocol.FetchCopies:
 		data, err = r.readCopies(fetch.LogRange)
 	case fetch.Mode == protocol.FetchFragment:
-		data, err = r.node.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
+		data, err = r.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
 	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
 	case fetch.Mode == protocol.FetchCheck:
-		_, err = r.node.Store.Verify(fetch.Log, fetch.Range)
+		_, err = r.Store.Verify(fetch.Log, fetch.Range)
 	case fetch.Mode == protocol.FetchAdopt:
-		err = r.node.Store.AdoptCorrupt(fetch.Log, fetch.Range)
+		err = r.Store.AdoptCorrupt(fetch.Log, fetch.Range)
 	default:
-		data, err = r.node.Store.ReadRaw(fetch.Log, fetch.Range)
+		data, err = r.Store.ReadRaw(fetch.Log, fetch.Range)
 	}
 	return data, err
 }
 
 func (r *Repairer) readBlocks(blocks protocol.LogRange) (*buffer.Buffer, error) {
 	data := buffer.Get(int(blocks.Range.Length()))
-	if err := r.node.Store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
+	if err := r.Store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
 		data.Release()
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (r *Repairer) readBlocks(blocks protocol.LogRange) (*buffer.Buffer, error) 
 }
 
 func (r *Repairer) readCopies(block protocol.LogRange) (*buffer.Buffer, error) {
-	copies, err := r.node.Store.ReadCopies(block.Log, block.Range)
+	copies, err := r.Store.ReadCopies(block.Log, block.Range)
 	if err != nil {
 		return nil, err
 	}

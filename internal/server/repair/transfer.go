@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/server/node"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -24,8 +24,9 @@ var errSourceFailed = errors.New("source failed")
 // transfer copies a range of whole batches from one peer. Chunks ignore batch
 // boundaries, so they can be requested before the previous ones have arrived.
 type transfer struct {
-	node  *node.Node
-	peer  *node.Peer
+	*Repairer
+	peer *topology.Peer
+	// pacer is nil for a transfer that somebody waits for.
 	pacer *pacer
 	write batchWriter
 	// unwritten starts at a batch boundary. unrequested is a suffix of it.
@@ -47,16 +48,17 @@ type pendingFetch struct {
 }
 
 // copyRange skips the batches that another task stores in the meantime.
-func (r *Repairer) copyRange(peer *node.Peer, target protocol.LogRange, pacer *pacer, write batchWriter) error {
+func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, pacer *pacer, write batchWriter) error {
 	for previous := (rangeset.Range{}); ; {
-		if target.Range.Start = r.node.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start); target.Range.IsEmpty() {
+		target.Range.Start = r.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start)
+		if target.Range.IsEmpty() {
 			return nil
 		}
 		if target.Range == previous {
 			return fmt.Errorf("%w: the first batch in range %v of log %v overlaps a stored one", errSourceFailed, target.Range, target.Log)
 		}
 		previous = target.Range
-		t := &transfer{node: r.node, peer: peer, pacer: pacer, write: write, unwritten: target, unrequested: target.Range}
+		t := &transfer{Repairer: r, peer: peer, pacer: pacer, write: write, unwritten: target, unrequested: target.Range}
 		if err := t.run(); err != nil {
 			return err
 		}
@@ -76,7 +78,7 @@ func (t *transfer) run() error {
 		err = t.writeChunk(chunk.Bytes)
 		chunk.Release()
 		// The bytes of partial are counted when they are stored or discarded.
-		t.node.Counters.RepairedBytes.Add(uint64(joinedBytes + sizeBytes - t.partialBytes))
+		t.repairedBytes.Add(uint64(joinedBytes + sizeBytes - t.partialBytes))
 		if err != nil {
 			return err
 		}
@@ -86,14 +88,14 @@ func (t *transfer) run() error {
 }
 
 func (t *transfer) startFetches() {
-	gaps := t.node.Store.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
+	gaps := t.Store.State(t.unwritten.Log).Indexed.Gaps(t.unrequested)
 	if len(gaps) == 0 || gaps[0].Start != t.unrequested.Start {
 		return
 	}
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
 		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), gaps[0].End)}
 		request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: t.unwritten.Log, Range: chunk}, Mode: protocol.FetchRaw}
-		done := t.node.Runtime.NewSignal()
+		done := t.Runtime.NewSignal()
 		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
 		t.unrequested.Start = chunk.End
 	}
@@ -116,7 +118,7 @@ func (t *transfer) abandonFetches() {
 		chunk, _ := fetch.call.Finish()
 		chunk.Release()
 	}
-	t.node.Counters.RepairedBytes.Add(uint64(t.partialBytes))
+	t.repairedBytes.Add(uint64(t.partialBytes))
 	t.partial.Release()
 }
 
@@ -132,7 +134,8 @@ func (t *transfer) writeChunk(data []byte) error {
 	}
 	if joined := t.partial; joined != nil {
 		count := copy(joined.Bytes[t.partialBytes:], data)
-		if data, t.partialBytes = data[count:], t.partialBytes+count; t.partialBytes == len(joined.Bytes) {
+		data, t.partialBytes = data[count:], t.partialBytes+count
+		if t.partialBytes == len(joined.Bytes) {
 			t.partial, t.partialBytes = nil, 0
 			defer joined.Release()
 			decodeBatch(joined.Bytes)
@@ -140,7 +143,8 @@ func (t *transfer) writeChunk(data []byte) error {
 	}
 	for len(data) > 0 && corruption == nil {
 		var length int
-		switch length, corruption = batch.PeekLength(data, t.unwritten.Log, t.unwritten.Range.Start); {
+		length, corruption = batch.PeekLength(data, t.unwritten.Log, t.unwritten.Range.Start)
+		switch {
 		case corruption != nil:
 		case uint64(length) > t.unwritten.Range.Length():
 			corruption = fmt.Errorf("batch of %d bytes exceeds the range %v", length, t.unwritten.Range)

@@ -16,8 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/node"
-	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -123,18 +122,18 @@ func runTarget(t *testing.T, s *source, steps func(*target)) {
 
 func (m *target) start() {
 	m.process = m.scheduler.NewProcess("target")
-	n := &node.Node{ClusterID: "cluster", Name: "target", Runtime: m.process, Network: m.host.Attach(m.process), Logger: slog.New(slog.DiscardHandler)}
-	var err error
-	n.Store, err = storage.Open(storage.Config{
-		ClusterID: n.ClusterID, ServerName: n.Name, Directories: []string{"/data"}, FormatEmpty: true, ReserveBytes: 64 << 10,
+	runtime, logger := platform.NewTaskGroup(m.process), slog.New(slog.DiscardHandler)
+	store, err := storage.Open(storage.Config{
+		ClusterID: "cluster", ServerName: "target", Directories: []string{"/data"}, FormatEmpty: true, ReserveBytes: 64 << 10,
 		Runtime: m.process, FileSystem: m.disks, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
 	})
 	testutil.RequireNoError(m.t, err)
-	keeper, err := epoch.Open(n, replication.Sizes{})
+	peers := topology.NewTracker(topology.Config{ClusterID: "cluster", Name: "target", Runtime: runtime, Network: m.host.Attach(m.process), Logger: logger, Store: store})
+	epochs, err := epoch.Open(epoch.Config{Runtime: runtime, Store: store})
 	testutil.RequireNoError(m.t, err)
-	servers := []cluster.Server{{Name: "source", Address: "source:1"}, {Name: n.Name, Address: m.host.Address}}
-	testutil.RequireNoError(m.t, n.InstallMap(cluster.NewMap(n.ClusterID, [][]cluster.Server{servers})))
-	m.Repairer = New(n, keeper)
+	servers := []cluster.Server{{Name: "source", Address: "source:1"}, {Name: "target", Address: m.host.Address}}
+	testutil.RequireNoError(m.t, peers.InstallMap(cluster.NewMap("cluster", [][]cluster.Server{servers})))
+	m.Repairer = New(Config{Name: "target", Runtime: runtime, Logger: logger, Store: store, Topology: peers, Epochs: epochs})
 }
 
 func (m *target) kill() {
@@ -144,7 +143,7 @@ func (m *target) kill() {
 }
 
 func (m *target) repairLog() {
-	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), m.pacer, m.node.Store.Write))
+	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), m.pacer, m.Store.Write))
 }
 
 // expectRepair repairs the log, which must fetch each offset of expected once and no other.
@@ -154,7 +153,7 @@ func (m *target) expectRepair(expected rangeset.Set) {
 	if actual, sentBytes := m.source.takeFetched(); !slices.Equal(actual, expected) || sentBytes != expected.Length() {
 		m.t.Errorf("fetched %v in %d bytes, expected %v in %d", actual, sentBytes, expected, expected.Length())
 	}
-	if actual := m.node.Counters.RepairedBytes.Load(); actual != expected.Length() {
+	if actual := m.RepairedBytes(); actual != expected.Length() {
 		m.t.Errorf("repaired_bytes = %d, expected %d", actual, expected.Length())
 	}
 	if actual := m.Held(testLog); !slices.Equal(actual, m.source.listHoldings()) {
@@ -173,7 +172,7 @@ func TestKillCostsOnlyTheUnfinishedBatchAndTheChunksInFlight(t *testing.T) {
 				})
 				m.scheduler.Sleep(delay)
 				m.kill()
-				countedBytes := m.node.Counters.RepairedBytes.Load()
+				countedBytes := m.RepairedBytes()
 				m.start()
 				_, sentBytes := s.takeFetched()
 				held := m.Held(testLog)
@@ -194,7 +193,7 @@ func TestTransferSkipsABatchThatAnotherTaskStores(t *testing.T) {
 	s := newSource(10)
 	runTarget(t, s, func(m *target) {
 		filled := s.batches[7]
-		s.beforeReply = func(rangeset.Range) error { return m.node.Store.Write([]*batch.Batch{filled}) }
+		s.beforeReply = func(rangeset.Range) error { return m.Store.Write([]*batch.Batch{filled}) }
 		m.expectRepair(s.listHoldings().Subtract(rangeset.Set{filled.Range()}))
 	})
 }
@@ -208,14 +207,14 @@ func TestTransferContinuesWhenAnotherTaskStoresItsUnfinishedBatch(t *testing.T) 
 				if !requested.Overlaps(filled.Range()) {
 					return nil
 				}
-				return m.node.Store.Write([]*batch.Batch{filled})
+				return m.Store.Write([]*batch.Batch{filled})
 			}
 			m.repairLog()
 			offsets, sentBytes := s.takeFetched()
 			if held := m.Held(testLog); !slices.Equal(held, s.listHoldings()) || sentBytes != offsets.Length() {
 				t.Errorf("batch %d: held ranges = %v after fetching %v in %d bytes, expected the whole log and no offset twice", index, held, offsets, sentBytes)
 			}
-			if actual := m.node.Counters.RepairedBytes.Load(); actual != sentBytes {
+			if actual := m.RepairedBytes(); actual != sentBytes {
 				t.Errorf("batch %d: repaired_bytes = %d, expected %d", index, actual, sentBytes)
 			}
 		})
@@ -227,14 +226,14 @@ func TestTransferLeavesASourceWhoseBatchOverlapsAStoredOne(t *testing.T) {
 	const lengthOffset = 60
 	binary.LittleEndian.PutUint32(s.data[lengthOffset:], uint32(s.batches[1].Range().End))
 	runTarget(t, s, func(m *target) {
-		testutil.RequireNoError(t, m.node.Store.Write(s.batches[1:2]))
+		testutil.RequireNoError(t, m.Store.Write(s.batches[1:2]))
 		s.beforeReply = func(rangeset.Range) error {
 			if len(s.fetched) > 100 {
 				return protocol.Errorf(protocol.Unavailable, "too many fetches")
 			}
 			return nil
 		}
-		err := m.copyRange(m.node.Topology().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, nil, m.node.Store.Write)
+		err := m.copyRange(m.Topology.Snapshot().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, nil, m.Store.Write)
 		if _, sentBytes := s.takeFetched(); !errors.Is(err, errSourceFailed) || sentBytes != s.batches[0].Range().Length() {
 			t.Errorf("error = %v after %d bytes, expected a failed source after one copy of the first batch", err, sentBytes)
 		}
@@ -252,7 +251,7 @@ func TestRepairedBytesIncludeABatchThatAFailedSourceLeftUnfinished(t *testing.T)
 	runTarget(t, s, func(m *target) {
 		m.repairLog()
 		_, expected := s.takeFetched()
-		if actual := m.node.Counters.RepairedBytes.Load(); actual != expected || expected <= m.Held(testLog).Length() {
+		if actual := m.RepairedBytes(); actual != expected || expected <= m.Held(testLog).Length() {
 			t.Errorf("repaired_bytes = %d with %v held, expected %d", actual, m.Held(testLog), expected)
 		}
 	})

@@ -22,7 +22,8 @@ const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
 	receiptsPerTask    = 24
-	// watermarkDelay is how long the chain is idle before it logs its watermark (R15).
+	// watermarkDelay is how long the chain is idle before it logs its watermark, which
+	// recovery needs to tell a torn write from damage to a committed one.
 	watermarkDelay = 20 * time.Millisecond
 )
 
@@ -103,7 +104,8 @@ func (r *Replica) takeWrites(queue *writeQueue, isIntervalOver bool) []Write {
 		sizeBytes, queue.queuedBytes = sizeBytes+itemBytes, queue.queuedBytes-itemBytes
 	}
 	writes := queue.writes[:count:count]
-	if queue.writes = queue.writes[count:]; len(queue.writes) == 0 {
+	queue.writes = queue.writes[count:]
+	if len(queue.writes) == 0 {
 		queue.writes = make([]Write, 0, count)
 	}
 	return writes

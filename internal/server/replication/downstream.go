@@ -124,7 +124,8 @@ func (r *Replica) forwardBytes(body *buffer.Buffer, end int) {
 	if r.relayed.conn == r.downstream {
 		start = r.relayed.sentBytes
 	}
-	if r.relayed = (partialBatch{}); r.downstream == nil {
+	r.relayed = partialBatch{}
+	if r.downstream == nil {
 		return
 	}
 	r.downstream.SendPiece(protocol.TypeBatch, body, start, end)

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"math"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
-// generationSize bounds the open files. A prefix that stays unused for two
-// generations gets a new file.
-const generationSize = 32 << 10
+// maxOpenFiles bounds the file table. The least recently used prefix beyond it gets a new file.
+const maxOpenFiles = 64 << 10
 
 type openFile struct {
 	name       string
@@ -19,16 +20,17 @@ type openFile struct {
 
 // fileTable assigns files and offsets in one epoch. It is not safe for concurrent use.
 type fileTable struct {
-	lastName          record.FileName
-	fileBytes         uint64
-	current, previous map[string]*openFile
+	lastName  record.FileName
+	fileBytes uint64
+	byPrefix  *simplelru.LRU[string, *openFile]
 }
 
 func newFileTable(projection *cluster.Projection, fileBytes uint64) *fileTable {
+	byPrefix, _ := simplelru.NewLRU[string, *openFile](maxOpenFiles, nil) // The size is valid.
 	return &fileTable{
 		lastName:  record.FileName{Chain: projection.Chain, Epoch: projection.ID()},
 		fileBytes: fileBytes,
-		current:   map[string]*openFile{},
+		byPrefix:  byPrefix,
 	}
 }
 
@@ -37,15 +39,10 @@ func (t *fileTable) assignOffset(logRecord *record.Record) error {
 	if logRecord.Kind != record.KindAppend && logRecord.Kind != record.KindReserve {
 		return nil
 	}
-	file := t.current[logRecord.Name]
-	if file == nil {
-		if file = t.previous[logRecord.Name]; file == nil {
-			file = &openFile{}
-		}
-		if len(t.current) >= generationSize {
-			t.previous, t.current = t.current, map[string]*openFile{}
-		}
-		t.current[logRecord.Name] = file
+	file, exists := t.byPrefix.Get(logRecord.Name)
+	if !exists {
+		file = &openFile{}
+		t.byPrefix.Add(logRecord.Name, file)
 	}
 	if file.name == "" || file.nextOffset+logRecord.Length > t.fileBytes {
 		if t.lastName.Counter == math.MaxUint32 {

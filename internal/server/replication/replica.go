@@ -1,4 +1,4 @@
-// Package replication runs one member's part of one epoch's log (R1, R5).
+// Package replication runs one member's part of one epoch's log.
 //
 // The head builds batches. Every member forwards a batch while it writes it.
 // The offset that is durable on a member and all its predecessors flows down the
@@ -148,7 +148,7 @@ func (r *Replica) Progress() Progress {
 	return r.progress
 }
 
-// Seal ends the replica's part in the epoch permanently (R10) and fails the pending
+// Seal ends the replica's part in the epoch permanently and fails the pending
 // writes. It does not block.
 func (r *Replica) Seal() {
 	r.mutex.Lock()
@@ -232,7 +232,7 @@ func (r *Replica) runWriter() {
 		}
 		clear(batches)
 		if err != nil {
-			r.OnFailure(err) // The sync is never retried (R5).
+			r.OnFailure(err) // A failed sync is never retried, because a later success would prove nothing.
 			return
 		}
 	}

@@ -62,7 +62,8 @@ func (r *Replica) receiveFrames(conn *transport.Conn, offset uint64) error {
 		default:
 			err = fmt.Errorf("frame has unexpected type %d", header.Type)
 		}
-		if body.Release(); err != nil {
+		body.Release()
+		if err != nil {
 			return err
 		}
 	}

@@ -1,5 +1,5 @@
 // Package seal computes the seals and the member order of the next epoch from
-// the reports of sealed servers (R10 to R13). It does no I/O.
+// the reports of sealed servers. It does no I/O.
 package seal
 
 import (
@@ -28,7 +28,7 @@ func ListOpenSeals(history *cluster.History) []cluster.Seal {
 
 // IsFenced reports whether base can no longer commit or confirm once the servers
 // in sealedNames are sealed, so that an epoch with memberCount members may
-// follow it (R10). A process that answers to a member's name is that member or
+// follow it. A process that answers to a member's name is that member or
 // its successor.
 func IsFenced(base *cluster.Projection, chain *cluster.Chain, sealedNames []string, memberCount int) bool {
 	if base == nil || !base.IsWritable() && memberCount >= 2 {
@@ -43,7 +43,7 @@ func IsFenced(base *cluster.Projection, chain *cluster.Chain, sealedNames []stri
 type Resolution struct {
 	Seals []cluster.Seal
 	// Extensions must be held by every member of the next epoch before it is
-	// committed (R11). They correspond to Seals, and may be empty.
+	// committed. They correspond to Seals, and may be empty.
 	Extensions []rangeset.Range
 	// Corrupt holds the part of each extension that no server can supply. It may have been
 	// acknowledged, so it must read as lost and never as unwritten.
@@ -78,7 +78,8 @@ func addFragments(ranges rangeset.Set, fragments []protocol.Fragment) rangeset.S
 func findCorruptRanges(epoch *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, logIndex int) rangeset.Set {
 	var onOneMember, onTwoMembers rangeset.Set
 	for _, report := range reports {
-		if corrupt := report.Logs[logIndex].Corrupt; epoch.FindMember(report.Name) >= 0 {
+		corrupt := report.Logs[logIndex].Corrupt
+		if epoch.FindMember(report.Name) >= 0 {
 			onTwoMembers = onTwoMembers.Union(onOneMember.Intersect(corrupt))
 			onOneMember = onOneMember.Union(corrupt)
 		}
@@ -107,12 +108,13 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 			}
 		}
 		extension := rangeset.Range{Start: seal.Length, End: seal.Length}
-		// A lone survivor exposes only what was committed, and counts no server as heard (R13).
+		// A lone survivor exposes only what was committed, and counts no server as heard.
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
 			seal.Length = extension.End
 			seal.Unheard = slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
-			if seal = removeHeard(seal, heard); hasWitness {
+			seal = removeHeard(seal, heard)
+			if hasWitness {
 				seal.Unheard, seal.BeyondGap = nil, nil
 			} else if seal.IsFinal() {
 				// No further copy can appear, so the log now extends across the corrupt batches.
@@ -153,7 +155,7 @@ func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal 
 // OrderMembers returns the servers of reports, which are in the preferred order,
 // as members. A server that lacks more bytes than another goes behind the tail,
 // unless its process is already a full member of base. The order affects only
-// speed (R14).
+// speed.
 func OrderMembers(base *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse, resolution Resolution) []cluster.Member {
 	missingBytes := make([]uint64, len(reports))
 	for index, report := range reports {

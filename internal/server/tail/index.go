@@ -11,9 +11,9 @@ import (
 // ReadIndex answers an authorized request for an index blob. It does not block. It
 // refuses every other blob, since the caller may lack the permission to read data.
 func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexRequest) {
-	arrival := t.node.Runtime.Now()
+	arrival := t.Runtime.Now()
 	t.serveConfirmed(request, index.Epoch, func(view *epoch.View) error {
-		blob, err := t.finder.FindBlob(view, index.File, index.Range)
+		blob, err := t.Finder.FindBlob(view, index.File, index.Range)
 		if err != nil {
 			return err
 		}
@@ -23,7 +23,7 @@ func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexReques
 			return refusal
 		}
 		return t.replyWithData(request, blob.Length, arrival, func(data []byte) error {
-			if err := t.finder.ReadPayload(blob, 0, data); err != nil {
+			if err := t.Finder.ReadPayload(blob, 0, data); err != nil {
 				return err
 			}
 			if _, err := manifest.DecodeNode(data); err != nil {

@@ -1,5 +1,5 @@
 // Package tail serves reads and listings. Every answer that depends on the log,
-// including "unwritten", follows a confirmation of the epoch (R7).
+// including "unwritten", follows a confirmation of the epoch.
 package tail
 
 import (
@@ -15,7 +15,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
-	"github.com/rivenmoor/chainstore/internal/server/node"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -28,26 +27,22 @@ const (
 
 // Tail is safe for concurrent use.
 type Tail struct {
-	node   *node.Node
-	keeper *epoch.Keeper
-	finder lookup.Finder
+	Config
 }
 
 // New returns the read path of a server.
-func New(n *node.Node, keeper *epoch.Keeper) *Tail {
-	return &Tail{node: n, keeper: keeper, finder: lookup.Finder{Node: n}}
-}
+func New(config Config) *Tail { return &Tail{config} }
 
 // serveConfirmed runs serve on its own task once this server is confirmed as the
 // tail of the epoch requested. serve replies unless it returns an error.
 func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
 	confirm := func(view *epoch.View) {
 		if !view.Replica.IsTail() {
-			request.Fail(view.NewWrongEpochError("%s is not the tail", t.node.Name))
+			request.Fail(view.NewWrongEpochError("%s is not the tail", t.Name))
 			return
 		}
-		t.keeper.StartConfirmation(view, func(err error) {
-			t.node.Runtime.Go(func() {
+		t.Epochs.StartConfirmation(view, func(err error) {
+			t.Runtime.Go(func() {
 				if err == nil {
 					platform.GrowStack()
 					err = serve(view)
@@ -58,12 +53,12 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 			})
 		})
 	}
-	if view := t.keeper.TryAdmit(requested); view != nil {
+	if view := t.Epochs.TryAdmit(requested); view != nil {
 		confirm(view)
 		return
 	}
-	t.node.Runtime.Go(func() {
-		if view, err := t.keeper.Admit(requested); err != nil {
+	t.Runtime.Go(func() {
+		if view, err := t.Epochs.Admit(requested); err != nil {
 			request.Fail(err)
 		} else {
 			confirm(view)
@@ -74,7 +69,7 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 // Read answers an authorized read request. It does not block. Unless mayReadContent,
 // a manifest is sent without the object's content.
 func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
-	arrival := t.node.Runtime.Now()
+	arrival := t.Runtime.Now()
 	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
 		if read.Mode == protocol.ReadManifest {
 			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
@@ -108,7 +103,7 @@ func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arriva
 		data.Release()
 		return err
 	}
-	t.node.Counters.Reads.Record(length, t.node.Runtime.Now().Sub(arrival))
+	t.Reads.Record(length, t.Runtime.Now().Sub(arrival))
 	var field [protocol.ReadChecksumBytes]byte
 	request.Reply(codec.AppendUint64(field[:0], uint64(checksum.Compute(data.Bytes))), data)
 	return nil
@@ -120,7 +115,7 @@ func (t *Tail) visitChunks(view *epoch.View, file record.FileName, read *protoco
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
-		chunks, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
 		if err != nil {
 			return err
 		}
@@ -146,7 +141,7 @@ func (t *Tail) readChunks(chunks []record.Entry, dataOffset uint64, data []byte)
 		part := chunk.Range().Intersect(rangeset.Range{Start: dataOffset, End: dataOffset + uint64(len(data))})
 		reads[index] = storage.PayloadRead{Entry: chunk, Offset: part.Start - chunk.Offset, Destination: data[part.Start-dataOffset : part.End-dataOffset]}
 	}
-	return t.finder.ReadPayloads(reads)
+	return t.Finder.ReadPayloads(reads)
 }
 
 func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
@@ -154,7 +149,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
 	}
 	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
-	objects, err := t.finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	objects, err := t.Finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
 	if err != nil {
 		return err
 	}
@@ -162,7 +157,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 	}
 	return t.replyWithBuffer(request, objects[0].Length, arrival, func(data *buffer.Buffer) error {
-		if err := t.finder.ReadPayload(&objects[0], 0, data.Bytes); err != nil || mayReadContent {
+		if err := t.Finder.ReadPayload(&objects[0], 0, data.Bytes); err != nil || mayReadContent {
 			return err
 		}
 		decoded, err := manifest.Decode(data.Bytes)
@@ -193,7 +188,7 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
 			return err
 		}
-		entries, err := t.finder.Find(view, search)
+		entries, err := t.Finder.Find(view, search)
 		if err != nil {
 			return err
 		}

@@ -1,12 +1,16 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +75,13 @@ type Server struct {
 	responses       budgetPair
 	connectionCount atomic.Int64
 	overloadCount   atomic.Uint64
+
+	mutex sync.Mutex
+	// conns maps each connection that is open or has unanswered requests to its position in the order of acceptance.
+	conns         map[*serverConn]uint64
+	acceptedCount uint64
+	connRemoved   platform.Condition
+	isClosed      bool
 }
 
 type budgetPair struct{ small, large *buffer.Budget }
@@ -92,6 +103,7 @@ func NewServer(runtime platform.Runtime, logger *slog.Logger) *Server {
 	return &Server{
 		runtime:   runtime,
 		logger:    logger,
+		conns:     map[*serverConn]uint64{},
 		requests:  budgetPair{buffer.NewBudget(runtime, smallRequestBudget), buffer.NewBudget(runtime, largeRequestBudget)},
 		responses: budgetPair{buffer.NewBudget(runtime, smallResponseBudget), buffer.NewBudget(runtime, largeResponseBudget)},
 	}
@@ -118,7 +130,8 @@ func (s *Server) Serve(listener platform.Listener, descriptors *semaphore.Weight
 		}
 		pool := descriptors
 		if pool != nil && !pool.TryAcquire(1) {
-			if pool = peerDescriptors; !pool.TryAcquire(1) {
+			pool = peerDescriptors
+			if !pool.TryAcquire(1) {
 				s.overloadCount.Add(1)
 				_ = stream.Close()
 				continue
@@ -130,13 +143,51 @@ func (s *Server) Serve(listener platform.Listener, descriptors *semaphore.Weight
 			slots:         buffer.NewBudget(s.runtime, connectionRequestLimit),
 			responseBytes: buffer.NewBudget(s.runtime, connectionResponseBudget),
 		}
+		isAdded := s.addConn(c)
 		s.runtime.Go(func() {
-			c.serveRequests(pool == peerDescriptors)
-			if s.connectionCount.Add(-1); pool != nil {
+			if isAdded {
+				c.serveRequests(pool == peerDescriptors)
+			} else {
+				c.Close()
+			}
+			s.connectionCount.Add(-1)
+			if pool != nil {
 				pool.Release(1)
 			}
+			s.removeConn(c)
 		})
 	}
+}
+
+// addConn returns false after Close.
+func (s *Server) addConn(c *serverConn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.acceptedCount++
+	s.conns[c] = s.acceptedCount
+	return !s.isClosed
+}
+
+// removeConn waits until every request of c is answered.
+func (s *Server) removeConn(c *serverConn) {
+	c.slots.Acquire(connectionRequestLimit, platform.NoTimeout)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.conns, c)
+	s.connRemoved.Broadcast()
+}
+
+// Close closes every connection, including those that Serve accepts later, and waits
+// until the sessions have answered every request. The caller closes the listener.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	// The order keeps the simulation deterministic.
+	for _, c := range slices.SortedFunc(maps.Keys(s.conns), func(a, b *serverConn) int { return cmp.Compare(s.conns[a], s.conns[b]) }) {
+		c.Close()
+	}
+	s.connRemoved.WaitUntil(s.runtime, &s.mutex, platform.NoTimeout, func() bool { return len(s.conns) == 0 })
 }
 
 func (s *Server) newOverloadError(sizeBytes int) error {
@@ -158,7 +209,8 @@ type serverConn struct {
 
 // waitForFirstFrame refuses a client on a connection that is reserved for peers.
 func (c *serverConn) waitForFirstFrame(isReserved bool) error {
-	if c.setReadTimeout(stallTimeout); isReserved {
+	c.setReadTimeout(stallTimeout)
+	if isReserved {
 		c.setReadTimeout(progressInterval)
 	}
 	defer c.setReadTimeout(platform.NoTimeout)
@@ -261,7 +313,8 @@ func (c *serverConn) readBody(bodyBytes int, budget *buffer.Budget, consume func
 		if err == nil {
 			continue
 		}
-		if stalledFor += progressInterval; intervalBytes > 0 {
+		stalledFor += progressInterval
+		if intervalBytes > 0 {
 			stalledFor = 0
 		}
 		isObstructing := budget != nil && intervalBytes < contendedProgressBytes && budget.IsContended()

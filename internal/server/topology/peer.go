@@ -1,11 +1,14 @@
-package node
+package topology
 
 import (
 	"context"
 	"sync/atomic"
 	"time"
 
+	"net"
+
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -18,18 +21,44 @@ type Peer struct {
 	// data. Reads carries lookups and blocks for clients, and Bulk carries repair.
 	Control, Reads, Bulk *transport.Client
 
-	lastHeartbeat atomic.Pointer[protocol.Heartbeat]
-	isSilent      atomic.Bool
+	lastHeartbeat      atomic.Pointer[protocol.Heartbeat]
+	isSilent, isClosed atomic.Bool
 }
 
-func (n *Node) newPeer(server cluster.Server) *Peer {
-	newClient := func() *transport.Client { return transport.NewClient(n.Runtime, n.Network, server.Address, "") }
-	return &Peer{Name: server.Name, Address: server.Address, Control: newClient(), Reads: newClient(), Bulk: newClient()}
+func newPeer(runtime *platform.TaskGroup, network platform.Network, server cluster.Server) *Peer {
+	peer := &Peer{Name: server.Name, Address: server.Address}
+	newClient := func() *transport.Client {
+		return transport.NewClient(runtime, peerNetwork{network, runtime, peer}, server.Address, "")
+	}
+	peer.Control, peer.Reads, peer.Bulk = newClient(), newClient(), newClient()
+	return peer
+}
+
+// peerNetwork keeps a late call from reconnecting to a closed peer, or after the server has stopped.
+type peerNetwork struct {
+	platform.Network
+	runtime *platform.TaskGroup
+	peer    *Peer
+}
+
+func (n peerNetwork) Dial(address string, timeout time.Duration) (platform.Conn, error) {
+	if n.peer.isClosed.Load() || n.runtime.IsStopped() {
+		return nil, net.ErrClosed
+	}
+	return n.Network.Dial(address, timeout)
+}
+
+// Close fails the calls in flight and all later ones.
+func (p *Peer) Close() {
+	p.isClosed.Store(true)
+	p.Control.Disconnect()
+	p.Disconnect()
 }
 
 // RecordHeartbeat stores the peer's answer, or nil if it did not answer.
 func (p *Peer) RecordHeartbeat(heartbeat *protocol.Heartbeat) {
-	if p.isSilent.Store(heartbeat == nil); heartbeat != nil {
+	p.isSilent.Store(heartbeat == nil)
+	if heartbeat != nil {
 		p.lastHeartbeat.Store(heartbeat)
 	}
 }
@@ -60,15 +89,4 @@ func (p *Peer) Fetch(request protocol.FetchRequest, timeout time.Duration) (*buf
 func (p *Peer) Disconnect() {
 	p.Reads.Disconnect()
 	p.Bulk.Disconnect()
-}
-
-// ListAnsweringPeers returns the peers that are not silent.
-func (t *Topology) ListAnsweringPeers() []*Peer {
-	var peers []*Peer
-	for _, peer := range t.Peers {
-		if !peer.IsSilent() {
-			peers = append(peers, peer)
-		}
-	}
-	return peers
 }

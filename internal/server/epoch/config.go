@@ -1,0 +1,49 @@
+package epoch
+
+import (
+	"log/slog"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	ClusterID, Name string
+	// Incarnation identifies this process, which serves only in the epochs that name it.
+	Incarnation uint64
+	Sizes       replication.Sizes
+
+	Runtime  *platform.TaskGroup
+	Network  platform.Network
+	Logger   *slog.Logger
+	Registry registry.Registry
+	Store    Store
+	Topology Topology
+	// LogWrites times the writes of every replica.
+	LogWrites *stats.DiskTimer
+}
+
+// Store holds the projections and the logs.
+type Store interface {
+	LoadProjections() [][]byte
+	PutProjection(number uint64, encoded []byte) error
+	DiscardProjections(fromNumber uint64) error
+	Recover(finalLengths map[cluster.EpochID]uint64) error
+	State(log cluster.EpochID) storage.LogState
+	Write(batches []*batch.Batch) error
+	CloseSegments(log cluster.EpochID)
+}
+
+// Topology provides the server's chain and peers, and takes newer cluster maps.
+type Topology interface {
+	Snapshot() *topology.Snapshot
+	RefreshMap() error
+	InstallMap(next *cluster.Map) error
+}

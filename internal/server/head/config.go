@@ -1,0 +1,49 @@
+package head
+
+import (
+	"log/slog"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Config holds the dependencies of a Head.
+type Config struct {
+	// Name is the server's.
+	Name    string
+	Runtime platform.Runtime
+	Logger  *slog.Logger
+	Epochs  Epochs
+	Finder  Finder
+	// Appends counts the receipts.
+	Appends *stats.Operations
+	// SpaceLevel returns the level of the member with the least space.
+	SpaceLevel func() protocol.SpaceLevel
+	// FillMembers returns once every member of view holds a range of an earlier log.
+	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
+	// PatchMembers returns once every member of view holds payload at location.
+	PatchMembers func(view *epoch.View, location record.Location, payload []byte) error
+}
+
+// Epochs fences requests. See epoch.Tracker.
+type Epochs interface {
+	View() *epoch.View
+	TryAdmit(requested cluster.EpochID) *epoch.View
+	Admit(requested cluster.EpochID) (*epoch.View, error)
+	Confirm(view *epoch.View) error
+}
+
+// Finder finds earlier records and compares their payloads. See lookup.Finder.
+type Finder interface {
+	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
+	FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
+	ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error
+	CheckPayload(entry *record.Entry) error
+	ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error)
+}

@@ -1,0 +1,37 @@
+package lookup
+
+import (
+	"log/slog"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Config holds the dependencies of a Finder.
+type Config struct {
+	Runtime  platform.Runtime
+	Logger   *slog.Logger
+	Store    Store
+	Topology Topology
+}
+
+// Store is the local index and the payloads.
+type Store interface {
+	Health() storage.Health
+	State(log cluster.EpochID) storage.LogState
+	Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error)
+	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
+	ReadPayloads(reads []storage.PayloadRead, complete func(index int, err error))
+	ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
+	ReportDamage(log cluster.EpochID, batchRange rangeset.Range)
+}
+
+// Topology provides the server's chain and peers.
+type Topology interface {
+	Snapshot() *topology.Snapshot
+}

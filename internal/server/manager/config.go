@@ -1,0 +1,103 @@
+package manager
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/repair"
+	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	ClusterID, Name string
+	// Incarnation identifies this process.
+	Incarnation uint64
+
+	Runtime  *platform.TaskGroup
+	Network  platform.Network
+	Logger   *slog.Logger
+	Registry Registry
+	Store    Store
+	Topology Topology
+	Epochs   Epochs
+	Repairer Repairer
+	// LogWrites has the timing of the replicas' writes.
+	LogWrites *stats.DiskTimer
+}
+
+// Registry commits a proposed epoch.
+type Registry interface {
+	Append(stream string, entry registry.Entry, timeout time.Duration) (bool, error)
+}
+
+// Store provides what heartbeats and seal reports say about the disks.
+type Store interface {
+	Health() storage.Health
+	Probe() error
+	State(log cluster.EpochID) storage.LogState
+	VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error)
+	ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) ([]protocol.Fragment, error)
+	IsDamageProven(log cluster.EpochID, r rangeset.Range) bool
+}
+
+// Topology provides the server's chain and peers, and changes the cluster map.
+type Topology interface {
+	Snapshot() *topology.Snapshot
+	RefreshMap() error
+	CommitMap(next *cluster.Map) (bool, error)
+}
+
+// Epochs is the server's position in the history. See epoch.Tracker.
+type Epochs interface {
+	EpochObserver
+	EpochFencer
+	EpochAdopter
+}
+
+// EpochObserver is the part of Epochs that heartbeats and seal reports read.
+type EpochObserver interface {
+	View() *epoch.View
+	FindReplica(log cluster.EpochID) *replication.Replica
+	SealedAt() time.Time
+	HaltCause() error
+	IsAdoptionFailing() bool
+	Subscribe() platform.Signal
+	Unsubscribe(signal platform.Signal)
+}
+
+// EpochFencer is the part of Epochs that stops the server from serving.
+type EpochFencer interface {
+	SealThrough(epoch uint64)
+	Halt(cause error)
+	ClearConflict(lastEpoch uint64)
+}
+
+// EpochAdopter is the part of Epochs that reads and adopts committed projections.
+type EpochAdopter interface {
+	Adopt(projections []*cluster.Projection) error
+	ReplaceBranch(replacement *cluster.Projection) error
+	RequestCatchUp()
+	CatchUpFromPeer(peer *topology.Peer) error
+	SynchronizeWithRegistry() error
+	ReadLatestProjection(chain uint32) (*cluster.Projection, error)
+}
+
+// Repairer copies the log ranges that a seal includes. See repair.Repairer.
+type Repairer interface {
+	FindDeficit(view *epoch.View) *repair.Deficit
+	MeasureDeficit(view *epoch.View) *repair.Deficit
+	Fill(target protocol.LogRange) error
+	FillServer(name string, target protocol.LogRange) error
+	MergeFragments(log cluster.EpochID, ranges rangeset.Set, sources []repair.FragmentSource) (merged rangeset.Set, err error)
+	AdoptCorrupt(name string, target protocol.LogRange) error
+}

@@ -1,0 +1,65 @@
+package repair
+
+import (
+	"log/slog"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Config holds the dependencies of a Repairer.
+type Config struct {
+	// Name is the server's.
+	Name     string
+	Runtime  *platform.TaskGroup
+	Logger   *slog.Logger
+	Store    Store
+	Topology Topology
+	Epochs   Epochs
+}
+
+// Store holds the logs.
+type Store interface {
+	LogReader
+	LogWriter
+}
+
+// LogReader is the part of Store that scrubs the logs and serves them to peers.
+type LogReader interface {
+	State(log cluster.EpochID) storage.LogState
+	Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err error)
+	ReadAt(log cluster.EpochID, position uint64, destination []byte) error
+	ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)
+	ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
+	ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buffer.Buffer, error)
+}
+
+// LogWriter is the part of Store that adds missing ranges and replaces damaged ones.
+type LogWriter interface {
+	Write(batches []*batch.Batch) error
+	WriteIntoMargin(batches []*batch.Batch) error
+	CloseSegments(log cluster.EpochID)
+	Restore(log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
+	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
+	Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error
+	AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error
+}
+
+// Epochs provides the history, which decides what is visible. See epoch.Tracker.
+type Epochs interface {
+	View() *epoch.View
+	Subscribe() platform.Signal
+	Unsubscribe(signal platform.Signal)
+}
+
+// Topology provides the server's chain and peers.
+type Topology interface {
+	Snapshot() *topology.Snapshot
+}

@@ -1,0 +1,38 @@
+package tail
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/storage"
+)
+
+// Config holds the dependencies of a Tail.
+type Config struct {
+	// Name is the server's.
+	Name    string
+	Runtime platform.Runtime
+	Epochs  Epochs
+	Finder  Finder
+	// Reads counts the replies with data.
+	Reads *stats.Operations
+}
+
+// Epochs fences requests. See epoch.Tracker.
+type Epochs interface {
+	TryAdmit(requested cluster.EpochID) *epoch.View
+	Admit(requested cluster.EpochID) (*epoch.View, error)
+	StartConfirmation(view *epoch.View, done func(err error))
+}
+
+// Finder finds records and reads their verified payloads. See lookup.Finder.
+type Finder interface {
+	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
+	FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
+	ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error
+	ReadPayloads(reads []storage.PayloadRead) error
+}

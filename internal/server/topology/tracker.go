@@ -1,0 +1,155 @@
+// Package topology tracks the cluster map as it concerns one server: its chain, and
+// the connections to the chain's other servers.
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+)
+
+// RegistryTimeout bounds one registry request.
+const RegistryTimeout = 1500 * time.Millisecond
+
+// Store is the durable copy of the cluster map.
+type Store interface {
+	PutClusterMap(version uint64, encoded []byte) error
+	DeclareDisksLost(ids []string) error
+}
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	ClusterID, Name string
+	Runtime         *platform.TaskGroup
+	Network         platform.Network
+	Logger          *slog.Logger
+	Registry        registry.Registry
+	Store           Store
+}
+
+// Tracker holds the latest known cluster map. It is safe for concurrent use.
+type Tracker struct {
+	Config
+	snapshot atomic.Pointer[Snapshot]
+
+	// mutex serializes the changes of snapshot.
+	mutex sync.Mutex
+	// openPeers includes the peers that have left the map and are not closed yet.
+	openPeers []*Peer
+}
+
+// NewTracker returns a tracker without a map.
+func NewTracker(config Config) *Tracker {
+	t := &Tracker{Config: config}
+	t.snapshot.Store(&Snapshot{})
+	return t
+}
+
+// Snapshot returns the current topology.
+func (t *Tracker) Snapshot() *Snapshot { return t.snapshot.Load() }
+
+// Close closes every peer.
+func (t *Tracker) Close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, peer := range t.openPeers {
+		peer.Close()
+	}
+}
+
+// InstallMap makes a committed map current and stores it, unless it is not newer.
+func (t *Tracker) InstallMap(next *cluster.Map) error {
+	if next.ClusterID != t.ClusterID {
+		return fmt.Errorf("cluster map belongs to cluster %q, expected %q", next.ClusterID, t.ClusterID)
+	}
+	isNewer := t.replaceSnapshot(next)
+	if !isNewer {
+		return nil
+	}
+	// Storing waits for the disks, which must not delay the caller.
+	t.Runtime.Go(func() {
+		err := t.Store.PutClusterMap(next.Version, next.Encode())
+		if chain := next.FindChain(t.Name); chain != nil {
+			err = errors.Join(err, t.Store.DeclareDisksLost(chain.FindServer(t.Name).LostDisks))
+		}
+		if err != nil {
+			t.Logger.Warn("storing the cluster map failed", "version", next.Version, "error", err)
+		}
+	})
+	return nil
+}
+
+func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.Snapshot()
+	if next.Version <= previous.MapVersion() || previous.Map != nil && len(next.Chains) < len(previous.Map.Chains) {
+		return false
+	}
+	t.openPeers = slices.DeleteFunc(t.openPeers, func(peer *Peer) bool { return peer.isClosed.Load() })
+	snapshot := &Snapshot{Map: next, Chain: next.FindChain(t.Name)}
+	if previous.Chain != nil {
+		snapshot.Chain = &next.Chains[previous.Chain.ID]
+	}
+	if snapshot.Chain != nil {
+		for _, server := range snapshot.Chain.UsableServers() {
+			if peer := previous.FindPeer(server.Name); peer != nil && peer.Address == server.Address {
+				snapshot.Peers = append(snapshot.Peers, peer)
+			} else if server.Name != t.Name {
+				peer = newPeer(t.Runtime, t.Network, server)
+				snapshot.Peers, t.openPeers = append(snapshot.Peers, peer), append(t.openPeers, peer)
+			}
+		}
+	}
+	t.snapshot.Store(snapshot)
+	return true
+}
+
+// RefreshMap installs the registry's latest map, or restores this server's to a
+// registry that was rolled back. It fails if the registry is not initialized.
+func (t *Tracker) RefreshMap() error {
+	known := t.Snapshot()
+	version, err := t.Registry.LatestNumber(registry.MapStream, RegistryTimeout)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the cluster map version: %w", err)
+	case version == 0:
+		return fmt.Errorf("the registry has no cluster map for cluster %q", t.ClusterID)
+	case version == known.MapVersion():
+		return nil
+	case version < known.MapVersion():
+		isStored, err := t.Registry.Append(registry.MapStream, registry.Entry{Number: known.Map.Version, Value: known.Map.Encode()}, RegistryTimeout)
+		if isStored {
+			t.Logger.Warn("restored a cluster map that the registry had lost", "version", known.Map.Version)
+		}
+		return err
+	}
+	entries, err := t.Registry.Read(registry.MapStream, version, 1, RegistryTimeout)
+	if err != nil || len(entries) == 0 {
+		return errors.Join(fmt.Errorf("cluster map version %d is unreadable", version), err)
+	}
+	next, err := cluster.DecodeMap(entries[0].Value)
+	if err != nil {
+		return err
+	}
+	return t.InstallMap(next)
+}
+
+// CommitMap makes next the successor of the registry's latest map, and reports
+// whether it won against concurrent changes.
+func (t *Tracker) CommitMap(next *cluster.Map) (bool, error) {
+	isCommitted, err := t.Registry.Append(registry.MapStream, registry.Entry{Number: next.Version, Value: next.Encode()}, RegistryTimeout)
+	if err != nil || !isCommitted {
+		return false, err
+	}
+	return true, t.InstallMap(next)
+}
