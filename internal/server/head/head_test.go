@@ -1,0 +1,176 @@
+package head
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/testing/servertest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// fakeEpochs serves one view.
+type fakeEpochs struct {
+	view                     *epoch.View
+	admitError, confirmError error
+}
+
+func (e *fakeEpochs) View() *epoch.View                          { return e.view }
+func (e *fakeEpochs) TryAdmit(cluster.EpochID) *epoch.View       { return nil }
+func (e *fakeEpochs) Admit(cluster.EpochID) (*epoch.View, error) { return e.view, e.admitError }
+func (e *fakeEpochs) Confirm(*epoch.View) error                  { return e.confirmError }
+
+// fakeFinder answers each kind of query with fixed entries.
+type fakeFinder struct {
+	Finder
+	entries                 map[protocol.QueryKind][]record.Entry
+	findError, compareError error
+}
+
+func (f *fakeFinder) Find(_ *epoch.View, search lookup.Search) ([]record.Entry, error) {
+	return f.entries[search.Kind], f.findError
+}
+
+func (f *fakeFinder) ComparePayload(*record.Entry, []byte, bool) (bool, error) {
+	return false, f.compareError
+}
+
+// fixture is a first attempt of an append, at the head of epoch 2.
+type fixture struct {
+	fakeEpochs
+	fakeFinder
+	t          *testing.T
+	write      Write
+	file       string
+	spaceLevel protocol.SpaceLevel
+	fillError  error
+	head       *Head
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, fakeFinder: fakeFinder{entries: map[protocol.QueryKind][]record.Entry{}}}
+	f.serveAs("a", "a", "b")
+	f.file = record.FileName{Prefix: "prefix", Epoch: f.view.History.Find(1).ID(), Counter: 1}.String()
+	f.write.Payload = []byte("data")
+	f.write.Record = record.Record{Kind: record.KindAppend, Name: "prefix", Length: 4, Checksum: checksum.Compute(f.write.Payload), Request: record.RequestID{Sequence: 5}}
+	f.head = New(Config{
+		Name: "a", Runtime: platform.System{}, Logger: servertest.Logger, Epochs: &f.fakeEpochs, Finder: &f.fakeFinder, Appends: &stats.Operations{},
+		SpaceLevel:  func() protocol.SpaceLevel { return f.spaceLevel },
+		FillMembers: func(*epoch.View, protocol.LogRange) error { return f.fillError },
+	})
+	return f
+}
+
+func (f *fixture) serveAs(name string, memberNames ...string) {
+	first := servertest.NewProjection(nil, nil, "a", "b")
+	second := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1}}, memberNames...)
+	f.view = &epoch.View{History: servertest.NewHistory(f.t, first, second), Projection: second, Replica: servertest.StartReplica(f.t, second, name)}
+}
+
+// storeCopy makes queries of kind find a record like the write's, in epoch 1.
+func (f *fixture) storeCopy(kind protocol.QueryKind) *record.Entry {
+	entry := record.Entry{Record: f.write.Record, Location: record.Location{Log: f.view.History.Find(1).ID()}}
+	entry.Name = f.file
+	f.entries[kind] = []record.Entry{entry}
+	return &f.entries[kind][0]
+}
+
+func TestHandleDecidesEachWrite(t *testing.T) {
+	// The replica commits nothing, so a write that was submitted gets no reply.
+	submitted, deduplicated := transport.ErrTimeout, error(nil)
+	asRetry := func(f *fixture) *record.Entry {
+		f.write.IsRetry = true
+		return f.storeCopy(protocol.QueryRequest)
+	}
+	asReservedWrite := func(f *fixture) {
+		f.write.Kind, f.write.Name = record.KindWrite, f.file
+		f.storeCopy(protocol.QueryReservations)
+	}
+	asObject := func(f *fixture) { f.write.Kind = record.KindObject }
+	for _, testCase := range []struct {
+		name     string
+		prepare  func(f *fixture)
+		expected error
+	}{
+		{"first attempt", func(*fixture) {}, submitted},
+		{"wrong checksum", func(f *fixture) { f.write.Checksum++ }, protocol.ChecksumMismatch},
+		{"wrong epoch", func(f *fixture) { f.admitError = protocol.Errorf(protocol.WrongEpoch, "") }, protocol.WrongEpoch},
+		{"not the head", func(f *fixture) { f.serveAs("b", "a", "b") }, protocol.WrongEpoch},
+		{"one member", func(f *fixture) { f.serveAs("a", "a") }, protocol.Unavailable},
+		{"sealed", func(f *fixture) { f.view.Replica.Seal() }, protocol.WrongEpoch},
+		{"append to a full chain", func(f *fixture) { f.spaceLevel = protocol.SpaceFull }, protocol.NoSpace},
+		{"small manifest on a full chain", func(f *fixture) { asObject(f); f.spaceLevel = protocol.SpaceFull }, submitted},
+		{"small manifest on an exhausted chain", func(f *fixture) { asObject(f); f.spaceLevel = protocol.SpaceExhausted }, protocol.NoSpace},
+
+		{"retry without an original", func(f *fixture) { f.write.IsRetry = true }, submitted},
+		{"retry whose miss is unproven", func(f *fixture) { f.write.IsRetry, f.findError = true, protocol.Unavailable }, submitted},
+		{"retry with an original", func(f *fixture) { asRetry(f) }, deduplicated},
+		{"retry with an original in another prefix", func(f *fixture) { asRetry(f).Name = "other/" + f.file }, submitted},
+		{"retry with another length", func(f *fixture) { asRetry(f).Length++ }, protocol.InvalidArgument},
+		{"retry with a colliding checksum", func(f *fixture) { asRetry(f); f.compareError = lookup.ErrOtherBytes }, protocol.InvalidArgument},
+		{"retry in an unconfirmed epoch", func(f *fixture) { asRetry(f); f.confirmError = protocol.Errorf(protocol.WrongEpoch, "") }, protocol.WrongEpoch},
+		{"retry whose original a member lacks", func(f *fixture) { asRetry(f); f.fillError = errors.New("disk failed") }, protocol.Unavailable},
+		{"retry after its acknowledgment", func(f *fixture) { f.write.IsRetry, f.write.Acknowledged = true, 5 }, protocol.Unavailable},
+		{"first attempt after its retry", func(f *fixture) { f.head.attempts.retried.Add(f.write.Record.Request, struct{}{}) }, protocol.Unavailable},
+
+		{"write inside a reservation", asReservedWrite, submitted},
+		{"write beyond a reservation", func(f *fixture) { asReservedWrite(f); f.write.Offset++ }, protocol.InvalidArgument},
+		{"repeated write", func(f *fixture) { asReservedWrite(f); f.storeCopy(protocol.QueryChunks) }, deduplicated},
+		{"write over another", func(f *fixture) { asReservedWrite(f); f.storeCopy(protocol.QueryChunks).Request.Sequence++ }, protocol.Written},
+		{"write whose range is not provably free", func(f *fixture) { asReservedWrite(f); f.findError = protocol.Unavailable }, protocol.Unavailable},
+
+		{"new object", asObject, submitted},
+		{"repeated object", func(f *fixture) { asObject(f); f.storeCopy(protocol.QueryObject) }, deduplicated},
+		{"existing object", func(f *fixture) { asObject(f); f.storeCopy(protocol.QueryObject).Request.Sequence++ }, protocol.Written},
+		{"object whose name is not provably free", func(f *fixture) { asObject(f); f.findError = protocol.Unavailable }, protocol.Unavailable},
+		{"object in another chain's slot", func(f *fixture) { asObject(f); f.view.Projection.Slots = cluster.SlotRange{} }, protocol.InvalidArgument},
+	} {
+		servertest.RunCase(t, testCase.name, func(t *testing.T) {
+			f := newFixture(t)
+			testCase.prepare(f)
+			reply, err := servertest.Call(t, func(request *transport.Request) {
+				f.write.Request = request
+				f.head.Handle(&f.write)
+			})
+			servertest.ExpectError(t, err, testCase.expected)
+			if err != nil {
+				return
+			}
+			var actual protocol.Receipt
+			testutil.RequireNoError(t, actual.Decode(reply))
+			expected := protocol.Receipt{File: f.file, Length: 4, Checksum: f.write.Checksum, Copies: 2}
+			if actual != expected {
+				t.Errorf("receipt = %+v, expected %+v", actual, expected)
+			}
+		})
+	}
+}
+
+func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
+	history, logRecord := newAttemptHistory(), &record.Record{}
+	allocationCount := testing.AllocsPerRun(100, func() {
+		logRecord.Acknowledged++
+		history.recordAcknowledgment(logRecord)
+	})
+	if allocationCount != 0 {
+		t.Errorf("allocations per acknowledgment = %v, expected 0", allocationCount)
+	}
+}
+
+func BenchmarkRecordAcknowledgment(b *testing.B) {
+	history, logRecord := newAttemptHistory(), &record.Record{}
+	b.ReportAllocs()
+	for b.Loop() {
+		logRecord.Acknowledged++
+		logRecord.Request.Writer[0]++
+		history.recordAcknowledgment(logRecord)
+	}
+}

@@ -1,0 +1,117 @@
+package lookup
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testing/servertest"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const logBytes = 8192
+
+// fakeServer is the Store and the Topology of a server that may lack part of the log of epoch 1.
+type fakeServer struct {
+	Store
+	snapshot                    *topology.Snapshot
+	missing                     rangeset.Range
+	hasEntry, lacksDisk, isDown bool
+}
+
+func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
+func (s *fakeServer) Health() storage.Health       { return storage.Health{HasAllDisks: !s.lacksDisk} }
+
+func (s *fakeServer) State(cluster.EpochID) storage.LogState {
+	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing))}
+}
+
+func (s *fakeServer) Lookup(protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
+	if !s.hasEntry {
+		return nil, nil
+	}
+	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object"}}}, nil
+}
+
+func (s *fakeServer) newFinder(snapshot *topology.Snapshot) *Finder {
+	s.snapshot = snapshot
+	return New(Config{Runtime: platform.System{}, Logger: servertest.Logger, Store: s, Topology: s})
+}
+
+func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.Peer {
+	if s.isDown {
+		return servertest.NewPeer(t, "b", nil)
+	}
+	finder := s.newFinder(servertest.NewSnapshot())
+	return servertest.NewPeer(t, "b", func(request *transport.Request) {
+		var lookup protocol.LookupRequest
+		if err := request.DecodeJSON(&lookup); err != nil {
+			t.Error(err)
+		}
+		request.ReplyJSON(finder.Answer(history, lookup))
+	})
+}
+
+func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
+	firstHalf, secondHalf := rangeset.Range{End: logBytes / 2}, rangeset.Range{Start: logBytes / 2, End: logBytes}
+	incomplete := fakeServer{missing: firstHalf}
+	for _, testCase := range []struct {
+		name          string
+		local, peer   fakeServer
+		isProvisional bool
+		fromEpoch     uint64
+		lostRanges    []cluster.LostRange
+		expectedCount int
+		expectedError error
+	}{
+		{name: "local entry", local: fakeServer{hasEntry: true, missing: firstHalf}, isProvisional: true, expectedCount: 1},
+		{name: "entry on the peer", local: incomplete, peer: fakeServer{hasEntry: true, missing: secondHalf}, expectedCount: 1},
+		{name: "complete local index", peer: fakeServer{isDown: true}},
+		{name: "complete index on the peer", local: incomplete},
+		{name: "provisional seal", isProvisional: true, expectedError: protocol.Unavailable},
+		{name: "provisional seal before the first epoch searched", isProvisional: true, fromEpoch: 2},
+		{name: "gap before the first epoch searched", local: incomplete, peer: incomplete, fromEpoch: 2},
+		{name: "gap while the peer is down", local: incomplete, peer: fakeServer{isDown: true}, expectedError: protocol.Unavailable},
+		{name: "different gaps", local: incomplete, peer: fakeServer{missing: secondHalf}, expectedError: protocol.Unavailable},
+		{name: "common gap", local: incomplete, peer: incomplete, expectedError: protocol.DataLost},
+		{name: "common gap while a disk is missing", local: incomplete, peer: fakeServer{missing: firstHalf, lacksDisk: true}, expectedError: protocol.Unavailable},
+		{name: "gap declared lost", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
+		{name: "gap whose proof is waived", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}},
+	} {
+		servertest.RunCase(t, testCase.name, func(t *testing.T) {
+			seal := cluster.Seal{Epoch: 1, Length: logBytes}
+			if testCase.isProvisional {
+				seal.Unheard = []string{"c"}
+			}
+			first := servertest.NewProjection(nil, nil, "a", "b", "c")
+			second := servertest.NewProjection(first, []cluster.Seal{seal}, "a", "b")
+			view := &epoch.View{History: servertest.NewHistory(t, first, second), Projection: second, Replica: servertest.StartReplica(t, second, "a")}
+			snapshot := servertest.NewSnapshot(testCase.peer.newPeer(t, view.History))
+			snapshot.Chain.LostRanges = testCase.lostRanges
+
+			entries, err := testCase.local.newFinder(snapshot).Find(view, Search{FromEpoch: testCase.fromEpoch, IsSufficient: HasEntry})
+			servertest.ExpectError(t, err, testCase.expectedError)
+			if len(entries) != testCase.expectedCount {
+				t.Errorf("entries = %v, expected %d", entries, testCase.expectedCount)
+			}
+		})
+	}
+}
+
+func TestCountUnattestedBytes(t *testing.T) {
+	for _, testCase := range []struct {
+		copies   string
+		expected int
+	}{{"", 6}, {"abXdef", 1}, {"aXcdXf", 4}, {"abcXXX XXXdef", 0}, {"abXXXX XXXXef", 2}} {
+		if actual := countUnattestedBytes([]byte("abcdef"), bytes.Fields([]byte(testCase.copies))); actual != testCase.expected {
+			t.Errorf("copies %q leave %d bytes unattested, expected %d", testCase.copies, actual, testCase.expected)
+		}
+	}
+}
