@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -35,9 +34,10 @@ type diskState struct {
 
 // serveDisks answers each emulatorRequest on stdin with the state of every disk.
 func serveDisks() error {
-	// The heap is mostly disk content, which the default would double.
-	debug.SetGCPercent(20)
-	var pool harddisk.Pool
+	pool, err := harddisk.NewPool()
+	if err != nil {
+		return err
+	}
 	var disks []*harddisk.Disk
 	for decoder := json.NewDecoder(os.Stdin); ; {
 		var request emulatorRequest
@@ -53,7 +53,7 @@ func serveDisks() error {
 			if err != nil {
 				return err
 			}
-			disk, err := harddisk.Attach(&pool, fuseDirectory, hardDiskBytes)
+			disk, err := harddisk.Attach(pool, fuseDirectory, hardDiskBytes)
 			if err != nil {
 				return err
 			}

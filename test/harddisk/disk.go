@@ -35,7 +35,7 @@ type Disk struct {
 // Attach creates a disk of sizeBytes zeros, with timing disabled. It mounts the
 // FUSE filesystem on the empty fuseDirectory.
 func Attach(pool *Pool, fuseDirectory string, sizeBytes int64) (*Disk, error) {
-	file := &imageFile{image: newImage(pool), sizeBytes: sizeBytes, actuator: startActuator()}
+	file := &imageFile{image: newImage(pool, sizeBytes), sizeBytes: sizeBytes, actuator: startActuator()}
 	root := &fs.Inode{}
 	_, err := fs.Mount(fuseDirectory, root, &fs.Options{
 		MountOptions: fuse.MountOptions{DirectMount: true, DisableSplice: true, MaxWrite: 1 << 20, MaxBackground: 64, ExtraCapabilities: fuse.CAP_ASYNC_DIO},

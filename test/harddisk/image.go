@@ -3,86 +3,118 @@
 package harddisk
 
 import (
+	"fmt"
 	"hash/maphash"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	blockBytes = 4096
-	shardCount = 256
+	shardCount = 64
+	// shardSlotCount limits a Pool to 256 GiB of distinct blocks.
+	shardSlotCount = 1 << 20
 )
 
 type blockData = [blockBytes]byte
 
-// block is immutable while referenceCount is positive.
-type block struct {
-	data           *blockData
-	hash           uint64
-	referenceCount int
-}
+// blockID is a shard's index times shardSlotCount, plus a slot. Slot 0 is never
+// allocated, so blockID 0 is a block of zeros.
+type blockID uint32
 
 // Pool stores equal blocks of all its disks once, so that three replicas need
 // the memory of one. Blocks are compared by content, so a read returns exactly
-// the written bytes. The zero Pool is empty, and safe for concurrent use.
+// the written bytes. It is safe for concurrent use.
+//
+// The blocks are outside the Go heap and the tables have no pointers, because
+// garbage collection would delay requests. A referenced block is immutable.
 type Pool struct {
-	shards [shardCount]struct {
-		sync.Mutex
-		blocks map[uint64]*block
-	}
+	memory []byte
+	seed   maphash.Seed
+	shards [shardCount]poolShard
 }
 
-var hashSeed = maphash.MakeSeed()
+type poolShard struct {
+	mutex  sync.Mutex
+	byHash map[uint64]blockID
+	// referenceCounts is indexed by slot.
+	referenceCounts []int32
+	freeBlocks      []blockID
+}
 
-func (p *Pool) acquireBlock(data *blockData) *block {
-	hash := maphash.Bytes(hashSeed, data[:])
+// NewPool reserves address space, which it never releases.
+func NewPool() (*Pool, error) {
+	memory, err := unix.Mmap(-1, 0, shardCount*shardSlotCount*blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map the block pool: %w", err)
+	}
+	pool := &Pool{memory: memory, seed: maphash.MakeSeed()}
+	for index := range pool.shards {
+		pool.shards[index] = poolShard{byHash: map[uint64]blockID{}, referenceCounts: []int32{0}}
+	}
+	return pool, nil
+}
+
+func (p *Pool) getData(id blockID) *blockData { return (*blockData)(p.memory[int64(id)*blockBytes:]) }
+
+func (p *Pool) acquireBlock(data *blockData) blockID {
+	hash := maphash.Bytes(p.seed, data[:])
 	shard := &p.shards[hash%shardCount]
-	shard.Lock()
-	defer shard.Unlock()
-	stored := shard.blocks[hash]
-	if stored == nil || *stored.data != *data {
-		stored = &block{data: new(*data), hash: hash}
-		if shard.blocks == nil {
-			shard.blocks = map[uint64]*block{}
-		}
-		shard.blocks[hash] = stored
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	id, isStored := shard.byHash[hash]
+	if !isStored || *p.getData(id) != *data {
+		id = shard.allocateBlock(blockID(hash%shardCount) * shardSlotCount)
+		*p.getData(id), shard.byHash[hash] = *data, id
 	}
-	stored.referenceCount++
-	return stored
+	shard.referenceCounts[id%shardSlotCount]++
+	return id
 }
 
-func (p *Pool) releaseBlock(stored *block) {
-	shard := &p.shards[stored.hash%shardCount]
-	shard.Lock()
-	defer shard.Unlock()
-	stored.referenceCount--
-	if stored.referenceCount == 0 && shard.blocks[stored.hash] == stored {
-		delete(shard.blocks, stored.hash)
+func (s *poolShard) allocateBlock(firstID blockID) (id blockID) {
+	if last := len(s.freeBlocks) - 1; last >= 0 {
+		id, s.freeBlocks = s.freeBlocks[last], s.freeBlocks[:last]
+		return id
+	}
+	slot := len(s.referenceCounts)
+	if slot == shardSlotCount {
+		panic("the block pool is full")
+	}
+	s.referenceCounts = append(s.referenceCounts, 0)
+	return firstID + blockID(slot)
+}
+
+func (p *Pool) releaseBlock(id blockID) {
+	shard := &p.shards[id/shardSlotCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.referenceCounts[id%shardSlotCount]--
+	if shard.referenceCounts[id%shardSlotCount] > 0 {
+		return
+	}
+	shard.freeBlocks = append(shard.freeBlocks, id)
+	if hash := maphash.Bytes(p.seed, p.getData(id)[:]); shard.byHash[hash] == id {
+		delete(shard.byHash, hash)
 	}
 }
 
-// image is the sparse content of one disk. Its mutex is locked before a shard's.
+// image is the content of one disk. Its mutex is locked before a shard's.
 type image struct {
 	pool   *Pool
 	mutex  sync.RWMutex
-	blocks map[int64]*block
+	blocks []blockID
 }
 
-func newImage(pool *Pool) *image { return &image{pool: pool, blocks: map[int64]*block{}} }
-
-func (i *image) getBlockData(index int64) *blockData {
-	if stored := i.blocks[index]; stored != nil {
-		return stored.data
-	}
-	return &zeroBlock
+func newImage(pool *Pool, sizeBytes int64) *image {
+	return &image{pool: pool, blocks: make([]blockID, (sizeBytes+blockBytes-1)/blockBytes)}
 }
-
-var zeroBlock blockData
 
 func (i *image) readAt(buffer []byte, offset int64) {
 	i.mutex.RLock()
 	defer i.mutex.RUnlock()
 	for len(buffer) > 0 {
-		copiedBytes := copy(buffer, i.getBlockData(offset / blockBytes)[offset%blockBytes:])
+		copiedBytes := copy(buffer, i.pool.getData(i.blocks[offset/blockBytes])[offset%blockBytes:])
 		buffer, offset = buffer[copiedBytes:], offset+int64(copiedBytes)
 	}
 }
@@ -92,9 +124,9 @@ func (i *image) writeAt(data []byte, offset int64) {
 	defer i.mutex.Unlock()
 	for len(data) > 0 {
 		index := offset / blockBytes
-		content := *i.getBlockData(index)
+		content := *i.pool.getData(i.blocks[index])
 		copiedBytes := copy(content[offset%blockBytes:], data)
-		if previous := i.blocks[index]; previous != nil {
+		if previous := i.blocks[index]; previous != 0 {
 			i.pool.releaseBlock(previous)
 		}
 		i.blocks[index] = i.pool.acquireBlock(&content)

@@ -11,8 +11,11 @@ import (
 func TestImagesReturnTheirOwnWritesAndStoreEqualBlocksOnce(t *testing.T) {
 	const sizeBytes = 16 * blockBytes
 	random := rand.New(rand.NewPCG(1, 1))
-	pool := &Pool{}
-	images := []*image{newImage(pool), newImage(pool)}
+	pool, err := NewPool()
+	if err != nil {
+		t.Fatal(err)
+	}
+	images := []*image{newImage(pool, sizeBytes), newImage(pool, sizeBytes)}
 	expected := [][]byte{make([]byte, sizeBytes), make([]byte, sizeBytes)}
 	for step := range 2000 {
 		target, offset := random.IntN(len(images)), random.IntN(sizeBytes)
@@ -33,7 +36,7 @@ func TestImagesReturnTheirOwnWritesAndStoreEqualBlocksOnce(t *testing.T) {
 	}
 	blockCount := 0
 	for index := range pool.shards {
-		blockCount += len(pool.shards[index].blocks)
+		blockCount += len(pool.shards[index].byHash)
 	}
 	if blockCount != 1 {
 		t.Errorf("the pool has %d blocks, expected 1", blockCount)
