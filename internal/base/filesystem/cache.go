@@ -1,0 +1,16 @@
+package filesystem
+
+import "github.com/rivenmoor/chainstore/internal/base/rangeset"
+
+// CachedFile is a File that is read through the page cache. Implementations are comparable.
+type CachedFile interface {
+	File
+	// IsCached reports whether r, which is not empty, can be read without the device.
+	// It neither blocks nor starts a device read.
+	IsCached(r rangeset.Range) bool
+	// ReadCached fills destination from offset and returns true if IsCached would.
+	ReadCached(destination []byte, offset int64) bool
+	// Load reads ranges, which are not empty, into the page cache. It submits all of them
+	// to the device before it waits for the first.
+	Load(ranges []rangeset.Range) error
+}

@@ -1,0 +1,84 @@
+package filesystem
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+)
+
+// loadStepBytes is the least size to which Linux usually truncates a prefetch.
+const loadStepBytes = 128 << 10
+
+// IsCached implements CachedFile.
+func (f bufferedFile) IsCached(r rangeset.Range) bool {
+	var lastByte [1]byte
+	return f.readIfCached(r, lastByte[:])
+}
+
+// ReadCached implements CachedFile.
+func (f bufferedFile) ReadCached(destination []byte, offset int64) bool {
+	return f.readIfCached(rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))}, destination)
+}
+
+// readIfCached fills suffix with the end of r if all of r is cached. Neither of its two calls
+// suffices: cachestat counts pages that are still being read, and a read with RWF_NOWAIT
+// starts the device on those kernels that have cachestat.
+func (f bufferedFile) readIfCached(r rangeset.Range, suffix []byte) (isCached bool) {
+	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
+		var status unix.Cachestat_t
+		pageBytes := uint64(os.Getpagesize())
+		pageCount := (r.End-1)/pageBytes - r.Start/pageBytes + 1
+		statusErr := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: r.Start, Len: r.Length()}, &status, 0)
+		if statusErr == nil && status.Cache < pageCount {
+			return nil
+		}
+		offset := int64(r.End) - int64(len(suffix))
+		count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
+		if statusErr == nil && errors.Is(err, unix.EOPNOTSUPP) {
+			count, err = unix.Pread(descriptor, suffix, offset)
+		}
+		isCached = err == nil && count == len(suffix)
+		return err
+	})
+	return isCached
+}
+
+// Load implements CachedFile.
+func (f bufferedFile) Load(ranges []rangeset.Range) error {
+	var steps []rangeset.Range
+	for _, r := range ranges {
+		for start := r.Start; start < r.End; start += loadStepBytes {
+			steps = append(steps, rangeset.Range{Start: start, End: min(start+loadStepBytes, r.End)})
+		}
+	}
+	if err := f.submitReads(steps); err != nil {
+		return err
+	}
+	var lastByte [1]byte
+	for _, step := range steps {
+		if _, err := f.osFile.ReadAt(lastByte[:], int64(step.End-1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// submitReads waits for room in the device's queue, but not for the data. It does not
+// trigger the kernel's read-ahead, which would load other files' blobs.
+func (f bufferedFile) submitReads(ranges []rangeset.Range) error {
+	slots, err := f.findPrefetchSlots()
+	if err != nil {
+		return err
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	return f.call("prefetch", func(descriptor int) error {
+		for _, r := range ranges {
+			_ = unix.Fadvise(descriptor, int64(r.Start), int64(r.Length()), unix.FADV_WILLNEED) // It is only a hint.
+		}
+		return nil
+	})
+}

@@ -1,0 +1,98 @@
+package diskqueue
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+)
+
+// Bind returns a view of fileSystem, for paths on this disk, that schedules for requester
+// every call that may move the disk's head. That includes the calls of the files that it opens.
+func (q *Queue) Bind(requester Requester, fileSystem filesystem.FileSystem) filesystem.FileSystem {
+	return &boundFileSystem{fileSystem, binding{q, requester}}
+}
+
+type binding struct {
+	queue     *Queue
+	requester Requester
+}
+
+func (b binding) run(execute func() error) error { return b.queue.Run(b.requester, 0, execute) }
+
+type boundFileSystem struct {
+	filesystem.FileSystem
+	binding
+}
+
+func (f *boundFileSystem) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
+	var file filesystem.File
+	err := f.run(func() (err error) {
+		file, err = f.FileSystem.Open(path, flags)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &boundFile{file, f.binding}, nil
+}
+
+func (f *boundFileSystem) List(directory string) (names []string, err error) {
+	err = f.run(func() (err error) {
+		names, err = f.FileSystem.List(directory)
+		return err
+	})
+	return names, err
+}
+
+func (f *boundFileSystem) MakeDirectory(path string) error {
+	return f.run(func() error { return f.FileSystem.MakeDirectory(path) })
+}
+
+func (f *boundFileSystem) Remove(path string) error {
+	return f.run(func() error { return f.FileSystem.Remove(path) })
+}
+
+func (f *boundFileSystem) Rename(oldPath, newPath string) error {
+	return f.run(func() error { return f.FileSystem.Rename(oldPath, newPath) })
+}
+
+func (f *boundFileSystem) SyncDirectory(directory string) error {
+	return f.run(func() error { return f.FileSystem.SyncDirectory(directory) })
+}
+
+type boundFile struct {
+	filesystem.File
+	binding
+}
+
+func (f *boundFile) ReadAt(destination []byte, offset int64) (int, error) {
+	return f.queue.ReadAt(f.requester, f.File, destination, offset)
+}
+
+func (f *boundFile) WriteBuffers(buffers [][]byte, offset int64) error {
+	partBytes := f.queue.makePlan().computeTurnBytes()
+	for len(buffers) > 0 {
+		part, sizeBytes, rest := splitBuffers(buffers, partBytes)
+		if err := f.queue.Run(f.requester, sizeBytes, func() error { return f.File.WriteBuffers(part, offset) }); err != nil {
+			return err
+		}
+		buffers, offset = rest, offset+int64(sizeBytes)
+	}
+	return nil
+}
+
+// splitBuffers divides buffers after at most limitBytes, without modifying them.
+func splitBuffers(buffers [][]byte, limitBytes int) (part [][]byte, sizeBytes int, rest [][]byte) {
+	for index, data := range buffers {
+		if remainingBytes := limitBytes - sizeBytes; len(data) > remainingBytes {
+			part = append(buffers[:index:index], data[:remainingBytes])
+			return part, limitBytes, append([][]byte{data[remainingBytes:]}, buffers[index+1:]...)
+		}
+		sizeBytes += len(data)
+	}
+	return buffers, sizeBytes, nil
+}
+
+func (f *boundFile) Allocate(sizeBytes int64) error {
+	return f.run(func() error { return f.File.Allocate(sizeBytes) })
+}
+
+func (f *boundFile) Sync() error { return f.run(f.File.Sync) }
