@@ -102,17 +102,14 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 	storage = buffer.GetContiguous(alignLength(estimatedBytes))
 	data := storage.Bytes[:HeaderBytes]
 	for index := range items {
-		data = appendRecord(data, &items[index].Record)
-		for _, sum := range items[index].BlockChecksums {
-			data = codec.AppendUint64(data, uint64(sum))
-		}
+		data = appendRecordAndChecksums(data, &items[index].Record, items[index].BlockChecksums)
 	}
 	storage.Bytes = storage.Bytes[:alignLength(len(data)+payloadBytes)]
 	if len(storage.Bytes) > MaxBytes {
 		panic(fmt.Sprintf("batch: length %d exceeds %d", len(storage.Bytes), MaxBytes))
 	}
 	b = &Batch{Header: header, Entries: make([]record.Entry, len(items)), Bytes: storage.Bytes, metadataBytes: len(data)}
-	b.encodeHeader()
+	encodeHeader(data, header, len(b.Bytes), len(items))
 	for index := range items {
 		item := &items[index]
 		b.Entries[index] = b.newEntry(item.Record, item.BlockChecksums, len(data))
@@ -124,16 +121,17 @@ func Build(header Header, items []Item) (b *Batch, storage *buffer.Buffer) {
 
 func alignLength(length int) int { return (length + Alignment - 1) / Alignment * Alignment }
 
-func (b *Batch) encodeHeader() {
-	data := record.AppendLog(b.Bytes[:checksumStart], b.Log)
-	for _, field := range [...]uint64{b.Offset, b.Watermark, uint64(b.UnixNanos)} {
+// encodeHeader fills the first HeaderBytes of metadata, whose records are in place.
+func encodeHeader(metadata []byte, header Header, lengthBytes, recordCount int) {
+	data := record.AppendLog(metadata[:checksumStart], header.Log)
+	for _, field := range [...]uint64{header.Offset, header.Watermark, uint64(header.UnixNanos)} {
 		data = codec.AppendUint64(data, field)
 	}
-	for _, field := range [...]int{int(b.Chain), len(b.Bytes), b.metadataBytes, len(b.Entries)} {
+	for _, field := range [...]int{int(header.Chain), lengthBytes, len(metadata), recordCount} {
 		data = codec.AppendUint32(data, uint32(field))
 	}
 	copy(data, magicAndVersion)
-	binary.LittleEndian.PutUint64(data[len(magicAndVersion):], uint64(checksum.Compute(b.Bytes[checksumStart:b.metadataBytes])))
+	binary.LittleEndian.PutUint64(data[len(magicAndVersion):], uint64(checksum.Compute(metadata[checksumStart:])))
 }
 
 func (b *Batch) newEntry(stored record.Record, blockChecksums []checksum.Sum, payloadStart int) record.Entry {

@@ -26,14 +26,18 @@ type Builder struct {
 	keys    map[record.Digest][]*memoryRun
 	writers map[record.Digest]*writerRequests
 	scratch []byte
+	// runRecordLimit is the number of appends at which a run is full.
+	runRecordLimit int
 	// recordCount is read without the mutex, which a listing can hold for long.
 	recordCount atomic.Int64
 }
 
 type memoryRun struct {
 	Run
-	// recordCount is maxRunRecords if the run cannot grow.
+	// recordCount is at least the builder's runRecordLimit if the run cannot grow.
 	recordCount int
+	// number is the run's index in Builder.runs.
+	number int
 }
 
 // nameTable holds each name's runs, sorted by the end of their range.
@@ -71,6 +75,7 @@ func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 	b := &Builder{
 		summary: Summary{Log: log, Range: rangeset.Range{Start: start, End: start}},
 		keys:    map[record.Digest][]*memoryRun{}, writers: map[record.Digest]*writerRequests{},
+		runRecordLimit: maxRunRecords,
 	}
 	for table := range b.tables {
 		b.tables[table].runs = map[string][]*memoryRun{}
@@ -82,7 +87,10 @@ func NewBuilder(log cluster.EpochID, start uint64) *Builder {
 func (b *Builder) RecordCount() int { return int(b.recordCount.Load()) }
 
 // Add indexes the batch that follows the previous one.
-func (b *Builder) Add(next *batch.Batch) {
+func (b *Builder) Add(next *batch.Batch) { b.add(next, func(*record.Entry, *memoryRun) {}) }
+
+// add calls beforeAppend for each entry of next, with the run that the entry is about to join.
+func (b *Builder) add(next *batch.Batch, beforeAppend func(*record.Entry, *memoryRun)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if next.Log != b.summary.Log || next.Offset != b.summary.Range.End {
@@ -93,6 +101,7 @@ func (b *Builder) Add(next *batch.Batch) {
 	for position := range next.Entries {
 		entry := &next.Entries[position]
 		run := b.selectRun(entry)
+		beforeAppend(entry, run)
 		b.scratch = appendRecordBody(b.scratch[:0], entry, run.ExtentStart)
 		run.data = append(codec.AppendVarint(codec.AppendVarint(run.data, entry.Length), uint64(len(b.scratch))), b.scratch...)
 		run.Range.End, run.LastBatchEnd = entry.Range().End, entry.Location.Batch.End
@@ -109,17 +118,17 @@ func (b *Builder) selectRun(entry *record.Entry) *memoryRun {
 		siblings = b.tables[table].runs[entry.Name]
 	}
 	if entry.Kind == record.KindAppend && len(siblings) > 0 {
-		if last := siblings[len(siblings)-1]; last.Range.End == entry.Offset && last.recordCount < maxRunRecords {
+		if last := siblings[len(siblings)-1]; last.Range.End == entry.Offset && last.recordCount < b.runRecordLimit {
 			return last
 		}
 	}
 	const typicalRecordBytes = 64
-	run := &memoryRun{Run: Run{
+	run := &memoryRun{number: len(b.runs), Run: Run{
 		Log: b.summary.Log, ExtentStart: b.summary.Range.Start, Range: entry.Range(), FirstBatchEnd: entry.Location.Batch.End,
 		data: appendRunHeader(make([]byte, 0, len(entry.Name)+typicalRecordBytes), entry),
 	}}
 	if entry.Kind != record.KindAppend {
-		run.recordCount = maxRunRecords
+		run.recordCount = b.runRecordLimit
 	}
 	b.runs = append(b.runs, run)
 	if isNamed {

@@ -55,7 +55,7 @@ func appendRequestKey(key []byte, digest record.Digest, request record.RequestID
 // appendRunID makes a key unique, so that no insertion replaces another run's row.
 func appendRunID(key []byte, run *Run) []byte {
 	key = codec.AppendUint64(codec.AppendVarint(key, run.Log.Number), run.Log.Checksum)
-	return codec.AppendVarint(codec.AppendVarint(key, run.ExtentStart/batch.Alignment), run.Offset)
+	return run.appendPackLength(codec.AppendVarint(codec.AppendVarint(key, run.ExtentStart/batch.Alignment), run.Offset))
 }
 
 // Iterator reads catalog rows in key order. A method that moves it reports whether

@@ -52,11 +52,20 @@ func (s *Summary) Rows() iter.Seq2[[]byte, []byte] {
 func (b *Builder) Encode() []byte {
 	data := b.encodeRuns()
 	summaryOffset := len(data)
-	var key, value []byte
+	b.EncodeRows(func(row []byte) { data = append(data, row...) })
+	data = codec.AppendUint64(data, uint64(summaryOffset))
+	return codec.AppendUint64(data, uint64(checksum.Compute(data)))
+}
+
+// EncodeRows passes each encoded row of the summary to emit, which must not retain it.
+// The runs must have their positions.
+func (b *Builder) EncodeRows(emit func(row []byte)) {
+	var key, value, row []byte
 	appendRow := func(run *memoryRun) {
 		key, value = appendRunID(key, &run.Run), run.appendDescriptor(value[:0])
-		data = append(codec.AppendVarint(data, uint64(len(key))), key...)
-		data = append(codec.AppendVarint(data, uint64(len(value))), value...)
+		row = append(codec.AppendVarint(row[:0], uint64(len(key))), key...)
+		row = append(codec.AppendVarint(row, uint64(len(value))), value...)
+		emit(row)
 	}
 	for number := range namedTableCount {
 		runs := b.tables[number].runs
@@ -82,8 +91,6 @@ func (b *Builder) Encode() []byte {
 			}
 		}
 	}
-	data = codec.AppendUint64(data, uint64(summaryOffset))
-	return codec.AppendUint64(data, uint64(checksum.Compute(data)))
 }
 
 // encodeRuns returns the header and the runs, and records where each run is.

@@ -20,11 +20,13 @@ type Run struct {
 	Log cluster.EpochID
 	// ExtentStart is the log offset at which the run's index starts.
 	ExtentStart uint64
+	// PackEnd is the log offset at which the run's pack ends, or 0 if the run is in an index file.
+	PackEnd uint64
 	// Range is the file range of the records.
 	Range rangeset.Range
 	// FirstBatchEnd and LastBatchEnd decide which part of the run is visible.
 	FirstBatchEnd, LastBatchEnd uint64
-	// Offset, Length and Checksum locate and protect the run in its index file.
+	// Offset, Length and Checksum locate and protect the run in its index file or pack.
 	Offset, Length uint64
 	Checksum       checksum.Sum
 
@@ -39,7 +41,15 @@ func (r *Run) appendDescriptor(data []byte) []byte {
 	} {
 		data = codec.AppendVarint(data, field)
 	}
-	return codec.AppendUint64(codec.AppendUint64(data, r.Log.Checksum), uint64(r.Checksum))
+	return r.appendPackLength(codec.AppendUint64(codec.AppendUint64(data, r.Log.Checksum), uint64(r.Checksum)))
+}
+
+// appendPackLength appends nothing for a run of an index file.
+func (r *Run) appendPackLength(data []byte) []byte {
+	if r.PackEnd == 0 {
+		return data
+	}
+	return codec.AppendVarint(data, (r.PackEnd-r.ExtentStart)/batch.Alignment)
 }
 
 func decodeDescriptor(data []byte) (Run, error) {
@@ -51,11 +61,19 @@ func decodeDescriptor(data []byte) (Run, error) {
 	r.LastBatchEnd = r.FirstBatchEnd + decoder.ReadVarint()*batch.Alignment
 	r.Offset, r.Length = decoder.ReadVarint(), decoder.ReadVarint()
 	r.Log.Checksum, r.Checksum = decoder.ReadUint64(), checksum.Sum(decoder.ReadUint64())
+	if len(decoder.Remaining()) > 0 {
+		r.PackEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
+	}
 	return r, decoder.Finish()
 }
 
 func appendRunHeader(data []byte, first *record.Entry) []byte {
 	return codec.AppendVarint(codec.AppendString(append(data, byte(first.Kind)), first.Name), first.Offset)
+}
+
+// readRunHeader returns the kind, the name and the offset of the run's first record.
+func readRunHeader(decoder *codec.Decoder) record.Record {
+	return record.Record{Kind: record.Kind(decoder.ReadUint8()), Name: decoder.ReadString(), Offset: decoder.ReadVarint()}
 }
 
 // appendRecordBody encodes the fields that a scan of the run can skip.
@@ -98,11 +116,12 @@ func decodeRecordBody(body []byte, entry *record.Entry, extentStart uint64) erro
 // and are visible in a log of visibleLength bytes.
 func (r *Run) appendEntries(entries []record.Entry, data []byte, bounds rangeset.Range, visibleLength uint64) ([]record.Entry, error) {
 	decoder := codec.NewDecoder(data)
-	kind, name, offset := record.Kind(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint()
+	first := readRunHeader(decoder)
+	offset := first.Offset
 	for len(decoder.Remaining()) > 0 && offset < bounds.End {
 		length, body := decoder.ReadVarint(), decoder.ReadBytes(decoder.ReadVarint())
 		if offset+length > bounds.Start {
-			entry := record.Entry{Record: record.Record{Kind: kind, Name: name, Offset: offset, Length: length}, Location: record.Location{Log: r.Log}}
+			entry := record.Entry{Record: record.Record{Kind: first.Kind, Name: first.Name, Offset: offset, Length: length}, Location: record.Location{Log: r.Log}}
 			if err := decodeRecordBody(body, &entry, r.ExtentStart); err != nil {
 				return nil, err
 			}
