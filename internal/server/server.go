@@ -18,9 +18,10 @@
 //  3. replication.Replica.mutex; head's claimTable.mutex
 //  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
 //
-// Only adoption is held across disk or network I/O. A seal fails the pending writes with
-// epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3. A claim of
-// the head is held from a write's lookup to its commit, and is acquired with no lock held.
+// In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending
+// writes with epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3.
+// A claim of the head is held from a write's lookup to its commit, and is acquired with
+// no lock held.
 package server
 
 import (
