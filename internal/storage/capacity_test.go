@@ -28,7 +28,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -15,7 +15,7 @@ import (
 
 // faultyCatalog fails the next remainingCount reads.
 type faultyCatalog struct {
-	storage.Catalog
+	catalog.Catalog
 	fault          error
 	remainingCount *atomic.Int64
 }
@@ -54,7 +54,7 @@ func TestOnlyALastingReadErrorReplacesTheCatalog(t *testing.T) {
 				runMachine(t, 2, func(m *machine) {
 					var remainingCount atomic.Int64
 					openCatalog := m.config.OpenCatalog
-					m.config.OpenCatalog = func(directory string, onFailure func(error)) (storage.Catalog, error) {
+					m.config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
 						catalog, err := openCatalog(directory, onFailure)
 						return faultyCatalog{catalog, testCase.fault, &remainingCount}, err
 					}

@@ -7,18 +7,20 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // visitCopies calls visit for each file that may hold a part of r, whether or not the
-// catalog names it. Success proves that this server has no other such file (R12, R14).
-func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(segment) error) error {
+// catalog names it. Success proves that this server has no other such file.
+func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(segment.Segment) error) error {
 	segments, err := s.listCandidateSegments(log, r)
 	if err != nil {
 		return err
 	}
 	for _, g := range segments {
 		if err := visit(g); err != nil {
-			return fmt.Errorf("read range %v from %s: %w", r, g.path(), err)
+			return fmt.Errorf("read range %v from %s: %w", r, g.Path(), err)
 		}
 	}
 	// A concurrent restore can move the only copy to a file that was not listed.
@@ -33,14 +35,14 @@ func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(se
 // all of r. Success proves that no other copy is here.
 func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
 	data := make([]byte, r.Length())
-	err = s.visitCopies(log, r, func(g segment) error {
-		if g.start > r.Start {
+	err = s.visitCopies(log, r, func(g segment.Segment) error {
+		if g.Start > r.Start {
 			return nil
 		}
-		_, err := confirmAbsence(s, g.disk, func() (any, error) { return nil, s.files.readAt(fileKey{segment: g}, data, r.Start-g.start) })
+		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) { return nil, s.files.ReadAt(segment.FileKey{Segment: g}, data, r.Start-g.Start) })
 		if err == nil {
 			copies = append(copies, data...)
-		} else if !isAbsent(err) {
+		} else if !disk.IsAbsent(err) {
 			return err
 		}
 		return nil
@@ -56,16 +58,16 @@ var errNotProven = errors.New("a batch is intact or unreadable")
 // IsDamageProven reads r again from every file, and reports whether that gave no error
 // and no intact batch. A Damaged range may be intact if it was marked after a read error.
 func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
-	err := s.visitCopies(log, r, func(g segment) error {
-		view := extentView{Range: rangeset.Range{Start: max(g.start, r.Start), End: r.End}, segment: g, isReadable: true}
-		scanner := s.newScanner(view)
-		defer scanner.close()
-		for found := range scanner.scanRange(view.Range) {
-			if found.isIntact {
+	err := s.visitCopies(log, r, func(g segment.Segment) error {
+		view := segment.Slice{Range: rangeset.Range{Start: max(g.Start, r.Start), End: r.End}, Segment: g, IsReadable: true}
+		scanner := segment.NewScanner(view)
+		defer scanner.Close()
+		for found := range scanner.ScanRange(view.Range) {
+			if found.IsIntact {
 				return errNotProven
 			}
 		}
-		if scanner.hasUnreadBytes {
+		if scanner.HasUnreadBytes {
 			return errNotProven
 		}
 		return nil

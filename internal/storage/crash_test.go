@@ -22,7 +22,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )

@@ -1,78 +1,24 @@
 package storage
 
 import (
-	"encoding/binary"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sort"
 
-	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/content"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
-
-const (
-	logsDirectory     = "logs"
-	logNameFormat     = "%010d-%016x"
-	segmentNameFormat = "%016x-%016x.log"
-	indexNameFormat   = "%016x-%016x-%016x-%016x.idx"
-	// generationShift divides a segment ID into a generation and random bits.
-	generationShift = 40
-)
-
-// segment identifies a file. A replacement has a higher id than the file it replaces.
-type segment struct {
-	disk *disk
-	log  cluster.EpochID
-	// start is the log offset of the file's first byte.
-	start, id uint64
-}
-
-func (s *Store) newSegment(d *disk, log cluster.EpochID, start, generation uint64) segment {
-	return segment{d, log, start, generation<<generationShift | s.runtime.Uint64()>>(64-generationShift)}
-}
-
-func formatLogName(log cluster.EpochID) string {
-	return fmt.Sprintf(logNameFormat, log.Number, log.Checksum)
-}
-
-func parseLogName(name string) (log cluster.EpochID, isValid bool) {
-	_, err := fmt.Sscanf(name, "%d-%x", &log.Number, &log.Checksum)
-	return log, err == nil && name == formatLogName(log)
-}
-
-// parseFileName decodes the name of a segment, or of an index, whose range is not empty.
-func parseFileName(d *disk, log cluster.EpochID, name string) (g segment, indexed rangeset.Range, isValid bool) {
-	g = segment{disk: d, log: log}
-	if _, err := fmt.Sscanf(name, segmentNameFormat, &g.start, &g.id); err == nil {
-		return g, indexed, name == filepath.Base(g.path())
-	}
-	_, err := fmt.Sscanf(name, indexNameFormat, &g.start, &g.id, &indexed.Start, &indexed.End)
-	return g, indexed, err == nil && !indexed.IsEmpty() && name == filepath.Base(g.indexPath(indexed))
-}
-
-func (g segment) directory() string {
-	return filepath.Join(g.disk.Path, logsDirectory, formatLogName(g.log))
-}
-
-func (g segment) path() string {
-	return filepath.Join(g.directory(), fmt.Sprintf(segmentNameFormat, g.start, g.id))
-}
-
-func (g segment) indexPath(r rangeset.Range) string {
-	return filepath.Join(g.directory(), fmt.Sprintf(indexNameFormat, g.start, g.id, r.Start, r.End))
-}
 
 // extent is an indexed log range and the segment that stores it. Range grows while
 // the extent is open. Once it is closed, segment and builder change only under
 // lockExtent, whose holder may read them without the mutex.
 type extent struct {
 	rangeset.Range
-	segment segment
+	segment segment.Segment
 	// damaged ranges start at batch boundaries.
 	damaged rangeset.Set
 	// builder is the index until the catalog has it.
@@ -95,7 +41,7 @@ type extent struct {
 
 // listDamage returns the ranges of e that are not held.
 func (e *extent) listDamage() rangeset.Set {
-	if !e.segment.disk.isUsable() {
+	if !e.segment.Disk.IsUsable() {
 		return rangeset.Set{e.Range}
 	}
 	return e.damaged
@@ -160,13 +106,15 @@ func (t *logTable) insertExtent(e *extent, watermark uint64) {
 
 // addCoverage follows the insertion or the growth of e.
 func (t *logTable) addCoverage(e *extent, watermark uint64) {
-	t.Indexed, t.RecordedWatermark = t.Indexed.Add(e.Range), max(t.RecordedWatermark, watermark)
+	t.Indexed = t.Indexed.Add(e.Range)
+	t.RecordedWatermark = max(t.RecordedWatermark, watermark)
 	t.isDamageStale = t.isDamageStale || len(e.listDamage()) > 0
 }
 
 func (t *logTable) removeExtent(e *extent) {
 	t.extents = slices.DeleteFunc(t.extents, func(other *extent) bool { return other == e })
-	t.Indexed, t.isDamageStale = t.Indexed.Subtract(rangeset.Set{e.Range}), true
+	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
+	t.isDamageStale = true
 }
 
 // State does no I/O.
@@ -188,22 +136,30 @@ func (s *Store) State(log cluster.EpochID) LogState {
 				}
 			}
 		}
-		table.Damaged, table.isDamageStale = damaged, false
+		table.Damaged = damaged
+		table.isDamageStale = false
 	}
 	return table.LogState
 }
 
 // extentView is a copy of an extent's state, for I/O without the mutex.
 type extentView struct {
-	rangeset.Range
+	segment.Slice
 	extent     *extent
-	segment    segment
-	isReadable bool
 	hasBuilder bool
 }
 
 func (e *extent) view() extentView {
-	return extentView{e.Range, e, e.segment, e.segment.disk.isReadable(), e.builder != nil}
+	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil}
+}
+
+// newReader returns the reader for the file format of view's extent. It does no I/O.
+func (s *Store) newReader(view extentView) content.Reader {
+	return &segment.Reader{Slice: view.Slice, Files: s.files, AwaitWriter: func() (isOpen bool) {
+		s.lockLog(view.Segment.Log).writeLock.Release()
+		s.withMutex(func() { isOpen = view.extent.isOpen })
+		return isOpen
+	}}
 }
 
 func (s *Store) viewExtent(log cluster.EpochID, offset uint64) (extentView, error) {
@@ -222,7 +178,8 @@ func (s *Store) lockExtent(e *extent) (view extentView, isCurrent bool) {
 		if e.isLocked || e.isOpen {
 			return false
 		}
-		view, isCurrent = e.view(), s.logs[e.segment.log].findExtent(e.Start) == e
+		view = e.view()
+		isCurrent = s.logs[e.segment.Log].findExtent(e.Start) == e
 		e.isLocked = isCurrent
 		return true
 	})
@@ -243,49 +200,15 @@ func (s *Store) markDamaged(view extentView, r rangeset.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	e := view.extent
-	if r = r.Intersect(view.Range); e.segment != view.segment || !view.isReadable || e.damaged.Contains(r) {
+	r = r.Intersect(view.Range)
+	if e.segment != view.Segment || !view.IsReadable || e.damaged.Contains(r) {
 		return
 	}
-	s.logger.Warn("log range is damaged", "log", e.segment.log, "range", r, "path", e.segment.path())
+	s.logger.Warn("log range is damaged", "log", e.segment.Log, "range", r, "path", e.segment.Path())
 	s.checksumErrors.Add(1)
-	e.damaged, s.logs[e.segment.log].isDamageStale = e.damaged.Add(r), true
+	e.damaged = e.damaged.Add(r)
+	s.logs[e.segment.Log].isDamageStale = true
 	// The file may be truncated or deleted, so it takes no more batches.
 	s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })
 	s.scheduleMaintenance(e)
-}
-
-// extentTable is the first byte of the catalog keys of extents.
-const extentTable = index.FirstUnusedTable
-
-// encodeExtentRow returns the catalog row that records the coverage of e (R8).
-func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	key = binary.BigEndian.AppendUint64(record.AppendLog([]byte{extentTable}, e.segment.log), e.Start)
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.disk.ID), e.isWholeFile)
-	for _, field := range [...]uint64{e.End, e.segment.start, e.segment.id, watermark} {
-		value = codec.AppendVarint(value, field)
-	}
-	for _, r := range e.damaged {
-		value = codec.AppendVarint(codec.AppendVarint(value, r.Start), r.End)
-	}
-	return key, value
-}
-
-func (s *Store) decodeExtentRow(key, value []byte) (e *extent, watermark uint64, err error) {
-	const keyBytes = 1 + 16 + 8
-	if len(key) != keyBytes {
-		return nil, 0, fmt.Errorf("extent key has %d bytes, expected %d", len(key), keyBytes)
-	}
-	e = &extent{segment: segment{log: record.ReadLog(codec.NewDecoder(key[1:]))}}
-	decoder := codec.NewDecoder(value)
-	id := decoder.ReadString()
-	decoder.ReadFlags(&e.isWholeFile)
-	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
-	e.segment.start, e.segment.id, watermark = decoder.ReadVarint(), decoder.ReadVarint(), decoder.ReadVarint()
-	for len(decoder.Remaining()) > 0 {
-		e.damaged = e.damaged.Add(rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()})
-	}
-	if e.segment.disk = s.findDisk(id); e.segment.disk == nil {
-		decoder.Fail(fmt.Errorf("extent %v is on unknown disk %q", e.Range, id))
-	}
-	return e, watermark, decoder.Err()
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -161,7 +162,7 @@ func (r *faultRun) startProcess() {
 	r.process, r.store, r.onCatalogFailure = r.NewProcess("server"), nil, nil
 	config := r.config
 	config.Runtime = r.process
-	config.OpenCatalog = func(directory string, onFailure func(error)) (storage.Catalog, error) {
+	config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
 		r.onCatalogFailure = onFailure
 		return memorycatalog.NewOpener(config.Runtime, r.disks)(directory, onFailure)
 	}

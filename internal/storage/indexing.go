@@ -7,7 +7,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 const (
@@ -34,13 +36,14 @@ func (s *Store) waitForIndexing() {
 // scheduleMaintenance brings the index file and the catalog rows of a closed extent
 // up to date in the background. It needs the mutex.
 func (s *Store) scheduleMaintenance(e *extent) {
-	if e.isDirty = true; e.hasTask || e.isOpen {
+	e.isDirty = true
+	if e.hasTask || e.isOpen {
 		return
 	}
 	e.hasTask = true
-	s.startTask(func() {
+	s.tasks.Start(func() {
 		for s.takeMaintenanceRequest(e) {
-			s.retryUntilClosed("indexing failed", func() error { return s.maintainExtent(e) })
+			s.tasks.RetryUntilStopped("indexing failed", func() error { return s.maintainExtent(e) })
 		}
 	})
 }
@@ -48,7 +51,8 @@ func (s *Store) scheduleMaintenance(e *extent) {
 func (s *Store) takeMaintenanceRequest(e *extent) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	e.hasTask, e.isDirty = e.isDirty && !s.isClosed, false
+	e.hasTask = e.isDirty && !s.tasks.IsStopped()
+	e.isDirty = false
 	return e.hasTask
 }
 
@@ -62,21 +66,22 @@ func (s *Store) maintainExtent(e *extent) error {
 	s.withMutex(func() {
 		s.changed.WaitUntil(s.runtime, &s.mutex, indexingTimeout, func() bool { return s.indexingCount < maxIndexingCount })
 		s.indexingCount++
-		isIndexSuspect, isUsable = e.isIndexSuspect, e.segment.disk.isUsable()
+		isIndexSuspect = e.isIndexSuspect
+		isUsable = e.segment.Disk.IsUsable()
 	})
 	defer s.update(func() { s.indexingCount-- })
 
 	var encoded []byte
 	switch {
 	case !isUsable && view.hasBuilder:
-		return fmt.Errorf("disk %s of %s is not usable", view.segment.disk.ID, view.segment.path())
+		return fmt.Errorf("disk %s of %s is not usable", view.Segment.Disk.ID, view.Segment.Path())
 	case view.hasBuilder:
 		encoded = e.builder.Encode()
 	case isIndexSuspect && isUsable:
 		encoded = s.rebuildIndexIfDamaged(view)
 	}
 	if encoded != nil {
-		if err := s.writeIndex(view.segment, view.Range, encoded); err != nil {
+		if err := s.writeIndex(view.Segment, view.Range, encoded); err != nil {
 			return err
 		}
 	}
@@ -84,18 +89,18 @@ func (s *Store) maintainExtent(e *extent) error {
 	return s.publishExtent(e, encoded)
 }
 
-func (s *Store) writeIndex(g segment, r rangeset.Range, encoded []byte) error {
-	defer s.files.invalidate(fileKey{g, r})
-	return s.writeFile(g.disk, g.indexPath(r), encoded)
+func (s *Store) writeIndex(g segment.Segment, r rangeset.Range, encoded []byte) error {
+	defer s.files.Invalidate(segment.FileKey{Segment: g, Index: r})
+	return g.Disk.WriteFile(g.IndexPath(r), encoded)
 }
 
 // readIndex returns the verified index file of an extent.
-func (s *Store) readIndex(view extentView) (encoded []byte, summary *index.Summary, err error) {
-	if !view.isReadable {
-		return nil, nil, view.newUnreadableError()
+func readIndex(view segment.Slice) (encoded []byte, summary *index.Summary, err error) {
+	if !view.IsReadable {
+		return nil, nil, view.NewUnreadableError()
 	}
-	if encoded, err = s.readFile(view.segment.indexPath(view.Range)); err == nil {
-		summary, err = index.DecodeSummary(encoded, view.segment.log, view.Range)
+	if encoded, err = view.Segment.Disk.ReadFile(view.Segment.IndexPath(view.Range)); err == nil {
+		summary, err = index.DecodeSummary(encoded, view.Segment.Log, view.Range)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -106,10 +111,10 @@ func (s *Store) readIndex(view extentView) (encoded []byte, summary *index.Summa
 // rebuildIndexIfDamaged returns a new index file. It returns nil if the present one is
 // valid, or if the log is damaged too, in which case Restore writes the index.
 func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
-	_, _, err := s.readIndex(view)
+	_, _, err := readIndex(view.Slice)
 	if err == nil {
 		// A cached descriptor may belong to a file that was replaced.
-		s.files.invalidate(fileKey{view.segment, view.Range})
+		s.files.Invalidate(segment.FileKey{Segment: view.Segment, Index: view.Range})
 		return nil
 	}
 	if filesystem.IsResourceShortage(err) {
@@ -121,18 +126,19 @@ func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
 		return nil
 	}
 	s.checksumErrors.Add(1)
-	s.logger.Warn("rebuilding a damaged index", "path", view.segment.indexPath(view.Range), "error", err)
-	builder, scanner := index.NewBuilder(view.segment.log, view.Start), s.newScanner(view)
-	defer scanner.close()
-	for found := range scanner.scanRange(view.Range) {
-		if !found.isIntact {
+	s.logger.Warn("rebuilding a damaged index", "path", view.Segment.IndexPath(view.Range), "error", err)
+	builder := index.NewBuilder(view.Segment.Log, view.Start)
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	for found := range scanner.ScanRange(view.Range) {
+		if !found.IsIntact {
 			s.markDamaged(view, found.Range)
 		}
-		if found.batch == nil {
+		if found.Batch == nil {
 			s.withMutex(func() { view.extent.needsRestoredIndex = true })
 			return nil
 		}
-		builder.Add(found.batch)
+		builder.Add(found.Batch)
 	}
 	return builder.Encode()
 }
@@ -140,7 +146,7 @@ func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
 // suspectIndex has the index file of an extent checked, and rebuilt if it is damaged.
 func (s *Store) suspectIndex(view extentView) {
 	s.withMutex(func() {
-		if e := view.extent; !e.isIndexSuspect && e.segment.disk.isUsable() {
+		if e := view.extent; !e.isIndexSuspect && e.segment.Disk.IsUsable() {
 			e.isIndexSuspect = true
 			s.scheduleMaintenance(e)
 		}
@@ -151,19 +157,19 @@ func (s *Store) suspectIndex(view extentView) {
 // index file if that is given, and then frees its index in RAM.
 func (s *Store) publishExtent(e *extent, encodedIndex []byte) error {
 	var summary *index.Summary
-	handle, err := s.acquireCatalog()
+	handle, err := s.catalog.Acquire()
 	if err != nil {
 		return err
 	}
-	defer s.releaseCatalog(handle)
+	defer handle.Release()
 	var isCataloged bool
-	s.withMutex(func() { isCataloged = e.builder == nil && e.catalogGeneration == handle.generation })
+	s.withMutex(func() { isCataloged = e.builder == nil && e.catalogGeneration == handle.Generation })
 	if encodedIndex == nil && !isCataloged {
-		// The rebuild that is in progress inserts the row together with the index (R8).
+		// The rebuild that is in progress inserts the row together with the index.
 		return nil
 	}
 	if !isCataloged {
-		if summary, err = index.DecodeSummary(encodedIndex, e.segment.log, e.Range); err != nil {
+		if summary, err = index.DecodeSummary(encodedIndex, e.segment.Log, e.Range); err != nil {
 			return err
 		}
 	}
@@ -171,8 +177,8 @@ func (s *Store) publishExtent(e *extent, encodedIndex []byte) error {
 		return err
 	}
 	s.update(func() {
-		if handle.isFailed {
-			err = errCatalogNotReady
+		if handle.IsFailed() {
+			err = catalog.ErrNotReady
 			return
 		}
 		s.builders = slices.DeleteFunc(slices.Clone(s.builders), func(builder *index.Builder) bool { return builder == e.builder })
@@ -181,5 +187,5 @@ func (s *Store) publishExtent(e *extent, encodedIndex []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.syncCatalog(handle)
+	return handle.Sync()
 }

@@ -7,21 +7,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
-
-// patch is the known content of a log range. Its zero value covers nothing.
-type patch struct {
-	rangeset.Range
-	data []byte
-}
-
-// applyTo overwrites the covered part of destination, which holds the log bytes from offset on.
-func (p patch) applyTo(destination []byte, offset uint64) {
-	overlap := p.Intersect(rangeset.Range{Start: offset, End: offset + uint64(len(destination))})
-	if !overlap.IsEmpty() {
-		copy(destination[overlap.Start-offset:], p.data[overlap.Start-p.Start:overlap.End-p.Start])
-	}
-}
 
 // Patch makes the device hold data at position, inside the Indexed batch batchRange. The
 // caller has established that data is what was written there. The batch stays Damaged if
@@ -41,23 +29,23 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	s.withMutex(func() { s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e }) })
 	view, isCurrent := s.lockExtent(e)
 	if !isCurrent {
-		return errCatalogNotReady
+		return catalog.ErrNotReady
 	}
 	defer s.unlockExtent(e)
 	fetchNothing := func(rangeset.Range) iter.Seq[[]byte] { return func(func([]byte) bool) {} }
-	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.segment), scanner: s.newScanner(view)}
-	defer r.scanner.close()
-	r.scanner.patch = patch{rangeset.Range{Start: position, End: position + uint64(len(data))}, data}
+	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
+	defer r.scanner.Close()
+	r.scanner.Patch = segment.Patch{Range: rangeset.Range{Start: position, End: position + uint64(len(data))}, Data: data}
 	if _, err := r.replaceSegment(); err != nil {
-		return fmt.Errorf("patch range %v of log %v: %w", r.scanner.patch.Range, log, err)
+		return fmt.Errorf("patch range %v of log %v: %w", r.scanner.Patch.Range, log, err)
 	}
 	return nil
 }
 
 // holdsBytes reports whether the device has data at position, inside batchRange.
 func (s *Store) holdsBytes(view extentView, batchRange rangeset.Range, position uint64, data []byte) bool {
-	scanner := s.newScanner(view)
-	defer scanner.close()
-	stored := scanner.peek(batchRange.Start, int(batchRange.Length()))
-	return scanner.err == nil && bytes.HasPrefix(stored[position-batchRange.Start:], data)
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	stored := scanner.Peek(batchRange.Start, int(batchRange.Length()))
+	return scanner.Err == nil && bytes.HasPrefix(stored[position-batchRange.Start:], data)
 }

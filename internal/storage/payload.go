@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"fmt"
+
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/content"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -11,16 +14,7 @@ import (
 const payloadConcurrency = 32
 
 // PayloadRead asks for the bytes of Entry's payload that start at Offset and fill Destination.
-type PayloadRead struct {
-	Entry       *record.Entry
-	Offset      uint64
-	Destination []byte
-}
-
-// Range returns the requested range of the payload.
-func (r PayloadRead) Range() rangeset.Range {
-	return rangeset.Range{Start: r.Offset, End: r.Offset + uint64(len(r.Destination))}
-}
+type PayloadRead = content.PayloadRead
 
 // LocatePayload returns the address by which every server knows the range r of a payload.
 // It says nothing about where a server stores those bytes.
@@ -31,12 +25,67 @@ func LocatePayload(location *record.Location, r rangeset.Range) protocol.LogRang
 // ReadPayloads fills the destinations of reads with unverified bytes. It calls onRead once
 // for each index of reads, concurrently, and returns after the last call. onRead may block.
 func (s *Store) ReadPayloads(reads []PayloadRead, onRead func(index int, err error)) {
-	if len(reads) > 1 {
-		s.prefetch(reads)
+	if len(reads) == 1 {
+		onRead(0, s.readPayload(reads[0]))
+		return
 	}
+	groups := s.startPayloadReads(reads)
 	platform.RunParallel(s.runtime, len(reads), payloadConcurrency, func(index int) {
-		read := reads[index]
-		target := LocatePayload(&read.Entry.Location, read.Range())
-		onRead(index, s.ReadAt(target.Log, target.Range.Start, read.Destination))
+		onRead(index, s.finishPayloadRead(groups[index], index, reads[index]))
 	})
+}
+
+// payloadGroup is a sequence of reads in one extent, from firstIndex on, that its reader has started.
+type payloadGroup struct {
+	view       extentView
+	firstIndex int
+	finish     func(index int) error
+}
+
+// startPayloadReads returns the group of each read, or nil if its extent is absent or unreadable.
+func (s *Store) startPayloadReads(reads []PayloadRead) []*payloadGroup {
+	groups := make([]*payloadGroup, len(reads))
+	for start := 0; start < len(reads); {
+		first := &reads[start].Entry.Location
+		view, err := s.viewExtent(first.Log, first.Batch.Start)
+		end := start + 1
+		for end < len(reads) && reads[end].Entry.Location.Log == first.Log && view.Overlaps(reads[end].Entry.Location.Batch) {
+			end++
+		}
+		if err == nil && view.IsReadable {
+			group := &payloadGroup{view: view, firstIndex: start, finish: s.newReader(view).StartPayloadReads(reads[start:end])}
+			for index := start; index < end; index++ {
+				groups[index] = group
+			}
+		}
+		start = end
+	}
+	return groups
+}
+
+// finishPayloadRead repeats the read if its extent was replaced since the group started.
+func (s *Store) finishPayloadRead(group *payloadGroup, index int, read PayloadRead) error {
+	if group == nil {
+		return s.readPayload(read)
+	}
+	err := group.finish(index - group.firstIndex)
+	location := &read.Entry.Location
+	if current, _ := s.viewExtent(location.Log, location.Batch.Start); current.Segment != group.view.Segment {
+		return s.readPayload(read)
+	}
+	return wrapPayloadError(read, err)
+}
+
+func (s *Store) readPayload(read PayloadRead) error {
+	location := &read.Entry.Location
+	_, err := s.readExtent(location.Log, location.Batch.Start, func(view extentView) error { return s.newReader(view).ReadPayload(read) })
+	return wrapPayloadError(read, err)
+}
+
+func wrapPayloadError(read PayloadRead, err error) error {
+	if err == nil {
+		return nil
+	}
+	location := &read.Entry.Location
+	return fmt.Errorf("read range %v of a payload in batch %v of log %v: %w", read.Range(), location.Batch, location.Log, err)
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -28,15 +30,13 @@ func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID)
 	// An index leaves builders only after the catalog has it, so the order of these
 	// two steps can find a record twice but cannot miss one.
 	var builders []*index.Builder
-	var handle *catalogHandle
+	var handle *catalog.Handle
 	s.withMutex(func() {
-		if builders = s.builders; s.catalog.isUsable() {
-			handle = s.catalog
-			handle.userCount++
-		}
+		builders = s.builders
+		handle = s.catalog.AcquireReady()
 	})
 	if handle != nil {
-		defer s.releaseCatalog(handle)
+		defer handle.Release()
 	}
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun}
 	for _, builder := range builders {
@@ -46,24 +46,24 @@ func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID)
 		return search.Finish()
 	}
 	if handle == nil {
-		return nil, errCatalogNotReady
+		return nil, catalog.ErrNotReady
 	}
 	if err := searchCatalog(handle, &search); err != nil {
-		s.suspectCatalog(handle, s.newCatalogRead(handle, query, visibleLength))
-		return nil, fmt.Errorf("catalog %s: %w", handle.directory, err)
+		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
+		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
 	return search.Finish()
 }
 
 // newCatalogRead returns a function that reads the catalog rows that query needs.
-func (s *Store) newCatalogRead(catalog Catalog, query protocol.Query, visibleLength func(cluster.EpochID) uint64) func() error {
+func (s *Store) newCatalogRead(handle *catalog.Handle, query protocol.Query, visibleLength func(cluster.EpochID) uint64) func() error {
 	return func() error {
-		return searchCatalog(catalog, &index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun})
+		return searchCatalog(handle, &index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun})
 	}
 }
 
-func searchCatalog(catalog Catalog, search *index.Search) error {
-	rows, err := catalog.NewIterator()
+func searchCatalog(handle *catalog.Handle, search *index.Search) error {
+	rows, err := handle.NewIterator()
 	if err != nil {
 		return err
 	}
@@ -77,10 +77,10 @@ func (s *Store) readRun(run index.Run) ([]byte, error) {
 	}
 	data := make([]byte, run.Length)
 	view, err := s.readExtent(run.Log, run.ExtentStart, func(view extentView) error {
-		return s.files.readAt(fileKey{view.segment, view.Range}, data, run.Offset)
+		return s.files.ReadAt(segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
 	})
 	if err == nil && checksum.Compute(data) != run.Checksum {
-		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.segment.indexPath(view.Range))
+		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.Segment.IndexPath(view.Range))
 	}
 	if err != nil {
 		if view.extent != nil && !filesystem.IsResourceShortage(err) {
@@ -97,23 +97,24 @@ func (s *Store) readRun(run index.Run) ([]byte, error) {
 func (s *Store) readExtent(log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
 	view, err := s.viewExtent(log, offset)
 	for err == nil {
-		if !view.isReadable {
-			return view, view.newUnreadableError()
+		if !view.IsReadable {
+			return view, view.NewUnreadableError()
 		}
 		if err = read(view); err == nil {
 			break
 		}
-		if current, _ := s.viewExtent(log, offset); current.extent != nil && current.segment != view.segment {
-			view, err = current, nil
+		if current, _ := s.viewExtent(log, offset); current.extent != nil && current.Segment != view.Segment {
+			view = current
+			err = nil
 		}
 	}
 	return view, err
 }
 
-// ReadAt reads unverified bytes of one batch through the page cache.
+// ReadAt reads unverified bytes of one batch through the page cache, for a peer that asks by log offset.
 func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte) error {
 	_, err := s.readExtent(log, position, func(view extentView) error {
-		return s.files.readAt(fileKey{segment: view.segment}, destination, position-view.segment.start)
+		return s.newReader(view).ReadCached(destination, position)
 	})
 	if err != nil {
 		return fmt.Errorf("read %d bytes at offset %d of log %v: %w", len(destination), position, log, err)
@@ -125,7 +126,8 @@ func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte)
 // r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
 // It fails only if r is not aligned, nothing in that range is Indexed, or the process lacks resources.
 func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
-	stored, end := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}}), r.Start
+	stored := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}})
+	end := r.Start
 	if len(stored) > 0 {
 		end = stored[len(stored)-1].End
 	}
@@ -135,16 +137,13 @@ func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, 
 	result := buffer.Get(int(end - r.Start))
 	for offset := r.Start; offset < end; {
 		view, err := s.readExtent(log, offset, func(view extentView) error {
-			scanner := s.newScanner(view)
-			defer scanner.close()
-			scanner.read(result.Bytes[offset-r.Start:min(end, view.End)-r.Start], offset)
-			return scanner.err
+			return s.newReader(view).ReadDevice(result.Bytes[offset-r.Start:min(end, view.End)-r.Start], offset)
 		})
 		switch {
 		case view.extent == nil:
 			view.End = offset + batch.Alignment
 			clear(result.Bytes[offset-r.Start : view.End-r.Start])
-		case !view.isReadable:
+		case !view.IsReadable:
 			clear(result.Bytes[offset-r.Start : min(end, view.End)-r.Start])
 		case filesystem.IsResourceShortage(err):
 			result.Release()

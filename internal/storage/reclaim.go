@@ -9,6 +9,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // A pass lists every log directory, so it follows start-up and is then rare.
@@ -20,11 +22,11 @@ const (
 // runReclamation deletes the segments that no extent uses: those of an interrupted
 // restore, and those that were replaced while their disk was missing or had failed.
 func (s *Store) runReclamation() {
-	for delay := firstReclamationDelay; !s.waitUntil(delay, func() bool { return s.isClosed }); delay = reclamationInterval {
-		for _, d := range s.listUsableDisks() {
-			names, _ := s.fileSystem.List(filepath.Join(d.Path, logsDirectory)) // The next pass tries again.
+	for delay := firstReclamationDelay; s.tasks.Sleep(delay); delay = reclamationInterval {
+		for _, d := range s.disks.ListUsable() {
+			names, _ := d.FileSystem.List(filepath.Join(d.Path, segment.LogsDirectory)) // The next pass tries again.
 			for _, name := range names {
-				if log, isValid := parseLogName(name); isValid {
+				if log, isValid := segment.ParseLogName(name); isValid {
 					s.reclaimLog(d, log)
 				}
 			}
@@ -34,69 +36,62 @@ func (s *Store) runReclamation() {
 
 // unusedSegment is a segment and its indexes, complete or not, that no extent uses.
 type unusedSegment struct {
-	segment
+	segment.Segment
 	paths []string
 	// end is the highest log offset that one of the files covers.
 	end uint64
 }
 
-func (s *Store) reclaimLog(d *disk, log cluster.EpochID) {
+func (s *Store) reclaimLog(d *disk.Disk, log cluster.EpochID) {
 	for _, unused := range s.listUnusedSegments(d, log) {
-		if s.waitUntil(0, func() bool { return s.isClosed || !d.isUsable() }) {
+		if s.tasks.IsStopped() || !d.IsUsable() {
 			return
 		}
 		s.reclaimSegment(unused)
 	}
 }
 
-func (s *Store) listUnusedSegments(d *disk, log cluster.EpochID) (segments []*unusedSegment) {
-	directory, isUsed := segment{disk: d, log: log}.directory(), map[segment]bool{}
-	names, _ := s.fileSystem.List(directory) // The next pass tries again.
+func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments []*unusedSegment) {
+	directory := segment.Segment{Disk: d, Log: log}.Directory()
+	isUsed := map[segment.Segment]bool{}
+	names, _ := d.FileSystem.List(directory) // The next pass tries again.
 	s.withMutex(func() {
 		for _, e := range s.logs[log].listExtentsFrom(0) {
-			if e.segment.disk == d {
+			if e.segment.Disk == d {
 				isUsed[e.segment] = true
 			}
 		}
 	})
 	for _, name := range names {
-		g, indexed, isValid := parseFileName(d, log, strings.TrimSuffix(name, filesystem.TemporarySuffix))
+		g, indexed, isValid := segment.ParseFileName(d, log, strings.TrimSuffix(name, filesystem.TemporarySuffix))
 		if !isValid || isUsed[g] {
 			continue
 		}
-		if len(segments) == 0 || segments[len(segments)-1].segment != g {
+		if len(segments) == 0 || segments[len(segments)-1].Segment != g {
 			// Even an empty file covers one byte: it may be a new segment's first write.
-			segments = append(segments, &unusedSegment{segment: g, end: g.start + 1})
+			segments = append(segments, &unusedSegment{Segment: g, end: g.Start + 1})
 		}
 		unused := segments[len(segments)-1]
-		unused.paths, unused.end = append(unused.paths, filepath.Join(directory, name)), max(unused.end, indexed.End)
+		unused.paths = append(unused.paths, filepath.Join(directory, name))
+		unused.end = max(unused.end, indexed.End)
 		if indexed.IsEmpty() {
-			size, err := s.measureFile(filepath.Join(directory, name))
+			size, err := segment.MeasureFile(d, filepath.Join(directory, name))
 			if err != nil {
 				return nil
 			}
-			unused.end = max(unused.end, g.start+uint64(size))
+			unused.end = max(unused.end, g.Start+uint64(size))
 		}
 	}
 	return segments
 }
 
-func (s *Store) measureFile(path string) (sizeBytes int64, err error) {
-	file, err := s.fileSystem.Open(path, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	return file.Size()
-}
-
 // reclaimSegment deletes unused if other segments have an intact copy of its whole
 // range. Their locks exclude a restore or a recovery that writes or adopts unused.
 func (s *Store) reclaimSegment(unused *unusedSegment) {
-	r := rangeset.Range{Start: unused.start, End: unused.end}
+	r := rangeset.Range{Start: unused.Start, End: unused.end}
 	var extents []*extent
 	s.withMutex(func() {
-		table := s.logs[unused.log]
+		table := s.logs[unused.Log]
 		if table == nil || !table.Indexed.Contains(r) {
 			return
 		}
@@ -116,15 +111,15 @@ func (s *Store) reclaimSegment(unused *unusedSegment) {
 	for _, e := range extents {
 		defer s.unlockExtent(e)
 	}
-	if len(extents) == 0 || slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == unused.segment || !s.isDurableCopy(e) }) {
+	if len(extents) == 0 || slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == unused.Segment || !s.isDurableCopy(e) }) {
 		return
 	}
 	for _, path := range unused.paths {
-		if s.fileSystem.Remove(path) != nil {
+		if unused.Disk.FileSystem.Remove(path) != nil {
 			return
 		}
 	}
-	s.logger.Info("reclaimed an unused segment", "path", unused.path(), "range", r)
+	s.logger.Info("reclaimed an unused segment", "path", unused.Path(), "range", r)
 }
 
 // isDurableCopy reports whether the batches and the index of e, which is locked, are
@@ -133,7 +128,7 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	var view extentView
 	isCataloged := func() bool {
 		view = e.view()
-		return len(e.listDamage()) == 0 && e.builder == nil && s.catalog.isUsable()
+		return len(e.listDamage()) == 0 && e.builder == nil && s.catalog.IsReady()
 	}
 	if !s.waitUntil(0, isCataloged) {
 		return false
@@ -141,6 +136,6 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	if _, err := s.verifyBatches(view, view.Range); err != nil {
 		return false
 	}
-	_, _, err := s.readIndex(view)
+	_, _, err := readIndex(view.Slice)
 	return err == nil && s.publishExtent(e, nil) == nil && s.waitUntil(0, isCataloged)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // ListRecords returns, in log order, the records of a non-empty prefix of r, which starts
@@ -20,13 +21,13 @@ func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []re
 		}
 		return nil, r.End, false
 	}
-	scanner := s.newScanner(view)
-	defer scanner.close()
-	found := scanner.scan(r.Start, min(r.End, view.End))
-	if found.batch != nil {
-		return found.batch.Entries, found.End, true
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	found := scanner.Scan(r.Start, min(r.End, view.End))
+	if found.Batch != nil {
+		return found.Batch.Entries, found.End, true
 	}
-	encoded, summary, err := s.readIndex(view)
+	encoded, summary, err := readIndex(view.Slice)
 	if err == nil {
 		entries, err = summary.ListEntries(encoded, found.Range)
 	}

@@ -6,15 +6,33 @@
 // Its index is in RAM until it is closed, and then in an index file and the catalog.
 // Both depend only on the log's bytes, so replacing a segment changes only the
 // extent's own catalog row.
+//
+// This package owns the extents: it writes, indexes, recovers and restores them, and reads
+// them through content.Reader. The packages disk, metadata and catalog own the other state.
+//
+// # Lock order
+//
+// A task acquires these in the order given. The first four may be held during I/O.
+//
+//  1. The lock of an extent (lockExtent), or that of metadata.Files.
+//  2. logTable.writeLock.
+//  3. The lock of the identity files, or of one disk's probe file.
+//  4. The lock of one disk's reserve files.
+//  5. Store.mutex.
+//  6. The mutex of catalog.Manager.
+//  7. The mutex of disk.Set.
+//  8. The mutex of task.Group, of a cache or of an index.Builder.
+//
+// A disk becomes usable, unusable, unread or read only with Store.mutex held, so its holder
+// sees the disks and the extents agree. The catalog can fail at any time, but its rebuild
+// lists the extents under Store.mutex afterwards. It therefore includes every change that was
+// made in the same critical section as a check that the catalog had not failed.
 package storage
 
 import (
 	"cmp"
 	"errors"
-	"io"
-	"io/fs"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,22 +40,28 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/metadata"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
 )
 
 const (
 	defaultSegmentBytes = 256 << 20
 	defaultReserveBytes = 64 << 20
 	defaultCacheBytes   = 32 << 20
-	// attemptCount is how often an operation is tried before its error counts as lasting.
-	attemptCount = 3
+
+	// UncheckedMarkerName is the file that Config.IsFormatUnchecked creates.
+	UncheckedMarkerName = disk.UncheckedMarkerName
 )
 
 var (
 	// ErrNoSpace reports that no disk has space outside its reserve.
 	ErrNoSpace = errors.New("no space on any disk")
 	// ErrProjectionConflict reports that an epoch already has another projection.
-	ErrProjectionConflict = errors.New("another projection is stored for this epoch")
+	ErrProjectionConflict = metadata.ErrProjectionConflict
 
 	errClosed = errors.New("store is closed")
 )
@@ -48,17 +72,15 @@ type Config struct {
 	// Directories has one directory per disk.
 	Directories []string
 	// FormatEmpty formats empty or absent directories, and declares the disks that
-	// were at those paths lost (R15).
+	// were at those paths lost.
 	FormatEmpty bool
 	// IsFormatUnchecked creates the file UncheckedMarkerName in a directory before it is formatted.
 	IsFormatUnchecked bool
 
-	Runtime    platform.Runtime
-	FileSystem filesystem.FileSystem
-	Logger     *slog.Logger
-	// OpenCatalog opens or creates the catalog in directory. The catalog calls
-	// onFailure, from any task, when it finds a fault in the background.
-	OpenCatalog func(directory string, onFailure func(error)) (Catalog, error)
+	Runtime     platform.Runtime
+	FileSystem  filesystem.FileSystem
+	Logger      *slog.Logger
+	OpenCatalog catalog.Opener
 
 	// SegmentBytes is the size at which a segment is closed. Zero means 256 MiB.
 	SegmentBytes uint64
@@ -71,98 +93,76 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config     Config
-	runtime    platform.Runtime
-	fileSystem filesystem.FileSystem
-	logger     *slog.Logger
+	// Files provides the methods for projections and the cluster map.
+	*metadata.Files
 
-	files          *fileCache
+	config  Config
+	runtime platform.Runtime
+	logger  *slog.Logger
+	tasks   *task.Group
+	disks   *disk.Set
+	catalog *catalog.Manager
+
+	files          *segment.FileCache
 	runs           *runCache
 	checksumErrors atomic.Uint64
-	// metadataLock serializes access to projections and cluster maps, and
-	// identityLock to identity files.
-	metadataLock, identityLock platform.Lock
 	// finalLengths and isRecovered are not modified after Recover.
 	finalLengths map[cluster.EpochID]uint64
 	isRecovered  bool
 
-	// mutex guards the fields below, and the mutable fields of disks, logs and extents.
+	// mutex guards the fields below, and the mutable fields of logs, extents and writers.
 	mutex sync.Mutex
-	// changed announces the end of a task, of an extent's lock and of an extent's
-	// indexing, and changes of the catalog.
+	// changed announces that an extent was closed, unlocked or indexed.
 	changed platform.Condition
-	disks   []*disk
 	logs    map[cluster.EpochID]*logTable
 	// removedExtentCount is reported as Health.RemovedExtentCount.
 	removedExtentCount uint64
-	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
-	nextProjection uint64
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// builders holds the indexes that the catalog lacks. It is copied on write.
-	builders        []*index.Builder
-	catalog         *catalogHandle
-	catalogLocation catalogLocation
-	catalogCount    uint32
+	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.
 	indexingCount int
-	taskCount     int
-	isClosed      bool
 }
 
 // Open locks the directories and checks their identities. It reads no log.
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
-	config.ReserveBytes = cmp.Or(config.ReserveBytes, defaultReserveBytes)
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		config: config, runtime: config.Runtime, fileSystem: config.FileSystem, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		files: newFileCache(config.FileSystem), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
+		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 		logs: map[cluster.EpochID]*logTable{},
 	}
-	if err := s.openDisks(); err != nil {
-		return nil, errors.Join(err, s.unlockDisks())
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, d := range s.disks {
-		if d.isPresent() {
-			s.startTask(func() { s.monitorDisk(d) })
-		}
+	s.disks = disk.NewSet(disk.Config{
+		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories,
+		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
+		Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
+		// The current catalog was opened or created without a disk that is reopened.
+		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll},
+	})
+	s.Files = metadata.NewFiles(s.runtime, s.disks)
+	s.catalog = catalog.NewManager(catalog.Config{
+		Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
+	})
+	if err := s.disks.Open(); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
 
 // Close stops the background tasks and releases the directories. It writes nothing
 // that recovery needs. No other call may be in progress.
-func (s *Store) Close() (err error) {
-	s.update(func() {
-		s.isClosed = true
-		for len(s.writers) > 0 {
-			s.closeWriter(s.writers[0])
-		}
-		for _, d := range s.disks {
-			d.wakeup.Notify()
-		}
+func (s *Store) Close() error {
+	s.withMutex(func() {
+		s.tasks.Stop()
+		s.disks.Stop()
+		s.closeWriters(func(*segmentWriter) bool { return true })
 	})
-	s.waitUntil(platform.NoTimeout, func() bool { return s.taskCount == 0 })
-	if s.catalog != nil {
-		err = s.catalog.Close()
-		s.catalog = nil
-	}
-	s.files.closeAll()
-	return errors.Join(err, s.unlockDisks())
-}
-
-// startTask runs task in the background, unless the store is closed. It needs the mutex.
-func (s *Store) startTask(task func()) {
-	if s.isClosed {
-		return
-	}
-	s.taskCount++
-	s.runtime.Go(func() {
-		task()
-		s.update(func() { s.taskCount-- })
-	})
+	s.tasks.Wait()
+	err := s.catalog.Close()
+	s.files.CloseAll()
+	return errors.Join(err, s.disks.Close())
 }
 
 // withMutex calls action with the mutex held.
@@ -185,58 +185,4 @@ func (s *Store) waitUntil(timeout time.Duration, predicate func() bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.changed.WaitUntil(s.runtime, &s.mutex, timeout, predicate)
-}
-
-// retryUntilClosed repeats action with a backoff until it succeeds.
-func (s *Store) retryUntilClosed(message string, action func() error) {
-	for delay := 10 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
-		err := action()
-		if err == nil || s.waitUntil(delay, func() bool { return s.isClosed }) {
-			return
-		}
-		if delay < time.Second {
-			s.logger.Warn(message, "error", err)
-		}
-	}
-}
-
-// retryTransient repeats an idempotent operation after an error that may not last.
-func retryTransient[Result any](operation func() (Result, error)) (result Result, err error) {
-	for range attemptCount {
-		if result, err = operation(); err == nil || isAbsent(err) {
-			break
-		}
-	}
-	return result, err
-}
-
-func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
-
-func (s *Store) readFile(path string) ([]byte, error) {
-	return retryTransient(func() ([]byte, error) { return filesystem.ReadFile(s.fileSystem, path) })
-}
-
-// listDurably lists directory and syncs it, because a killed process may have left
-// entries that are not durable.
-func (s *Store) listDurably(directory string) ([]string, error) {
-	return retryTransient(func() ([]string, error) {
-		if err := s.fileSystem.SyncDirectory(directory); err != nil {
-			return nil, err
-		}
-		return s.fileSystem.List(directory)
-	})
-}
-
-// makeDurableDirectory creates the path of elements below root.
-func (s *Store) makeDurableDirectory(root string, elements ...string) error {
-	if err := s.fileSystem.MakeDirectory(filepath.Join(root, filepath.Join(elements...))); err != nil {
-		return err
-	}
-	for _, element := range elements {
-		if err := s.fileSystem.SyncDirectory(root); err != nil {
-			return err
-		}
-		root = filepath.Join(root, element)
-	}
-	return nil
 }

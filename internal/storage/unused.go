@@ -5,16 +5,17 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 // addUnusedSegments extends fetch with a last resort: the other local files that overlap
 // a damaged segment. A crash during a restore, or a disk that returns after its content
 // was copied again, leaves such files, and the catalog names only one copy of a range.
-func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
+func (s *Store) addUnusedSegments(fetch Fetch, damaged segment.Segment) Fetch {
 	return func(r rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
 			for data := range fetch(r) {
@@ -22,10 +23,10 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 					return
 				}
 			}
-			segments, _ := s.listCandidateSegments(damaged.log, r) // A later restore lists an unreadable directory again.
-			for _, g := range slices.DeleteFunc(segments, func(g segment) bool { return g == damaged }) {
-				if data := s.readSegmentCopy(g, r); data != nil && !yield(data) {
-					s.logger.Warn("an unused segment had the only valid copy", "path", g.path(), "range", r)
+			segments, _ := s.listCandidateSegments(damaged.Log, r) // A later restore lists an unreadable directory again.
+			for _, g := range slices.DeleteFunc(segments, func(g segment.Segment) bool { return g == damaged }) {
+				if data := g.ReadCopy(r); data != nil && !yield(data) {
+					s.logger.Warn("an unused segment had the only valid copy", "path", g.Path(), "range", r)
 					return
 				}
 			}
@@ -35,38 +36,22 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment) Fetch {
 
 // listCandidateSegments returns the files of log that may hold a part of r. It fails
 // unless it has listed every disk, and then returns the files of the others.
-func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment, listErr error) {
-	var disks []*disk
-	s.withMutex(func() {
-		if disks = s.filterUsableDisks(); !s.hasAllDisks() {
-			listErr = errors.New("a disk is missing, failed or not read completely")
-		}
-	})
+func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment.Segment, listErr error) {
+	disks, hasAllDisks := s.disks.ListForProof()
+	if !hasAllDisks {
+		listErr = errors.New("a disk is missing, failed or not read completely")
+	}
 	for _, d := range disks {
-		names, err := confirmAbsence(s, d, func() ([]string, error) { return s.fileSystem.List(segment{disk: d, log: log}.directory()) })
-		if err != nil && !isAbsent(err) {
+		names, err := disk.ConfirmAbsence(d, func() ([]string, error) { return d.FileSystem.List(segment.Segment{Disk: d, Log: log}.Directory()) })
+		if err != nil && !disk.IsAbsent(err) {
 			listErr = err
 		}
 		for _, name := range names {
-			g, indexed, isValid := parseFileName(d, log, name)
-			if isValid && indexed.IsEmpty() && g.start < r.End && r.Start < g.start+s.config.SegmentBytes+batch.MaxBytes {
+			g, indexed, isValid := segment.ParseFileName(d, log, name)
+			if isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < g.Start+s.config.SegmentBytes+batch.MaxBytes {
 				segments = append(segments, g)
 			}
 		}
 	}
 	return segments, listErr
-}
-
-// readSegmentCopy returns the unverified bytes of r in g, with zeros for the rest, or nil if it has none.
-func (s *Store) readSegmentCopy(g segment, r rangeset.Range) []byte {
-	scanner := s.newScanner(extentView{Range: r, segment: g, isReadable: true})
-	defer scanner.close()
-	data, start := buffer.Get(int(r.Length())), max(g.start, r.Start)
-	clear(data.Bytes[:start-r.Start])
-	scanner.read(data.Bytes[start-r.Start:], start)
-	if !slices.ContainsFunc(data.Bytes, func(value byte) bool { return value != 0 }) {
-		data.Release()
-		return nil
-	}
-	return data.Bytes
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
@@ -52,8 +51,8 @@ func (s *Store) VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set
 }
 
 func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, err error) {
-	if r.Start == view.Start && view.isReadable && !view.hasBuilder {
-		if _, _, err := s.readIndex(view); err != nil {
+	if r.Start == view.Start && view.IsReadable && !view.hasBuilder {
+		if _, _, err := readIndex(view.Slice); err != nil {
 			s.withMutex(func() { view.extent.isIndexSuspect = true })
 			// The caller expects the index to be repaired and counted on return.
 			if s.maintainExtent(view.extent) != nil {
@@ -67,36 +66,5 @@ func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, er
 // verifyBatches marks the invalid batches that start in r as Damaged, and returns the end of the last one.
 // It fails only if the process lacks resources.
 func (s *Store) verifyBatches(view extentView, r rangeset.Range) (next uint64, err error) {
-	scanner := s.newScanner(view)
-	defer scanner.close()
-	if filesystem.IsResourceShortage(scanner.err) {
-		return r.Start, scanner.err
-	}
-	for found := range scanner.scanRange(r) {
-		if next = found.End; !found.isIntact {
-			s.markDamaged(view, found.Range)
-		}
-	}
-	if scanner.file != nil && s.syncFileSize(view, scanner.file) != nil {
-		s.markDamaged(view, rangeset.Range{Start: r.Start, End: next})
-	}
-	return next, nil
-}
-
-// syncFileSize makes it certain that the device has what was just read from file. If
-// the file was truncated in a batch's padding, a failed write beyond the extent hides
-// that with zeros and a size that a power loss reverts.
-// The sync acknowledges nothing of that write (R5).
-func (s *Store) syncFileSize(view extentView, file filesystem.File) error {
-	sizeBytes, err := retryTransient(file.Size)
-	if err != nil || view.segment.start+uint64(sizeBytes) == view.End {
-		return err
-	}
-	// A segment that is open after the write in progress was synced by its writer.
-	s.lockLog(view.segment.log).writeLock.Release()
-	var isOpen bool
-	if s.withMutex(func() { isOpen = view.extent.isOpen }); isOpen {
-		return nil
-	}
-	return file.Sync()
+	return s.newReader(view).Verify(r, func(damaged rangeset.Range) { s.markDamaged(view, damaged) })
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
 const (
@@ -30,7 +32,7 @@ type segmentWriter struct {
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
 // are not retained. When it succeeds they are held and Lookup finds them. Batches
 // that are already held are skipped.
-func (s *Store) Write(batches []*batch.Batch) error { return s.write(batches, s.computeMarginBytes()) }
+func (s *Store) Write(batches []*batch.Batch) error { return s.write(batches, s.disks.MarginBytes()) }
 
 // WriteIntoMargin is Write that may use the free space that Write leaves. It is for the
 // bounded copies that an epoch change needs.
@@ -40,7 +42,8 @@ func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 	if len(batches) == 0 {
 		return nil
 	}
-	log, written := batches[0].Log, rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
+	log := batches[0].Log
+	written := rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
 	err := s.appendMissing(batches, marginBytes)
 	if err == nil {
 		err = s.restoreFromBatches(batches, written)
@@ -50,7 +53,7 @@ func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	if errors.Is(err, ErrNoSpace) && marginBytes > 0 {
-		s.withMutex(s.markDisksExhausted)
+		s.disks.MarkExhausted()
 	}
 	if err != nil {
 		return fmt.Errorf("write range %v of log %v: %w", written, log, err)
@@ -59,7 +62,7 @@ func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 }
 
 // appendMissing stores the batches that are not Indexed. After an error it tries
-// again in a new segment, never in the same one (R5).
+// again in a new segment, never in the same one.
 func (s *Store) appendMissing(batches []*batch.Batch, marginBytes uint64) error {
 	s.waitForIndexing()
 	table := s.lockLog(batches[0].Log)
@@ -67,7 +70,8 @@ func (s *Store) appendMissing(batches []*batch.Batch, marginBytes uint64) error 
 	for failureCount := 0; len(batches) > 0; {
 		count, err := s.appendToSegment(table, batches, marginBytes)
 		if err != nil {
-			if failureCount++; failureCount == attemptCount || errors.Is(err, ErrNoSpace) {
+			failureCount++
+			if failureCount == disk.AttemptCount || errors.Is(err, ErrNoSpace) {
 				return err
 			}
 		}
@@ -83,23 +87,28 @@ func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch, marginB
 	if writer == nil {
 		return count, err
 	}
-	e, buffers, end, watermark := writer.extent, make([][]byte, count), batches[count-1].Range().End, uint64(0)
+	e := writer.extent
+	end := batches[count-1].Range().End
+	buffers := make([][]byte, count)
+	var watermark uint64
 	for position, b := range batches[:count] {
-		buffers[position], watermark = b.Bytes, max(watermark, b.Watermark)
+		buffers[position] = b.Bytes
+		watermark = max(watermark, b.Watermark)
 	}
-	err = s.trackWrite(e.segment.disk, end-e.End, func() error { return s.writeAndSync(writer, buffers) })
+	err = e.segment.Disk.TrackWrite(end-e.End, func() error { return s.writeAndSync(writer, buffers) })
 	if err != nil {
-		s.logger.Warn("segment write failed", "path", e.segment.path(), "error", err)
+		s.logger.Warn("segment write failed", "path", e.segment.Path(), "error", err)
 		if e.IsEmpty() {
-			_ = s.fileSystem.Remove(e.segment.path()) // Recovery ignores what is not valid in it.
+			_ = e.segment.Disk.FileSystem.Remove(e.segment.Path()) // Recovery ignores what is not valid in it.
 		}
 		s.withMutex(func() {
+			writer.isWriting = false
 			// The batches may have reached the device all the same, and be their last copy one day.
-			writer.isWriting, e.isWholeFile = false, false
+			e.isWholeFile = false
 			s.closeWriter(writer)
 		})
 		if filesystem.IsNoSpace(err) {
-			s.refreshSpace(e.segment.disk)
+			e.segment.Disk.RefreshSpace()
 		}
 		return 0, err
 	}
@@ -108,7 +117,9 @@ func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch, marginB
 	}
 	s.withMutex(func() {
 		isNew := e.IsEmpty()
-		if e.End, writer.isWriting = end, false; isNew {
+		e.End = end
+		writer.isWriting = false
+		if isNew {
 			table.insertExtent(e, watermark)
 			s.builders = append(slices.Clip(s.builders), e.builder)
 		} else {
@@ -128,34 +139,31 @@ func (s *Store) isSegmentFull(sizeBytes uint64, recordCount int) bool {
 // reserveWriter returns the segment for the first count batches, or nil if those are
 // Indexed already. It needs the mutex.
 func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginBytes uint64) (writer *segmentWriter, count int, err error) {
-	if s.isClosed {
+	if s.tasks.IsStopped() {
 		return nil, 0, errClosed
 	}
 	first := batches[0]
 	if table.Indexed.Contains(first.Range()) {
 		return nil, 1, nil
 	}
-	sizeBytes := batches[len(batches)-1].Range().End - first.Offset
-	hasSpace := func(d *disk) bool { return d.space.AvailableBytes >= sizeBytes+marginBytes }
+	requiredBytes := batches[len(batches)-1].Range().End - first.Offset + marginBytes
 	for _, open := range s.writers {
-		if open.extent.segment.log == first.Log && open.extent.End == first.Offset {
+		if open.extent.segment.Log == first.Log && open.extent.End == first.Offset {
 			writer = open
 		}
 	}
 	if writer != nil {
-		if d := writer.extent.segment.disk; s.isFull(d) || !hasSpace(d) {
-			best := s.selectDisk(hasSpace)
-			if best == nil {
-				return nil, 0, ErrNoSpace
-			}
-			if !s.isFull(best) || !hasSpace(d) {
-				s.closeWriter(writer)
-				writer = nil
-			}
+		keepsFile, hasSpace := s.disks.SelectForAppend(writer.extent.segment.Disk, requiredBytes)
+		if !hasSpace {
+			return nil, 0, ErrNoSpace
+		}
+		if !keepsFile {
+			s.closeWriter(writer)
+			writer = nil
 		}
 	}
 	if writer == nil {
-		d := s.selectDisk(hasSpace)
+		d := s.disks.Select(requiredBytes)
 		if d == nil {
 			return nil, 0, ErrNoSpace
 		}
@@ -163,7 +171,7 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 			s.closeWriter(s.writers[0])
 		}
 		writer = &segmentWriter{extent: &extent{
-			Range: rangeset.Range{Start: first.Offset, End: first.Offset}, segment: s.newSegment(d, first.Log, first.Offset, 0),
+			Range: rangeset.Range{Start: first.Offset, End: first.Offset}, segment: segment.New(s.runtime, d, first.Log, first.Offset, 0),
 			builder: index.NewBuilder(first.Log, first.Offset), isOpen: true, isWholeFile: true,
 		}}
 	}
@@ -181,9 +189,10 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 }
 
 func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error) {
-	e, isNew := writer.extent, writer.file == nil
+	e := writer.extent
+	isNew := writer.file == nil
 	if isNew {
-		if writer.file, err = s.createSegmentFile(e.segment, ""); err != nil {
+		if writer.file, err = e.segment.Create(""); err != nil {
 			return err
 		}
 	}
@@ -193,20 +202,13 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 	if err := writer.file.Sync(); err != nil || !isNew {
 		return err
 	}
-	return s.fileSystem.SyncDirectory(e.segment.directory())
-}
-
-func (s *Store) createSegmentFile(g segment, suffix string) (filesystem.File, error) {
-	if err := s.makeDiskDirectory(g.disk, logsDirectory, formatLogName(g.log)); err != nil {
-		return nil, err
-	}
-	return s.fileSystem.Open(g.path()+suffix, filesystem.Create|filesystem.Direct)
+	return e.segment.Disk.FileSystem.SyncDirectory(e.segment.Directory())
 }
 
 // CloseSegments closes the open segments of log, and indexes them in the background.
 func (s *Store) CloseSegments(log cluster.EpochID) {
 	s.withMutex(func() {
-		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.log == log })
+		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.Log == log })
 	})
 }
 
@@ -221,7 +223,8 @@ func (s *Store) closeWriters(isSelected func(*segmentWriter) bool) {
 
 func (s *Store) closeWriter(writer *segmentWriter) {
 	s.writers = slices.DeleteFunc(s.writers, func(open *segmentWriter) bool { return open == writer })
-	if writer.isClosing = true; writer.isWriting {
+	writer.isClosing = true
+	if writer.isWriting {
 		return
 	}
 	if writer.file != nil {

@@ -32,7 +32,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )

@@ -19,7 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
-	"github.com/rivenmoor/chainstore/internal/storage/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 

@@ -84,7 +84,8 @@ func appendRecordBody(data []byte, entry *record.Entry, extentStart uint64) []by
 	data = codec.AppendVarint(data, location.Position-location.Batch.Start)
 	data = codec.AppendUint64(codec.AppendUint64(data, uint64(entry.UnixNanos)), uint64(entry.Checksum))
 	data = codec.AppendVarint(append(data, entry.Request.Writer[:]...), entry.Request.Sequence)
-	if data = codec.AppendFlags(data, hasKey); hasKey {
+	data = codec.AppendFlags(data, hasKey)
+	if hasKey {
 		data = append(data, entry.Key[:]...)
 	}
 	for _, sum := range location.BlockChecksums {

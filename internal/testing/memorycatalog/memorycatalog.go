@@ -1,4 +1,4 @@
-// Package memorycatalog implements storage.Catalog deterministically, for tests and the
+// Package memorycatalog implements catalog.Catalog deterministically, for tests and the
 // simulation. All rows are in RAM, and Sync writes them to one checksummed file.
 package memorycatalog
 
@@ -17,7 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -27,7 +27,7 @@ type row struct{ key, value []byte }
 
 func compareKey(r row, key []byte) int { return bytes.Compare(r.key, key) }
 
-type catalog struct {
+type database struct {
 	runtime    platform.Runtime
 	fileSystem filesystem.FileSystem
 	directory  string
@@ -40,9 +40,9 @@ type catalog struct {
 }
 
 // NewOpener returns a function for storage.Config.OpenCatalog.
-func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(string, func(error)) (storage.Catalog, error) {
-	return func(directory string, _ func(error)) (storage.Catalog, error) {
-		c := &catalog{runtime: runtime, fileSystem: fileSystem, directory: directory}
+func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(string, func(error)) (catalog.Catalog, error) {
+	return func(directory string, _ func(error)) (catalog.Catalog, error) {
+		c := &database{runtime: runtime, fileSystem: fileSystem, directory: directory}
 		data, err := filesystem.ReadFile(fileSystem, filepath.Join(directory, fileName))
 		if errors.Is(err, fs.ErrNotExist) {
 			return c, nil
@@ -61,7 +61,7 @@ func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(
 	}
 }
 
-func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
+func (c *database) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.rows = slices.Clone(c.rows)
@@ -77,14 +77,14 @@ func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	return nil
 }
 
-func (c *catalog) NewIterator() (index.Iterator, error) {
+func (c *database) NewIterator() (index.Iterator, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return &iterator{rows: c.rows}, nil
 }
 
 // swapDirty sets isDirty and returns the rows and its previous value.
-func (c *catalog) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
+func (c *database) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wasDirty = c.isDirty
@@ -92,7 +92,7 @@ func (c *catalog) swapDirty(isDirty bool) (rows []row, wasDirty bool) {
 	return c.rows, wasDirty
 }
 
-func (c *catalog) Sync() error {
+func (c *database) Sync() error {
 	c.syncLock.Acquire(c.runtime)
 	defer c.syncLock.Release()
 	rows, wasDirty := c.swapDirty(false)
@@ -106,7 +106,7 @@ func (c *catalog) Sync() error {
 	return err
 }
 
-func (c *catalog) writeRows(rows []row) error {
+func (c *database) writeRows(rows []row) error {
 	sizeBytes := 8
 	for _, r := range rows {
 		sizeBytes += len(r.key) + len(r.value) + 2*binary.MaxVarintLen16
@@ -125,7 +125,7 @@ func (c *catalog) writeRows(rows []row) error {
 	return filesystem.WriteFileAtomically(c.fileSystem, filepath.Join(c.directory, fileName), data)
 }
 
-func (c *catalog) Close() error { return nil }
+func (c *database) Close() error { return nil }
 
 type iterator struct {
 	rows     []row

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ type identity struct {
 	// FormatPath is where the disk was formatted.
 	FormatPath string          `json:"format_path,omitempty"`
 	Disks      []knownDisk     `json:"disks"`
-	Catalog    catalogLocation `json:"catalog"`
+	Catalog    CatalogLocation `json:"catalog"`
 }
 
 func (i *identity) listsDisk(id diskID) bool {
@@ -40,8 +40,8 @@ type knownDisk struct {
 // diskID is 16 random hex digits. It is empty for a directory that was never formatted.
 type diskID = string
 
-// catalogLocation names the only catalog that may be opened.
-type catalogLocation struct {
+// CatalogLocation names the only catalog that may be opened.
+type CatalogLocation struct {
 	DiskID diskID `json:"disk_id"`
 	Name   string `json:"name"`
 }
@@ -49,17 +49,14 @@ type catalogLocation struct {
 // errUnreadable marks a directory that may become readable, as opposed to one that is refused.
 var errUnreadable = errors.New("directory is unreadable")
 
-func (s *Store) newDisk(known knownDisk) *disk {
-	return &disk{knownDisk: known, wakeup: s.runtime.NewSignal()}
-}
-
-func (s *Store) openDisks() error {
+func (s *Set) openDisks() error {
 	var identities []*identity
 	for _, directory := range s.config.Directories {
 		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
 		found, err := s.openDisk(d, s.config.FormatEmpty)
 		if found != nil {
-			err, identities = s.checkUnique(d), append(identities, found)
+			err = s.checkUnique(d)
+			identities = append(identities, found)
 		}
 		s.disks = append(s.disks, d)
 		if errors.Is(err, errUnreadable) {
@@ -74,7 +71,7 @@ func (s *Store) openDisks() error {
 	if len(identities) > 0 && !slices.ContainsFunc(identities, func(found *identity) bool { return found.Catalog != identities[0].Catalog }) {
 		s.catalogLocation = identities[0].Catalog
 	}
-	if len(s.listUsableDisks()) == 0 {
+	if len(s.ListUsable()) == 0 {
 		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or pass --format-empty to format empty directories",
 			s.config.Directories, s.config.ServerName)
 	}
@@ -83,8 +80,8 @@ func (s *Store) openDisks() error {
 	}
 	for _, d := range s.disks {
 		if d.isUsable() {
-			s.refreshSpace(d)
-		} else if !d.IsLost {
+			d.RefreshSpace()
+		} else if !d.isLost {
 			s.logger.Warn("disk is missing", "disk", d.ID, "path", d.Path)
 		}
 	}
@@ -93,12 +90,12 @@ func (s *Store) openDisks() error {
 
 // openDisk locks d unless it fails. It returns no identity for an empty directory,
 // which is locked only if it is to be formatted.
-func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
-	names, err := s.listDurably(d.Path)
+func (s *Set) openDisk(d *Disk, formatEmpty bool) (*identity, error) {
+	names, err := d.ListDurably(d.Path)
 	if filesystem.IsResourceShortage(err) {
 		return nil, err
 	}
-	if err != nil && !isAbsent(err) {
+	if err != nil && !IsAbsent(err) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -108,16 +105,16 @@ func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 		if !formatEmpty {
 			return nil, nil
 		}
-		if err := s.createDataDirectory(d.Path); err != nil {
+		if err := d.createDataDirectory(); err != nil {
 			return nil, err
 		}
 		if s.config.IsFormatUnchecked {
-			if err := s.createUncheckedMarker(d.Path); err != nil {
+			if err := d.createUncheckedMarker(); err != nil {
 				return nil, err
 			}
 		}
 	}
-	lock, err := s.fileSystem.Lock(d.Path)
+	lock, err := d.FileSystem.Lock(d.Path)
 	if errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	} else if err != nil {
@@ -127,8 +124,11 @@ func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 	switch {
 	case errors.Is(err, syscall.EIO):
 		err = fmt.Errorf("%w: %w", errUnreadable, err)
-	case len(names) == 0 && isAbsent(err):
-		d.ID, d.formatPath, d.isNew, d.lock = fmt.Sprintf("%016x", s.runtime.Uint64()), d.Path, true, lock
+	case len(names) == 0 && IsAbsent(err):
+		d.ID = fmt.Sprintf("%016x", s.runtime.Uint64())
+		d.formatPath = d.Path
+		d.isNew = true
+		d.lock = lock
 		s.logger.Info("formatting empty data directory", "disk", d.ID, "path", d.Path)
 		return nil, nil
 	case err != nil:
@@ -137,56 +137,62 @@ func (s *Store) openDisk(d *disk, formatEmpty bool) (*identity, error) {
 		err = fmt.Errorf("it belongs to server %q of cluster %q, expected server %q of cluster %q",
 			found.ServerName, found.ClusterID, s.config.ServerName, s.config.ClusterID)
 	default:
-		d.ID, d.formatPath, d.lock = found.DiskID, found.FormatPath, lock
+		d.ID = found.DiskID
+		d.formatPath = found.FormatPath
+		d.lock = lock
 		return found, nil
 	}
 	return nil, errors.Join(err, lock.Close())
 }
 
 // checkUnique fails if a present disk has the ID of d, which is not in s.disks.
-func (s *Store) checkUnique(d *disk) error {
+func (s *Set) checkUnique(d *Disk) error {
 	if other := s.findDisk(d.ID); other != nil && other.isPresent() {
 		return fmt.Errorf("it is a copy of %q: both have disk ID %s", other.Path, d.ID)
 	}
 	return nil
 }
 
-// createDataDirectory creates path and syncs each directory above it that it changes.
-func (s *Store) createDataDirectory(path string) error {
-	root, elements := filepath.Dir(path), []string{filepath.Base(path)}
+// createDataDirectory creates d.Path and syncs each directory above it that it changes.
+func (d *Disk) createDataDirectory() error {
+	root := filepath.Dir(d.Path)
+	elements := []string{filepath.Base(d.Path)}
 	for root != filepath.Dir(root) {
-		if _, err := s.fileSystem.List(root); !isAbsent(err) {
+		if _, err := d.FileSystem.List(root); !IsAbsent(err) {
 			break
 		}
-		root, elements = filepath.Dir(root), slices.Insert(elements, 0, filepath.Base(root))
+		elements = slices.Insert(elements, 0, filepath.Base(root))
+		root = filepath.Dir(root)
 	}
-	return s.makeDurableDirectory(root, elements...)
+	return d.makeDurableDirectory(root, elements...)
 }
 
 // UncheckedMarkerName is an empty file that marks a data directory whose previous disk may
 // have had a last copy. The store only creates it; the caller checks and removes it.
 const UncheckedMarkerName = "format-unchecked"
 
-func (s *Store) createUncheckedMarker(directory string) error {
-	file, err := s.fileSystem.Open(filepath.Join(directory, UncheckedMarkerName), filesystem.Create)
+func (d *Disk) createUncheckedMarker() error {
+	file, err := d.FileSystem.Open(filepath.Join(d.Path, UncheckedMarkerName), filesystem.Create)
 	if err == nil {
 		err = file.Close()
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return s.fileSystem.SyncDirectory(directory)
+	return d.FileSystem.SyncDirectory(d.Path)
 }
 
-func (s *Store) readIdentity(d *disk) (found *identity, err error) {
+func (s *Set) readIdentity(d *Disk) (found *identity, err error) {
 	var copies [len(identityNames)][]byte
 	var errs [len(identityNames)]error
 	for number, name := range slices.Backward(identityNames[:]) {
 		candidate := &identity{}
-		if _, copies[number], errs[number] = s.readMetadataFile(filepath.Join(d.Path, name)); errs[number] == nil {
-			if errs[number] = json.Unmarshal(copies[number], candidate); errs[number] == nil {
-				found = candidate
-			}
+		_, copies[number], errs[number] = d.ReadMetadataFile(filepath.Join(d.Path, name))
+		if errs[number] == nil {
+			errs[number] = json.Unmarshal(copies[number], candidate)
+		}
+		if errs[number] == nil {
+			found = candidate
 		}
 	}
 	if found == nil {
@@ -199,37 +205,37 @@ func (s *Store) readIdentity(d *disk) (found *identity, err error) {
 }
 
 // mergeIdentities adds the disks that any identity lists, and the losses that one
-// records. After Open it needs identityLock and the mutex.
-func (s *Store) mergeIdentities(identities []*identity) {
+// records. After Open it needs identityLock and changeState.
+func (s *Set) mergeIdentities(identities []*identity) {
 	for _, found := range identities {
 		for _, known := range found.Disks {
 			d := s.findDisk(known.ID)
 			if d == nil {
 				d = s.addDisk(known)
 			}
-			isReplaced := slices.ContainsFunc(s.disks, func(d *disk) bool { return d.isNew && d.Path == known.Path }) ||
+			isReplaced := slices.ContainsFunc(s.disks, func(d *Disk) bool { return d.isNew && d.Path == known.Path }) ||
 				// A format also replaces a disk that it did not know of, because found was unreadable then.
 				slices.ContainsFunc(identities, func(later *identity) bool {
 					return later.FormatPath == known.Path && !later.listsDisk(known.ID) && !found.listsDisk(later.DiskID)
 				})
-			d.IsLost = d.IsLost || known.IsLost || isReplaced && !d.isPresent()
+			d.isLost = d.isLost || known.IsLost || isReplaced && !d.isPresent()
 		}
 	}
 }
 
 // addDisk adds a missing disk, which replaces the entry of a directory without a known identity.
-func (s *Store) addDisk(known knownDisk) *disk {
+func (s *Set) addDisk(known knownDisk) *Disk {
 	d := s.newDisk(known)
-	s.disks = append(slices.DeleteFunc(s.disks, func(other *disk) bool { return other.ID == "" && other.Path == known.Path }), d)
+	s.disks = append(slices.DeleteFunc(s.disks, func(other *Disk) bool { return other.ID == "" && other.Path == known.Path }), d)
 	return d
 }
 
 // buildIdentity returns what the identity files of d should contain. It needs the mutex.
-func (s *Store) buildIdentity(d *disk) *identity {
+func (s *Set) buildIdentity(d *Disk) *identity {
 	current := &identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation}
 	for _, other := range s.disks {
 		if other.ID != "" {
-			current.Disks = append(current.Disks, other.knownDisk)
+			current.Disks = append(current.Disks, knownDisk{ID: other.ID, Path: other.Path, IsLost: other.isLost})
 		}
 	}
 	return current
@@ -237,10 +243,10 @@ func (s *Store) buildIdentity(d *disk) *identity {
 
 // saveIdentities updates the identity files that differ from the current state. It
 // fails if a new disk, or every disk, could not be written.
-func (s *Store) saveIdentities() error {
+func (s *Set) saveIdentities() error {
 	s.identityLock.Acquire(s.runtime)
 	defer s.identityLock.Release()
-	disks := s.listUsableDisks()
+	disks := s.ListUsable()
 	var failures []error
 	for _, d := range disks {
 		var current *identity
@@ -251,16 +257,17 @@ func (s *Store) saveIdentities() error {
 		}
 		if err == nil && !d.isNew {
 			// An identity in an empty mount point would make it pass for the disk.
-			err = s.checkMounted(d)
+			err = d.checkMounted()
 		}
 		for _, name := range identityNames {
 			if err == nil {
-				err = s.writeFile(d, filepath.Join(d.Path, name), encodeMetadata(0, encoded))
+				err = d.WriteFile(filepath.Join(d.Path, name), EncodeMetadata(0, encoded))
 			}
 		}
 		switch {
 		case err == nil:
-			d.savedIdentity, d.isNew = encoded, false
+			d.savedIdentity = encoded
+			d.isNew = false
 		case d.isNew:
 			return fmt.Errorf("format data directory %q: %w", d.Path, err)
 		default:
@@ -273,34 +280,30 @@ func (s *Store) saveIdentities() error {
 	return errors.Join(failures...)
 }
 
-// DeclareDisksLost stops using the disks with these IDs permanently. Their extents are
-// Damaged until they are restored. Unknown IDs are ignored.
-func (s *Store) DeclareDisksLost(ids []string) error {
-	s.withMutex(func() {
+// DeclareLost stops using the disks with these IDs permanently. Unknown IDs are ignored.
+func (s *Set) DeclareLost(ids []string) error {
+	s.changeState(func() {
 		for _, id := range ids {
-			if d := s.findDisk(id); d != nil && !d.IsLost {
+			if d := s.findDisk(id); d != nil && !d.isLost {
 				s.logger.Warn("disk was declared lost", "disk", d.ID, "path", d.Path)
-				d.IsLost = true
-				s.applyDiskChange(d)
+				d.isLost = true
+				s.notifyOwner(s.config.Owner.OnChange, d)
+				s.changed.Broadcast()
 			}
 		}
 	})
 	return s.saveIdentities()
 }
 
-// findDisk needs the mutex once Recover has returned.
-func (s *Store) findDisk(id diskID) *disk {
-	if position := slices.IndexFunc(s.disks, func(d *disk) bool { return d.ID == id }); position >= 0 && id != "" {
-		return s.disks[position]
-	}
-	return nil
+// CatalogLocation is zero if the identity files name no catalog, or different ones.
+func (s *Set) CatalogLocation() CatalogLocation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.catalogLocation
 }
 
-func (s *Store) unlockDisks() (err error) {
-	for _, d := range s.disks {
-		if d.isPresent() {
-			err = errors.Join(err, d.lock.Close())
-		}
-	}
-	return err
+// SaveCatalogLocation records location in the identity files.
+func (s *Set) SaveCatalogLocation(location CatalogLocation) error {
+	s.withMutex(func() { s.catalogLocation = location })
+	return s.saveIdentities()
 }

@@ -1,33 +1,35 @@
-package storage
+package metadata
 
 import (
 	"fmt"
 	"path/filepath"
 	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 )
 
 // DiscardProjections durably deletes the entries of epoch fromNumber and all later
 // ones. It deletes no log. After a failure or a crash, some of the entries remain.
-func (s *Store) DiscardProjections(fromNumber uint64) error {
-	s.metadataLock.Acquire(s.runtime)
-	defer s.metadataLock.Release()
-	if !s.Health().HasAllDisks {
+func (f *Files) DiscardProjections(fromNumber uint64) error {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	if !f.disks.Health().HasAllDisks {
 		return fmt.Errorf("discard projections from epoch %d: a disk is missing or has failed", fromNumber)
 	}
-	for _, d := range s.listUsableDisks() {
-		if err := s.discardProjectionFiles(d, fromNumber); err != nil {
+	for _, d := range f.disks.ListUsable() {
+		if err := discardProjectionFiles(d, fromNumber); err != nil {
 			return fmt.Errorf("discard projections from epoch %d on disk %s: %w", fromNumber, d.ID, err)
 		}
 	}
-	s.withMutex(func() { s.nextProjection = min(s.nextProjection, fromNumber) })
+	f.nextProjection.Store(min(f.nextProjection.Load(), fromNumber))
 	return nil
 }
 
 // discardProjectionFiles deletes the highest epoch first, so that no entry outlives its parent.
-func (s *Store) discardProjectionFiles(d *disk, fromNumber uint64) error {
+func discardProjectionFiles(d *disk.Disk, fromNumber uint64) error {
 	directory := filepath.Join(d.Path, projectionsDirectory)
-	names, err := s.listDurably(directory)
-	if isAbsent(err) {
+	names, err := d.ListDurably(directory)
+	if disk.IsAbsent(err) {
 		return nil
 	}
 	if err != nil {
@@ -39,10 +41,10 @@ func (s *Store) discardProjectionFiles(d *disk, fromNumber uint64) error {
 		if name < firstName {
 			break
 		}
-		if err := s.fileSystem.Remove(filepath.Join(directory, name)); err != nil {
+		if err := d.FileSystem.Remove(filepath.Join(directory, name)); err != nil {
 			return err
 		}
-		if err := s.fileSystem.SyncDirectory(directory); err != nil {
+		if err := d.FileSystem.SyncDirectory(directory); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,10 @@
-package storage
+package disk
 
 import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,9 +18,9 @@ var errUnmounted = errors.New("directory has no identity file: it was unmounted 
 
 // checkMounted fails unless the path of d still leads to a data directory. Without
 // that, an absent file does not prove that the disk lacks it.
-func (s *Store) checkMounted(d *disk) error {
-	names, err := retryTransient(func() ([]string, error) { return s.fileSystem.List(d.Path) })
-	if err != nil && !isAbsent(err) {
+func (d *Disk) checkMounted() error {
+	names, err := RetryTransient(func() ([]string, error) { return d.FileSystem.List(d.Path) })
+	if err != nil && !IsAbsent(err) {
 		return err
 	}
 	if !slices.Contains(names, identityNames[0]) && !slices.Contains(names, identityNames[1]) {
@@ -28,31 +29,31 @@ func (s *Store) checkMounted(d *disk) error {
 	return nil
 }
 
-// confirmAbsence runs an operation on a path of d. It returns fs.ErrNotExist only if
+// ConfirmAbsence runs an operation on a path of d. It returns fs.ErrNotExist only if
 // that was the result both before and after a check that d is mounted.
-func confirmAbsence[Result any](s *Store, d *disk, operation func() (Result, error)) (Result, error) {
+func ConfirmAbsence[Result any](d *Disk, operation func() (Result, error)) (Result, error) {
 	result, err := operation()
 	if !errors.Is(err, fs.ErrNotExist) {
 		return result, err
 	}
-	if err := s.checkMounted(d); err != nil {
+	if err := d.checkMounted(); err != nil {
 		return result, err
 	}
 	return operation()
 }
 
-// makeDiskDirectory creates the path of elements on d, but never in an empty mount point.
-func (s *Store) makeDiskDirectory(d *disk, elements ...string) error {
-	if err := s.checkMounted(d); errors.Is(err, errUnmounted) {
+// MakeDirectory creates the path of elements on d, but never in an empty mount point.
+func (d *Disk) MakeDirectory(elements ...string) error {
+	if err := d.checkMounted(); errors.Is(err, errUnmounted) {
 		return err
 	}
-	return s.makeDurableDirectory(d.Path, elements...)
+	return d.makeDurableDirectory(d.Path, elements...)
 }
 
 // awaitsDisk reports whether a missing disk may appear at path. It needs the mutex.
-func (s *Store) awaitsDisk(path string) (isAwaited bool) {
+func (s *Set) awaitsDisk(path string) (isAwaited bool) {
 	for _, d := range s.disks {
-		if d.Path == path && !d.IsLost {
+		if d.Path == path && !d.isLost {
 			if d.isPresent() {
 				return false
 			}
@@ -62,10 +63,21 @@ func (s *Store) awaitsDisk(path string) (isAwaited bool) {
 	return isAwaited
 }
 
+// WatchMissing opens each directory that lacks its disk once that appears, in the background.
+func (s *Set) WatchMissing() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, directory := range s.config.Directories {
+		if path := filepath.Clean(directory); s.awaitsDisk(path) {
+			s.tasks.Start(func() { s.watchDirectory(path) })
+		}
+	}
+}
+
 // watchDirectory opens the data directory at path once it has a disk of this server.
-func (s *Store) watchDirectory(path string) {
+func (s *Set) watchDirectory(path string) {
 	var loggedMessage string
-	for !s.waitUntil(reopenInterval, func() bool { return s.isClosed || !s.awaitsDisk(path) }) {
+	for !s.waitUntil(reopenInterval, func() bool { return s.isStopped || !s.awaitsDisk(path) }) {
 		if err := s.reopenDirectory(path); err != nil && err.Error() != loggedMessage {
 			loggedMessage = err.Error()
 			s.logger.Warn("reopening a data directory failed", "path", path, "error", err)
@@ -74,14 +86,14 @@ func (s *Store) watchDirectory(path string) {
 }
 
 // reopenDirectory applies the checks of Open to one directory, and never formats it.
-func (s *Store) reopenDirectory(path string) error {
+func (s *Set) reopenDirectory(path string) error {
 	opened := s.newDisk(knownDisk{Path: path})
 	found, err := s.openDisk(opened, false)
 	if errors.Is(err, filesystem.ErrLocked) {
 		// This process keeps the lock of a lost disk.
 		s.withMutex(func() {
-			if position := slices.IndexFunc(s.disks, func(d *disk) bool { return d.Path == path && d.IsLost && d.isPresent() }); position >= 0 {
-				err = fmt.Errorf("it has disk %s, which was declared lost: mount that disk's replacement", s.disks[position].ID)
+			if index := slices.IndexFunc(s.disks, func(d *Disk) bool { return d.Path == path && d.isLost && d.isPresent() }); index >= 0 {
+				err = fmt.Errorf("it has disk %s, which was declared lost: mount that disk's replacement", s.disks[index].ID)
 			}
 		})
 	}
@@ -94,18 +106,18 @@ func (s *Store) reopenDirectory(path string) error {
 	return s.saveIdentities() // After a failure, the next start rebuilds the catalog.
 }
 
-func (s *Store) prepareAndAttach(opened *disk, found *identity) (err error) {
-	if s.withMutex(func() { err = s.checkAttachable(opened) }); err != nil {
+func (s *Set) prepareAndAttach(opened *Disk, found *identity) (err error) {
+	s.withMutex(func() { err = s.checkAttachable(opened) })
+	if err != nil {
 		return err
 	}
-	// The current catalog was opened or created without this disk.
-	s.removeCatalogs(opened, nil)
-	if opened.space, err = s.fileSystem.MeasureSpace(opened.Path); err != nil {
+	s.config.Owner.BeforeReopen(opened)
+	if opened.space, err = opened.FileSystem.MeasureSpace(opened.Path); err != nil {
 		return err
 	}
 	s.identityLock.Acquire(s.runtime)
 	defer s.identityLock.Release()
-	s.update(func() {
+	s.changeState(func() {
 		if err = s.checkAttachable(opened); err == nil {
 			s.attachDisk(opened, found)
 		}
@@ -114,7 +126,7 @@ func (s *Store) prepareAndAttach(opened *disk, found *identity) (err error) {
 }
 
 // checkAttachable needs the mutex.
-func (s *Store) checkAttachable(opened *disk) error {
+func (s *Set) checkAttachable(opened *Disk) error {
 	if d := s.findDisk(opened.ID); d != nil && !d.isPresent() && d.Path != opened.Path {
 		return fmt.Errorf("it has disk %s, expected at %q: restart the server to accept the new path", d.ID, d.Path)
 	}
@@ -122,8 +134,8 @@ func (s *Store) checkAttachable(opened *disk) error {
 }
 
 // attachDisk moves the lock of opened to its entry in s.disks. That disk is reported
-// as missing until recovery has read all of it (R12). It needs identityLock and the mutex.
-func (s *Store) attachDisk(opened *disk, found *identity) {
+// as missing until recovery has read all of it. It needs identityLock and changeState.
+func (s *Set) attachDisk(opened *Disk, found *identity) {
 	identities := []*identity{found}
 	for _, other := range s.disks {
 		if other.isPresent() {
@@ -132,14 +144,19 @@ func (s *Store) attachDisk(opened *disk, found *identity) {
 	}
 	d := s.findDisk(opened.ID)
 	if d == nil {
-		d = s.addDisk(opened.knownDisk)
+		d = s.addDisk(knownDisk{ID: opened.ID, Path: opened.Path})
 	}
-	d.lock, d.formatPath, d.savedIdentity, d.space, d.isReopening = opened.lock, opened.formatPath, opened.savedIdentity, opened.space, true
+	d.lock = opened.lock
+	d.formatPath = opened.formatPath
+	d.savedIdentity = opened.savedIdentity
+	d.space = opened.space
+	d.isReopening = true
 	s.mergeIdentities(identities)
 	for _, changed := range s.disks {
-		s.applyDiskChange(changed)
+		s.notifyOwner(s.config.Owner.OnChange, changed)
 	}
-	s.logger.Info("data directory was reopened", "disk", d.ID, "path", d.Path, "is_lost", d.IsLost)
+	s.logger.Info("data directory was reopened", "disk", d.ID, "path", d.Path, "is_lost", d.isLost)
 	s.markUnread(d)
-	s.startTask(func() { s.monitorDisk(d) })
+	s.changed.Broadcast()
+	s.tasks.Start(func() { s.monitorDisk(d) })
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 )
 
 // faultyDisk fails every write after the first remainingWrites, and loses unsynced data in a crash.
@@ -41,18 +41,18 @@ func (d *faultyDisk) injectError(operation errorfs.Op) error {
 	return nil
 }
 
-func (d *faultyDisk) open() (storage.Catalog, error) {
+func (d *faultyDisk) open() (catalog.Catalog, error) {
 	return openOn(errorfs.Wrap(d.memory, errorfs.InjectorFunc(d.injectError)), "/catalog", func(error) {})
 }
 
-func insertAndSync(c storage.Catalog, key string) error {
+func insertAndSync(c catalog.Catalog, key string) error {
 	if err := c.Insert(func(yield func(key, value []byte) bool) { yield([]byte(key), nil) }); err != nil {
 		return err
 	}
 	return c.Sync()
 }
 
-func checkKeys(t *testing.T, c storage.Catalog, expectedPrefix string) {
+func checkKeys(t *testing.T, c catalog.Catalog, expectedPrefix string) {
 	t.Helper()
 	rows, err := c.NewIterator()
 	requireNoError(t, err)

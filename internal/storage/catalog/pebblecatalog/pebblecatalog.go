@@ -1,4 +1,4 @@
-// Package pebblecatalog implements storage.Catalog with Pebble. It has no write-ahead
+// Package pebblecatalog implements catalog.Catalog with Pebble. It has no write-ahead
 // log: what a crash loses is inserted again from the index files.
 //
 // No disk error ends the process or blocks a call. On a full disk the catalog stays
@@ -19,7 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -41,7 +41,7 @@ const (
 	backgroundErrorLifetime = 10 * time.Minute
 )
 
-type catalog struct {
+type database struct {
 	fileSystem vfs.FS
 	directory  string
 	onFailure  func(error)
@@ -68,7 +68,7 @@ type catalog struct {
 }
 
 // Open opens or creates the catalog in directory.
-func Open(directory string, onFailure func(error)) (storage.Catalog, error) {
+func Open(directory string, onFailure func(error)) (catalog.Catalog, error) {
 	if err := makePrivateDirectory(directory); err != nil {
 		return nil, err
 	}
@@ -85,8 +85,8 @@ func makePrivateDirectory(directory string) error {
 	return os.Chmod(directory, mode)
 }
 
-func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (storage.Catalog, error) {
-	c := &catalog{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
+func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (catalog.Catalog, error) {
+	c := &database{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
 	if err := c.ensureWritable(); c.db == nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (storage
 
 // ensureWritable opens db for writing. That needs space for a new manifest, so on a
 // full disk it fails and leaves db read-only.
-func (c *catalog) ensureWritable() error {
+func (c *database) ensureWritable() error {
 	if c.filter != nil {
 		return c.filter.checkStopped()
 	}
@@ -119,7 +119,7 @@ func (c *catalog) ensureWritable() error {
 	return err
 }
 
-func (c *catalog) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
+func (c *database) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
 	options := &pebble.Options{
 		FS: fileSystem, ReadOnly: isReadOnly, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quietLogger{}, DisableTableStats: true,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
@@ -146,7 +146,7 @@ func (c *catalog) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
 	return err
 }
 
-func (c *catalog) closeInstance() (err error) {
+func (c *database) closeInstance() (err error) {
 	if c.db != nil {
 		err = c.db.Close()
 	}
@@ -156,7 +156,7 @@ func (c *catalog) closeInstance() (err error) {
 
 // handleBackgroundError reports the error of a compaction only if it recurs. Pebble repeats
 // the compaction.
-func (c *catalog) handleBackgroundError(err error) {
+func (c *database) handleBackgroundError(err error) {
 	if filesystem.IsNoSpace(err) {
 		return // The filter reports and delays the writes to a full disk.
 	}
@@ -176,7 +176,7 @@ func (c *catalog) handleBackgroundError(err error) {
 	}
 }
 
-func (c *catalog) reportFailure(err error) {
+func (c *database) reportFailure(err error) {
 	c.onFailure(err)
 	select {
 	case c.failures <- err:
@@ -194,7 +194,7 @@ func listTables(db *pebble.DB) (tables []pebble.TableInfo) {
 }
 
 // warmCache opens tables and loads their index blocks, so that a lookup reads only a data block.
-func (c *catalog) warmCache(tables []pebble.TableInfo) {
+func (c *database) warmCache(tables []pebble.TableInfo) {
 	for _, table := range tables[:min(len(tables), maxOpenFiles/2)] {
 		rows, err := c.NewIterator()
 		if err != nil {
@@ -206,7 +206,7 @@ func (c *catalog) warmCache(tables []pebble.TableInfo) {
 	}
 }
 
-func (c *catalog) Insert(rows iter.Seq2[[]byte, []byte]) error {
+func (c *database) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err := c.ensureWritable()
@@ -238,7 +238,7 @@ func (i iterator) Close() error {
 	return i.Iterator.Close()
 }
 
-func (c *catalog) NewIterator() (index.Iterator, error) {
+func (c *database) NewIterator() (index.Iterator, error) {
 	c.instanceMutex.RLock()
 	err := errClosed
 	if c.db != nil {
@@ -251,7 +251,7 @@ func (c *catalog) NewIterator() (index.Iterator, error) {
 	return nil, err
 }
 
-func (c *catalog) Sync() error {
+func (c *database) Sync() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	return c.flush()
@@ -259,7 +259,7 @@ func (c *catalog) Sync() error {
 
 // flush makes every insertion durable. After a failure it waits for the same flush
 // again, because each new one allocates a memtable.
-func (c *catalog) flush() (err error) {
+func (c *database) flush() (err error) {
 	select {
 	case <-c.failures: //nolint:errcheck // It precedes this call, and onFailure has received it.
 	default:
@@ -284,7 +284,7 @@ func (c *catalog) flush() (err error) {
 	return nil
 }
 
-func (c *catalog) Close() error {
+func (c *database) Close() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.instanceMutex.Lock()

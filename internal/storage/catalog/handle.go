@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+)
+
+// A rebuild takes hours on a full server, so a read of the catalog must fail
+// readAttemptCount times, RetryDelay apart, to start one.
+const (
+	readAttemptCount = 5
+	RetryDelay       = 250 * time.Millisecond
+)
+
+// Handle is an open catalog. A failed one is never used again.
+type Handle struct {
+	Directory string
+	// Generation is positive, and higher for each catalog that a Manager opens.
+	Generation uint32
+	// IsLoaded is true if an earlier process filled it.
+	IsLoaded bool
+
+	manager *Manager
+	catalog Catalog
+	disk    *disk.Disk
+
+	// Manager.mutex guards the fields below.
+	userCount int
+	// isComplete is true once it has every extent that is not indexed in RAM.
+	isComplete bool
+	isFailed   bool
+	// isSuspect is true while a failed read is repeated.
+	isSuspect bool
+}
+
+func (h *Handle) isReady() bool { return h != nil && h.isComplete && !h.isFailed }
+
+// IsFailed reports whether h must be replaced. A rebuild starts only after it is true.
+func (h *Handle) IsFailed() bool {
+	h.manager.mutex.Lock()
+	defer h.manager.mutex.Unlock()
+	return h.isFailed
+}
+
+// Release ends a use that Acquire or AcquireReady began.
+func (h *Handle) Release() {
+	h.manager.withMutex(func() {
+		h.userCount--
+		if h.isFailed {
+			h.manager.released.Broadcast()
+		}
+	})
+}
+
+// NewIterator is that of Catalog. The caller passes a read that fails to Suspect.
+func (h *Handle) NewIterator() (index.Iterator, error) { return h.catalog.NewIterator() }
+
+// Insert is that of Catalog. An error can fail h.
+func (h *Handle) Insert(rows iter.Seq2[[]byte, []byte]) error {
+	if h.IsFailed() {
+		return ErrNotReady
+	}
+	return h.checkError(h.catalog.Insert(rows))
+}
+
+// Sync is that of Catalog. An error can fail h.
+func (h *Handle) Sync() error { return h.checkError(h.catalog.Sync()) }
+
+// Suspect repeats a failed read in the background, and fails h if the error lasts.
+func (h *Handle) Suspect(read func() error) {
+	m := h.manager
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if h.isSuspect {
+		return
+	}
+	h.isSuspect = true
+	h.userCount++
+	m.config.Tasks.Start(func() {
+		defer h.Release()
+		_ = h.checkError(m.repeatRead(read)) // The failed lookup has returned it.
+		m.withMutex(func() { h.isSuspect = false })
+	})
+}
+
+// checkError returns err, which fails the catalog unless the process lacks resources or
+// the disk is full. The catalog then gets the main reserve's space, and after that moves to
+// another disk if one has space.
+func (h *Handle) checkError(err error) error {
+	if err == nil || filesystem.IsResourceShortage(err) {
+		return err
+	}
+	config := &h.manager.config
+	if filesystem.IsNoSpace(err) && (h.disk.HasMainReserve() || !config.Disks.HasAlternative(h.disk)) {
+		config.Tasks.Start(h.disk.ReleaseMainReserve)
+	} else {
+		h.Fail(err)
+	}
+	return fmt.Errorf("catalog %s: %w", h.Directory, err)
+}
+
+// Fail starts a rebuild, unless h is still being filled: then the task that fills it notices.
+func (h *Handle) Fail(cause error) {
+	h.manager.withMutex(func() { h.manager.failHandle(h, cause) })
+}

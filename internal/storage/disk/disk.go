@@ -1,0 +1,125 @@
+package disk
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Disk is one data directory. With a reserve of R bytes, it is full below 2R of
+// available space, which leaves space for the batches in flight and for manifests. It
+// takes no batch below R/2, which leaves space for indexes and projections. The main reserve
+// file frees another R if something else fills the disk, and the metadata reserves R/4.
+type Disk struct {
+	// ID is 16 random hex digits, or empty for a directory that was never formatted.
+	ID, Path string
+	// FileSystem serves every access to the disk's files, except a catalog's own.
+	FileSystem filesystem.FileSystem
+
+	set        *Set
+	formatPath string
+	// lock is nil if the disk is missing.
+	lock   io.Closer
+	wakeup platform.Signal
+	// isNew and savedIdentity are guarded by Set.identityLock.
+	isNew         bool
+	savedIdentity []byte
+	// reserveLock and probeLock serialize access to those files.
+	reserveLock, probeLock platform.Lock
+
+	// Set.mutex guards the fields below.
+	isLost bool
+	space  filesystem.Space
+	// isExhausted is set when the disk has no space for a batch. Since spaceSince, unless that
+	// is zero, every measurement has shown space.
+	isExhausted bool
+	spaceSince  time.Time
+	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
+	writeCount, stalledTickCount int
+	// failureCount is the number of consecutive failed writes.
+	failureCount           int
+	isActive, isInspecting bool
+	hasMainReserve         bool
+	isFailed, isHung       bool
+	// readErrorCount is positive while recovery has not read everything on the disk.
+	readErrorCount int
+	// isReopening is true until that is so for a disk that was missing at start-up.
+	isReopening bool
+}
+
+func (d *Disk) isPresent() bool  { return d.lock != nil }
+func (d *Disk) isUsable() bool   { return d.isPresent() && !d.isLost && !d.isFailed }
+func (d *Disk) isReadable() bool { return d.isPresent() && !d.isLost && !d.isHung }
+
+func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.ReserveBytes }
+
+func (s *Set) newDisk(known knownDisk) *Disk {
+	return &Disk{ID: known.ID, Path: known.Path, FileSystem: s.config.FileSystem, set: s, wakeup: s.runtime.NewSignal(), isLost: known.IsLost}
+}
+
+// IsUsable reports whether d is present, not lost and not failed. Only then does its content count as held.
+func (d *Disk) IsUsable() bool { return d.evaluate((*Disk).isUsable) }
+
+// IsReadable reports whether d is present, not lost and not hung.
+func (d *Disk) IsReadable() bool { return d.evaluate((*Disk).isReadable) }
+
+// IsLost reports whether d was declared lost, which is permanent.
+func (d *Disk) IsLost() bool { return d.evaluate(func(d *Disk) bool { return d.isLost }) }
+
+// HasMainReserve reports whether ReleaseMainReserve would free space.
+func (d *Disk) HasMainReserve() bool {
+	return d.evaluate(func(d *Disk) bool { return d.hasMainReserve })
+}
+
+func (d *Disk) evaluate(predicate func(*Disk) bool) bool {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	return predicate(d)
+}
+
+// hasAllDisks needs the mutex.
+func (s *Set) hasAllDisks() bool {
+	return !slices.ContainsFunc(s.disks, func(d *Disk) bool { return !d.isLost && (!d.isUsable() || d.readErrorCount > 0) })
+}
+
+// MarginBytes returns the free space that ordinary writes leave on a disk.
+func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
+
+// Health is a summary of the disks.
+type Health struct {
+	Disks []protocol.DiskStatus
+	// IsFull is true if no disk has space for new blobs.
+	IsFull bool
+	// IsExhausted is true from a write that failed for lack of space, or a measurement that
+	// shows that every write would, until some disk has had space for exhaustionLifetime.
+	IsExhausted bool
+	// HasAllDisks is true if each disk was read completely and works, or was declared lost.
+	HasAllDisks bool
+}
+
+// Health does no I/O.
+func (s *Set) Health() Health {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	health := Health{IsExhausted: s.isExhausted(), IsFull: true, HasAllDisks: s.hasAllDisks()}
+	for _, d := range s.disks {
+		state := protocol.DiskHealthy
+		switch {
+		case d.isLost:
+			continue
+		case !d.isPresent() || d.isReopening:
+			state = protocol.DiskMissing
+		case d.isFailed || d.readErrorCount > 0:
+			state = protocol.DiskFailed
+		case d.isFull():
+			state = protocol.DiskFull
+		}
+		health.IsFull = health.IsFull && (!d.isUsable() || d.isFull())
+		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
+	}
+	return health
+}

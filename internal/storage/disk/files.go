@@ -1,0 +1,61 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+)
+
+// AttemptCount is how often an operation is tried before its error counts as lasting.
+const AttemptCount = 3
+
+// RetryTransient repeats an idempotent operation after an error that may not last.
+func RetryTransient[Result any](operation func() (Result, error)) (result Result, err error) {
+	for range AttemptCount {
+		if result, err = operation(); err == nil || IsAbsent(err) {
+			break
+		}
+	}
+	return result, err
+}
+
+// IsAbsent reports whether err says that a file, or a range of it, does not exist.
+func IsAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
+
+// ReadFile retries transient errors.
+func (d *Disk) ReadFile(path string) ([]byte, error) {
+	return RetryTransient(func() ([]byte, error) { return filesystem.ReadFile(d.FileSystem, path) })
+}
+
+// ListDurably lists directory and syncs it, because a killed process may have left
+// entries that are not durable.
+func (d *Disk) ListDurably(directory string) ([]string, error) {
+	return RetryTransient(func() ([]string, error) {
+		if err := d.FileSystem.SyncDirectory(directory); err != nil {
+			return nil, err
+		}
+		return d.FileSystem.List(directory)
+	})
+}
+
+// makeDurableDirectory creates the path of elements below root.
+func (d *Disk) makeDurableDirectory(root string, elements ...string) error {
+	if err := d.FileSystem.MakeDirectory(filepath.Join(root, filepath.Join(elements...))); err != nil {
+		return err
+	}
+	for _, element := range elements {
+		if err := d.FileSystem.SyncDirectory(root); err != nil {
+			return err
+		}
+		root = filepath.Join(root, element)
+	}
+	return nil
+}
+
+// WriteFile replaces a small file on d.
+func (d *Disk) WriteFile(path string, data []byte) error {
+	return d.writeWithMainReserve(func() error { return filesystem.WriteFileAtomically(d.FileSystem, path, data) })
+}

@@ -1,0 +1,168 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+)
+
+const (
+	probeName = "probe"
+	// A disk is measured every activeInterval while it is written, full or failing.
+	activeInterval = 250 * time.Millisecond
+	idleInterval   = 5 * time.Second
+	// A disk has hung if no write ends in hangTickCount intervals, and a failing one is
+	// probed every probeTickCount. Unlike a clock, a count ignores a paused process.
+	hangTickCount  = 40
+	probeTickCount = 8
+)
+
+// TrackWrite runs a write of sizeBytes to d and updates the disk's state from the result.
+func (d *Disk) TrackWrite(sizeBytes uint64, write func() error) error {
+	d.set.withMutex(func() {
+		d.writeCount++
+		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
+		if !d.isActive {
+			d.isActive = true
+			d.wakeup.Notify()
+		}
+	})
+	err := write()
+	var isFailing bool
+	d.set.withMutex(func() {
+		d.writeCount--
+		d.stalledTickCount = 0
+		d.isHung = false
+		switch {
+		case err == nil:
+			d.failureCount = 0
+		case filesystem.IsNoSpace(err):
+			d.space.AvailableBytes = 0
+		case filesystem.IsResourceShortage(err):
+		default:
+			d.failureCount++
+			isFailing = d.failureCount >= AttemptCount
+		}
+	})
+	if isFailing {
+		d.set.changeState(func() { d.set.failDisk(d, err) })
+	}
+	return err
+}
+
+// failDisk stops writing to d unless it is the last usable disk. It needs changeState.
+func (s *Set) failDisk(d *Disk, cause error) {
+	if d.isUsable() && slices.ContainsFunc(s.disks, func(other *Disk) bool { return other != d && other.isUsable() }) {
+		s.logger.Error("disk failed", "disk", d.ID, "path", d.Path, "error", cause)
+		d.isFailed = true
+		d.wakeup.Notify()
+		s.notifyOwner(s.config.Owner.OnChange, d)
+	}
+}
+
+// monitorDisk inspects d, detects hung writes and probes a failing disk.
+func (s *Set) monitorDisk(d *Disk) {
+	for tickCount := 0; ; tickCount++ {
+		var isIdle bool
+		s.changeState(func() {
+			if d.writeCount > 0 {
+				d.stalledTickCount++
+			}
+			if d.stalledTickCount > hangTickCount && !d.isHung {
+				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTickCount*activeInterval))
+				d.isHung = d.isFailed
+				s.changed.Broadcast()
+			}
+			isFailing := d.isFailed || d.failureCount > 0
+			if isFailing && d.writeCount == 0 && tickCount%probeTickCount == 0 {
+				s.tasks.Start(func() { _ = s.probeDisk(d) }) // TrackWrite records the result.
+			}
+			isIdle = !d.isActive && d.writeCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
+			d.isActive = false
+		})
+		if isIdle {
+			d.wakeup.Wait(context.Background(), idleInterval)
+		}
+		if s.waitUntil(activeInterval, func() bool { return s.isStopped || d.isLost }) {
+			return
+		}
+		s.withMutex(func() {
+			// It has its own task, because it may hang with the disk.
+			if !d.isInspecting {
+				d.isInspecting = true
+				s.tasks.Start(func() { s.inspectDisk(d) })
+			}
+		})
+	}
+}
+
+// inspectDisk measures d, or fails it if it is no longer mounted.
+func (s *Set) inspectDisk(d *Disk) {
+	if err := d.checkMounted(); errors.Is(err, errUnmounted) {
+		s.changeState(func() { s.failDisk(d, err) })
+		d.CheckRecoveryError(err)
+	} else {
+		d.RefreshSpace()
+	}
+	s.withMutex(func() { d.isInspecting = false })
+}
+
+// RefreshSpace measures d, and creates or releases its main reserve.
+func (d *Disk) RefreshSpace() {
+	space, err := RetryTransient(func() (filesystem.Space, error) { return d.FileSystem.MeasureSpace(d.Path) })
+	if err != nil {
+		return
+	}
+	var needsReserveFiles, needsSpaceTest bool
+	d.set.withMutex(func() {
+		needsSpaceTest = d.set.recordSpace(d, space)
+		needsReserveFiles = !d.hasMainReserve && d.isUsable()
+	})
+	if needsSpaceTest {
+		d.testSpace()
+	}
+	if reserve := d.set.config.ReserveBytes; space.AvailableBytes < reserve/4 {
+		d.ReleaseMainReserve()
+	} else if needsReserveFiles && space.AvailableBytes >= 3*reserve {
+		d.createReserveFiles()
+	}
+}
+
+// Probe writes and syncs a small file on a disk that new segments would use. It
+// succeeds on a full disk, as long as that can store a projection.
+func (s *Set) Probe() error {
+	selected := s.Select(0)
+	if selected == nil {
+		return ErrNoDisk
+	}
+	err := s.probeDisk(selected)
+	if filesystem.IsNoSpace(err) && len(selected.listMetadataReserves()) > 0 {
+		return selected.FileSystem.SyncDirectory(selected.Path)
+	}
+	return err
+}
+
+func (s *Set) probeDisk(d *Disk) error {
+	d.probeLock.Acquire(s.runtime)
+	defer d.probeLock.Release()
+	err := d.checkMounted()
+	if !errors.Is(err, errUnmounted) {
+		err = d.WriteFile(filepath.Join(d.Path, probeName), []byte(probeName))
+	}
+	if err != nil {
+		return fmt.Errorf("probe disk %s: %w", d.ID, err)
+	}
+	s.changeState(func() {
+		if d.isFailed {
+			s.logger.Info("disk recovered", "disk", d.ID, "path", d.Path)
+			d.isFailed = false
+			s.notifyOwner(s.config.Owner.OnChange, d)
+		}
+	})
+	return nil
+}

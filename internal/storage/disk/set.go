@@ -1,0 +1,200 @@
+// Package disk manages a server's data directories: their identity, mounts, space,
+// reserves and health, and the choice of a disk for a new file.
+//
+// Lock order: Set.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex.
+package disk
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
+)
+
+// Config holds the identity and the dependencies of a Set. storage.Config describes the exported settings.
+type Config struct {
+	ClusterID, ServerName          string
+	Directories                    []string
+	FormatEmpty, IsFormatUnchecked bool
+	ReserveBytes                   uint64
+
+	Runtime    platform.Runtime
+	FileSystem filesystem.FileSystem
+	Logger     *slog.Logger
+	Tasks      *task.Group
+	// ChecksumErrors is incremented for each damaged file.
+	ChecksumErrors *atomic.Uint64
+	Owner          Owner
+}
+
+// Owner keeps state that depends on the disks' state.
+type Owner struct {
+	// Mutex is held during every change of IsUsable, IsLost, ListUnread and HasAllDisks, and
+	// until the callbacks for that change have returned. Its holder therefore sees those as
+	// constant, and must call no method that does I/O or makes such a change.
+	Mutex sync.Locker
+	// OnChange is called with Mutex held after d.IsUsable may have changed.
+	OnChange func(d *Disk)
+	// OnUnread is called with Mutex held when d enters ListUnread.
+	OnUnread func(d *Disk)
+	// BeforeReopen is called without a lock before a disk that was missing joins the set.
+	BeforeReopen func(d *Disk)
+}
+
+// Set is the disks of one server. It is safe for concurrent use.
+type Set struct {
+	config  Config
+	runtime platform.Runtime
+	logger  *slog.Logger
+	tasks   *task.Group
+	// identityLock serializes access to identity files.
+	identityLock platform.Lock
+
+	// mutex guards the fields below and the mutable fields of each Disk.
+	mutex sync.Mutex
+	// changed announces Stop, a lost, hung or reopened disk, and a result in RunOnDisks.
+	changed         platform.Condition
+	disks           []*Disk
+	catalogLocation CatalogLocation
+	// callbacks are the calls to the owner that the current changeState has yet to make.
+	callbacks []func()
+	isStopped bool
+}
+
+// NewSet does no I/O. Open must follow.
+func NewSet(config Config) *Set {
+	return &Set{config: config, runtime: config.Runtime, logger: config.Logger, tasks: config.Tasks}
+}
+
+// Open locks the directories, checks their identities and starts to monitor them.
+func (s *Set) Open() error {
+	if err := s.openDisks(); err != nil {
+		return errors.Join(err, s.Close())
+	}
+	for _, d := range s.listDisks((*Disk).isPresent) {
+		s.tasks.Start(func() { s.monitorDisk(d) })
+	}
+	return nil
+}
+
+// Stop makes the set's background tasks end.
+func (s *Set) Stop() {
+	s.withMutex(func() {
+		s.isStopped = true
+		for _, d := range s.disks {
+			d.wakeup.Notify()
+		}
+		s.changed.Broadcast()
+	})
+}
+
+// Close unlocks the directories. Every task must have ended.
+func (s *Set) Close() (err error) {
+	for _, d := range s.listDisks((*Disk).isPresent) {
+		err = errors.Join(err, d.lock.Close())
+	}
+	return err
+}
+
+func (s *Set) withMutex(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+}
+
+// changeState runs change with the owner's mutex and the set's, and then its callbacks with only the owner's.
+func (s *Set) changeState(change func()) {
+	s.config.Owner.Mutex.Lock()
+	defer s.config.Owner.Mutex.Unlock()
+	var callbacks []func()
+	s.withMutex(func() {
+		change()
+		callbacks = s.callbacks
+		s.callbacks = nil
+	})
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+// notifyOwner needs changeState.
+func (s *Set) notifyOwner(callback func(*Disk), d *Disk) {
+	s.callbacks = append(s.callbacks, func() { callback(d) })
+}
+
+// waitUntil evaluates predicate with the mutex held until it is true or timeout elapses.
+func (s *Set) waitUntil(timeout time.Duration, predicate func() bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.changed.WaitUntil(s.runtime, &s.mutex, timeout, predicate)
+}
+
+// filterDisks needs the mutex.
+func (s *Set) filterDisks(isSelected func(*Disk) bool) []*Disk {
+	return slices.DeleteFunc(slices.Clone(s.disks), func(d *Disk) bool { return !isSelected(d) })
+}
+
+func (s *Set) listDisks(isSelected func(*Disk) bool) []*Disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.filterDisks(isSelected)
+}
+
+// ListUsable returns the disks that take writes.
+func (s *Set) ListUsable() []*Disk { return s.listDisks((*Disk).isUsable) }
+
+// ListForProof is ListUsable that also reports whether every disk was read completely and
+// works, or was declared lost. Only then does absence from these disks prove absence.
+func (s *Set) ListForProof() (usable []*Disk, hasAllDisks bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.filterDisks((*Disk).isUsable), s.hasAllDisks()
+}
+
+// Find returns the disk with this ID, or nil.
+func (s *Set) Find(id string) *Disk {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findDisk(id)
+}
+
+// findDisk needs the mutex.
+func (s *Set) findDisk(id diskID) *Disk {
+	if index := slices.IndexFunc(s.disks, func(d *Disk) bool { return d.ID == id }); index >= 0 && id != "" {
+		return s.disks[index]
+	}
+	return nil
+}
+
+var errInProgress = errors.New("write did not complete")
+
+// RunOnDisks calls action for all disks in parallel. It stops waiting for a disk that
+// hangs, which stays unusable until that call returns.
+func (s *Set) RunOnDisks(disks []*Disk, action func(*Disk) error) (results []error) {
+	pending := slices.Repeat([]error{errInProgress}, len(disks))
+	for index, d := range disks {
+		s.tasks.Start(func() {
+			err := action(d)
+			s.withMutex(func() {
+				pending[index] = err
+				s.changed.Broadcast()
+			})
+		})
+	}
+	s.waitUntil(platform.NoTimeout, func() bool {
+		results = slices.Clone(pending)
+		for index, d := range disks {
+			if errors.Is(results[index], errInProgress) && !d.isHung && !s.isStopped {
+				return false
+			}
+		}
+		return true
+	})
+	return results
+}

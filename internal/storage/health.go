@@ -1,0 +1,45 @@
+package storage
+
+import (
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+)
+
+// Health is a summary of the disks and the catalog at one instant.
+type Health struct {
+	disk.Health
+	IsCatalogReady bool
+	// ChecksumErrors counts the damage found since Open.
+	ChecksumErrors uint64
+	// RemovedExtentCount increases whenever a catalog rebuild shrinks LogState.Indexed, even briefly.
+	RemovedExtentCount uint64
+}
+
+// Health does no I/O.
+func (s *Store) Health() Health {
+	// The mutex keeps HasAllDisks and RemovedExtentCount constant while the catalog is queried.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Health{
+		Health: s.disks.Health(), IsCatalogReady: s.catalog.IsReady(),
+		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount,
+	}
+}
+
+// Probe writes and syncs a small file on a disk that new segments would use. It
+// succeeds on a full disk, as long as that can store a projection.
+func (s *Store) Probe() error { return s.disks.Probe() }
+
+// DeclareDisksLost stops using the disks with these IDs permanently. Their extents are
+// Damaged until they are restored. Unknown IDs are ignored.
+func (s *Store) DeclareDisksLost(ids []string) error { return s.disks.DeclareLost(ids) }
+
+// applyDiskChange follows a change of d.IsUsable. It needs the mutex.
+func (s *Store) applyDiskChange(d *disk.Disk) {
+	for _, table := range s.logs {
+		table.isDamageStale = true
+	}
+	if !d.IsUsable() {
+		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.Disk == d })
+		s.catalog.FailOnDisk(d)
+	}
+}

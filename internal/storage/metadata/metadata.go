@@ -1,0 +1,182 @@
+// Package metadata stores a server's projections and its cluster map, each on several disks.
+package metadata
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+)
+
+const (
+	projectionsDirectory = "projections"
+	clusterMapName       = "cluster-map"
+	// targetCopyCount is the number of disks that hold each projection and the map.
+	targetCopyCount = 3
+	// readConcurrency is the number of small files that start-up reads at a time.
+	readConcurrency = 16
+)
+
+// ErrProjectionConflict reports that an epoch already has another projection.
+var ErrProjectionConflict = errors.New("another projection is stored for this epoch")
+
+// Files is safe for concurrent use. Its lock precedes those of the disks.
+type Files struct {
+	runtime platform.Runtime
+	disks   *disk.Set
+	// lock serializes access to the files, and changes of nextProjection.
+	lock platform.Lock
+	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
+	nextProjection atomic.Uint64
+}
+
+// NewFiles does no I/O.
+func NewFiles(runtime platform.Runtime, disks *disk.Set) *Files {
+	return &Files{runtime: runtime, disks: disks}
+}
+
+// writeCopies writes the file called name to disks until the holders, which have it
+// already, and those number targetCopyCount. It fails if there is then no copy.
+func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) error {
+	candidates := slices.DeleteFunc(f.disks.ListUsable(), func(d *disk.Disk) bool { return slices.Contains(holders, d) })
+	copyCount := len(holders)
+	err := disk.ErrNoDisk
+	for copyCount < targetCopyCount && len(candidates) > 0 {
+		results := f.disks.RunOnDisks(candidates[:min(targetCopyCount-copyCount, len(candidates))], func(d *disk.Disk) error {
+			return d.WriteWithAllReserves(func() error {
+				if err := d.MakeDirectory(filepath.Dir(name)); err != nil {
+					return err
+				}
+				return filesystem.WriteFileAtomically(d.FileSystem, filepath.Join(d.Path, name), data)
+			})
+		})
+		for _, result := range results {
+			if result == nil {
+				copyCount++
+			}
+		}
+		candidates = candidates[len(results):]
+		err = errors.Join(results...)
+	}
+	if copyCount > 0 {
+		return nil
+	}
+	return err
+}
+
+func formatProjectionPath(number uint64) string {
+	return filepath.Join(projectionsDirectory, fmt.Sprintf("%010d", number))
+}
+
+// readProjection returns the valid copies' content, which must be expected unless that
+// is nil, and the disks that hold them.
+func (f *Files) readProjection(disks []*disk.Disk, number uint64, expected []byte) (encoded []byte, holders []*disk.Disk, err error) {
+	for _, d := range disks {
+		storedNumber, stored, err := d.ReadMetadataFile(filepath.Join(d.Path, formatProjectionPath(number)))
+		if err != nil || storedNumber != number {
+			continue
+		}
+		if expected != nil && !bytes.Equal(stored, expected) {
+			return nil, nil, fmt.Errorf("epoch %d on disk %s: %w", number, d.ID, ErrProjectionConflict)
+		}
+		expected = stored
+		holders = append(holders, d)
+	}
+	return expected, holders, nil
+}
+
+// LoadProjections returns the entries of epochs 1 to n, up to the first one without a
+// valid copy, and rewrites their missing and damaged copies.
+func (f *Files) LoadProjections() [][]byte {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	var disks []*disk.Disk
+	var fileCount int
+	for _, d := range f.disks.ListUsable() {
+		if names, _ := d.ListDurably(filepath.Join(d.Path, projectionsDirectory)); len(names) > 0 {
+			disks = append(disks, d)
+			fileCount += len(names)
+		}
+	}
+	entries := make([][]byte, fileCount+1)
+	platform.RunParallel(f.runtime, fileCount, readConcurrency, func(index int) {
+		number := uint64(index + 1)
+		if encoded, holders, _ := f.readProjection(disks, number, nil); encoded != nil {
+			entries[index] = encoded
+			_ = f.writeCopies(holders, formatProjectionPath(number), disk.EncodeMetadata(number, encoded)) // One copy exists.
+		}
+	})
+	entries = entries[:slices.IndexFunc(entries, func(encoded []byte) bool { return encoded == nil })]
+	f.nextProjection.Store(uint64(len(entries)) + 1)
+	return entries
+}
+
+// CheckProjectionsLoaded fails if d may have an epoch that LoadProjections could not
+// read and that was not stored since, because the server's history is then incomplete.
+func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
+	number := f.nextProjection.Load()
+	if number == 0 {
+		return nil
+	}
+	data, err := disk.ConfirmAbsence(d, func() ([]byte, error) { return d.ReadFile(filepath.Join(d.Path, formatProjectionPath(number))) })
+	if err != nil && !disk.IsAbsent(err) {
+		return err
+	}
+	if storedNumber, _, err := disk.DecodeMetadata(data); err == nil && storedNumber == number {
+		return fmt.Errorf("it has the projection of epoch %d, which this process has not loaded", number)
+	}
+	return nil
+}
+
+// PutProjection durably stores the entry of an epoch. It fails with
+// ErrProjectionConflict if the epoch has a different one.
+func (f *Files) PutProjection(number uint64, encoded []byte) error {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	_, _, err := f.readProjection(f.disks.ListUsable(), number, encoded)
+	if err != nil {
+		return err
+	}
+	// An existing copy is written again: the call that left it may have failed to sync it.
+	if err := f.writeCopies(nil, formatProjectionPath(number), disk.EncodeMetadata(number, encoded)); err != nil {
+		return fmt.Errorf("store projection of epoch %d: %w", number, err)
+	}
+	f.nextProjection.CompareAndSwap(number, number+1)
+	return nil
+}
+
+// LoadClusterMap returns the stored map with the highest version, or nil.
+func (f *Files) LoadClusterMap() []byte {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	_, encoded := f.readClusterMap()
+	return encoded
+}
+
+func (f *Files) readClusterMap() (version uint64, encoded []byte) {
+	for _, d := range f.disks.ListUsable() {
+		if storedVersion, stored, err := d.ReadMetadataFile(filepath.Join(d.Path, clusterMapName)); err == nil && storedVersion >= version {
+			version, encoded = storedVersion, stored
+		}
+	}
+	return version, encoded
+}
+
+// PutClusterMap durably stores a map, unless a newer one is stored.
+func (f *Files) PutClusterMap(version uint64, encoded []byte) error {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	if storedVersion, _ := f.readClusterMap(); storedVersion > version {
+		return nil
+	}
+	if err := f.writeCopies(nil, clusterMapName, disk.EncodeMetadata(version, encoded)); err != nil {
+		return fmt.Errorf("store cluster map version %d: %w", version, err)
+	}
+	return nil
+}
