@@ -391,7 +391,8 @@ func TestVerifyFindsTruncatedPadding(t *testing.T) {
 		_, log := m.startWithLog()
 		path := m.findFiles(`\.log$`)[0]
 		m.disks.Truncate(path, int64(len(m.disks.Content(path))-1))
-		if m.verifyLog(log); len(m.State(log.id).Damaged) == 0 {
+		m.verifyLog(log)
+		if len(m.State(log.id).Damaged) == 0 {
 			m.t.Errorf("no damage was found after %s lost its last byte", path)
 		}
 	})

@@ -174,7 +174,8 @@ func TestFullDiskServesReadsAndEpochChangesAcrossRestarts(t *testing.T) {
 			} else {
 				m.check(err)
 			}
-			if log.acknowledged = log.acknowledged.Add(b.Range()); m.Health().IsFull {
+			log.acknowledged = log.acknowledged.Add(b.Range())
+			if m.Health().IsFull {
 				bytesAfterFull += b.Range().Length()
 			}
 			time.Sleep(time.Second)

@@ -422,7 +422,7 @@ func listHeld(store *storage.Store, log *modelLog) rangeset.Set {
 }
 
 // checkReport does what a server does for a seal. What it verifies must be on the
-// device, and if it would count as heard it must not omit a protected batch (R12).
+// device, and if it would count as heard it must not omit a protected batch.
 func (r *faultRun) checkReport(store *storage.Store, log *trackedLog) error {
 	initial, protected, damageCount := store.Health(), log.protected, log.damageCount
 	verified, err := store.VerifyFrom(log.id, 0)
@@ -446,7 +446,7 @@ func (r *faultRun) checkReport(store *storage.Store, log *trackedLog) error {
 	return nil
 }
 
-// checkReads checks that a search that succeeds finds a protected batch (R14), and its first record if it is Indexed (R8).
+// checkReads checks that a search that succeeds finds a protected batch, and its first record if it is Indexed.
 func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	b := draw(r, log.batches...)
 	isProtected, damageCount := log.protected.Contains(b.Range()), log.damageCount

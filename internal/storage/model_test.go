@@ -76,7 +76,8 @@ func (m *model) drawItem(log *modelLog, fileLengths map[string]uint64, isVisible
 		logRecord.Kind, logRecord.Length = record.KindReserve, 4*slotBytes
 	case choice < 20 && len(m.freeSlots) > 0:
 		position := m.random.IntN(len(m.freeSlots))
-		if logRecord = m.freeSlots[position]; isVisible {
+		logRecord = m.freeSlots[position]
+		if isVisible {
 			m.freeSlots = slices.Delete(m.freeSlots, position, position+1)
 		}
 		logRecord.Length = 1 + m.random.Uint64N(slotBytes)
@@ -159,7 +160,8 @@ func (m *model) drawQuery() protocol.Query {
 	switch choice := m.random.IntN(10); {
 	case choice < 5:
 		query.Kind, query.Range.Start = protocol.QueryChunks, sample.Offset+m.random.Uint64N(sample.Length+1)
-		if query.Range.End = query.Range.Start + 1<<m.random.IntN(16); choice == 0 {
+		query.Range.End = query.Range.Start + 1<<m.random.IntN(16)
+		if choice == 0 {
 			query.Kind = protocol.QueryReservations
 		}
 	case choice < 6:

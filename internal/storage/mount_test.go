@@ -265,7 +265,8 @@ func TestLostDiskInPlaceOfItsReplacementIsNamed(t *testing.T) {
 		mountReplacement()
 		waitForBackgroundTasks()
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
-		if m.kill(); !strings.Contains(output.String(), "which was declared lost") {
+		m.kill()
+		if !strings.Contains(output.String(), "which was declared lost") {
 			m.t.Errorf("log = %q, expected it to name the lost disk", output.String())
 		}
 	})

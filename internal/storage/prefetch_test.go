@@ -85,7 +85,8 @@ func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
 				entries = append(entries, record.Entry{Record: record.Record{Length: payload.Length()}, Location: record.Location{Log: log.id, Batch: payload, Position: payload.Start}})
 			}
 			observer.prefetches = nil
-			if m.readPayloads(entries); !slices.Equal(observer.prefetches, testCase.expected) {
+			m.readPayloads(entries)
+			if !slices.Equal(observer.prefetches, testCase.expected) {
 				t.Errorf("%s: prefetched %v, expected %v", testCase.name, observer.prefetches, testCase.expected)
 			}
 		}
@@ -103,7 +104,8 @@ func TestPrefetchUsesTheOffsetsOfEachSegment(t *testing.T) {
 			entries = append(entries, record.Entry{Record: record.Record{Length: 5}, Location: record.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + 100}})
 		}
 		expected := []rangeset.Range{{Start: 100, End: 105}, {Start: 100, End: 105}}
-		if m.readPayloads(entries); !slices.Equal(observer.prefetches, expected) {
+		m.readPayloads(entries)
+		if !slices.Equal(observer.prefetches, expected) {
 			t.Errorf("prefetched %v, expected %v", observer.prefetches, expected)
 		}
 	})

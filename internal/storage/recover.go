@@ -124,7 +124,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		if isCataloged[files.Segment] {
 			continue
 		}
-		end, _ := files.Segment.MeasureForRecovery(true)
+		end, _ := files.MeasureForRecovery(true)
 		r := rangeset.Range{Start: files.Start, End: end - end%batch.Alignment}
 		for _, indexed := range files.Indexes {
 			s.adoptIndex(handle, &extent{Range: indexed, segment: files.Segment, isWholeFile: indexed == r}, end)

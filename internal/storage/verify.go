@@ -35,7 +35,8 @@ func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err 
 // were Indexed before that and are held after it, including those below start.
 func (s *Store) VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error) {
 	for {
-		removedCount, indexed := s.Health().RemovedExtentCount, s.State(log).Indexed
+		removedCount := s.Health().RemovedExtentCount
+		indexed := s.State(log).Indexed
 		for _, unverified := range indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: start})) {
 			for !unverified.IsEmpty() {
 				if unverified.Start, err = s.Verify(log, unverified); err != nil {

@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},
 	}},
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
-		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.directory, err)
+		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
 	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},

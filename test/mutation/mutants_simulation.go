@@ -16,15 +16,16 @@ var _ = registerMutants([]mutant{
 		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
 		return err
 	}
-	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && slices.ContainsFunc(s.disks, func(d *disk) bool { return d.IsLost }) {
+	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && s.disks.HasLostDisk() {
 		s.runtime.Go(func() {
-			if file, err := s.fileSystem.Open(e.segment.path(), 0); err == nil {
+			if file, err := s.config.FileSystem.Open(e.segment.Path(), 0); err == nil {
 				_, _ = file.Sync(), file.Close()
 			}
 		})
 		return nil
 	}
 `},
+		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasLostDisk() bool { return len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
 		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},

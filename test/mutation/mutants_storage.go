@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { err = writer.file.Sync() }; if err != nil || !isNew {"},
 	}},
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
-		{"storage/write.go", "e.isWholeFile = false, false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false, false"},
+		{"storage/write.go", "e.isWholeFile = false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false"},
 	}},
 	{"R5", "A record is acknowledged from the file whose sync failed", nameScript("TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError"), []edit{
 		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if _ = writer.file.Sync(); !isNew {"},
@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 	}},
 
 	{"R15", "Recovery stops at a damaged batch", testID{"internal/storage", "TestRecoveryScansPastDamage"}, []edit{
-		{"storage/recover.go", "if found.batch == nil {\n\t\t\tcontinue", "if !found.isIntact {\n\t\t\tbreak"},
+		{"storage/recover.go", "if found.Batch == nil {\n\t\t\tcontinue", "if !found.IsIntact {\n\t\t\tbreak"},
 	}},
 	{"R15", "A report ignores the recorded watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
 		{"server/manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
@@ -28,18 +28,18 @@ var _ = registerMutants([]mutant{
 		{"server/replication/builder.go", "b.buildBatch(nil, nil)", ""},
 	}},
 	{"R15", "Another cluster's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
-		{"storage/identity.go", "found.ClusterID != s.config.ClusterID || ", ""},
+		{"storage/disk/identity.go", "found.ClusterID != s.config.ClusterID || ", ""},
 	}},
 	{"R15", "Another server's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
-		{"storage/identity.go", " || found.ServerName != s.config.ServerName", ""},
+		{"storage/disk/identity.go", " || found.ServerName != s.config.ServerName", ""},
 	}},
 	{"R15", "Two processes may lock one directory", testID{"internal/base/filesystem", "TestImplementationsConform"}, []edit{
 		{"base/filesystem/os.go", "unix.LOCK_EX", "unix.LOCK_SH"},
 	}},
 	{"R15", "An empty directory is formatted without the flag", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"storage/identity.go", "if !formatEmpty {", "if false {"},
+		{"storage/disk/identity.go", "if !formatEmpty {", "if false {"},
 	}},
 	{"R15", "A missing disk is declared lost automatically", nameScript("TestR12MemberWithAMissingDiskIsNotHeard"), []edit{
-		{"storage/identity.go", "return d.isNew && d.Path == known.Path", "return d.Path == known.Path"},
+		{"storage/disk/identity.go", "return d.isNew && d.Path == known.Path", "return d.Path == known.Path"},
 	}},
 })

@@ -49,7 +49,8 @@ type nameTable struct {
 
 func (t *nameTable) sortNames() []string {
 	if len(t.newNames) > 0 {
-		t.sortedNames, t.newNames = append(t.sortedNames, t.newNames...), nil
+		t.sortedNames = append(t.sortedNames, t.newNames...)
+		t.newNames = nil
 		slices.Sort(t.sortedNames)
 	}
 	return t.sortedNames
@@ -104,7 +105,8 @@ func (b *Builder) add(next *batch.Batch, beforeAppend func(*record.Entry, *memor
 		beforeAppend(entry, run)
 		b.scratch = appendRecordBody(b.scratch[:0], entry, run.ExtentStart)
 		run.data = append(codec.AppendVarint(codec.AppendVarint(run.data, entry.Length), uint64(len(b.scratch))), b.scratch...)
-		run.Range.End, run.LastBatchEnd = entry.Range().End, entry.Location.Batch.End
+		run.Range.End = entry.Range().End
+		run.LastBatchEnd = entry.Location.Batch.End
 		run.recordCount++
 		b.addRequest(entry, run)
 	}

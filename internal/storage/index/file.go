@@ -98,7 +98,9 @@ func (b *Builder) encodeRuns() []byte {
 	b.mutex.Lock()
 	offset := uint64(headerBytes)
 	for _, run := range b.runs {
-		run.Offset, run.Length, run.Checksum = offset, uint64(len(run.data)), checksum.Compute(run.data)
+		run.Offset = offset
+		run.Length = uint64(len(run.data))
+		run.Checksum = checksum.Compute(run.data)
 		offset += run.Length
 	}
 	b.mutex.Unlock()
@@ -126,7 +128,8 @@ func DecodeSummary(data []byte, log cluster.EpochID, r rangeset.Range) (*Summary
 	summaryEnd := len(data) - trailerBytes
 	header, trailer := codec.NewDecoder(data[len(magicAndVersion):]), codec.NewDecoder(data[summaryEnd:])
 	summary := &Summary{Log: record.ReadLog(header), Range: rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}, Watermark: header.ReadUint64()}
-	summaryOffset, expected := trailer.ReadUint64(), checksum.Sum(trailer.ReadUint64())
+	summaryOffset := trailer.ReadUint64()
+	expected := checksum.Sum(trailer.ReadUint64())
 	switch {
 	case checksum.Compute(data[:len(data)-8]) != expected || summaryOffset > uint64(summaryEnd):
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)

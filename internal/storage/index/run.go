@@ -60,7 +60,8 @@ func decodeDescriptor(data []byte) (Run, error) {
 	r.FirstBatchEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
 	r.LastBatchEnd = r.FirstBatchEnd + decoder.ReadVarint()*batch.Alignment
 	r.Offset, r.Length = decoder.ReadVarint(), decoder.ReadVarint()
-	r.Log.Checksum, r.Checksum = decoder.ReadUint64(), checksum.Sum(decoder.ReadUint64())
+	r.Log.Checksum = decoder.ReadUint64()
+	r.Checksum = checksum.Sum(decoder.ReadUint64())
 	if len(decoder.Remaining()) > 0 {
 		r.PackEnd = r.ExtentStart + decoder.ReadVarint()*batch.Alignment
 	}
@@ -78,7 +79,8 @@ func readRunHeader(decoder *codec.Decoder) record.Record {
 
 // appendRecordBody encodes the fields that a scan of the run can skip.
 func appendRecordBody(data []byte, entry *record.Entry, extentStart uint64) []byte {
-	location, hasKey := &entry.Location, entry.Key != record.Digest{}
+	location := &entry.Location
+	hasKey := entry.Key != record.Digest{}
 	data = codec.AppendVarint(data, (location.Batch.Start-extentStart)/batch.Alignment)
 	data = codec.AppendVarint(data, location.Batch.Length()/batch.Alignment)
 	data = codec.AppendVarint(data, location.Position-location.Batch.Start)
@@ -96,7 +98,8 @@ func appendRecordBody(data []byte, entry *record.Entry, extentStart uint64) []by
 
 func decodeRecordBody(body []byte, entry *record.Entry, extentStart uint64) error {
 	var hasKey bool
-	decoder, location := codec.NewDecoder(body), &entry.Location
+	decoder := codec.NewDecoder(body)
+	location := &entry.Location
 	location.Batch.Start = extentStart + decoder.ReadVarint()*batch.Alignment
 	location.Batch.End = location.Batch.Start + decoder.ReadVarint()*batch.Alignment
 	location.Position = location.Batch.Start + decoder.ReadVarint()

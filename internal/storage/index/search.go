@@ -127,7 +127,8 @@ func (s *Search) addSource(from source) {
 
 // appendVisible appends the visible records of run that overlap bounds.
 func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset.Range) []record.Entry {
-	visibleLength, data := s.VisibleLength(run.Log), run.data
+	visibleLength := s.VisibleLength(run.Log)
+	data := run.data
 	if s.err != nil || run.FirstBatchEnd > visibleLength || !run.Range.Overlaps(bounds) {
 		return entries
 	}
@@ -143,7 +144,8 @@ func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset
 // addRanges passes over runs that are not wholly visible, because only those can
 // overlap a later visible run.
 func (s *Search) addRanges(from source, table table) {
-	bounds, limit := s.Query.Range, len(s.entries)+s.Query.Limit
+	bounds := s.Query.Range
+	limit := len(s.entries) + s.Query.Limit
 	from.visitRuns(table, s.Query.Name, bounds.Start, func(run Run) bool {
 		isVisible := run.LastBatchEnd <= s.VisibleLength(run.Log)
 		s.entries = s.appendVisible(s.entries, &run, bounds)
@@ -197,7 +199,8 @@ func (s *Search) addNames(from source, table table, find func(source, string) []
 		}
 		if slash := strings.IndexByte(name[len(query.Name):], '/'); isDelimited && slash >= 0 {
 			name = name[:len(query.Name)+slash+1]
-			found, cursor = []record.Entry{{Record: record.Record{Name: name}}}, name+afterDirectory
+			found = []record.Entry{{Record: record.Record{Name: name}}}
+			cursor = name + afterDirectory
 		}
 		if name > query.After {
 			s.entries = append(s.entries, found...)

@@ -279,7 +279,8 @@ func (c *database) flush() (err error) {
 		if err := c.filter.checkStopped(); err != nil {
 			return err
 		}
-		c.flushed, c.unflushedBytes = nil, c.unflushedBytes-c.flushingBytes
+		c.flushed = nil
+		c.unflushedBytes -= c.flushingBytes
 	}
 	return nil
 }
