@@ -1,0 +1,74 @@
+package storage_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+)
+
+// interceptedFileSystem calls beforeOpen, which may block, with the path of each Open.
+type interceptedFileSystem struct {
+	filesystem.FileSystem
+	beforeOpen func(path string)
+}
+
+func (f interceptedFileSystem) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
+	f.beforeOpen(path)
+	return f.FileSystem.Open(path, flags)
+}
+
+// After VerifyFrom has passed the first extent, whose files are gone, a catalog rebuild
+// replaces that extent with an older copy whose damage is unknown.
+func TestVerifyFromRepeatsAfterARebuildReplacesAnExtent(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		var failCatalog func(error)
+		openCatalog := m.config.OpenCatalog
+		m.config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
+			failCatalog = onFailure
+			return openCatalog(directory, onFailure)
+		}
+		var triggerPath atomic.Value
+		m.config.FileSystem = interceptedFileSystem{m.config.FileSystem, func(path string) {
+			if triggerPath.CompareAndSwap(path, "") {
+				failCatalog(errors.New("injected failure"))
+				waitForBackgroundTasks()
+			}
+		}}
+		_, log := m.startWithLog()
+		firstBatch := log.batches[0].Range()
+		const firstExtentPattern = `/0{16}-[^/]*\.(log|idx)$`
+
+		olderFiles := map[string][]byte{}
+		for _, path := range m.findFiles(firstExtentPattern) {
+			data, err := filesystem.ReadFile(m.disks, path)
+			m.check(err)
+			if strings.HasSuffix(path, ".log") {
+				data[0] ^= 1
+			}
+			olderFiles[path] = data
+		}
+		m.ReportDamage(log.id, firstBatch)
+		m.repairLog(log)
+		for _, path := range m.findFiles(firstExtentPattern) {
+			m.check(m.disks.Remove(path))
+		}
+		for path, data := range olderFiles {
+			m.check(filesystem.WriteFileAtomically(m.disks, path, data))
+		}
+
+		segmentPaths := m.findFiles(`\.log$`)
+		triggerPath.Store(segmentPaths[len(segmentPaths)-1])
+		held, err := m.VerifyFrom(log.id, 0)
+		m.check(err)
+		if actual := m.Health().RemovedExtentCount; actual != 1 {
+			t.Fatalf("RemovedExtentCount = %d, expected 1", actual)
+		}
+		if held.Contains(firstBatch) || !held.Contains(log.batches[1].Range()) {
+			t.Errorf("held = %v, expected the older copy without its damaged batch %v", held, firstBatch)
+		}
+	})
+}
