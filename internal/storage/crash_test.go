@@ -256,11 +256,9 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 func openStore(t testing.TB, config storage.Config) *storage.Store {
 	t.Helper()
 	store, err := storage.Open(config)
-	if err == nil {
-		err = store.Recover(nil)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	store.Recover(nil)
 	return store
 }

@@ -273,7 +273,7 @@ func TestDiskThatFailsBeforeRecoveryIsReadOnceItWorks(t *testing.T) {
 			for number := range uint64(3) {
 				m.check(m.PutProjection(number+1, []byte("projection")))
 			}
-			m.check(m.Recover(nil))
+			m.Recover(nil)
 			m.clearFault()
 			waitForBackgroundTasks()
 			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)

@@ -119,7 +119,8 @@ func (m *machine) tryStart(finalLengths map[cluster.EpochID]uint64) (err error) 
 		return err
 	}
 	m.config.FormatEmpty = false
-	return m.Recover(finalLengths)
+	m.Recover(finalLengths)
+	return nil
 }
 
 func (m *machine) start() {

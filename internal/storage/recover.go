@@ -17,7 +17,7 @@ import (
 // Recover loads the catalog and examines the logs that it does not cover up to their
 // final length. It must be called once, before any access to a log. It cannot fail: Health
 // reports a disk that was not read and a catalog that is being rebuilt.
-func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
+func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 	handle, err := s.catalog.Load(s.loadExtents)
 	if err != nil {
 		if s.disks.CatalogLocation() != (disk.CatalogLocation{}) {
@@ -38,7 +38,6 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) error {
 		s.disks.WatchMissing()
 		s.catalog.FinishRecovery(handle)
 	})
-	return nil
 }
 
 // recoverAllDisks examines the usable disks. A failed one counts only once it works and has been read.

@@ -96,7 +96,8 @@ func generateArchive(t *testing.T, clusterID string, server localcluster.Node) {
 	testutil.RequireNoError(t, err)
 	stored := store.LoadProjections()
 	latest, err := cluster.DecodeProjection(stored[len(stored)-1])
-	testutil.RequireNoError(t, errors.Join(err, store.Recover(nil)))
+	testutil.RequireNoError(t, err)
+	store.Recover(nil)
 	var length uint64
 	for number := range archiveEpochs + 1 {
 		next := latest.Configuration

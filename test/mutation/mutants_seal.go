@@ -79,7 +79,7 @@ var _ = registerMutants([]mutant{
 	{"R12", "A witness does not read its log back", nameScript("TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional"), []edit{
 		{"storage/verify.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},
 	}},
-	{"R12", "A report includes a copy that a rebuild adopted unverified", testID{"internal/storage", "TestReportVerifiesACopyThatARebuildAdopts"}, []edit{
+	{"R12", "A report includes a copy that a rebuild adopted unverified", testID{"internal/storage", "TestVerifyFromRepeatsAfterARebuildReplacesAnExtent"}, []edit{
 		{"storage/verify.go", "s.Health().RemovedExtentCount == removedCount", "true || s.Health().RemovedExtentCount == removedCount"},
 	}},
 	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{

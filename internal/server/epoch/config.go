@@ -35,7 +35,7 @@ type Store interface {
 	LoadProjections() [][]byte
 	PutProjection(number uint64, encoded []byte) error
 	DiscardProjections(fromNumber uint64) error
-	Recover(finalLengths map[cluster.EpochID]uint64) error
+	Recover(finalLengths map[cluster.EpochID]uint64)
 	State(log cluster.EpochID) storage.LogState
 	Write(batches []*batch.Batch) error
 	CloseSegments(log cluster.EpochID)

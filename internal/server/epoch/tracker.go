@@ -76,9 +76,7 @@ func Open(config Config) (*Tracker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the projection store: %w", err)
 	}
-	if err := config.Store.Recover(history.FinalLengths()); err != nil {
-		return nil, fmt.Errorf("recover the logs: %w", err)
-	}
+	config.Store.Recover(history.FinalLengths())
 	t := &Tracker{Config: config, catchUpSignal: config.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	t.view.Store(&View{History: history, Projection: history.Latest()})
 	return t, nil

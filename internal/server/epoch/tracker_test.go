@@ -21,10 +21,10 @@ type fakeStore struct {
 	putError error
 }
 
-func (*fakeStore) LoadProjections() [][]byte                { return nil }
-func (*fakeStore) Recover(map[cluster.EpochID]uint64) error { return nil }
-func (*fakeStore) CloseSegments(cluster.EpochID)            {}
-func (s *fakeStore) PutProjection(uint64, []byte) error     { return s.putError }
+func (*fakeStore) LoadProjections() [][]byte            { return nil }
+func (*fakeStore) Recover(map[cluster.EpochID]uint64)   {}
+func (*fakeStore) CloseSegments(cluster.EpochID)        {}
+func (s *fakeStore) PutProjection(uint64, []byte) error { return s.putError }
 
 type fakeTopology struct {
 	Topology
