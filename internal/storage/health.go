@@ -2,11 +2,19 @@ package storage
 
 import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Health is a summary of the disks and the catalog at one instant.
 type Health struct {
-	disk.Health
+	Disks []protocol.DiskStatus
+	// IsFull is true if no disk has space for new blobs.
+	IsFull bool
+	// IsExhausted is true from a write that failed for lack of space, or a measurement that
+	// shows that every write would, until some disk has had space for some seconds.
+	IsExhausted bool
+	// HasAllDisks is true if each disk was read completely and works, or was declared lost.
+	HasAllDisks    bool
 	IsCatalogReady bool
 	// ChecksumErrors counts the damage found since Open.
 	ChecksumErrors uint64
@@ -19,8 +27,10 @@ func (s *Store) Health() Health {
 	// The mutex keeps HasAllDisks and RemovedExtentCount constant while the catalog is queried.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	disks := s.disks.Health()
 	return Health{
-		Health: s.disks.Health(), IsCatalogReady: s.catalog.IsReady(),
+		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks,
+		IsCatalogReady: s.catalog.IsReady(),
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount,
 	}
 }

@@ -89,16 +89,10 @@ func (s *Set) hasAllDisks() bool {
 // MarginBytes returns the free space that ordinary writes leave on a disk.
 func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 
-// Health is a summary of the disks.
+// Health is a summary of the disks. storage.Health describes its fields.
 type Health struct {
-	Disks []protocol.DiskStatus
-	// IsFull is true if no disk has space for new blobs.
-	IsFull bool
-	// IsExhausted is true from a write that failed for lack of space, or a measurement that
-	// shows that every write would, until some disk has had space for exhaustionLifetime.
-	IsExhausted bool
-	// HasAllDisks is true if each disk was read completely and works, or was declared lost.
-	HasAllDisks bool
+	Disks                            []protocol.DiskStatus
+	IsFull, IsExhausted, HasAllDisks bool
 }
 
 // Health does no I/O.
