@@ -29,6 +29,8 @@ type extent struct {
 	isWholeFile bool
 	isOpen      bool
 	isLocked    bool
+	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
+	restoreNumber uint64
 	// catalogGeneration identifies the latest catalog that has the rows of the index.
 	catalogGeneration uint32
 	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index.

@@ -52,6 +52,13 @@ func TestReportVerifiesACopyThatARebuildAdopts(t *testing.T) {
 	}
 }
 
+// In this seed a restore installs a truncated file while a report verifies the previous one.
+func TestReportVerifiesACopyThatARestoreInstalls(t *testing.T) {
+	if err := runFaults(14388); err != nil {
+		t.Error(err)
+	}
+}
+
 const (
 	faultStepCount = 60
 	// No operation that verifies a copy and then deletes another takes settleTime.
@@ -239,7 +246,8 @@ func (r *faultRun) toggleMount() {
 		return
 	}
 	r.unmounted = draw(r, r.config.Directories...)
-	if r.logger.Info("FAULT unmounted", "path", r.unmounted); r.DrawBool(0.8) {
+	r.logger.Info("FAULT unmounted", "path", r.unmounted)
+	if r.DrawBool(0.8) {
 		r.crash()
 	}
 }
@@ -292,7 +300,8 @@ func (r *faultRun) toggleFullDisk() {
 func (r *faultRun) crash() {
 	r.process.Kill()
 	isPowerLoss := r.DrawBool(0.5)
-	if r.logger.Info("FAULT crash", "is_power_loss", isPowerLoss); isPowerLoss {
+	r.logger.Info("FAULT crash", "is_power_loss", isPowerLoss)
+	if isPowerLoss {
 		r.disks.Crash(r.Random)
 	} else {
 		r.disks.Restart()
@@ -311,7 +320,8 @@ func (r *faultRun) damageFile() {
 func (r *faultRun) damagePath(path string) {
 	sizeBytes := int64(len(r.disks.Content(path)))
 	offset, kind := draw(r, r.Random.Int64N(sizeBytes+1), max(0, sizeBytes-1)), draw(r, "flip", "flip", "truncate", "truncate", "delete")
-	switch r.logger.Info("FAULT damage", "kind", kind, "path", path, "offset", offset, "size", sizeBytes); kind {
+	r.logger.Info("FAULT damage", "kind", kind, "path", path, "offset", offset, "size", sizeBytes)
+	switch kind {
 	case "flip":
 		r.disks.FlipBit(path, offset)
 	case "truncate":
@@ -378,7 +388,8 @@ func (r *faultRun) write(store *storage.Store, log *trackedLog) error {
 	batches := log.batches[first:min(len(log.batches), first+1+r.Random.IntN(2))]
 	written := rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
 	err := store.Write(batches)
-	if r.logger.Info("wrote", "log", log.id, "range", written, "error", err); err == nil && log.damageCount == 0 && !r.scanDevice(log).Contains(written) {
+	r.logger.Info("wrote", "log", log.id, "range", written, "error", err)
+	if err == nil && log.damageCount == 0 && !r.scanDevice(log).Contains(written) {
 		return fmt.Errorf("the device lacks acknowledged range %v", written)
 	}
 	return nil
@@ -408,7 +419,8 @@ func (r *faultRun) restore(store *storage.Store, log *trackedLog) error {
 }
 
 func (r *faultRun) seal(store *storage.Store, log *trackedLog) error {
-	if store.CloseSegments(log.id); r.DrawBool(0.3) {
+	store.CloseSegments(log.id)
+	if r.DrawBool(0.3) {
 		r.finalLengths[log.id] = log.length()
 	}
 	return nil

@@ -220,6 +220,8 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	}
 	var isShared, isReadable bool
 	s.withMutex(func() {
+		s.restoreCount++
+		e.restoreNumber = s.restoreCount
 		e.segment = replacement
 		e.damaged = remaining
 		e.needsRestoredIndex = encodedIndex == nil

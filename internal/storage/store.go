@@ -117,6 +117,8 @@ type Store struct {
 	logs    map[cluster.EpochID]*logTable
 	// removedExtentCount is reported as Health.RemovedExtentCount.
 	removedExtentCount uint64
+	// restoreCount counts the segments that restores have replaced.
+	restoreCount uint64
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// builders holds the indexes that the catalog lacks. It is copied on write.

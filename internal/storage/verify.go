@@ -37,18 +37,48 @@ func (s *Store) VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set
 	for {
 		removedCount := s.Health().RemovedExtentCount
 		indexed := s.State(log).Indexed
-		for _, unverified := range indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: start})) {
-			for !unverified.IsEmpty() {
-				if unverified.Start, err = s.Verify(log, unverified); err != nil {
-					return nil, err
-				}
-			}
+		state, err := s.verifyCurrentCopies(log, indexed.Subtract(rangeset.Set{}.Add(rangeset.Range{End: start})))
+		if err != nil {
+			return nil, err
 		}
 		// A catalog rebuild may have replaced a verified extent with another file's copy.
-		if state := s.State(log); s.Health().RemovedExtentCount == removedCount {
+		if s.Health().RemovedExtentCount == removedCount {
 			return state.Indexed.Subtract(state.Damaged).Intersect(indexed), nil
 		}
 	}
+}
+
+// verifyCurrentCopies verifies ranges, and returns a state of log in which no restore has
+// replaced a file of ranges since that was read.
+func (s *Store) verifyCurrentCopies(log cluster.EpochID, ranges rangeset.Set) (state LogState, err error) {
+	for pending := ranges; ; {
+		var restoreCount uint64
+		s.withMutex(func() { restoreCount = s.restoreCount })
+		for _, unverified := range pending {
+			for !unverified.IsEmpty() {
+				if unverified.Start, err = s.Verify(log, unverified); err != nil {
+					return LogState{}, err
+				}
+			}
+		}
+		state = s.State(log)
+		pending = s.listRestoredAfter(log, restoreCount).Intersect(ranges)
+		if len(pending) == 0 {
+			return state, nil
+		}
+	}
+}
+
+// listRestoredAfter returns the extents of log whose file was replaced after Store.restoreCount was restoreCount.
+func (s *Store) listRestoredAfter(log cluster.EpochID, restoreCount uint64) (restored rangeset.Set) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.logs[log].listExtentsFrom(0) {
+		if e.restoreNumber > restoreCount {
+			restored = restored.Add(e.Range)
+		}
+	}
+	return restored
 }
 
 func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, err error) {

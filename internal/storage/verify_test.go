@@ -2,11 +2,13 @@ package storage_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 )
 
@@ -69,6 +71,30 @@ func TestVerifyFromRepeatsAfterARebuildReplacesAnExtent(t *testing.T) {
 		}
 		if held.Contains(firstBatch) || !held.Contains(log.batches[1].Range()) {
 			t.Errorf("held = %v, expected the older copy without its damaged batch %v", held, firstBatch)
+		}
+	})
+}
+
+// After VerifyFrom has passed the first extent, a restore replaces it with a file that the device truncates.
+func TestVerifyFromReadsAFileThatARestoreInstallsMeanwhile(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		var log *modelLog
+		var triggerPath atomic.Value
+		m.config.FileSystem = interceptedFileSystem{m.config.FileSystem, func(path string) {
+			if triggerPath.CompareAndSwap(path, "") {
+				m.ReportDamage(log.id, log.batches[0].Range())
+				m.repairLog(log)
+				m.disks.Truncate(m.findFiles(`\.log$`)[0], 1)
+			}
+		}}
+		_, log = m.startWithLog()
+		segmentPaths := m.findFiles(`\.log$`)
+		triggerPath.Store(segmentPaths[len(segmentPaths)-1])
+		actual, err := m.VerifyFrom(log.id, 0)
+		m.check(err)
+		expected := rangeset.Set{{Start: m.FindExtentEnd(log.id, 0), End: log.length()}}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("held = %v, expected %v", actual, expected)
 		}
 	})
 }

@@ -82,6 +82,9 @@ var _ = registerMutants([]mutant{
 	{"R12", "A report includes a copy that a rebuild adopted unverified", testID{"internal/storage", "TestVerifyFromRepeatsAfterARebuildReplacesAnExtent"}, []edit{
 		{"storage/verify.go", "s.Health().RemovedExtentCount == removedCount", "true || s.Health().RemovedExtentCount == removedCount"},
 	}},
+	{"R12", "A report includes a copy that a restore installed unverified", testID{"internal/storage", "TestVerifyFromReadsAFileThatARestoreInstallsMeanwhile"}, []edit{
+		{"storage/verify.go", "e.restoreNumber > restoreCount", "false && e.restoreNumber > restoreCount"},
+	}},
 	{"R12", "A member with batches beyond a gap counts as heard", nameScript("TestR12MemberWithRecordsBeyondAGapReportsAgain"), []edit{
 		{"server/seal/seal.go", "!isHeard || isBeyondGap", "!isHeard"},
 	}},
