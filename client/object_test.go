@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -198,4 +199,24 @@ func TestProvisionalSealNamesCommands(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("commands = %q, expected %q", actual, expected)
 	}
+}
+
+func TestMalformedIndexBlobIsDataLoss(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		builder := manifest.Builder{Layout: smallLayout, StoreIndex: func(data []byte) (manifest.BlobPointer, error) {
+			return m.appendObjectBlob(c, "name", make([]byte, len(data)))
+		}}
+		for range smallLayout.IndexPointers {
+			pointer, err := m.appendObjectBlob(c, "name", []byte("x"))
+			m.requireSuccess(err)
+			m.requireSuccess(builder.Add(pointer))
+		}
+		root, err := builder.Finish()
+		m.requireSuccess(err)
+		stored := &manifest.Manifest{Summary: manifest.Summary{Size: uint64(smallLayout.IndexPointers)}, Root: root}
+		m.storeManifest(c, "name", stored.Append(nil), stored.Encode())
+		if _, err := readObjectRange(t, c, "name", 0, 1); !errors.Is(err, ErrDataLost) {
+			t.Errorf("error = %v, expected data_lost", err)
+		}
+	})
 }

@@ -26,12 +26,7 @@ func generateCollidingContent(seed byte, sizeBytes int) (content []byte) {
 // unless layout makes it inline, in blobs under the prefix name.
 func (m *mockCluster) putVersion1Object(c *Client, name string, content []byte, layout manifest.Layout) {
 	stored := &manifest.Manifest{Summary: manifest.Summary{Size: uint64(len(content)), Checksum: ComputeChecksum(content)}, Inline: content}
-	appendBlob := func(data []byte) (manifest.BlobPointer, error) {
-		receipt, err := c.Append(m.t.Context(), name, data)
-		m.requireSuccess(err)
-		file, err := protocol.ParseFileName(receipt.File)
-		return manifest.BlobPointer{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
-	}
+	appendBlob := func(data []byte) (manifest.BlobPointer, error) { return m.appendObjectBlob(c, name, data) }
 	if len(content) > layout.InlineBytes {
 		builder := manifest.Builder{Layout: layout, StoreIndex: appendBlob}
 		for data := range slices.Chunk(content, layout.BlobBytes) {
@@ -44,6 +39,13 @@ func (m *mockCluster) putVersion1Object(c *Client, name string, content []byte, 
 		stored.Root = root
 	}
 	m.storeManifest(c, name, stored.Append(nil), stored.Encode())
+}
+
+func (m *mockCluster) appendObjectBlob(c *Client, name string, data []byte) (manifest.BlobPointer, error) {
+	receipt, err := c.Append(m.t.Context(), name, data)
+	m.requireSuccess(err)
+	file, err := protocol.ParseFileName(receipt.File)
+	return manifest.BlobPointer{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err
 }
 
 func (m *mockCluster) storeManifest(c *Client, name string, attributes, encoded []byte) {
