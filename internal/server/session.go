@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -18,6 +19,8 @@ type session struct {
 	server    *Server
 	conn      platform.Conn
 	principal access.Principal
+	// tokenTag is zero without a token.
+	tokenTag admission.Tag
 	// failure is why the last authentication failed.
 	failure         error
 	isAuthenticated bool
@@ -46,6 +49,10 @@ func (s *session) authenticate(token string) {
 			s.failure = protocol.Errorf(protocol.Unauthenticated, "%s", protocol.AsError(err).Message)
 		}
 	}
+	s.tokenTag = 0
+	if s.principal.TokenID != "" {
+		s.tokenTag = admission.ComputeTag(s.principal.TokenID)
+	}
 }
 
 // Screen checks the permission and the size of a request before its body is read.
@@ -62,6 +69,15 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 		s.authenticate("")
 	}
 	return route.isUrgent, s.authorize(route.permission)
+}
+
+// Identify schedules all connections of a token as one client. Only a server, whose HTTP
+// gateway acts for others, may name another client.
+func (s *session) Identify(header transport.Header) admission.Tag {
+	if s.principal.Role == access.RoleMember {
+		return header.Tag()
+	}
+	return s.tokenTag
 }
 
 // authorize checks the credential and its permission, and updates s.validUntil.

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/json"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -14,8 +15,15 @@ type Request struct {
 	Body *buffer.Buffer
 
 	conn                          *serverConn
+	clientID                      admission.ClientID
+	cancellation                  admission.Cancellation
 	requestBudget, responseBudget *buffer.Budget
 	responseBytes                 int
+}
+
+// Caller returns the request's client. It is canceled when the connection ends.
+func (r *Request) Caller() admission.Caller {
+	return admission.Caller{ID: r.clientID, Cancellation: &r.cancellation}
 }
 
 func (r *Request) reserveRequest() error {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -57,6 +58,13 @@ type Session interface {
 	Screen(header Header) (isUrgent bool, err error)
 	// Handle must detach request or reply to it exactly once, possibly after it returns.
 	Handle(request *Request)
+}
+
+// IdentifiedSession is a Session that knows on whose behalf a request is made.
+type IdentifiedSession interface {
+	Session
+	// Identify follows Screen. It returns zero if the connection itself is the client.
+	Identify(header Header) admission.Tag
 }
 
 // ExpiringSession is a Session whose connection may have a limited lifetime.
@@ -165,6 +173,7 @@ func (s *Server) addConn(c *serverConn) bool {
 	defer s.mutex.Unlock()
 	s.acceptedCount++
 	s.conns[c] = s.acceptedCount
+	c.id = admission.NewConnectionID(s.acceptedCount)
 	return !s.isClosed
 }
 
@@ -197,8 +206,11 @@ func (s *Server) newOverloadError(sizeBytes int) error {
 
 type serverConn struct {
 	*Conn
-	server               *Server
-	session              Session
+	server  *Server
+	session Session
+	id      admission.ClientID
+	// cancellation is canceled once no response can reach the client.
+	cancellation         admission.Cancellation
 	slots, responseBytes *buffer.Budget
 	// unansweredCount tells whether more responses are to come.
 	unansweredCount atomic.Int32
@@ -232,6 +244,7 @@ func (c *serverConn) serveRequests(isReserved bool) {
 		err = c.serveRequest()
 		c.updateDeadline()
 	}
+	c.cancellation.Cancel()
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
 		c.Send(Frame{Type: protocol.TypeError, Prefix: EncodeJSON(refusal), Sent: c.Close})
 		return
@@ -276,8 +289,10 @@ func (c *serverConn) serveRequest() error {
 	}
 	c.unansweredCount.Add(1)
 	request := &Request{Header: header, conn: c}
+	request.cancellation.Parent = &c.cancellation
 	isUrgent, refusal := c.session.Screen(header)
 	c.updateDeadline()
+	request.clientID = c.identifyClient(header)
 	if refusal == nil && (!isUrgent || header.BodyBytes > readBufferBytes) {
 		refusal = request.reserveRequest()
 	}
@@ -298,6 +313,17 @@ func (c *serverConn) serveRequest() error {
 	c.session.Handle(request)
 	return nil
 }
+
+func (c *serverConn) identifyClient(header Header) admission.ClientID {
+	session, isIdentified := c.session.(IdentifiedSession)
+	if !isIdentified {
+		return c.id
+	}
+	return cmp.Or(admission.ClientID(session.Identify(header)), c.id)
+}
+
+// Tag returns the high half of the call ID, in which a gateway names its caller.
+func (h Header) Tag() admission.Tag { return admission.Tag(h.CallID >> 32) }
 
 // readBody calls consume until it has taken bodyBytes. budget, which may be nil,
 // is the one that the body occupies.
