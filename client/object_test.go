@@ -191,7 +191,7 @@ func TestStatusOfLargeFleet(t *testing.T) {
 
 func TestProvisionalSealNamesCommands(t *testing.T) {
 	projection := cluster.NewProjection(cluster.Configuration{
-		Epoch: 2, Members: []cluster.Member{{Name: "a"}}, Seals: []cluster.Seal{{Epoch: 1, Unheard: []string{"b", "c"}}},
+		Epoch: 2, Members: []cluster.Member{{Name: "a"}}, Seals: []cluster.Seal{{Epoch: 1, PendingMembers: []string{"b", "c"}}},
 	})
 	disks := []protocol.DiskStatus{{ID: "disk-1", State: protocol.DiskHealthy}, {ID: "disk-2", State: protocol.DiskMissing}}
 	actual := summarizeChain(&cluster.Chain{}, projection, map[string]*ServerStatus{"c": {Disks: disks}}).ProvisionalSeals[0].Commands

@@ -72,8 +72,8 @@ type MemberStatus struct {
 type ProvisionalSeal struct {
 	Epoch  uint64 `json:"epoch"`
 	Length uint64 `json:"length"`
-	// Unheard names the servers that must report before the seal is final.
-	Unheard []string `json:"unheard"`
+	// PendingMembers names the servers that must report before the seal is final.
+	PendingMembers []string `json:"unheard"`
 	// Commands make the seal final without them, if their data is permanently lost.
 	Commands []string `json:"commands"`
 }
@@ -104,7 +104,7 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 	for _, seal := range projection.Seals {
 		if !seal.IsFinal() {
 			status.ProvisionalSeals = append(status.ProvisionalSeals,
-				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.Unheard), listLossCommands(chain, seal.Unheard, reports)})
+				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.PendingMembers), listLossCommands(chain, seal.PendingMembers, reports)})
 		}
 	}
 	return status
@@ -129,12 +129,12 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 	s.Members = append(s.Members, added)
 }
 
-// listLossCommands returns the declarations that stand in for the unheard servers.
+// listLossCommands returns the declarations that stand in for the pending servers.
 // One that responds with all of its disks is about to be heard and needs none. A
 // declaration that chain already has is not repeated while it takes effect.
-func listLossCommands(chain *cluster.Chain, unheard []string, reports map[string]*ServerStatus) []string {
+func listLossCommands(chain *cluster.Chain, pending []string, reports map[string]*ServerStatus) []string {
 	commands := []string{}
-	for _, name := range unheard {
+	for _, name := range pending {
 		report := reports[name]
 		server := cmp.Or(chain.FindServer(name), &cluster.Server{})
 		if server.State == cluster.ServerLost {

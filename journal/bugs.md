@@ -9,7 +9,7 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | Listings gave a file's smallest size over several indexes (P3) | Merge order | Recorded workloads on real processes; the simulation |
 | After a transient read error, a restore replaced the last copy with zeros (P1) | It is abandoned if any local byte was unreadable | Simulation |
 | A restore ignored an intact file that the catalog did not name (P1) | Such files are a last source | Simulation |
-| A member with batches beyond a gap counted as heard, so a final seal could cut them (P1). A flaw in R12 as first stated | It stays unheard until it reports with the last member | Listing R12's clauses for mutants |
+| A member with batches beyond a gap counted as heard, so a final seal could cut them (P1). A flaw in R12 as first stated | It stays pending until it reports with the last member | Listing R12's clauses for mutants |
 | A member that could not read its last batch during a seal counted as heard (P1) | Not heard until the batch is read or proven damaged | Independent check, by review; later 2 of 35,000 seeds |
 | A disk that failed during start-up was skipped by recovery, then counted as present (P1) | It is read first | Simulation, 1 of 50,000 seeds |
 | The same kind: a disk whose reread ended in mid-report made that report count | Disks must be accounted for before and after | Looking for the kind |
@@ -117,7 +117,7 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
 | `TestMergeHistories` and its mutant | It refused every conflict, although a branch without receipts can be discarded | As strict. `TestPlanRestorationKeepsEveryReceipt` refuses a conflict whose branches may both have receipts, `TestValidateHistoryRefusesGapsAndNewerMaps` has the other two refusals, and two mutants replace the one |
-| `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays unheard, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
+| `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays pending, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
 | `TestR12MembersWithDifferentBatchesThatNeverReportTogether` | A flipped bit no longer leaves a gap | Stricter: it keeps that case and adds a zeroed batch |
 | Two `TestMerge` cases | Copies with different flipped bits can be merged | As strict. The old inputs must now merge to the exact bytes, and the same bit in every copy is still corrupt |
 | `TestRepeatedKeyDoesNotWaitForTheChainOfItsBlob` | It expected a receipt for bytes that nobody had compared or could read | Its replacement had lost the time limit and the receipt. It now fails within the timeout, and gets the first receipt once the chain is back |

@@ -33,7 +33,7 @@ All of them also passed once with 300 interleavings instead of 10.
   heard, but not what that member held beyond a gap. If a later report filled the gap while that member was away, the
   seal became final below an acknowledged record, which then read as `unwritten`. It takes a power loss on all members
   and different damage on each. `TestR12MemberWithRecordsBeyondAGapReportsAgain` reproduced it. Such a member now stays
-  unheard until it reports together with the last one. Listing it in `Unheard` alone would start epoch after epoch, hence `Seal.BeyondGap`.
+  pending until it reports together with the last one. Listing it in `PendingMembers` alone would start epoch after epoch, hence `Seal.BeyondGap`.
 - No test noticed a registry rebuild that did not seal the servers. `TestRebuildSealsEveryServerBeforeItStoresAnEpoch` does.
 - Two scripts were too weak at first. A failed write that counted as durable sent no receipt, because the seal closed the
   link first; the script now checks the watermark. The R12 fix above hid a lone survivor that counts itself as heard; that is now checked on an idle chain.
@@ -174,7 +174,7 @@ A test without a directory is in `test/rules`. The last column is from 60476c3, 
 | R12 | A seal forgets batches beyond a gap | `TestR12MembersWithDifferentBatchesThatNeverReportTogether` |  |
 | R12 | A member that cannot read a batch is heard | `TestR12MemberThatCannotReadItsLastBatchIsNotHeard` |  |
 | R12 | A provisional seal is never extended | `TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard` | yes |
-| R12 | A member that was declared lost stays unheard | `TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost` | yes |
+| R12 | A member that was declared lost stays pending | `TestR12OnlyAnOperatorDeclaresAPendingMemberLost` | yes |
 | R12 | A 2-member epoch does not wait for a member that left the map | internal/server/seal `TestResolveDoesNotWaitForAServerThatLeftTheMap` |  |
 | R13 | A lone survivor seals its whole log | `TestR13LoneSurvivorExposesOnlyCommittedRecords` | no |
 | R13 | A lone survivor counts itself as heard | `TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt` | yes |

@@ -15,7 +15,7 @@ the range read `unwritten` and took a second write. Each block had two intact co
 | Reports list the damaged bytes of each file, and the proposer merges them | Chosen. A fail-over with a surviving process does no extra work. |
 
 The proposer stores a merged batch, so the existing copy of the extension does the rest. A member with damaged bytes beyond
-the sealed length stays in `unheard`, like one with batches beyond a gap. Otherwise three members that report in pairs would
+the sealed length stays in `PendingMembers`, like one with batches beyond a gap. Otherwise three members that report in pairs would
 never combine their blocks. The cost: after a torn write, a provisional seal needs those members again, together with the absent one.
 
 `Merge` also splices two copies of one block, midway between their first and last difference. That repairs different flipped

@@ -72,7 +72,7 @@ func formatSeals(seals []cluster.Seal) string {
 	for index, seal := range seals {
 		descriptions[index] = fmt.Sprintf("%d at %s", seal.Epoch, humanize.Bytes(seal.Length))
 		if !seal.IsFinal() {
-			descriptions[index] += fmt.Sprintf(" (provisional without %s)", strings.Join(seal.Unheard, ", "))
+			descriptions[index] += fmt.Sprintf(" (provisional without %s)", strings.Join(seal.PendingMembers, ", "))
 		}
 	}
 	return strings.Join(descriptions, ", ")

@@ -19,7 +19,7 @@ func TestPrintStatusListsProblemsAfterChains(t *testing.T) {
 		}, {
 			ID: 1, Epoch: 12, Reason: "e stopped", Absent: []string{"e"}, Alarms: []string{"d: histories conflict"},
 			Members:          []client.MemberStatus{{Name: "d", Role: "only", Reachable: true}},
-			ProvisionalSeals: []client.ProvisionalSeal{{Epoch: 11, Unheard: []string{"e"}, Commands: []string{"COMMAND"}}},
+			ProvisionalSeals: []client.ProvisionalSeal{{Epoch: 11, PendingMembers: []string{"e"}, Commands: []string{"COMMAND"}}},
 		}},
 		Servers: []client.ServerStatus{{Name: "spare"}, {
 			Name: "d", Projection: cluster.NewProjection(cluster.Configuration{Chain: 1}), Counters: protocol.Counters{Wedges: 4},

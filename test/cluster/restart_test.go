@@ -99,8 +99,8 @@ func TestTwoOfThreeKilledMembersRestart(t *testing.T) {
 
 		// The head may hold more than the others, so the bytes after the last append are not known to be unwritten.
 		status := f.waitForChain("sealed provisionally", func(status client.ChainStatus) bool { return len(status.ProvisionalSeals) > 0 })
-		if actual, expected := status.ProvisionalSeals[0].Unheard, f.members[:1]; !slices.Equal(actual, expected) {
-			t.Errorf("unheard servers = %v, expected %v", actual, expected)
+		if actual, expected := status.ProvisionalSeals[0].PendingMembers, f.members[:1]; !slices.Equal(actual, expected) {
+			t.Errorf("pending servers = %v, expected %v", actual, expected)
 		}
 		beyond := history.Descriptor{Name: saved.Name, Offset: saved.Offset + saved.Length, Length: 1}
 		f.expectCode(f.read(f.limitTime(), beyond), protocol.Unavailable)

@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		{"server/membership/replacement.go", " || *heartbeat.MissingBytes > 0", ""},
 	}},
 	{"R14", "A retiring server leaves although a provisional seal lists it", nameScript("TestR14RetiringServerStaysWhileAProvisionalSealListsIt"), []edit{
-		{"server/membership/replacement.go", "slices.Contains(seal.Unheard, name)", "false && slices.Contains(seal.Unheard, name)"},
+		{"server/membership/replacement.go", "slices.Contains(seal.PendingMembers, name)", "false && slices.Contains(seal.PendingMembers, name)"},
 	}},
 	{"R14", "A block is `data_lost` without all answers", nameScript("TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"server/lookup/payload.go", " && len(peers) == len(snapshot.Peers)", ""},

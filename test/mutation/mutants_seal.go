@@ -120,7 +120,7 @@ var _ = registerMutants([]mutant{
 		{"server/seal/seal.go", "seal.Length = max(seal.Length, log.Watermark)", "if seal.Epoch == history.Length() { seal.Length = max(seal.Length, log.Watermark) }"},
 		{"server/seal/seal.go", "} else if seal.IsFinal() {", "} else if seal.IsFinal() && seal.Epoch == history.Length() {"},
 	}},
-	{"R12", "A member that was declared lost stays unheard", nameScript("TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost"), []edit{
+	{"R12", "A member that was declared lost stays pending", nameScript("TestR12OnlyAnOperatorDeclaresAPendingMemberLost"), []edit{
 		{"format/cluster/map.go", "return c.IsLost(name) || ", "return "},
 	}},
 	{"R12", "A 2-member epoch does not wait for a member that left the map", testID{"internal/server/seal", "TestResolveDoesNotWaitForAServerThatLeftTheMap"}, []edit{

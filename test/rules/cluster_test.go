@@ -229,11 +229,11 @@ func (s *script) runWithoutC(steps func()) (resumeRepair func()) {
 	return resumeRepair
 }
 
-// expectUnheard checks who the latest seal of epoch still waits for. A final seal has no names.
-func (s *script) expectUnheard(epoch uint64, expected ...string) {
+// expectPendingMembers checks who the latest seal of epoch still waits for. A final seal has no names.
+func (s *script) expectPendingMembers(epoch uint64, expected ...string) {
 	s.Helper()
-	if actual := s.readHistory().Seals()[epoch-1]; !slices.Equal(actual.Unheard, expected) {
-		s.Fatalf("seal = %+v, expected unheard members %q", actual, expected)
+	if actual := s.readHistory().Seals()[epoch-1]; !slices.Equal(actual.PendingMembers, expected) {
+		s.Fatalf("seal = %+v, expected pending members %q", actual, expected)
 	}
 }
 

@@ -41,7 +41,7 @@ func TestR11FullMembersTakeTheExtensionOfASeal(t *testing.T) {
 
 		s.sleep(observationDuration)
 		expectEqual(s, "member count", len(s.readLatestProjection().Members), 3)
-		s.expectUnheard(1)
+		s.expectPendingMembers(1)
 		s.sendWrite(s.newAppend("second")).expectError(protocol.NoSpace)
 	})
 }

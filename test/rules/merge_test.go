@@ -93,7 +93,7 @@ func (s *script) startMembers(members ...*machine) {
 
 func (s *script) expectRepaired(blobs ...unrecordedBlob) {
 	s.Helper()
-	s.expectUnheard(1)
+	s.expectPendingMembers(1)
 	for _, blob := range blobs {
 		expectEqual(s, "the read matches", string(s.sendRead(blob.receipt).expectReply()[protocol.ReadChecksumBytes:]) == blob.payload, true)
 		for _, m := range s.machines {
@@ -297,7 +297,7 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 					tearCopy(blob, m, index)
 				}
 				s.startMembers(s.machines...)
-				s.expectUnheard(1)
+				s.expectPendingMembers(1)
 				s.sendRead(blob.receipt).expectError(protocol.Unwritten)
 				for _, m := range s.machines {
 					expectEqual(s, "missing bytes of "+m.name, *m.getStatus().MissingBytes, 0)

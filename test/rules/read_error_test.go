@@ -33,7 +33,7 @@ func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
 		epoch := s.waitForMembers(s.a, s.b, s.c).Epoch
 		s.sleep(observationDuration)
 		s.sendRead(receipt).expectError(protocol.Unavailable)
-		s.expectUnheard(1, "c")
+		s.expectPendingMembers(1, "c")
 		if actual := s.readLatestProjection().Epoch; actual > epoch+1 {
 			s.Fatalf("epoch = %d while the read errors last, expected at most %d", actual, epoch+1)
 		}

@@ -152,7 +152,7 @@ func TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard(t *testing.T) {
 		s.a.start()
 		s.b.start()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(1, "c")
+		s.expectPendingMembers(1, "c")
 		s.sendRead(known).expectData("known")
 		s.sendRead(hidden).expectError(protocol.Unavailable)
 		s.sendListing().expectError(protocol.Unavailable)
@@ -189,7 +189,7 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 		s.waitForMembers(s.b, s.c)
 		s.sendRead(earlierReceipt).expectData("earlier")
 		s.sendRead(laterReceipt).expectError(protocol.Unavailable)
-		s.expectUnheard(1, "a", "c") // The damaged copy on c may complete the one on a.
+		s.expectPendingMembers(1, "a", "c") // The damaged copy on c may complete the one on a.
 
 		s.a.start()
 		s.waitForFinalSeals()
@@ -254,12 +254,12 @@ func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 		s.appendBlob("first")
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(1)
+		s.expectPendingMembers(1)
 
 		s.b.kill()
 		s.b.start()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(2)
+		s.expectPendingMembers(2)
 	})
 }
 
@@ -274,7 +274,7 @@ func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testi
 		s.b.corruptPayload("committed")
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(1, "a", "b", "c") // The damaged copies on a and b may complete the one on c.
+		s.expectPendingMembers(1, "a", "b", "c") // The damaged copies on a and b may complete the one on c.
 		s.sendRead(committed).expectError(protocol.Unavailable)
 
 		s.c.filterFrame = nil
@@ -293,7 +293,7 @@ func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
 			m.start()
 		}
 		s.sleep(observationDuration)
-		s.expectUnheard(1, "c")
+		s.expectPendingMembers(1, "c")
 
 		s.c.kill()
 		s.c.startWithFormat() // Declares the disk lost.
@@ -310,20 +310,20 @@ func TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost(t *tes
 		s.b.corruptPayload("committed")
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		s.expectUnheard(1, "a", "b", "c")
+		s.expectPendingMembers(1, "a", "b", "c")
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerLost })
 		s.waitForFinalSeals()
 		s.sendRead(first).expectData("first")
 	})
 }
 
-func TestR12OnlyAnOperatorDeclaresAnUnheardMemberLost(t *testing.T) {
+func TestR12OnlyAnOperatorDeclaresAPendingMemberLost(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.killAll()
 		s.a.start()
 		s.b.start()
 		s.sleep(observationDuration)
-		s.expectUnheard(1, "c")
+		s.expectPendingMembers(1, "c")
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerLost })
 		s.waitForFinalSeals()
 	})
@@ -347,7 +347,7 @@ func TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt(t *testing.T) {
 		s.b.kill()
 		s.c.kill()
 		stale := s.waitForMembers(s.a).ID()
-		s.expectUnheard(1, "a", "b", "c")
+		s.expectPendingMembers(1, "a", "b", "c")
 		s.isolate(s.a)
 		s.b.start()
 		s.c.start()

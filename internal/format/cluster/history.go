@@ -98,7 +98,7 @@ func (h *History) Extend(projections []*Projection) (*History, error) {
 		}
 		if parent := next.Latest(); parent != nil {
 			// The placeholder is provisional, so only the projection can make it final.
-			next.seals = append(next.seals, Seal{Epoch: parent.Epoch, Unheard: []string{parent.Head().Name}})
+			next.seals = append(next.seals, Seal{Epoch: parent.Epoch, PendingMembers: []string{parent.Head().Name}})
 		}
 		for _, seal := range projection.Seals {
 			if previous := next.seals[seal.Epoch-1]; previous.IsFinal() || seal.Length < previous.Length {

@@ -15,7 +15,7 @@ func newSuccessor(parent *cluster.Projection, reason string, seals ...cluster.Se
 
 func TestHistoryExtend(t *testing.T) {
 	first := newSuccessor(nil, "")
-	second := newSuccessor(first, "", cluster.Seal{Epoch: 1, Length: 10, Unheard: []string{"a"}})
+	second := newSuccessor(first, "", cluster.Seal{Epoch: 1, Length: 10, PendingMembers: []string{"a"}})
 	third := newSuccessor(second, "", cluster.Seal{Epoch: 1, Length: 20}, cluster.Seal{Epoch: 2, Length: 5})
 	short, err := new(cluster.History).Extend([]*cluster.Projection{first, second})
 	if err != nil {

@@ -34,16 +34,16 @@ type Member struct {
 type Seal struct {
 	Epoch  uint64 `json:"epoch"`
 	Length uint64 `json:"length"`
-	// Unheard lists the members of Epoch that may hold a longer log. The seal is
+	// PendingMembers lists the members of Epoch that may hold a longer log. The seal is
 	// provisional while the list is not empty.
-	Unheard []string `json:"unheard,omitempty"`
-	// BeyondGap lists those of Unheard that have reported batches beyond a gap at Length.
+	PendingMembers []string `json:"unheard,omitempty"`
+	// BeyondGap lists those of PendingMembers that have reported batches beyond a gap at Length.
 	// Another member may fill the gap, so they must report again together with it.
 	BeyondGap []string `json:"beyond_gap,omitempty"`
 }
 
 // IsFinal reports whether Length can no longer grow.
-func (s Seal) IsFinal() bool { return len(s.Unheard) == 0 }
+func (s Seal) IsFinal() bool { return len(s.PendingMembers) == 0 }
 
 // Configuration is the content of a projection.
 type Configuration struct {

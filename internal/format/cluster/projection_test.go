@@ -13,7 +13,7 @@ func newConfiguration() Configuration {
 	return Configuration{
 		ClusterID: "test", Chain: 1, Epoch: 3, Parent: EpochID{Number: 2, Checksum: 1<<64 - 1},
 		Members: []Member{{Name: "a", Incarnation: 1<<64 - 1}, {Name: "b", Incarnation: 2}},
-		Seals:   []Seal{{Epoch: 2, Length: 4096, Unheard: []string{"c"}}},
+		Seals:   []Seal{{Epoch: 2, Length: 4096, PendingMembers: []string{"c"}}},
 		Reason:  `<c> & "é" stopped`, Time: time.Unix(1, 2).UTC(),
 	}
 }

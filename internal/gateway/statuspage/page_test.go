@@ -110,7 +110,7 @@ func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 			}
 			status.Chains[7].Members[2].MissingBytes = new(uint64(5e9))
 			status.Chains[7].RepairSeconds = new(600.0)
-			status.Chains[332].ProvisionalSeals = []client.ProvisionalSeal{{Epoch: 4, Unheard: []string{"s"}, Commands: []string{"chainstore admin x"}}}
+			status.Chains[332].ProvisionalSeals = []client.ProvisionalSeal{{Epoch: 4, PendingMembers: []string{"s"}, Commands: []string{"chainstore admin x"}}}
 			status.Registry = append(status.Registry, client.RegistryNode{Name: "registry-1", Role: "unreachable"})
 		}}))
 		expectInOrder(t, actual,

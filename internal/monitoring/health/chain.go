@@ -118,7 +118,7 @@ func describeSeals(c *Chain) (texts []string) {
 		if len(seal.Commands) == 0 {
 			text += "every server is heard or declared lost, so a later epoch makes it final"
 		} else {
-			text += fmt.Sprintf("it waits for %s. Only if that data is permanently lost, run:\n%s", joinNames(seal.Unheard), strings.Join(seal.Commands, "\n"))
+			text += fmt.Sprintf("it waits for %s. Only if that data is permanently lost, run:\n%s", joinNames(seal.PendingMembers), strings.Join(seal.Commands, "\n"))
 		}
 		texts = append(texts, text)
 	}

@@ -25,7 +25,7 @@ func newDegradedStatus() protocol.ServerStatus {
 			Chain:   4,
 			Epoch:   9,
 			Members: []cluster.Member{{Name: "s"}, {Name: "t"}, {Name: "u", Repairing: true}},
-			Seals:   []cluster.Seal{{Epoch: 7, Unheard: []string{"u"}}, {Epoch: 8}},
+			Seals:   []cluster.Seal{{Epoch: 7, PendingMembers: []string{"u"}}, {Epoch: 8}},
 		}),
 		MissingBytes: new(uint64(4096)),
 		Alarms:       []string{"conflicting histories"},

@@ -23,7 +23,7 @@ func (s Snapshot) describeLastCopyRisk(chain *cluster.Chain, name string, remain
 		return fmt.Sprintf("no other server of chain %d is known to hold all of its data", chain.ID)
 	}
 	for _, seal := range s.findLatestProjection(chain).Seals {
-		if slices.Contains(seal.Unheard, name) {
+		if slices.Contains(seal.PendingMembers, name) {
 			return fmt.Sprintf("the seal of epoch %d of chain %d is provisional, so appends after log offset %d exist nowhere else if another member's disk was emptied or is old",
 				seal.Epoch, chain.ID, seal.Length)
 		}

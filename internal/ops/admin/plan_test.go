@@ -72,7 +72,7 @@ func damageRange(name string, start, end uint64) fault {
 }
 
 func sealProvisionally(s Snapshot) {
-	commitEpoch(s, []cluster.Seal{{Epoch: 1, Unheard: []string{"c"}}}, "a", "b")
+	commitEpoch(s, []cluster.Seal{{Epoch: 1, PendingMembers: []string{"c"}}}, "a", "b")
 }
 
 type planner func(Snapshot) (*Plan, error)
@@ -118,7 +118,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"lose running server", nil, loseServers(true, "a"), "", "still answers"},
 		{"lose last copy", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(false, "a"), "", "last copy"},
 		{"lose last copy on request", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(true, "a"), "warning: server a may hold", ""},
-		{"lose unheard server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
+		{"lose pending server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
 		{"lose whole chain", []fault{stopServer("a"), stopServer("b"), stopServer("c")}, loseServers(true, "a", "b", "c"), "", "no server left"},
 		{"lose spare", nil, loseServers(false, "s"), "spare s leaves", ""},
 

@@ -78,7 +78,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 		responses = append(responses, response)
 	}
 	if len(provisional) > 0 {
-		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q are heard", provisional[0].Epoch, provisional[0].Unheard)
+		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
 	}
 	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
 		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)

@@ -88,7 +88,7 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			seal := cluster.Seal{Epoch: 1, Length: logBytes}
 			if testCase.isProvisional {
-				seal.Unheard = []string{"c"}
+				seal.PendingMembers = []string{"c"}
 			}
 			first := servertest.NewProjection(nil, nil, "a", "b", "c")
 			second := servertest.NewProjection(first, []cluster.Seal{seal}, "a", "b")

@@ -247,14 +247,14 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		}
 	}
 	for _, provisional := range state.History.ProvisionalSeals() {
-		accounted := slices.DeleteFunc(slices.Clone(provisional.Unheard), func(name string) bool {
+		accounted := slices.DeleteFunc(slices.Clone(provisional.PendingMembers), func(name string) bool {
 			heartbeat, _ := m.FindHeartbeat(name)
 			canReport := slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks
 			return !canReport && !state.Chain.HasDeparted(name, state.History.Find(provisional.Epoch))
 		})
 		for _, name := range accounted {
 			// Another report of a member in BeyondGap helps only if it makes the seal final.
-			if len(plan.Members) >= 2 && (len(accounted) == len(provisional.Unheard) || !slices.Contains(provisional.BeyondGap, name)) {
+			if len(plan.Members) >= 2 && (len(accounted) == len(provisional.PendingMembers) || !slices.Contains(provisional.BeyondGap, name)) {
 				return fmt.Sprintf("%s is accounted for in the seal of epoch %d", name, provisional.Epoch)
 			}
 		}

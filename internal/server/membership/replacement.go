@@ -51,7 +51,7 @@ func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) 
 // no provisional seal lists it, and at least 2 active servers, all that there
 // are, hold everything.
 func (m *Monitor) isReplaced(name string, chain *cluster.Chain, history *cluster.History) bool {
-	if slices.ContainsFunc(history.ProvisionalSeals(), func(seal cluster.Seal) bool { return slices.Contains(seal.Unheard, name) }) {
+	if slices.ContainsFunc(history.ProvisionalSeals(), func(seal cluster.Seal) bool { return slices.Contains(seal.PendingMembers, name) }) {
 		return false
 	}
 	completeCount := 0
@@ -74,7 +74,7 @@ func planRecall(current *cluster.Map, chain *cluster.Chain, history *cluster.His
 	for _, seal := range history.ProvisionalSeals() {
 		sealed := history.Find(seal.Epoch)
 		for _, member := range sealed.Members {
-			if chain.FindServer(member.Name) != nil || chain.HasDeparted(member.Name, sealed) || !slices.Contains(seal.Unheard, member.Name) {
+			if chain.FindServer(member.Name) != nil || chain.HasDeparted(member.Name, sealed) || !slices.Contains(seal.PendingMembers, member.Name) {
 				continue
 			}
 			next := current.Next()

@@ -9,7 +9,7 @@ import (
 func TestServerReturnsToTheMapIfASealWaitsForIt(t *testing.T) {
 	first := cluster.NewProjection(cluster.Configuration{Epoch: 1, Members: []cluster.Member{{Name: "a"}, {Name: "retired", Address: "retired:1"}}})
 	second := cluster.NewProjection(cluster.Configuration{
-		Epoch: 2, Parent: first.ID(), Members: []cluster.Member{{Name: "a"}, {Name: "b"}}, Seals: []cluster.Seal{{Epoch: 1, Unheard: []string{"retired"}}},
+		Epoch: 2, Parent: first.ID(), Members: []cluster.Member{{Name: "a"}, {Name: "b"}}, Seals: []cluster.Seal{{Epoch: 1, PendingMembers: []string{"retired"}}},
 	})
 	history, err := new(cluster.History).Extend([]*cluster.Projection{first, second})
 	if err != nil {

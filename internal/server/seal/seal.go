@@ -20,7 +20,7 @@ func ListOpenSeals(history *cluster.History) []cluster.Seal {
 	initial := cluster.Seal{Epoch: base.Epoch}
 	if base.IsWritable() { // A one-member epoch has no log.
 		for _, member := range base.Members {
-			initial.Unheard = append(initial.Unheard, member.Name)
+			initial.PendingMembers = append(initial.PendingMembers, member.Name)
 		}
 	}
 	return append(history.ProvisionalSeals(), initial)
@@ -112,10 +112,10 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
 			seal.Length = extension.End
-			seal.Unheard = slices.DeleteFunc(slices.Clone(seal.Unheard), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
+			seal.PendingMembers = slices.DeleteFunc(slices.Clone(seal.PendingMembers), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
 			seal = removeHeard(seal, heard)
 			if hasWitness {
-				seal.Unheard, seal.BeyondGap = nil, nil
+				seal.PendingMembers, seal.BeyondGap = nil, nil
 			} else if seal.IsFinal() {
 				// No further copy can appear, so the log now extends across the corrupt batches.
 				corrupt = findCorruptRanges(history.Find(seal.Epoch), chain, reports, index).Subtract(held)
@@ -131,15 +131,15 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 }
 
 // removeHeard returns seal without the members in heard, which maps each to the ranges
-// that it stores, intact or damaged. While any other member is unheard, one that stores more
+// that it stores, intact or damaged. While any other member is pending, one that stores more
 // than the seal covers stays listed: only a later report can make those batches visible.
 func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal {
 	next, isComplete := cluster.Seal{Epoch: seal.Epoch, Length: seal.Length}, true
-	for _, name := range seal.Unheard {
+	for _, name := range seal.PendingMembers {
 		held, isHeard := heard[name]
 		isBeyondGap := len(held) > 0 && held[len(held)-1].End > seal.Length || !isHeard && slices.Contains(seal.BeyondGap, name)
 		if !isHeard || isBeyondGap {
-			next.Unheard = append(next.Unheard, name)
+			next.PendingMembers = append(next.PendingMembers, name)
 		}
 		if isBeyondGap {
 			next.BeyondGap = append(next.BeyondGap, name)
@@ -147,7 +147,7 @@ func removeHeard(seal cluster.Seal, heard map[string]rangeset.Set) cluster.Seal 
 		isComplete = isComplete && isHeard
 	}
 	if isComplete {
-		next.Unheard, next.BeyondGap = nil, nil
+		next.PendingMembers, next.BeyondGap = nil, nil
 	}
 	return next
 }

@@ -39,7 +39,7 @@ func newReport(name string, watermark, start, end uint64) protocol.SealResponse 
 
 // newHistory returns an epoch of members, and a lone survivor's provisional seal of it at length.
 func newHistory(t *testing.T, length uint64, members ...string) *cluster.History {
-	return newHistoryWithSeal(t, cluster.Seal{Epoch: 1, Length: length, Unheard: members}, members...)
+	return newHistoryWithSeal(t, cluster.Seal{Epoch: 1, Length: length, PendingMembers: members}, members...)
 }
 
 func newHistoryWithSeal(t *testing.T, seal cluster.Seal, members ...string) *cluster.History {
@@ -70,13 +70,13 @@ func TestResolve(t *testing.T) {
 	withoutDisk.HasAllDisks = false
 	type reports = []protocol.SealResponse
 	testCases := []struct {
-		name              string
-		previousLength    uint64
-		reports           reports
-		lostName          string
-		memberCount       int
-		expectedExtension rangeset.Range
-		expectedUnheard   []string
+		name                   string
+		previousLength         uint64
+		reports                reports
+		lostName               string
+		memberCount            int
+		expectedExtension      rangeset.Range
+		expectedPendingMembers []string
 	}{
 		{"a witness makes the longest log final", 0, reports{witness, newReport("b", 5, 0, 30)}, "", 2, rangeset.Range{Start: 10, End: 30}, nil},
 		{"restarted majority is provisional", 0, reports{newReport("a", 10, 0, 20), newReport("b", 5, 0, 20)}, "", 2, rangeset.Range{Start: 10, End: 20}, []string{"c"}},
@@ -94,7 +94,7 @@ func TestResolve(t *testing.T) {
 			history := newHistory(t, testCase.previousLength, "a", "b", "c")
 			actual := resolveFirstLog(history, testCase.reports, newChain(testCase.lostName), testCase.memberCount)
 			expected := Resolution{
-				Seals:      []cluster.Seal{{Epoch: 1, Length: testCase.expectedExtension.End, Unheard: testCase.expectedUnheard}},
+				Seals:      []cluster.Seal{{Epoch: 1, Length: testCase.expectedExtension.End, PendingMembers: testCase.expectedPendingMembers}},
 				Extensions: []rangeset.Range{testCase.expectedExtension},
 			}
 			if difference := cmp.Diff(expected, actual); difference != "" {
@@ -104,10 +104,10 @@ func TestResolve(t *testing.T) {
 	}
 }
 
-func TestResolveKeepsAMemberWithBatchesBeyondAGapUnheard(t *testing.T) {
+func TestResolveKeepsAMemberWithBatchesBeyondAGapPending(t *testing.T) {
 	reports := []protocol.SealResponse{newReport("a", 0, 0, 10), newReport("b", 0, 11, 20)}
 	actual := resolveFirstLog(newHistory(t, 0, "a", "b", "c"), reports, newChain(""), 2).Seals[0]
-	expected := cluster.Seal{Epoch: 1, Length: 10, Unheard: []string{"b", "c"}, BeyondGap: []string{"b"}}
+	expected := cluster.Seal{Epoch: 1, Length: 10, PendingMembers: []string{"b", "c"}, BeyondGap: []string{"b"}}
 	if difference := cmp.Diff(expected, actual); difference != "" {
 		t.Errorf("seal (-expected +actual):\n%s", difference)
 	}
@@ -130,7 +130,7 @@ func TestResolveNeverMakesASealFinalBeforeTheContiguousEnd(t *testing.T) {
 			reports, union = append(reports, report), union.Union(report.Logs[0].Held)
 		}
 		isVisited := map[string]bool{}
-		for pending := []cluster.Seal{{Epoch: 1, Unheard: names}}; len(pending) > 0; pending = pending[1:] {
+		for pending := []cluster.Seal{{Epoch: 1, PendingMembers: names}}; len(pending) > 0; pending = pending[1:] {
 			history := newHistoryWithSeal(t, pending[0], names...)
 			for subset := 1; subset < 1<<len(names); subset++ {
 				group := slices.DeleteFunc(slices.Clone(reports), func(report protocol.SealResponse) bool { return subset>>slices.Index(names, report.Name)&1 == 0 })

@@ -141,7 +141,7 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		hasCopy := slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
 			// A member that was heard without the batch had lost its disk. An abandoned
 			// proposal may have copied it there since, but that member is not asked again.
-			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.Unheard, server.Name) && slices.Contains(seal.Unheard, target.name) {
+			if needsMember && isSealed && b.logRange.End > seal.Length && !slices.Contains(seal.PendingMembers, server.Name) && slices.Contains(seal.PendingMembers, target.name) {
 				return false
 			}
 			return copies[server.Name][b.epoch].Contains(b.logRange) && (!needsMember || projections[b.epoch-1].FindMember(server.Name) >= 0)
