@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/head"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -210,7 +211,7 @@ func (s *Server) answerLookup(request protocol.LookupRequest) (protocol.LookupRe
 	if !request.Query.HasValidLimit() || s.topology.Snapshot().Chain == nil {
 		return protocol.LookupResponse{}, protocol.Errorf(protocol.InvalidArgument, "limit %d is invalid, or %s is in no chain", request.Query.Limit, s.config.Name)
 	}
-	return s.finder.Answer(s.epochs.View().History, request)
+	return s.finder.Answer(diskqueue.Requester{Class: diskqueue.SmallRead}, s.epochs.View().History, request)
 }
 
 func (s *Server) handleFetch(_ *session, request *transport.Request, fetch protocol.FetchRequest) {

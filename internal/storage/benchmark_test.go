@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -78,7 +79,7 @@ func BenchmarkMaintenance(b *testing.B) {
 		b.SetBytes(int64(w.length))
 		for b.Loop() {
 			for offset := uint64(0); offset < w.length; {
-				offset, _ = store.Verify(w.log, rangeset.Range{Start: offset, End: w.length})
+				offset, _ = store.Verify(diskqueue.Scrub, w.log, rangeset.Range{Start: offset, End: w.length})
 			}
 		}
 	})
@@ -86,7 +87,7 @@ func BenchmarkMaintenance(b *testing.B) {
 		b.SetBytes(int64(w.length))
 		for b.Loop() {
 			store.ReportDamage(w.log, whole)
-			if err := store.Restore(w.log, whole, newFetch()); err != nil {
+			if err := store.Restore(diskqueue.Repair, w.log, whole, newFetch()); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -100,7 +101,7 @@ func BenchmarkMaintenance(b *testing.B) {
 		b.SetBytes(int64(w.length))
 		for b.Loop() {
 			store.ReportDamage(w.log, whole)
-			if err := errors.Join(err, os.Remove(findSegment()), store.Restore(w.log, whole, newFetch(replica))); err != nil {
+			if err := errors.Join(err, os.Remove(findSegment()), store.Restore(diskqueue.Repair, w.log, whole, newFetch(replica))); err != nil {
 				b.Fatal(err)
 			}
 		}

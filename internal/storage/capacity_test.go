@@ -29,6 +29,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -112,12 +113,12 @@ func showAll(cluster.EpochID) uint64 { return math.MaxUint64 }
 // readBlob looks up and reads one blob of a workload.
 func readBlob(t testing.TB, store *storage.Store, file string, ordinal int) {
 	offset := uint64(ordinal * tinyBlobBytes)
-	entries, err := store.Lookup(protocol.Query{Kind: protocol.QueryChunks, Name: file, Range: rangeset.Range{Start: offset, End: offset + tinyBlobBytes}, Limit: 1000}, showAll)
+	entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: file, Range: rangeset.Range{Start: offset, End: offset + tinyBlobBytes}, Limit: 1000}, showAll)
 	if err != nil || len(entries) != 1 {
 		t.Fatalf("Lookup of %s offset %d = %v, %v; expected one entry", file, offset, entries, err)
 	}
 	data := make([]byte, tinyBlobBytes)
-	if err := store.ReadAt(entries[0].Location.Log, entries[0].Location.Position, data); err != nil || checksum.Compute(data) != entries[0].Checksum {
+	if err := store.ReadAt(diskqueue.Requester{Class: diskqueue.SmallRead}, entries[0].Location.Log, entries[0].Location.Position, data); err != nil || checksum.Compute(data) != entries[0].Checksum {
 		t.Fatalf("ReadAt of %+v = %x, %v", entries[0], data, err)
 	}
 }
@@ -238,7 +239,7 @@ func measureStore(t *testing.T) {
 	start = time.Now()
 	for range pageCount {
 		query := protocol.Query{Kind: protocol.QueryFiles, After: formatFileName(0, random.IntN(filesPerEpoch)), Limit: protocol.MaxQueryLimit}
-		if entries, err := store.Lookup(query, showAll); err != nil || len(entries) != query.Limit {
+		if entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, query, showAll); err != nil || len(entries) != query.Limit {
 			t.Fatalf("listing returned %d entries, %v", len(entries), err)
 		}
 	}

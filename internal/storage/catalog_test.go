@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -43,7 +44,7 @@ func TestOnlyALastingReadErrorReplacesTheCatalog(t *testing.T) {
 	reads := map[string]func(m *machine, expected *model){
 		"start-up": func(m *machine, _ *model) { m.restart() },
 		"lookup": func(m *machine, expected *model) {
-			if _, err := m.Lookup(protocol.Query{Kind: protocol.QueryFiles}, expected.visibleLength); err == nil {
+			if _, err := m.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryFiles}, expected.visibleLength); err == nil {
 				m.t.Error("Lookup succeeded without the catalog")
 			}
 		},
@@ -90,10 +91,10 @@ func TestLackOfDescriptorsFailsNoDiskAndMarksNoDamage(t *testing.T) {
 				m.t.Fatal("Write succeeded without descriptors")
 			}
 		}
-		if _, err := m.ReadRaw(log.id, log.batches[0].Range()); err == nil {
+		if _, err := m.ReadRaw(diskqueue.Repair, log.id, log.batches[0].Range()); err == nil {
 			m.t.Error("ReadRaw succeeded without descriptors")
 		}
-		if _, err := m.Verify(log.id, log.batches[0].Range()); err == nil {
+		if _, err := m.Verify(diskqueue.Scrub, log.id, log.batches[0].Range()); err == nil {
 			m.t.Error("Verify succeeded without descriptors")
 		}
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -33,13 +34,15 @@ func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(se
 
 // ReadCopies returns the concatenated, unverified bytes of r from every file that has
 // all of r. Success proves that no other copy is here.
-func (s *Store) ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
+func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
 	data := make([]byte, r.Length())
 	err = s.visitCopies(log, r, func(g segment.Segment) error {
 		if g.Start > r.Start {
 			return nil
 		}
-		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) { return nil, s.files.ReadAt(segment.FileKey{Segment: g}, data, r.Start-g.Start) })
+		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) {
+			return nil, s.files.ReadAt(requester, segment.FileKey{Segment: g}, data, r.Start-g.Start)
+		})
 		if err == nil {
 			copies = append(copies, data...)
 		} else if !disk.IsAbsent(err) {

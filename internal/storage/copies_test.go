@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -14,11 +15,11 @@ func TestReadCopiesFailsUnlessItReadsEveryFile(t *testing.T) {
 		_, log := m.startWithLog()
 		r := log.batches[1].Range()
 		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
-		if copies, err := m.ReadCopies(log.id, r); err == nil {
+		if copies, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, r); err == nil {
 			m.t.Errorf("ReadCopies returned %d bytes from an unreadable disk, expected an error", len(copies))
 		}
 		m.clearFault()
-		if actual, err := m.ReadCopies(log.id, r); err != nil || !slices.Equal(actual, log.data[r.Start:r.End]) {
+		if actual, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, r); err != nil || !slices.Equal(actual, log.data[r.Start:r.End]) {
 			m.t.Errorf("ReadCopies = %d bytes, %v; expected one copy of %v", len(actual), err, r)
 		}
 	})
@@ -49,7 +50,7 @@ func TestDamageIsNotProvenIfARestoreReplacesTheFileMeanwhile(t *testing.T) {
 		m.setFault(func(operation memoryfilesystem.Operation, opened string) error {
 			if operation == memoryfilesystem.OperationOpen && opened == path {
 				m.clearFault()
-				m.check(m.Restore(log.id, r, newFetch()))
+				m.check(m.Restore(diskqueue.Repair, log.id, r, newFetch()))
 			}
 			return nil
 		})

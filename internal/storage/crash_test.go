@@ -23,6 +23,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -59,7 +60,7 @@ func runUntilCrash(m *machine, expected *model) {
 	m.operationsUntilKill.Store(random.Int64N(60))
 	if b := log.batches[random.IntN(len(log.batches))]; random.IntN(2) == 0 {
 		m.ReportDamage(log.id, b.Range())
-		_ = m.Restore(log.id, b.Range(), newFetch(log.data)) // The kill may interrupt it.
+		_ = m.Restore(diskqueue.Repair, log.id, b.Range(), newFetch(log.data)) // The kill may interrupt it.
 	}
 	for count := 0; count < 5 && expected.writeRandomBatches(m.Store) == nil; count++ {
 	}
@@ -81,7 +82,7 @@ func runUntilCrash(m *machine, expected *model) {
 			clear(peer[r.Start:r.End])
 		}
 		for damaged := m.State(log.id).Damaged; len(damaged) > 0; damaged = m.State(log.id).Damaged {
-			m.check(m.Restore(log.id, damaged[0], newFetch(peer)))
+			m.check(m.Restore(diskqueue.Repair, log.id, damaged[0], newFetch(peer)))
 		}
 		log.acknowledged = log.acknowledged.Union(m.State(log.id).Indexed)
 	}
@@ -106,7 +107,7 @@ func checkDurability(m *machine) error {
 		},
 		func() error {
 			m.ReportDamage(log.id, log.batches[0].Range())
-			return m.Restore(log.id, log.batches[0].Range(), newFetch())
+			return m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch())
 		},
 	}
 	for _, step := range steps {
@@ -207,7 +208,7 @@ func TestConcurrentUseOnRealFileSystem(t *testing.T) {
 			// Earlier segments move from RAM to the catalog meanwhile.
 			for _, earlier := range log.batches[max(0, count-12):min(count+1, 55)] {
 				if entry := earlier.Entries[0]; entry.Kind == record.KindAppend {
-					actual, err := store.Lookup(protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range(), Limit: 2}, expected.visibleLength)
+					actual, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range(), Limit: 2}, expected.visibleLength)
 					if err != nil || describeEntries(actual) != describeEntries(earlier.Entries[:1]) {
 						t.Errorf("Lookup = %+v, %v; expected %+v", actual, err, entry)
 					}

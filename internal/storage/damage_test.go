@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -102,7 +103,7 @@ func TestRestoreMergesDifferentlyDamagedCopies(t *testing.T) {
 		peer := slices.Clone(log.data)
 		peer[b.Entries[0].Location.Position] ^= 1
 		m.ReportDamage(log.id, b.Range())
-		m.check(m.Restore(log.id, b.Range(), newFetch(peer)))
+		m.check(m.Restore(diskqueue.Repair, log.id, b.Range(), newFetch(peer)))
 		m.checkComplete(expected)
 	})
 }
@@ -116,7 +117,7 @@ func TestRestoreKeepsPartialProgressAndWritesNothingWithoutProgress(t *testing.T
 		m.verifyLog(log)
 		var paths [2]string
 		for attempt := range paths {
-			err := m.Restore(log.id, lost, newFetch(peer))
+			err := m.Restore(diskqueue.Repair, log.id, lost, newFetch(peer))
 			if actual := m.State(log.id).Damaged; err == nil || !slices.Equal(actual, rangeset.Set{lost}) {
 				m.t.Fatalf("Restore = %v with damaged ranges %v, expected an error and %v", err, actual, lost)
 			}
@@ -177,7 +178,7 @@ func TestDamagedIndexFailsLookupsUntilItIsRebuilt(t *testing.T) {
 		original := m.disks.Content(path)
 		m.disks.Overwrite(path, 0, make([]byte, len(original)))
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: "a/1", Range: rangeset.Range{End: 1 << 40}, Limit: 1000}
-		if entries, err := m.Lookup(query, expected.visibleLength); err == nil {
+		if entries, err := m.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, query, expected.visibleLength); err == nil {
 			m.t.Errorf("Lookup returned %d entries from a damaged index", len(entries))
 		}
 		waitForBackgroundTasks()
@@ -343,12 +344,12 @@ func TestRestoreKeepsBytesThatItCannotRead(t *testing.T) {
 		clear(peer[lastCopy.Start:lastCopy.End])
 		m.setFault(failMatching("/logs", syscall.EIO, math.MaxInt, memoryfilesystem.OperationRead))
 		m.verifyLog(log)
-		if err := m.Restore(log.id, lastCopy, newFetch(peer)); err == nil {
+		if err := m.Restore(diskqueue.Repair, log.id, lastCopy, newFetch(peer)); err == nil {
 			m.t.Fatalf("Restore succeeded without a readable copy of %v", lastCopy)
 		}
 		m.clearFault()
 		for damaged := m.State(log.id).Damaged; len(damaged) > 0; damaged = m.State(log.id).Damaged {
-			m.check(m.Restore(log.id, damaged[0], newFetch(peer)))
+			m.check(m.Restore(diskqueue.Repair, log.id, damaged[0], newFetch(peer)))
 		}
 		waitForBackgroundTasks()
 		m.checkComplete(expected)
@@ -361,12 +362,12 @@ func TestRestoreKeepsItsNewFileIfTheIndexCannotBeWritten(t *testing.T) {
 		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
 		m.verifyLog(log)
 		m.setFault(failMatching(".idx", syscall.EIO, math.MaxInt, memoryfilesystem.OperationCreate))
-		if err := m.Restore(log.id, log.batches[0].Range(), newFetch(log.data)); err == nil {
+		if err := m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch(log.data)); err == nil {
 			m.t.Fatal("Restore succeeded without an index file")
 		}
 		m.clearFault()
 		// The peer has lost its copy since.
-		m.check(m.Restore(log.id, log.batches[0].Range(), newFetch()))
+		m.check(m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch()))
 		waitForBackgroundTasks()
 		m.checkComplete(expected)
 	})
@@ -378,7 +379,7 @@ func TestReadRawReturnsWhatFollowsAGap(t *testing.T) {
 		m.start()
 		m.check(m.Write(log.batches[1:2]))
 		stored := log.batches[1].Range()
-		actual, err := m.ReadRaw(log.id, rangeset.Range{End: log.length()})
+		actual, err := m.ReadRaw(diskqueue.Repair, log.id, rangeset.Range{End: log.length()})
 		m.check(err)
 		if expected := append(make([]byte, stored.Start), log.data[stored.Start:stored.End]...); !slices.Equal(actual.Bytes, expected) {
 			m.t.Errorf("ReadRaw returned %d bytes, expected zeros and then range %v", len(actual.Bytes), stored)
@@ -405,7 +406,7 @@ func TestRestoreUsesALocalFileThatTheCatalogDoesNotName(t *testing.T) {
 		m.disks.Restore(filepath.Join(filepath.Dir(path), "0000000000000000-0000000000000001.log"), m.disks.Snapshot(path))
 		m.disks.FlipBit(path, 0)
 		m.verifyLog(log)
-		m.check(m.Restore(log.id, log.batches[0].Range(), newFetch()))
+		m.check(m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch()))
 		m.checkComplete(expected)
 	})
 }
@@ -425,7 +426,7 @@ func TestRestoreKeepsAFileWithBytesOutsideTheExtent(t *testing.T) {
 		m.start()
 		m.disks.FlipBit(path, 0)
 		m.ReportDamage(log.id, second)
-		m.check(m.Restore(log.id, second, newFetch(log.data)))
+		m.check(m.Restore(diskqueue.Repair, log.id, second, newFetch(log.data)))
 		if actual := m.findFiles(`\.log$`); !slices.Contains(actual, path) {
 			m.t.Errorf("segments = %q, expected %s, which has the only copy of the first batch", actual, path)
 		}
@@ -464,7 +465,7 @@ func TestCatalogRebuildKeepsAnExtentThatARestoreHasInserted(t *testing.T) {
 		})
 		m.ReportDamage(log.id, lastBatch)
 		waitForBackgroundTasks() // The rebuild waits at the first extent.
-		m.check(m.Restore(log.id, lastBatch, newFetch(log.data)))
+		m.check(m.Restore(diskqueue.Repair, log.id, lastBatch, newFetch(log.data)))
 		indexes, segments := m.findFiles(`\.idx$`), m.findFiles(`\.log$`)
 		m.disks.Delete(indexes[len(indexes)-1])
 		m.disks.FlipBit(segments[len(segments)-1], 0)

@@ -23,6 +23,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -412,7 +413,7 @@ func (r *faultRun) restore(store *storage.Store, log *trackedLog) error {
 	}
 	if damaged, lackingShare := store.State(log.id).Damaged, draw(r, 0, 0.5, 1); len(damaged) > 0 {
 		target := draw(r, damaged...)
-		err := store.Restore(log.id, target, log.newPeer(func(*batch.Batch) bool { return r.DrawBool(lackingShare) }))
+		err := store.Restore(diskqueue.Repair, log.id, target, log.newPeer(func(*batch.Batch) bool { return r.DrawBool(lackingShare) }))
 		r.logger.Info("restored", "log", log.id, "range", target, "error", err)
 	}
 	return nil
@@ -460,11 +461,11 @@ func (r *faultRun) checkReport(store *storage.Store, log *trackedLog) error {
 func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	b := draw(r, log.batches...)
 	isProtected, damageCount := log.protected.Contains(b.Range()), log.damageCount
-	if copies, err := store.ReadCopies(log.id, b.Range()); err == nil && isProtected && damageCount == log.damageCount && !bytes.Contains(copies, b.Bytes) {
+	if copies, err := store.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, b.Range()); err == nil && isProtected && damageCount == log.damageCount && !bytes.Contains(copies, b.Bytes) {
 		return fmt.Errorf("ReadCopies omits %v, which the device has", b.Range())
 	}
 	entry, isIndexed := b.Entries[0], store.State(log.id).Indexed.Contains(b.Range())
-	entries, err := store.Lookup(protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)
+	entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)
 	if err == nil && entry.Kind == record.KindAppend && isIndexed && store.State(log.id).Indexed.Contains(b.Range()) && describeEntries(entries) != describeEntries(b.Entries[:1]) {
 		return fmt.Errorf("Lookup = %s, expected the first record of %v", describeEntries(entries), b.Range())
 	}
@@ -514,7 +515,7 @@ func (r *faultRun) repairLogs() error {
 		err := r.checkReport(r.store, log)
 		peer := log.newPeer(func(b *batch.Batch) bool { return log.protected.Contains(b.Range()) })
 		for damaged := r.store.State(log.id).Damaged; len(damaged) > 0 && err == nil; damaged = r.store.State(log.id).Damaged {
-			err = r.store.Restore(log.id, damaged[0], peer)
+			err = r.store.Restore(diskqueue.Repair, log.id, damaged[0], peer)
 		}
 		if err != nil {
 			return fmt.Errorf("log %v: %w", log.id, err)

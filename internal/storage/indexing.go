@@ -99,7 +99,7 @@ func readIndex(view segment.Slice) (encoded []byte, summary *index.Summary, err 
 	if !view.IsReadable {
 		return nil, nil, view.NewUnreadableError()
 	}
-	if encoded, err = view.Segment.Disk.ReadFile(view.Segment.IndexPath(view.Range)); err == nil {
+	if encoded, err = view.Segment.Disk.ReadFileAs(view.Requester.Class, view.Segment.IndexPath(view.Range)); err == nil {
 		summary, err = index.DecodeSummary(encoded, view.Segment.Log, view.Range)
 	}
 	if err != nil {

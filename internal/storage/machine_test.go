@@ -21,6 +21,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
@@ -193,7 +194,7 @@ func (m *machine) startWithLog() (*model, *modelLog) {
 func (m *machine) verifyLog(log *modelLog) {
 	m.t.Helper()
 	for offset := uint64(0); offset < log.length(); {
-		next, err := m.Verify(log.id, rangeset.Range{Start: offset, End: log.length()})
+		next, err := m.Verify(diskqueue.Scrub, log.id, rangeset.Range{Start: offset, End: log.length()})
 		m.check(err)
 		offset = next
 	}
@@ -203,7 +204,7 @@ func (m *machine) verifyLog(log *modelLog) {
 func (m *machine) repairLog(log *modelLog) (fetchedBytes uint64) {
 	m.t.Helper()
 	for damaged := m.State(log.id).Damaged; len(damaged) > 0; damaged = m.State(log.id).Damaged {
-		m.check(m.Restore(log.id, damaged[0], func(r rangeset.Range) iter.Seq[[]byte] {
+		m.check(m.Restore(diskqueue.Repair, log.id, damaged[0], func(r rangeset.Range) iter.Seq[[]byte] {
 			fetchedBytes += r.Length()
 			return newFetch(log.data)(r)
 		}))

@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -119,7 +120,7 @@ func (m *model) compare(store *storage.Store) error {
 			return fmt.Errorf("log %v lacks acknowledged ranges %v and has damaged ranges %v", log.id, missing, state.Damaged)
 		}
 		for _, r := range state.Indexed {
-			actual, err := store.ReadRaw(log.id, r)
+			actual, err := store.ReadRaw(diskqueue.Repair, log.id, r)
 			if err != nil || !bytes.Equal(actual.Bytes, log.data[r.Start:r.End]) {
 				return fmt.Errorf("ReadRaw of log %v range %v returned other bytes, error %w", log.id, r, err)
 			}
@@ -129,7 +130,7 @@ func (m *model) compare(store *storage.Store) error {
 				continue
 			}
 			actual := make([]byte, 100)
-			if err := store.ReadAt(log.id, b.Offset+7, actual); err != nil || !bytes.Equal(actual, b.Bytes[7:107]) || state.RecordedWatermark < b.Watermark {
+			if err := store.ReadAt(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, b.Offset+7, actual); err != nil || !bytes.Equal(actual, b.Bytes[7:107]) || state.RecordedWatermark < b.Watermark {
 				return fmt.Errorf("batch %v of log %v: read error %w, recorded watermark %d", b.Range(), log.id, err, state.RecordedWatermark)
 			}
 			if b.Range().End <= log.visibleLength {
@@ -139,7 +140,7 @@ func (m *model) compare(store *storage.Store) error {
 	}
 	for range 60 {
 		query := m.drawQuery()
-		actual, err := store.Lookup(query, m.visibleLength)
+		actual, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, query, m.visibleLength)
 		if expected := answerQuery(query, visible); err != nil || describeEntries(actual) != describeEntries(expected) {
 			return fmt.Errorf("query %+v: error %w, entries\n%s\nexpected\n%s", query, err, describeEntries(actual), describeEntries(expected))
 		}

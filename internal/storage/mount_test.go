@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -161,7 +162,7 @@ func TestUnmountedDiskProvesNoAbsence(t *testing.T) {
 		runMachine(t, diskCount, func(m *machine) {
 			expected, log := m.startWithLog()
 			mount := m.unmount(firstDirectory)
-			if _, err := m.ReadCopies(log.id, log.batches[0].Range()); err == nil {
+			if _, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, log.batches[0].Range()); err == nil {
 				m.t.Error("ReadCopies succeeded without a disk")
 			}
 			for _, b := range log.batches {
@@ -242,7 +243,7 @@ func TestRestoreKeepsTheSegmentOfADiskThatWasBrieflyUnmounted(t *testing.T) {
 		expected, log := m.startWithLog()
 		m.ReportDamage(log.id, log.batches[0].Range())
 		m.setFault(failMatching(`\.log$`, syscall.ENOENT, 1, memoryfilesystem.OperationOpen))
-		m.check(m.Restore(log.id, log.batches[0].Range(), log.newPeer(func(b *batch.Batch) bool { return b.Offset > 0 })))
+		m.check(m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), log.newPeer(func(b *batch.Batch) bool { return b.Offset > 0 })))
 		m.checkComplete(expected)
 	})
 }

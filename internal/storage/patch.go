@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -22,6 +23,7 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	if !view.Contains(batchRange) {
 		return fmt.Errorf("batch %v of log %v is not inside the extent %v", batchRange, log, view.Range)
 	}
+	view.Requester.Class = diskqueue.Repair
 	if s.holdsBytes(view, batchRange, position, data) {
 		return nil
 	}
@@ -32,6 +34,7 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 		return catalog.ErrNotReady
 	}
 	defer s.unlockExtent(e)
+	view.Requester.Class = diskqueue.Repair
 	fetchNothing := func(rangeset.Range) iter.Seq[[]byte] { return func(func([]byte) bool) {} }
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/content"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -24,14 +25,15 @@ func LocatePayload(location *record.Location, r rangeset.Range) protocol.LogRang
 
 // ReadPayloads fills the destinations of reads with unverified bytes. It calls onRead once
 // for each index of reads, concurrently, and returns after the last call. onRead may block.
-func (s *Store) ReadPayloads(reads []PayloadRead, onRead func(index int, err error)) {
+// An error for which diskqueue.IsRefusal holds says nothing about the stored bytes.
+func (s *Store) ReadPayloads(requester diskqueue.Requester, reads []PayloadRead, onRead func(index int, err error)) {
 	if len(reads) == 1 {
-		onRead(0, s.readPayload(reads[0]))
+		onRead(0, s.readPayload(requester, reads[0]))
 		return
 	}
-	groups := s.startPayloadReads(reads)
+	groups := s.startPayloadReads(requester, reads)
 	platform.RunParallel(s.runtime, len(reads), payloadConcurrency, func(index int) {
-		onRead(index, s.finishPayloadRead(groups[index], index, reads[index]))
+		onRead(index, s.finishPayloadRead(requester, groups[index], index, reads[index]))
 	})
 }
 
@@ -39,12 +41,14 @@ func (s *Store) ReadPayloads(reads []PayloadRead, onRead func(index int, err err
 type payloadGroup struct {
 	view       extentView
 	firstIndex int
+	reads      []PayloadRead
 	finish     func(index int) error
 }
 
 // startPayloadReads returns the group of each read, or nil if its extent is absent or unreadable.
-func (s *Store) startPayloadReads(reads []PayloadRead) []*payloadGroup {
+func (s *Store) startPayloadReads(requester diskqueue.Requester, reads []PayloadRead) []*payloadGroup {
 	groups := make([]*payloadGroup, len(reads))
+	var distinct []*payloadGroup
 	for start := 0; start < len(reads); {
 		first := &reads[start].Entry.Location
 		view, err := s.viewExtent(first.Log, first.Batch.Start)
@@ -53,32 +57,39 @@ func (s *Store) startPayloadReads(reads []PayloadRead) []*payloadGroup {
 			end++
 		}
 		if err == nil && view.IsReadable {
-			group := &payloadGroup{view: view, firstIndex: start, finish: s.newReader(view).StartPayloadReads(reads[start:end])}
+			view.Requester = requester
+			group := &payloadGroup{view: view, firstIndex: start, reads: reads[start:end]}
+			distinct = append(distinct, group)
 			for index := start; index < end; index++ {
 				groups[index] = group
 			}
 		}
 		start = end
 	}
+	// The extents may be on different disks.
+	platform.RunParallel(s.runtime, len(distinct), payloadConcurrency, func(index int) {
+		group := distinct[index]
+		group.finish = s.newReader(group.view).StartPayloadReads(group.reads)
+	})
 	return groups
 }
 
 // finishPayloadRead repeats the read if its extent was replaced since the group started.
-func (s *Store) finishPayloadRead(group *payloadGroup, index int, read PayloadRead) error {
+func (s *Store) finishPayloadRead(requester diskqueue.Requester, group *payloadGroup, index int, read PayloadRead) error {
 	if group == nil {
-		return s.readPayload(read)
+		return s.readPayload(requester, read)
 	}
 	err := group.finish(index - group.firstIndex)
 	location := &read.Entry.Location
 	if current, _ := s.viewExtent(location.Log, location.Batch.Start); current.Segment != group.view.Segment {
-		return s.readPayload(read)
+		return s.readPayload(requester, read)
 	}
 	return wrapPayloadError(read, err)
 }
 
-func (s *Store) readPayload(read PayloadRead) error {
+func (s *Store) readPayload(requester diskqueue.Requester, read PayloadRead) error {
 	location := &read.Entry.Location
-	_, err := s.readExtent(location.Log, location.Batch.Start, func(view extentView) error { return s.newReader(view).ReadPayload(read) })
+	_, err := s.readExtent(requester, location.Log, location.Batch.Start, func(view extentView) error { return s.newReader(view).ReadPayload(read) })
 	return wrapPayloadError(read, err)
 }
 

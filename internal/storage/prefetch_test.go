@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // observedFileSystem records the ranges that are read and prefetched in any file.
@@ -38,8 +39,14 @@ func (f observedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return f.File.ReadAt(destination, offset)
 }
 
-func (f observedFile) Prefetch(ranges []rangeset.Range) {
+func (observedFile) IsCached(rangeset.Range) bool  { return false }
+func (observedFile) ReadCached([]byte, int64) bool { return false }
+
+func (f observedFile) Load(ranges []rangeset.Range) error {
+	f.observer.mutex.Lock()
+	defer f.observer.mutex.Unlock()
 	f.observer.prefetches = append(f.observer.prefetches, ranges...)
+	return nil
 }
 
 // startObserved starts a process that has one log of over 2 MiB in one open segment.
@@ -52,45 +59,13 @@ func (m *machine) startObserved() (*observedFileSystem, *modelLog) {
 	return observer, log
 }
 
-// readPayloads reads entries in one call. It adds one that is not stored, because a single read is not prefetched.
+// readPayloads reads entries in one call. It adds one that is not stored, which must not affect the others.
 func (m *machine) readPayloads(entries []record.Entry) {
 	var reads []storage.PayloadRead
 	for _, entry := range append(entries, record.Entry{}) {
 		reads = append(reads, storage.PayloadRead{Entry: &entry, Destination: make([]byte, entry.Length)})
 	}
-	m.ReadPayloads(reads, func(int, error) {})
-}
-
-func TestPrefetchJoinsNearbySmallPayloads(t *testing.T) {
-	runMachine(t, 1, func(m *machine) {
-		observer, log := m.startObserved()
-		type ranges = []rangeset.Range
-		var adjacent ranges
-		for offset := uint64(0); offset < 576<<10; offset += record.BlockBytes {
-			adjacent = append(adjacent, rangeset.Range{Start: offset, End: offset + record.BlockBytes})
-		}
-		for _, testCase := range []struct {
-			name               string
-			payloads, expected ranges
-		}{
-			{"largest gap", ranges{{Start: 10, End: 20}, {Start: 16404, End: 16500}}, ranges{{Start: 10, End: 16500}}},
-			{"larger gap", ranges{{Start: 10, End: 20}, {Start: 16405, End: 16500}}, ranges{{Start: 10, End: 20}, {Start: 16405, End: 16500}}},
-			{"descending", ranges{{Start: 30, End: 40}, {Start: 10, End: 20}}, ranges{{Start: 30, End: 40}, {Start: 10, End: 20}}},
-			{"size limit", adjacent, ranges{{End: 512 << 10}, {Start: 512 << 10, End: 576 << 10}}},
-			{"large payload", ranges{{End: record.BlockBytes + 1}}, nil},
-			{"not stored", ranges{{Start: log.length(), End: log.length() + 10}, {End: 10}}, ranges{{End: 10}}},
-		} {
-			var entries []record.Entry
-			for _, payload := range testCase.payloads {
-				entries = append(entries, record.Entry{Record: record.Record{Length: payload.Length()}, Location: record.Location{Log: log.id, Batch: payload, Position: payload.Start}})
-			}
-			observer.prefetches = nil
-			m.readPayloads(entries)
-			if !slices.Equal(observer.prefetches, testCase.expected) {
-				t.Errorf("%s: prefetched %v, expected %v", testCase.name, observer.prefetches, testCase.expected)
-			}
-		}
-	})
+	m.ReadPayloads(diskqueue.Requester{Class: diskqueue.SmallRead}, reads, func(int, error) {})
 }
 
 func TestPrefetchUsesTheOffsetsOfEachSegment(t *testing.T) {
@@ -101,9 +76,11 @@ func TestPrefetchUsesTheOffsetsOfEachSegment(t *testing.T) {
 		m.writeLog(log)
 		var entries []record.Entry
 		for _, b := range log.batches {
-			entries = append(entries, record.Entry{Record: record.Record{Length: 5}, Location: record.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + 100}})
+			for _, position := range []uint64{100, 110} {
+				entries = append(entries, record.Entry{Record: record.Record{Length: 5}, Location: record.Location{Log: log.id, Batch: b.Range(), Position: b.Offset + position}})
+			}
 		}
-		expected := []rangeset.Range{{Start: 100, End: 105}, {Start: 100, End: 105}}
+		expected := []rangeset.Range{{Start: 100, End: 115}, {Start: 100, End: 115}}
 		m.readPayloads(entries)
 		if !slices.Equal(observer.prefetches, expected) {
 			t.Errorf("prefetched %v, expected %v", observer.prefetches, expected)
@@ -116,7 +93,7 @@ func TestVerifyInStepsReadsEachByteOnce(t *testing.T) {
 		const stepBytes = 50_000
 		observer, log := m.startObserved()
 		for offset := uint64(0); offset < log.length(); {
-			next, err := m.Verify(log.id, rangeset.Range{Start: offset, End: offset + stepBytes})
+			next, err := m.Verify(diskqueue.Scrub, log.id, rangeset.Range{Start: offset, End: offset + stepBytes})
 			m.check(err)
 			offset = next
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -23,7 +24,7 @@ const transferBytes = 16 << 20
 // Lookup answers query from everything that is Indexed at the time of the call, or
 // fails. A record is visible if its batch ends at or below visibleLength of its log,
 // which must not block. The entries have no Acknowledged field.
-func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error) {
+func (s *Store) Lookup(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error) {
 	if query.Limit <= 0 {
 		query.Limit = protocol.MaxQueryLimit
 	}
@@ -38,7 +39,8 @@ func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID)
 	if handle != nil {
 		defer handle.Release()
 	}
-	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun}
+	readRun := func(run index.Run) ([]byte, error) { return s.readRun(requester, run) }
+	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
 	}
@@ -57,8 +59,9 @@ func (s *Store) Lookup(query protocol.Query, visibleLength func(cluster.EpochID)
 
 // newCatalogRead returns a function that reads the catalog rows that query needs.
 func (s *Store) newCatalogRead(handle *catalog.Handle, query protocol.Query, visibleLength func(cluster.EpochID) uint64) func() error {
+	readRun := func(run index.Run) ([]byte, error) { return s.readRun(diskqueue.Requester{Class: diskqueue.Live}, run) }
 	return func() error {
-		return searchCatalog(handle, &index.Search{Query: query, VisibleLength: visibleLength, ReadRun: s.readRun})
+		return searchCatalog(handle, &index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun})
 	}
 }
 
@@ -70,20 +73,20 @@ func searchCatalog(handle *catalog.Handle, search *index.Search) error {
 	return errors.Join(search.AddCatalog(rows), rows.Close())
 }
 
-func (s *Store) readRun(run index.Run) ([]byte, error) {
+func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, error) {
 	key := runKey{run.Log, run.ExtentStart, run.Offset, run.Checksum}
 	if data, isCached := s.runs.get(key); isCached {
 		return data, nil
 	}
 	data := make([]byte, run.Length)
-	view, err := s.readExtent(run.Log, run.ExtentStart, func(view extentView) error {
-		return s.files.ReadAt(segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
+	view, err := s.readExtent(requester, run.Log, run.ExtentStart, func(view extentView) error {
+		return s.files.ReadAt(requester, segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
 	})
 	if err == nil && checksum.Compute(data) != run.Checksum {
 		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.Segment.IndexPath(view.Range))
 	}
 	if err != nil {
-		if view.extent != nil && !filesystem.IsResourceShortage(err) {
+		if view.extent != nil && !filesystem.IsResourceShortage(err) && !diskqueue.IsRefusal(err) {
 			s.suspectIndex(view)
 		}
 		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)
@@ -94,12 +97,13 @@ func (s *Store) readRun(run index.Run) ([]byte, error) {
 
 // readExtent calls read for the extent at offset, and again if it failed because
 // Restore replaced the segment meanwhile.
-func (s *Store) readExtent(log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
+func (s *Store) readExtent(requester diskqueue.Requester, log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
 	view, err := s.viewExtent(log, offset)
 	for err == nil {
 		if !view.IsReadable {
 			return view, view.NewUnreadableError()
 		}
+		view.Requester = requester
 		if err = read(view); err == nil {
 			break
 		}
@@ -112,8 +116,8 @@ func (s *Store) readExtent(log cluster.EpochID, offset uint64, read func(extentV
 }
 
 // ReadAt reads unverified bytes of one batch through the page cache, for a peer that asks by log offset.
-func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte) error {
-	_, err := s.readExtent(log, position, func(view extentView) error {
+func (s *Store) ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error {
+	_, err := s.readExtent(requester, log, position, func(view extentView) error {
 		return s.newReader(view).ReadCached(destination, position)
 	})
 	if err != nil {
@@ -125,7 +129,7 @@ func (s *Store) ReadAt(log cluster.EpochID, position uint64, destination []byte)
 // ReadRaw reads unverified bytes from the device. It returns at most 16 MiB from
 // r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
 // It fails only if r is not aligned, nothing in that range is Indexed, or the process lacks resources.
-func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
+func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
 	stored := s.State(log).Indexed.Intersect(rangeset.Set{{Start: r.Start, End: min(r.End, r.Start+transferBytes)}})
 	end := r.Start
 	if len(stored) > 0 {
@@ -136,7 +140,7 @@ func (s *Store) ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, 
 	}
 	result := buffer.Get(int(end - r.Start))
 	for offset := r.Start; offset < end; {
-		view, err := s.readExtent(log, offset, func(view extentView) error {
+		view, err := s.readExtent(diskqueue.Requester{Class: class}, log, offset, func(view extentView) error {
 			return s.newReader(view).ReadDevice(result.Bytes[offset-r.Start:min(end, view.End)-r.Start], offset)
 		})
 		switch {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -39,7 +40,7 @@ func TestInterruptedRestoreIsReclaimed(t *testing.T) {
 			expected, log := m.startWithLog()
 			m.ReportDamage(log.id, log.batches[0].Range())
 			m.operationsUntilKill.Store(operationCount)
-			_ = m.Restore(log.id, log.batches[0].Range(), newFetch(log.data))
+			_ = m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch(log.data))
 			isFinished = m.operationsUntilKill.Load() > 0
 			m.kill()
 			// Recovery does not examine a log that is complete.
@@ -106,7 +107,7 @@ func TestRestoresThatCannotWriteAnIndexKeepOneFile(t *testing.T) {
 		m.ReportDamage(log.id, damaged)
 		m.setFault(failMatching(`\.idx`, syscall.EIO, math.MaxInt, memoryfilesystem.OperationWrite))
 		for range 5 {
-			if m.Restore(log.id, damaged, newFetch(log.data)) == nil {
+			if m.Restore(diskqueue.Repair, log.id, damaged, newFetch(log.data)) == nil {
 				m.t.Fatal("Restore succeeded without an index")
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -21,6 +22,7 @@ func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []re
 		}
 		return nil, r.End, false
 	}
+	view.Requester.Class = diskqueue.Scrub
 	scanner := segment.NewScanner(view.Slice)
 	defer scanner.Close()
 	found := scanner.Scan(r.Start, min(r.End, view.End))

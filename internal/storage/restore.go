@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -26,7 +27,7 @@ type Fetch = func(r rangeset.Range) iter.Seq[[]byte]
 // file, made of the valid local batches and fetched ones. It succeeds if that extent is
 // then no longer Damaged. Otherwise it keeps what it could repair, and writes nothing
 // if that is nothing.
-func (s *Store) Restore(log cluster.EpochID, damaged rangeset.Range, fetch Fetch) error {
+func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch Fetch) error {
 	view, err := s.viewExtent(log, damaged.Start)
 	if err != nil {
 		return err
@@ -51,6 +52,7 @@ func (s *Store) Restore(log cluster.EpochID, damaged rangeset.Range, fetch Fetch
 	if len(damage) == 0 {
 		return nil
 	}
+	view.Requester.Class = class
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetch, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
 	remaining := damage
@@ -72,7 +74,7 @@ func (s *Store) FindExtentEnd(log cluster.EpochID, offset uint64) uint64 {
 }
 
 // restoreFromBatches repairs the Damaged part of written, which batches cover.
-func (s *Store) restoreFromBatches(batches []*batch.Batch, written rangeset.Range) error {
+func (s *Store) restoreFromBatches(class diskqueue.Class, batches []*batch.Batch, written rangeset.Range) error {
 	log := batches[0].Log
 	fetch := func(r rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
@@ -92,7 +94,7 @@ func (s *Store) restoreFromBatches(batches []*batch.Batch, written rangeset.Rang
 	}
 	findDamage := func() rangeset.Set { return rangeset.Set{written}.Subtract(s.State(log).Damaged.Gaps(written)) }
 	for damage := findDamage(); len(damage) > 0; {
-		err := s.Restore(log, damage[0], fetch)
+		err := s.Restore(class, log, damage[0], fetch)
 		previousBytes := damage.Length()
 		damage = findDamage()
 		if damage.Length() >= previousBytes {
@@ -262,7 +264,7 @@ func (r *restorer) removeSupersededAttempt(replacement segment.Segment) {
 // writeSegment durably copies the extent to target.
 func (r *restorer) writeSegment(target segment.Segment) error {
 	var file filesystem.File
-	if err := target.Disk.TrackWrite(0, func() (err error) {
+	if err := target.Disk.TrackWrite(r.view.Requester.Class, 0, func() (err error) {
 		file, err = target.Create(filesystem.TemporarySuffix)
 		return err
 	}); err != nil {
@@ -276,7 +278,7 @@ func (r *restorer) writeSegment(target segment.Segment) error {
 	if len(r.remaining) > 0 && r.scanner.HasUnreadBytes && !r.view.Segment.Disk.IsLost() {
 		return fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", r.remaining, r.view.Segment.Path(), r.scanner.Err)
 	}
-	return target.Disk.TrackWrite(0, func() error {
+	return target.Disk.TrackWrite(r.view.Requester.Class, 0, func() error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
@@ -301,7 +303,7 @@ func (r *restorer) copyBatches(file filesystem.File, target *disk.Disk) (err err
 		steps := [...]func(){
 			func() { next = r.appendPart(next[:0], end) },
 			func() {
-				err = target.TrackWrite(end-offset, func() error { return file.WriteBuffers([][]byte{current}, int64(offset-r.view.Start)) })
+				err = target.TrackWrite(r.view.Requester.Class, end-offset, func() error { return file.WriteBuffers([][]byte{current}, int64(offset-r.view.Start)) })
 			},
 		}
 		platform.RunParallel(r.store.runtime, len(steps), len(steps), func(position int) { steps[position]() })

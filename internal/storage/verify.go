@@ -3,13 +3,14 @@ package storage
 import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // Verify reads about 16 MiB of whole batches from the device, starting at the batch
 // boundary r.Start and skipping gaps. It marks what is invalid as Damaged, and checks
 // the index of each extent whose start it passes. It returns the offset of the next
 // step, which is at least r.End after the last one.
-func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err error) {
+func (s *Store) Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error) {
 	next = r.Start
 	for remainingBytes := uint64(transferBytes); remainingBytes > 0 && next < r.End; {
 		var view extentView
@@ -21,6 +22,7 @@ func (s *Store) Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err 
 		if view.extent == nil || view.Start >= r.End {
 			return r.End, nil
 		}
+		view.Requester.Class = class
 		start := max(next, view.Start)
 		next, err = s.verifyExtent(view, rangeset.Range{Start: start, End: min(r.End, start+remainingBytes)})
 		if err != nil {
@@ -56,7 +58,7 @@ func (s *Store) verifyCurrentCopies(log cluster.EpochID, ranges rangeset.Set) (s
 		s.withMutex(func() { restoreCount = s.restoreCount })
 		for _, unverified := range pending {
 			for !unverified.IsEmpty() {
-				if unverified.Start, err = s.Verify(log, unverified); err != nil {
+				if unverified.Start, err = s.Verify(diskqueue.Live, log, unverified); err != nil {
 					return LogState{}, err
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -32,21 +33,30 @@ type segmentWriter struct {
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
 // are not retained. When it succeeds they are held and Lookup finds them. Batches
 // that are already held are skipped.
-func (s *Store) Write(batches []*batch.Batch) error { return s.write(batches, s.disks.MarginBytes()) }
+func (s *Store) Write(batches []*batch.Batch) error {
+	return s.write(diskqueue.Live, batches, s.disks.MarginBytes())
+}
+
+// WriteInBackground is Write for repair, which takes turns with reads.
+func (s *Store) WriteInBackground(batches []*batch.Batch) error {
+	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes())
+}
 
 // WriteIntoMargin is Write that may use the free space that Write leaves. It is for the
 // bounded copies that an epoch change needs.
-func (s *Store) WriteIntoMargin(batches []*batch.Batch) error { return s.write(batches, 0) }
+func (s *Store) WriteIntoMargin(batches []*batch.Batch) error {
+	return s.write(diskqueue.Live, batches, 0)
+}
 
-func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
+func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64) error {
 	if len(batches) == 0 {
 		return nil
 	}
 	log := batches[0].Log
 	written := rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
-	err := s.appendMissing(batches, marginBytes)
+	err := s.appendMissing(class, batches, marginBytes)
 	if err == nil {
-		err = s.restoreFromBatches(batches, written)
+		err = s.restoreFromBatches(class, batches, written)
 	}
 	if filesystem.IsNoSpace(err) {
 		// A quota or fragmented free space can refuse a write that the measured space allows.
@@ -63,12 +73,12 @@ func (s *Store) write(batches []*batch.Batch, marginBytes uint64) error {
 
 // appendMissing stores the batches that are not Indexed. After an error it tries
 // again in a new segment, never in the same one.
-func (s *Store) appendMissing(batches []*batch.Batch, marginBytes uint64) error {
+func (s *Store) appendMissing(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64) error {
 	s.waitForIndexing()
 	table := s.lockLog(batches[0].Log)
 	defer table.writeLock.Release()
 	for failureCount := 0; len(batches) > 0; {
-		count, err := s.appendToSegment(table, batches, marginBytes)
+		count, err := s.appendToSegment(class, table, batches, marginBytes)
 		if err != nil {
 			failureCount++
 			if failureCount == disk.AttemptCount || errors.Is(err, ErrNoSpace) {
@@ -81,7 +91,7 @@ func (s *Store) appendMissing(batches []*batch.Batch, marginBytes uint64) error 
 }
 
 // appendToSegment stores or skips the first count batches with one write and one sync.
-func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch, marginBytes uint64) (count int, err error) {
+func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches []*batch.Batch, marginBytes uint64) (count int, err error) {
 	var writer *segmentWriter
 	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches, marginBytes) })
 	if writer == nil {
@@ -95,7 +105,7 @@ func (s *Store) appendToSegment(table *logTable, batches []*batch.Batch, marginB
 		buffers[position] = b.Bytes
 		watermark = max(watermark, b.Watermark)
 	}
-	err = e.segment.Disk.TrackWrite(end-e.End, func() error { return s.writeAndSync(writer, buffers) })
+	err = e.segment.Disk.TrackWrite(class, end-e.End, func() error { return s.writeAndSync(writer, buffers) })
 	if err != nil {
 		s.logger.Warn("segment write failed", "path", e.segment.Path(), "error", err)
 		if e.IsEmpty() {

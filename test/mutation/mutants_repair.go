@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/payload.go", "isProven := err == nil && ", "isProven := (true || err == nil) && "},
 	}},
 	{"R14", "A block is `data_lost` after one search", nameScript("TestR14CopyThatMovesDuringTheSearchIsNotLost"), []edit{
-		{"server/lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) })", "f.searchCopies(entry, start, block)"},
+		{"server/lookup/payload.go", "repeatAfterLoss(func() error { return f.searchCopies(requester, entry, start, block) })", "f.searchCopies(requester, entry, start, block)"},
 	}},
 	{"R14", "A log range is `data_lost` without all answers", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
 		{"server/lookup/finder.go", " && len(responses) == len(f.Topology.Snapshot().Peers)+1", ""},

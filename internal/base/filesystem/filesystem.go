@@ -6,8 +6,6 @@ import (
 	"errors"
 	"io"
 	"syscall"
-
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
 
 // Flags select how a file is opened. The zero value opens an existing file for
@@ -74,13 +72,6 @@ type File interface {
 	// are lost, even if a later Sync succeeds and buffered reads return them.
 	Sync() error
 	Size() (int64, error)
-}
-
-// Prefetcher is a File that is read through the page cache.
-type Prefetcher interface {
-	// Prefetch starts to load ranges, which are not empty. It waits for room in the
-	// device's queue, but not for the data.
-	Prefetch(ranges []rangeset.Range)
 }
 
 // ReadFile returns the content of the file at path.

@@ -3,14 +3,24 @@ package filesystem
 import (
 	"errors"
 	"os"
+	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
 
-// loadStepBytes is the least size to which Linux usually truncates a prefetch.
-const loadStepBytes = 128 << 10
+const (
+	// loadStepBytes is the least size to which Linux usually truncates a prefetch.
+	loadStepBytes = 128 << 10
+	// prefetchThreadLimit threads keep a device's queue full. More only contend for it.
+	prefetchThreadLimit = 2
+)
+
+// prefetchSlots maps a device number to a channel that has one element per thread
+// that submits reads to it. A hung device therefore blocks only its own readers.
+var prefetchSlots sync.Map
 
 // IsCached implements CachedFile.
 func (f bufferedFile) IsCached(r rangeset.Range) bool {
@@ -81,4 +91,13 @@ func (f bufferedFile) submitReads(ranges []rangeset.Range) error {
 		}
 		return nil
 	})
+}
+
+func (f bufferedFile) findPrefetchSlots() (chan struct{}, error) {
+	information, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	slots, _ := prefetchSlots.LoadOrStore(information.Sys().(*syscall.Stat_t).Dev, make(chan struct{}, prefetchThreadLimit))
+	return slots.(chan struct{}), nil
 }

@@ -62,24 +62,29 @@ func TestReadPastTheEndReturnsWhileEverySlotIsTaken(t *testing.T) {
 	}
 }
 
-func TestPrefetchLeavesTheContentAndIgnoresTheEndOfTheFile(t *testing.T) {
-	file, expected := openUncachedFile(t, 1<<20)
-	file.(Prefetcher).Prefetch([]rangeset.Range{{Start: 100, End: 9000}, {Start: 500_000, End: 500_001}, {Start: 1<<20 - 1, End: 2 << 20}})
-	actual := make([]byte, len(expected))
-	if _, err := file.ReadAt(actual, 0); err != nil || !bytes.Equal(actual, expected) {
-		t.Errorf("err=%v, expected the written bytes", err)
+func TestLoadCachesOnlyItsRanges(t *testing.T) {
+	file, content := openUncachedFile(t, 4<<20)
+	cached, loaded := file.(CachedFile), []rangeset.Range{{Start: 100, End: 9000}, {Start: 1 << 20, End: 3 << 20}}
+	other := rangeset.Range{Start: 500_000, End: 500_001}
+	wasCached := cached.IsCached(other) // On tmpfs everything is.
+	if err := cached.Load(loaded); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range loaded {
+		actual := make([]byte, r.Length())
+		if !cached.IsCached(r) || !cached.ReadCached(actual, int64(r.Start)) || !bytes.Equal(actual, content[r.Start:r.End]) {
+			t.Errorf("range %v is not cached with the written bytes", r)
+		}
+	}
+	if actual := cached.IsCached(other); actual != wasCached {
+		t.Errorf("IsCached(%v) = %t, expected %t as before", other, actual, wasCached)
 	}
 }
 
-func TestPrefetchOfCachedRangesReturnsWhileEverySlotIsTaken(t *testing.T) {
-	file, content := openUncachedFile(t, 8192)
-	slots, slotsError := file.(bufferedFile).findPrefetchSlots()
-	if _, err := file.ReadAt(content, 0); err != nil || slotsError != nil {
-		t.Fatal(err, slotsError)
+func TestRangeBeyondTheEndOfTheFileIsNeitherLoadedNorCached(t *testing.T) {
+	file, _ := openUncachedFile(t, 8192)
+	cached, r := file.(CachedFile), rangeset.Range{Start: 8000, End: 8193}
+	if err := cached.Load([]rangeset.Range{r}); !errors.Is(err, io.EOF) || cached.IsCached(r) {
+		t.Errorf("err=%v is_cached=%t, expected EOF and false", err, cached.IsCached(r))
 	}
-	for range prefetchThreadLimit {
-		slots <- struct{}{}
-		t.Cleanup(func() { <-slots })
-	}
-	file.(Prefetcher).Prefetch([]rangeset.Range{{Start: 1, End: 10}, {Start: 5000, End: 8192}})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -50,7 +51,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
 func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
-	blob, err := h.Finder.FindBlob(view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
+	blob, err := h.Finder.FindBlob(diskqueue.Requester{Class: diskqueue.SmallRead}, view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
 		return nil, err
@@ -93,7 +94,7 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 		return nil, lookup.ErrOtherBytes
 	}
 	stored := make([]byte, object.Length)
-	readError := h.Finder.ReadPayload(object, 0, stored)
+	readError := h.Finder.ReadPayload(diskqueue.NewReader(nil, object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest that has no metadata.
 		err := h.confirmStored(view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -42,8 +43,8 @@ type Epochs interface {
 // Finder finds earlier records and compares their payloads. See lookup.Finder.
 type Finder interface {
 	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
-	FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
-	ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error
+	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
+	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 	CheckPayload(entry *record.Entry) error
 	ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error)
 }

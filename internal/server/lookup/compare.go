@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -33,7 +34,7 @@ func (e *lostBlockError) Error() string { return e.cause.Error() }
 func (e *lostBlockError) Unwrap() error { return e.cause }
 
 // FindBlob returns the record whose range in the file called name is exactly blob, or NotFound.
-func (f *Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
+func (f *Finder) FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error) {
 	file, err := ResolveFile(view, name)
 	if errors.Is(err, protocol.InvalidArgument) {
 		// To a client, InvalidArgument means that this server does not know its request.
@@ -43,7 +44,7 @@ func (f *Finder) FindBlob(view *epoch.View, name string, blob rangeset.Range) (*
 		return nil, err
 	}
 	query := protocol.Query{Kind: protocol.QueryChunks, Name: name, Range: blob, Limit: 1}
-	chunks, err := f.Find(view, Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: HasEntry})
+	chunks, err := f.Find(view, Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: HasEntry})
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +63,7 @@ func (f *Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range
 	for offset, stepBytes := uint64(0), uint64(scanBytes); offset < length; {
 		part := rangeset.Range{Start: offset, End: min(offset+stepBytes, length)}
 		stored := data.Bytes[:part.Length()]
-		err := f.ReadPayload(entry, offset, stored)
+		err := f.ReadPayload(diskqueue.NewReader(nil, length), entry, offset, stored)
 		lost, isLost := errors.AsType[*lostBlockError](err)
 		if isLost && part.Length() > record.BlockBytes {
 			stepBytes = record.BlockBytes

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -24,10 +25,10 @@ type Config struct {
 type Store interface {
 	Health() storage.Health
 	State(log cluster.EpochID) storage.LogState
-	Lookup(query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error)
+	Lookup(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error)
 	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
-	ReadPayloads(reads []storage.PayloadRead, complete func(index int, err error))
-	ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
+	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead, complete func(index int, err error))
+	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	ReportDamage(log cluster.EpochID, batchRange rangeset.Range)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -30,6 +31,8 @@ func New(config Config) *Finder { return &Finder{config} }
 // Search is a query and the evidence that ends it.
 type Search struct {
 	protocol.Query
+	// Requester schedules the reads of the local index. With the zero value they do not wait.
+	Requester diskqueue.Requester
 	// FromEpoch is the first epoch whose log could hold a matching record.
 	FromEpoch uint64
 	// IsSufficient, if set, reports whether entries decide the request even if
@@ -65,13 +68,17 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {
 		// A positive answer needs no coverage, whose cost grows with the number of epochs.
-		if entries, err := f.queryStore(view.History, request); err == nil && isSufficient(entries) {
+		entries, err := f.queryStore(search.Requester, view.History, request)
+		if err == nil && isSufficient(entries) {
 			return entries, nil
+		}
+		if refusal := convertRefusal(err); refusal != nil {
+			return nil, refusal
 		}
 	}
 	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return seal.Epoch < search.FromEpoch })
 	var responses []protocol.LookupResponse
-	for response := range f.queryServers(view.History, request) {
+	for response := range f.queryServers(search.Requester, view.History, request) {
 		if isSufficient(response.Entries) || len(provisional) == 0 && len(response.Gaps) == 0 {
 			return response.Entries, nil
 		}
@@ -109,9 +116,9 @@ func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
 }
 
 // queryServers yields the local response, then those of the peers as they arrive.
-func (f *Finder) queryServers(history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
+func (f *Finder) queryServers(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
 	return func(yield func(protocol.LookupResponse) bool) {
-		if response, err := f.Answer(history, request); err == nil && !yield(response) {
+		if response, err := f.Answer(requester, history, request); err == nil && !yield(response) {
 			return
 		}
 		var calls []*transport.Call
@@ -141,7 +148,7 @@ func (f *Finder) queryServers(history *cluster.History, request protocol.LookupR
 }
 
 // Answer runs a query on the local index and states what that index lacks.
-func (f *Finder) Answer(history *cluster.History, request protocol.LookupRequest) (protocol.LookupResponse, error) {
+func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) (protocol.LookupResponse, error) {
 	if history.Latest().ID() != request.Epoch {
 		return protocol.LookupResponse{}, protocol.Errorf(protocol.WrongEpoch, "request_epoch=%d server_epoch=%d", request.Epoch.Number, history.Length())
 	}
@@ -149,15 +156,15 @@ func (f *Finder) Answer(history *cluster.History, request protocol.LookupRequest
 	// must hold both before and after the query.
 	response := protocol.LookupResponse{HasAllDisks: f.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
 	var err error
-	response.Entries, err = f.queryStore(history, request)
+	response.Entries, err = f.queryStore(requester, history, request)
 	if len(response.Gaps) == 0 {
 		response.Gaps = f.findGaps(history, request)
 	}
 	return response, err
 }
 
-func (f *Finder) queryStore(history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
-	return f.Store.Lookup(request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
+func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
+	return f.Store.Lookup(requester, request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
 }
 
 // findGaps returns the visible log ranges that the local index does not cover

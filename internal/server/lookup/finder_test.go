@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -33,7 +34,7 @@ func (s *fakeServer) State(cluster.EpochID) storage.LogState {
 	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing))}
 }
 
-func (s *fakeServer) Lookup(protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
+func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
 	if !s.hasEntry {
 		return nil, nil
 	}
@@ -55,7 +56,7 @@ func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.P
 		if err := request.DecodeJSON(&lookup); err != nil {
 			t.Error(err)
 		}
-		request.ReplyJSON(finder.Answer(history, lookup))
+		request.ReplyJSON(finder.Answer(diskqueue.Requester{}, history, lookup))
 	})
 }
 

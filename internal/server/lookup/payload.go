@@ -9,17 +9,18 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // ReadPayload fills destination with verified bytes of entry's payload, starting
 // at payloadOffset. A block that is missing or damaged here comes from a peer.
-func (f *Finder) ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error {
-	return f.ReadPayloads([]storage.PayloadRead{{Entry: entry, Offset: payloadOffset, Destination: destination}})
+func (f *Finder) ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error {
+	return f.ReadPayloads(requester, []storage.PayloadRead{{Entry: entry, Offset: payloadOffset, Destination: destination}})
 }
 
 // ReadPayloads is ReadPayload for many entries, which the store can read together.
-func (f *Finder) ReadPayloads(reads []storage.PayloadRead) error {
+func (f *Finder) ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error {
 	blockReads := slices.Clone(reads)
 	for index, read := range reads {
 		span := rangeset.Range{
@@ -33,9 +34,9 @@ func (f *Finder) ReadPayloads(reads []storage.PayloadRead) error {
 		}
 	}
 	errs := make([]error, len(reads))
-	f.Store.ReadPayloads(blockReads, func(index int, readError error) {
+	f.Store.ReadPayloads(requester, blockReads, func(index int, readError error) {
 		read, blocks := reads[index], blockReads[index]
-		errs[index] = f.completeBlocks(blocks, readError)
+		errs[index] = f.completeBlocks(requester, blocks, readError)
 		if blocks.Range() != read.Range() {
 			copy(read.Destination, blocks.Destination[read.Offset-blocks.Offset:])
 		}
@@ -47,7 +48,7 @@ func (f *Finder) ReadPayloads(reads []storage.PayloadRead) error {
 }
 
 // completeBlocks verifies the result of a local read of whole blocks, and replaces the invalid ones.
-func (f *Finder) completeBlocks(read storage.PayloadRead, readError error) error {
+func (f *Finder) completeBlocks(requester diskqueue.Requester, read storage.PayloadRead, readError error) error {
 	entry, span, data := read.Entry, read.Range(), read.Destination
 	location := &entry.Location
 	invalid := rangeset.Set{span}
@@ -56,7 +57,10 @@ func (f *Finder) completeBlocks(read storage.PayloadRead, readError error) error
 			return nil
 		}
 	}
-	if f.Store.State(location.Log).Indexed.Contains(location.Batch) {
+	if refusal := convertRefusal(readError); refusal != nil {
+		return refusal
+	}
+	if !diskqueue.IsRefusal(readError) && f.Store.State(location.Log).Indexed.Contains(location.Batch) {
 		f.Store.ReportDamage(location.Log, location.Batch)
 	}
 
@@ -81,7 +85,7 @@ func (f *Finder) completeBlocks(read storage.PayloadRead, readError error) error
 	for _, blocks := range invalid {
 		for start := blocks.Start; start < blocks.End; start += record.BlockBytes {
 			block := data[start-span.Start : min(start+record.BlockBytes, blocks.End)-span.Start]
-			if err := repeatAfterLoss(func() error { return f.searchCopies(entry, start, block) }); err != nil {
+			if err := repeatAfterLoss(func() error { return f.searchCopies(requester, entry, start, block) }); err != nil {
 				return err
 			}
 		}
@@ -89,9 +93,18 @@ func (f *Finder) completeBlocks(read storage.PayloadRead, readError error) error
 	return nil
 }
 
+// convertRefusal returns the error for a client that the disk's queue has refused, or nil if a
+// peer should be asked. Passing on the reads of a full queue would only overload the peer too.
+func convertRefusal(err error) error {
+	if errors.Is(err, diskqueue.ErrOverloaded) || errors.Is(err, diskqueue.ErrClientClosed) {
+		return protocol.Errorf(protocol.Overloaded, "%v", err)
+	}
+	return nil
+}
+
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
 // It returns DataLost only if every server has proven that it has no valid copy.
-func (f *Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block []byte) error {
+func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, block []byte) error {
 	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	target := storage.LocatePayload(&entry.Location, damaged)
 	var damagedCopies [][]byte
@@ -107,7 +120,7 @@ func (f *Finder) searchCopies(entry *record.Entry, payloadOffset uint64, block [
 		}
 		return false
 	}
-	copies, err := f.Store.ReadCopies(target.Log, target.Range)
+	copies, err := f.Store.ReadCopies(requester, target.Log, target.Range)
 	if takeValidCopy(copies) {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -34,19 +35,19 @@ type Store interface {
 // LogReader is the part of Store that scrubs the logs and serves them to peers.
 type LogReader interface {
 	State(log cluster.EpochID) storage.LogState
-	Verify(log cluster.EpochID, r rangeset.Range) (next uint64, err error)
-	ReadAt(log cluster.EpochID, position uint64, destination []byte) error
-	ReadRaw(log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)
-	ReadCopies(log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
+	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
+	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error
+	ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)
+	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buffer.Buffer, error)
 }
 
 // LogWriter is the part of Store that adds missing ranges and replaces damaged ones.
 type LogWriter interface {
-	Write(batches []*batch.Batch) error
+	WriteInBackground(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
 	CloseSegments(log cluster.EpochID)
-	Restore(log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
+	Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
 	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
 	Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error
 	AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error

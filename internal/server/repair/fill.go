@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -21,17 +22,29 @@ const (
 	fillTimeout = 5 * time.Second
 )
 
+// fillMode says how urgent a copy is.
+type fillMode struct {
+	// class is Live for the bounded copies that an epoch change waits for, and otherwise Repair.
+	class diskqueue.Class
+	// pacer is nil for a copy that somebody waits for.
+	pacer *pacer
+}
+
+func (m fillMode) newFetchRequest(log cluster.EpochID, r rangeset.Range) protocol.FetchRequest {
+	return protocol.FetchRequest{LogRange: protocol.LogRange{Log: log, Range: r}, Mode: protocol.FetchRaw, IsUrgent: m.class == diskqueue.Live}
+}
+
 // Fill makes this server hold a range of whole batches, without pacing. It moves
 // no watermark and is allowed while sealed or full. DataLost means that the
 // peers did not supply the range; any other error is local. It reads an existing copy back.
 func (r *Repairer) Fill(target protocol.LogRange) (err error) {
 	// The index can list a copy that is damaged, or that a restored disk no longer has.
 	for unverified := target.Range; !unverified.IsEmpty(); {
-		if unverified.Start, err = r.Store.Verify(target.Log, unverified); err != nil {
+		if unverified.Start, err = r.Store.Verify(diskqueue.Live, target.Log, unverified); err != nil {
 			return err
 		}
 	}
-	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, nil, r.Store.WriteIntoMargin); err != nil {
+	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, fillMode{class: diskqueue.Live}); err != nil {
 		return err
 	}
 	if gaps := r.Held(target.Log).Gaps(target.Range); len(gaps) > 0 {
@@ -52,8 +65,8 @@ func (r *Repairer) FillServer(name string, target protocol.LogRange) error {
 	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, protocol.FillRequest{LogRange: target}, nil, fillTimeout)
 }
 
-// fillRanges copies what it can of ranges, and returns only local failures. pacer may be nil.
-func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *pacer, write batchWriter) error {
+// fillRanges copies what it can of ranges, and returns only local failures.
+func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fillMode) error {
 	if len(ranges.Subtract(r.Held(log))) == 0 {
 		return nil
 	}
@@ -65,7 +78,7 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *p
 			continue
 		}
 		for _, part := range missing.Intersect(available) {
-			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, pacer, write)
+			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, mode)
 			if errors.Is(err, errSourceFailed) {
 				r.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
 				break
@@ -81,7 +94,7 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, pacer *p
 		r.Logger.Debug("log repaired from several sources", "epoch", log.Number)
 	}
 	for _, damaged := range ranges.Intersect(r.Store.State(log).Damaged) {
-		r.restoreRange(protocol.LogRange{Log: log, Range: damaged}, peers, pacer)
+		r.restoreRange(protocol.LogRange{Log: log, Range: damaged}, peers, mode)
 	}
 	return nil
 }
@@ -94,16 +107,16 @@ func (r *Repairer) listSources() []*topology.Peer {
 }
 
 // restoreRange tries once to rewrite each damaged segment in a range.
-func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, pacer *pacer) {
+func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, mode fillMode) {
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
 			for _, peer := range peers {
-				body, err := peer.Fetch(protocol.FetchRequest{LogRange: protocol.LogRange{Log: target.Log, Range: part}, Mode: protocol.FetchRaw}, fetchTimeout)
+				body, err := peer.Fetch(mode.newFetchRequest(target.Log, part), fetchTimeout)
 				if err != nil {
 					continue
 				}
 				r.repairedBytes.Add(uint64(len(body.Bytes)))
-				pacer.waitAfter(uint64(len(body.Bytes)))
+				mode.pacer.waitAfter(uint64(len(body.Bytes)))
 				if !yield(body.Bytes) { // The store owns the bytes, so body is not released.
 					return
 				}
@@ -115,7 +128,7 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer
 		if len(damaged) == 0 {
 			return
 		}
-		if err := r.Store.Restore(target.Log, damaged[0], fetchCopies); err != nil {
+		if err := r.Store.Restore(mode.class, target.Log, damaged[0], fetchCopies); err != nil {
 			r.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)
 		} else {
 			r.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -153,7 +154,7 @@ func (r *Repairer) AdoptCorrupt(name string, target protocol.LogRange) error {
 // fetchFromServer is Peer.Fetch for any server of the chain, this one included.
 func (r *Repairer) fetchFromServer(name string, request protocol.FetchRequest) (*buffer.Buffer, error) {
 	if name == r.Name {
-		return r.answerFetch(request)
+		return r.answerFetch(diskqueue.Requester{Class: diskqueue.Live}, request)
 	}
 	peer := r.Topology.Snapshot().FindPeer(name)
 	if peer == nil {

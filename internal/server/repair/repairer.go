@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -123,7 +124,7 @@ func (r *Repairer) Run() {
 func (r *Repairer) repairDeficit(view *epoch.View, deficit *Deficit) (hasProgress bool) {
 	for _, missing := range deficit.Missing {
 		log := view.History.Find(missing.Epoch).ID()
-		err := r.fillRanges(log, missing.Ranges, r.pacer, r.Store.Write)
+		err := r.fillRanges(log, missing.Ranges, fillMode{diskqueue.Repair, r.pacer})
 		if missing.Ranges.Subtract(r.Held(log)).Length() < missing.Ranges.Length() {
 			hasProgress = true
 			if missing.Epoch < r.Epochs.View().History.Length() {

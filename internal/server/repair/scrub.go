@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -39,7 +40,7 @@ func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (ch
 			if len(gaps) > 0 {
 				length = gaps[0].Start
 			}
-			checked.Range.End, err = r.Store.Verify(log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
+			checked.Range.End, err = r.Store.Verify(diskqueue.Scrub, log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
 			// Damage that hides the batch boundaries can extend beyond the visible log.
 			checked.Range.End = min(checked.Range.End, length)
 		}
@@ -87,7 +88,7 @@ func (r *Repairer) selectScrubStart() protocol.LogPosition {
 		offset, number = offset-seal.Length, number+1
 	}
 	log := view.History.Find(number).ID()
-	if data, err := r.Store.ReadRaw(log, rangeset.Range{Start: offset, End: offset + batch.MaxBytes}); err == nil {
+	if data, err := r.Store.ReadRaw(diskqueue.Scrub, log, rangeset.Range{Start: offset, End: offset + batch.MaxBytes}); err == nil {
 		defer data.Release()
 		for index := 0; index < len(data.Bytes); index += batch.Alignment {
 			if _, err := batch.PeekLength(data.Bytes[index:], log, offset+uint64(index)); err == nil {
@@ -111,10 +112,10 @@ func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyRespon
 			return response, err
 		}
 		damaged := r.Held(checked.Log).Gaps(checked.Range)
-		err = r.fillRanges(checked.Log, damaged, nil, r.Store.Write)
+		err = r.fillRanges(checked.Log, damaged, fillMode{class: diskqueue.Repair})
 		if err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
 			r.Runtime.Sleep(reconnectionDelay)
-			err = r.fillRanges(checked.Log, damaged, nil, r.Store.Write)
+			err = r.fillRanges(checked.Log, damaged, fillMode{class: diskqueue.Repair})
 		}
 		if err != nil {
 			return response, err

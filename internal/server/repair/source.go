@@ -5,6 +5,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -23,7 +24,7 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 	err := request.ReserveResponse(int(min(fetch.Range.Length(), batch.MaxBytes)))
 	var data *buffer.Buffer
 	if err == nil {
-		data, err = r.answerFetch(fetch)
+		data, err = r.answerFetch(diskqueue.NewReader(request.Connection(), fetch.Range.Length()), fetch)
 	}
 	if err != nil {
 		request.Fail(err)
@@ -32,39 +33,42 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 	request.Reply(nil, data)
 }
 
-func (r *Repairer) answerFetch(fetch protocol.FetchRequest) (data *buffer.Buffer, err error) {
+// answerFetch schedules as reader the reads that a peer makes for its clients.
+func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchRequest) (data *buffer.Buffer, err error) {
 	switch {
 	case fetch.Range.IsEmpty():
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is empty", fetch.Range)
 	case fetch.Mode == protocol.FetchBlocks:
-		data, err = r.readBlocks(fetch.LogRange)
+		data, err = r.readBlocks(reader, fetch.LogRange)
 	case fetch.Mode == protocol.FetchCopies:
-		data, err = r.readCopies(fetch.LogRange)
+		data, err = r.readCopies(reader, fetch.LogRange)
 	case fetch.Mode == protocol.FetchFragment:
 		data, err = r.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
 	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
 	case fetch.Mode == protocol.FetchCheck:
-		_, err = r.Store.Verify(fetch.Log, fetch.Range)
+		_, err = r.Store.Verify(diskqueue.Repair, fetch.Log, fetch.Range)
 	case fetch.Mode == protocol.FetchAdopt:
 		err = r.Store.AdoptCorrupt(fetch.Log, fetch.Range)
+	case fetch.IsUrgent:
+		data, err = r.Store.ReadRaw(diskqueue.Live, fetch.Log, fetch.Range)
 	default:
-		data, err = r.Store.ReadRaw(fetch.Log, fetch.Range)
+		data, err = r.Store.ReadRaw(diskqueue.Repair, fetch.Log, fetch.Range)
 	}
 	return data, err
 }
 
-func (r *Repairer) readBlocks(blocks protocol.LogRange) (*buffer.Buffer, error) {
+func (r *Repairer) readBlocks(reader diskqueue.Requester, blocks protocol.LogRange) (*buffer.Buffer, error) {
 	data := buffer.Get(int(blocks.Range.Length()))
-	if err := r.Store.ReadAt(blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
+	if err := r.Store.ReadAt(reader, blocks.Log, blocks.Range.Start, data.Bytes); err != nil {
 		data.Release()
 		return nil, err
 	}
 	return data, nil
 }
 
-func (r *Repairer) readCopies(block protocol.LogRange) (*buffer.Buffer, error) {
-	copies, err := r.Store.ReadCopies(block.Log, block.Range)
+func (r *Repairer) readCopies(reader diskqueue.Requester, block protocol.LogRange) (*buffer.Buffer, error) {
+	copies, err := r.Store.ReadCopies(reader, block.Log, block.Range)
 	if err != nil {
 		return nil, err
 	}

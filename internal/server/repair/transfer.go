@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -26,9 +27,7 @@ var errSourceFailed = errors.New("source failed")
 type transfer struct {
 	*Repairer
 	peer *topology.Peer
-	// pacer is nil for a transfer that somebody waits for.
-	pacer *pacer
-	write batchWriter
+	mode fillMode
 	// unwritten starts at a batch boundary. unrequested is a suffix of it.
 	unwritten   protocol.LogRange
 	unrequested rangeset.Range
@@ -38,9 +37,6 @@ type transfer struct {
 	partialBytes int
 }
 
-// batchWriter is Store.Write or Store.WriteIntoMargin.
-type batchWriter func([]*batch.Batch) error
-
 type pendingFetch struct {
 	call   *transport.Call
 	done   platform.Signal
@@ -48,7 +44,7 @@ type pendingFetch struct {
 }
 
 // copyRange skips the batches that another task stores in the meantime.
-func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, pacer *pacer, write batchWriter) error {
+func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, mode fillMode) error {
 	for previous := (rangeset.Range{}); ; {
 		target.Range.Start = r.Store.State(target.Log).Indexed.ContiguousEnd(target.Range.Start)
 		if target.Range.IsEmpty() {
@@ -58,7 +54,7 @@ func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, pace
 			return fmt.Errorf("%w: the first batch in range %v of log %v overlaps a stored one", errSourceFailed, target.Range, target.Log)
 		}
 		previous = target.Range
-		t := &transfer{Repairer: r, peer: peer, pacer: pacer, write: write, unwritten: target, unrequested: target.Range}
+		t := &transfer{Repairer: r, peer: peer, mode: mode, unwritten: target, unrequested: target.Range}
 		if err := t.run(); err != nil {
 			return err
 		}
@@ -82,7 +78,7 @@ func (t *transfer) run() error {
 		if err != nil {
 			return err
 		}
-		t.pacer.waitAfter(uint64(sizeBytes))
+		t.mode.pacer.waitAfter(uint64(sizeBytes))
 	}
 	return nil
 }
@@ -93,8 +89,8 @@ func (t *transfer) startFetches() {
 		return
 	}
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
-		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.pacer.selectChunkBytes(), gaps[0].End)}
-		request := protocol.FetchRequest{LogRange: protocol.LogRange{Log: t.unwritten.Log, Range: chunk}, Mode: protocol.FetchRaw}
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.mode.pacer.selectChunkBytes(), gaps[0].End)}
+		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
 		done := t.Runtime.NewSignal()
 		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
 		t.unrequested.Start = chunk.End
@@ -120,6 +116,13 @@ func (t *transfer) abandonFetches() {
 	}
 	t.repairedBytes.Add(uint64(t.partialBytes))
 	t.partial.Release()
+}
+
+func (t *transfer) writeBatches(batches []*batch.Batch) error {
+	if t.mode.class == diskqueue.Live {
+		return t.Store.WriteIntoMargin(batches)
+	}
+	return t.Store.WriteInBackground(batches)
 }
 
 // writeChunk verifies and stores the batches that end in data, up to a damaged one.
@@ -156,7 +159,7 @@ func (t *transfer) writeChunk(data []byte) error {
 			data = data[length:]
 		}
 	}
-	if err := t.write(batches); err != nil || corruption == nil {
+	if err := t.writeBatches(batches); err != nil || corruption == nil {
 		return err
 	}
 	// The source stops offering the batch once it has seen the damage itself.

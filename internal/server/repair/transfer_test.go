@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
@@ -143,7 +144,7 @@ func (m *target) kill() {
 }
 
 func (m *target) repairLog() {
-	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), m.pacer, m.Store.Write))
+	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), fillMode{diskqueue.Repair, m.pacer}))
 }
 
 // expectRepair repairs the log, which must fetch each offset of expected once and no other.
@@ -193,7 +194,7 @@ func TestTransferSkipsABatchThatAnotherTaskStores(t *testing.T) {
 	s := newSource(10)
 	runTarget(t, s, func(m *target) {
 		filled := s.batches[7]
-		s.beforeReply = func(rangeset.Range) error { return m.Store.Write([]*batch.Batch{filled}) }
+		s.beforeReply = func(rangeset.Range) error { return m.Store.WriteInBackground([]*batch.Batch{filled}) }
 		m.expectRepair(s.listHoldings().Subtract(rangeset.Set{filled.Range()}))
 	})
 }
@@ -207,7 +208,7 @@ func TestTransferContinuesWhenAnotherTaskStoresItsUnfinishedBatch(t *testing.T) 
 				if !requested.Overlaps(filled.Range()) {
 					return nil
 				}
-				return m.Store.Write([]*batch.Batch{filled})
+				return m.Store.WriteInBackground([]*batch.Batch{filled})
 			}
 			m.repairLog()
 			offsets, sentBytes := s.takeFetched()
@@ -226,14 +227,14 @@ func TestTransferLeavesASourceWhoseBatchOverlapsAStoredOne(t *testing.T) {
 	const lengthOffset = 60
 	binary.LittleEndian.PutUint32(s.data[lengthOffset:], uint32(s.batches[1].Range().End))
 	runTarget(t, s, func(m *target) {
-		testutil.RequireNoError(t, m.Store.Write(s.batches[1:2]))
+		testutil.RequireNoError(t, m.Store.WriteInBackground(s.batches[1:2]))
 		s.beforeReply = func(rangeset.Range) error {
 			if len(s.fetched) > 100 {
 				return protocol.Errorf(protocol.Unavailable, "too many fetches")
 			}
 			return nil
 		}
-		err := m.copyRange(m.Topology.Snapshot().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, nil, m.Store.Write)
+		err := m.copyRange(m.Topology.Snapshot().Peers[0], protocol.LogRange{Log: testLog, Range: s.listHoldings()[0]}, fillMode{class: diskqueue.Repair})
 		if _, sentBytes := s.takeFetched(); !errors.Is(err, errSourceFailed) || sentBytes != s.batches[0].Range().Length() {
 			t.Errorf("error = %v after %d bytes, expected a failed source after one copy of the first batch", err, sentBytes)
 		}

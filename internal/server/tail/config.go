@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // Config holds the dependencies of a Tail.
@@ -32,7 +33,7 @@ type Epochs interface {
 // Finder finds records and reads their verified payloads. See lookup.Finder.
 type Finder interface {
 	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
-	FindBlob(view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
-	ReadPayload(entry *record.Entry, payloadOffset uint64, destination []byte) error
-	ReadPayloads(reads []storage.PayloadRead) error
+	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
+	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
+	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -13,7 +14,8 @@ import (
 func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexRequest) {
 	arrival := t.Runtime.Now()
 	t.serveConfirmed(request, index.Epoch, func(view *epoch.View) error {
-		blob, err := t.Finder.FindBlob(view, index.File, index.Range)
+		requester := diskqueue.NewReader(request.Connection(), index.Range.Length())
+		blob, err := t.Finder.FindBlob(requester, view, index.File, index.Range)
 		if err != nil {
 			return err
 		}
@@ -23,7 +25,7 @@ func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexReques
 			return refusal
 		}
 		return t.replyWithData(request, blob.Length, arrival, func(data []byte) error {
-			if err := t.Finder.ReadPayload(blob, 0, data); err != nil {
+			if err := t.Finder.ReadPayload(requester, blob, 0, data); err != nil {
 				return err
 			}
 			if _, err := manifest.DecodeNode(data); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -78,13 +79,14 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		if err != nil {
 			return err
 		}
+		requester := diskqueue.NewReader(request.Connection(), read.Length)
 		if read.Mode == protocol.ReadCheck {
 			return t.replyWithData(request, 0, arrival, func([]byte) error {
-				return t.visitChunks(view, file, read, func([]record.Entry) error { return nil })
+				return t.visitChunks(requester, view, file, read, func([]record.Entry) error { return nil })
 			})
 		}
 		return t.replyWithData(request, read.Length, arrival, func(data []byte) error {
-			return t.visitChunks(view, file, read, func(chunks []record.Entry) error { return t.readChunks(chunks, read.Offset, data) })
+			return t.visitChunks(requester, view, file, read, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, read.Offset, data) })
 		})
 	})
 }
@@ -111,11 +113,11 @@ func (t *Tail) replyWithBuffer(request *transport.Request, length uint64, arriva
 
 // visitChunks calls visit with successive pages of the contiguous chunks that
 // cover the range of read, or returns Unwritten at the first proven hole.
-func (t *Tail) visitChunks(view *epoch.View, file record.FileName, read *protocol.ReadRequest, visit func(chunks []record.Entry) error) error {
+func (t *Tail) visitChunks(requester diskqueue.Requester, view *epoch.View, file record.FileName, read *protocol.ReadRequest, visit func(chunks []record.Entry) error) error {
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
-		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
 		if err != nil {
 			return err
 		}
@@ -134,22 +136,23 @@ func (t *Tail) visitChunks(view *epoch.View, file record.FileName, read *protoco
 }
 
 // readChunks copies the parts of chunks that overlap data, which starts at file offset dataOffset.
-func (t *Tail) readChunks(chunks []record.Entry, dataOffset uint64, data []byte) error {
+func (t *Tail) readChunks(requester diskqueue.Requester, chunks []record.Entry, dataOffset uint64, data []byte) error {
 	reads := make([]storage.PayloadRead, len(chunks))
 	for index := range chunks {
 		chunk := &chunks[index]
 		part := chunk.Range().Intersect(rangeset.Range{Start: dataOffset, End: dataOffset + uint64(len(data))})
 		reads[index] = storage.PayloadRead{Entry: chunk, Offset: part.Start - chunk.Offset, Destination: data[part.Start-dataOffset : part.End-dataOffset]}
 	}
-	return t.Finder.ReadPayloads(reads)
+	return t.Finder.ReadPayloads(requester, reads)
 }
 
 func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
 	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
 		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
 	}
+	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Client: request.Connection()}
 	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
-	objects, err := t.Finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
+	objects, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: 1, IsSufficient: lookup.HasEntry})
 	if err != nil {
 		return err
 	}
@@ -157,7 +160,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 	}
 	return t.replyWithBuffer(request, objects[0].Length, arrival, func(data *buffer.Buffer) error {
-		if err := t.Finder.ReadPayload(&objects[0], 0, data.Bytes); err != nil || mayReadContent {
+		if err := t.Finder.ReadPayload(requester, &objects[0], 0, data.Bytes); err != nil || mayReadContent {
 			return err
 		}
 		decoded, err := manifest.Decode(data.Bytes)
@@ -173,7 +176,8 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 // List answers an authorized listing request. It does not block.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
-		search := lookup.Search{Query: list.Query, FromEpoch: 1}
+		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Client: request.Connection()}
+		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1}
 		if list.Query.Kind == protocol.QueryChunks {
 			file, err := lookup.ResolveFile(view, list.Query.Name)
 			if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -52,7 +53,7 @@ func (f *fixture) Find(_ *epoch.View, search lookup.Search) (entries []record.En
 	return entries, f.findError
 }
 
-func (f *fixture) ReadPayloads(reads []storage.PayloadRead) error {
+func (f *fixture) ReadPayloads(_ diskqueue.Requester, reads []storage.PayloadRead) error {
 	for _, read := range reads {
 		copy(read.Destination, fileContent[read.Entry.Offset+read.Offset:read.Entry.Range().End])
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -18,7 +19,9 @@ type Disk struct {
 	// ID is 16 random hex digits, or empty for a directory that was never formatted.
 	ID, Path string
 	// FileSystem serves every access to the disk's files, except a catalog's own.
+	// A direct call is not delayed, so whatever the live log does not wait for goes through Queue.
 	FileSystem filesystem.FileSystem
+	Queue      *diskqueue.Queue
 
 	set        *Set
 	formatPath string
@@ -40,6 +43,8 @@ type Disk struct {
 	spaceSince  time.Time
 	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
 	writeCount, stalledTickCount int
+	// hungQueueTickCount is the number of intervals for which Queue has been hung.
+	hungQueueTickCount int
 	// failureCount is the number of consecutive failed writes.
 	failureCount           int
 	isActive, isInspecting bool
@@ -58,7 +63,7 @@ func (d *Disk) isReadable() bool { return d.isPresent() && !d.isLost && !d.isHun
 func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.ReserveBytes }
 
 func (s *Set) newDisk(known knownDisk) *Disk {
-	return &Disk{ID: known.ID, Path: known.Path, FileSystem: s.config.FileSystem, set: s, wakeup: s.runtime.NewSignal(), isLost: known.IsLost}
+	return &Disk{ID: known.ID, Path: known.Path, FileSystem: s.config.FileSystem, Queue: diskqueue.New(s.runtime), set: s, wakeup: s.runtime.NewSignal(), isLost: known.IsLost}
 }
 
 // IsUsable reports whether d is present, not lost and not failed. Only then does its content count as held.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // AttemptCount is how often an operation is tried before its error counts as lasting.
@@ -15,7 +16,7 @@ const AttemptCount = 3
 // RetryTransient repeats an idempotent operation after an error that may not last.
 func RetryTransient[Result any](operation func() (Result, error)) (result Result, err error) {
 	for range AttemptCount {
-		if result, err = operation(); err == nil || IsAbsent(err) {
+		if result, err = operation(); err == nil || IsAbsent(err) || diskqueue.IsRefusal(err) {
 			break
 		}
 	}
@@ -25,9 +26,21 @@ func RetryTransient[Result any](operation func() (Result, error)) (result Result
 // IsAbsent reports whether err says that a file, or a range of it, does not exist.
 func IsAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
 
+// Bind returns the disk's filesystem for the server's own work of class, which waits for its
+// turn and is never refused.
+func (d *Disk) Bind(class diskqueue.Class) filesystem.FileSystem {
+	if class == diskqueue.Live {
+		return d.FileSystem
+	}
+	return d.Queue.Bind(diskqueue.Requester{Class: class}, d.FileSystem)
+}
+
 // ReadFile retries transient errors.
-func (d *Disk) ReadFile(path string) ([]byte, error) {
-	return RetryTransient(func() ([]byte, error) { return filesystem.ReadFile(d.FileSystem, path) })
+func (d *Disk) ReadFile(path string) ([]byte, error) { return d.ReadFileAs(diskqueue.Live, path) }
+
+// ReadFileAs is ReadFile for work of class.
+func (d *Disk) ReadFileAs(class diskqueue.Class, path string) ([]byte, error) {
+	return RetryTransient(func() ([]byte, error) { return filesystem.ReadFile(d.Bind(class), path) })
 }
 
 // ListDurably lists directory and syncs it, because a killed process may have left

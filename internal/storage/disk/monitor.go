@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 const (
@@ -16,14 +17,20 @@ const (
 	// A disk is measured every activeInterval while it is written, full or failing.
 	activeInterval = 250 * time.Millisecond
 	idleInterval   = 5 * time.Second
-	// A disk has hung if no write ends in hangTickCount intervals, and a failing one is
+	// A disk has hung if no write, or no queued operation, ends in hangTickCount intervals, and a failing one is
 	// probed every probeTickCount. Unlike a clock, a count ignores a paused process.
 	hangTickCount  = 40
 	probeTickCount = 8
 )
 
-// TrackWrite runs a write of sizeBytes to d and updates the disk's state from the result.
-func (d *Disk) TrackWrite(sizeBytes uint64, write func() error) error {
+// TrackWrite runs a write of sizeBytes to d when it is the turn of class, and updates the
+// disk's state from the result. write must not use d.Queue.
+func (d *Disk) TrackWrite(class diskqueue.Class, sizeBytes uint64, write func() error) error {
+	// The wait in the queue is not part of the write, so a busy disk does not count as hung.
+	return d.Queue.Run(diskqueue.Requester{Class: class}, int(sizeBytes), func() error { return d.trackWrite(sizeBytes, write) })
+}
+
+func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
 	d.set.withMutex(func() {
 		d.writeCount++
 		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
@@ -65,24 +72,29 @@ func (s *Set) failDisk(d *Disk, cause error) {
 	}
 }
 
-// monitorDisk inspects d, detects hung writes and probes a failing disk.
+// monitorDisk inspects d, detects hung operations and probes a failing disk.
 func (s *Set) monitorDisk(d *Disk) {
 	for tickCount := 0; ; tickCount++ {
 		var isIdle bool
+		isQueueHung := d.Queue.Status().IsHung
 		s.changeState(func() {
+			d.hungQueueTickCount++
+			if !isQueueHung {
+				d.hungQueueTickCount = 0
+			}
 			if d.writeCount > 0 {
 				d.stalledTickCount++
 			}
-			if d.stalledTickCount > hangTickCount && !d.isHung {
-				s.failDisk(d, fmt.Errorf("no write completed in %v", hangTickCount*activeInterval))
+			if max(d.stalledTickCount, d.hungQueueTickCount) > hangTickCount && !d.isHung {
+				s.failDisk(d, fmt.Errorf("no operation completed in %v", hangTickCount*activeInterval))
 				d.isHung = d.isFailed
 				s.changed.Broadcast()
 			}
 			isFailing := d.isFailed || d.failureCount > 0
-			if isFailing && d.writeCount == 0 && tickCount%probeTickCount == 0 {
+			if isFailing && d.writeCount == 0 && !isQueueHung && tickCount%probeTickCount == 0 {
 				s.tasks.Start(func() { _ = s.probeDisk(d) }) // TrackWrite records the result.
 			}
-			isIdle = !d.isActive && d.writeCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
+			isIdle = !d.isActive && !isQueueHung && d.writeCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
 			d.isActive = false
 		})
 		if isIdle {

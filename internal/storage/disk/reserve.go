@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // A program that fills a disk also takes the space that deleting the main reserve frees.
@@ -67,7 +68,7 @@ func (d *Disk) ReleaseMainReserve() {
 
 // writeWithMainReserve repeats write without the main reserve if d is full.
 func (d *Disk) writeWithMainReserve(write func() error) error {
-	return d.TrackWrite(0, func() error {
+	return d.TrackWrite(diskqueue.Live, 0, func() error {
 		err := write()
 		if filesystem.IsNoSpace(err) {
 			d.ReleaseMainReserve()
@@ -86,7 +87,7 @@ func (d *Disk) WriteWithAllReserves(write func() error) error {
 			break
 		}
 		d.set.logger.Warn("released a metadata reserve of a full disk", "disk", d.ID, "path", d.Path, "remaining_count", len(names)-1)
-		err = d.TrackWrite(0, write)
+		err = d.TrackWrite(diskqueue.Live, 0, write)
 	}
 	return err
 }

@@ -53,6 +53,17 @@ type Requester struct {
 	Client Client
 }
 
+// maxSmallReadBytes take a hard disk far less time than the seek before them.
+const maxSmallReadBytes = 256 << 10
+
+// NewReader returns the requester of a client's read of sizeBytes.
+func NewReader(client Client, sizeBytes uint64) Requester {
+	if sizeBytes > maxSmallReadBytes {
+		return Requester{Scan, client}
+	}
+	return Requester{SmallRead, client}
+}
+
 var (
 	// ErrOverloaded refuses a client that already waits in a long queue.
 	ErrOverloaded = errors.New("the disk's queue is full")
@@ -131,8 +142,8 @@ func New(runtime platform.Runtime) *Queue {
 
 // Status is a snapshot of a Queue.
 type Status struct {
-	// IsStalled is true while clients get ErrStalled.
-	IsStalled bool
+	// IsStalled is true while clients get ErrStalled, and IsHung if nothing completes at all.
+	IsStalled, IsHung bool
 	// IsSeekLimited is true if the disk currently serves at most a few hundred operations a second.
 	IsSeekLimited bool
 	WaitingCount  int
@@ -145,8 +156,9 @@ type Status struct {
 func (q *Queue) Status() Status {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	now := q.runtime.Now()
 	return Status{
-		IsStalled: q.isStalled(q.runtime.Now()), IsSeekLimited: q.device.isSeekLimited(),
+		IsStalled: q.isStalled(now), IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(),
 		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes, RefusalCount: q.refusalCount,
 	}
 }
@@ -253,7 +265,11 @@ func (q *Queue) poll(o *operation) (isReady bool, err error) {
 // stalled. A slow disk takes one operation at a time, which shows when it has recovered.
 // After a pause of the process or a jump of the clock, the next completion corrects the answer.
 func (q *Queue) isStalled(now time.Time) bool {
-	return q.activeCount > 0 && (q.device.isDegraded() || now.Sub(q.progressTime).Abs() > stallTimeout)
+	return q.isHung(now) || q.activeCount > 0 && q.device.isDegraded()
+}
+
+func (q *Queue) isHung(now time.Time) bool {
+	return q.activeCount > 0 && now.Sub(q.progressTime).Abs() > stallTimeout
 }
 
 func (q *Queue) hasLiveLog(now time.Time) bool {

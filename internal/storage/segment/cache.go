@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // maxCachedFiles leaves most of a limit of 4,096 descriptors to connections.
@@ -44,7 +45,7 @@ func NewFileCache() *FileCache {
 	return &FileCache{files: files}
 }
 
-func (c *FileCache) acquire(key FileKey) (*sharedFile, error) {
+func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*sharedFile, error) {
 	c.mutex.Lock()
 	shared, isCached := c.files.Get(key)
 	if isCached {
@@ -58,7 +59,13 @@ func (c *FileCache) acquire(key FileKey) (*sharedFile, error) {
 	if !key.Index.IsEmpty() {
 		path = key.Segment.IndexPath(key.Index)
 	}
-	file, err := key.Segment.Disk.FileSystem.Open(path, 0)
+	var file filesystem.File
+	d := key.Segment.Disk
+	open := func() (err error) {
+		file, err = d.FileSystem.Open(path, 0)
+		return err
+	}
+	err := d.Queue.Run(requester, 0, open)
 	if err != nil {
 		return nil, err
 	}
@@ -72,27 +79,33 @@ func (c *FileCache) acquire(key FileKey) (*sharedFile, error) {
 }
 
 // ReadAt fills destination from a file offset.
-func (c *FileCache) ReadAt(key FileKey, destination []byte, offset uint64) error {
+func (c *FileCache) ReadAt(requester diskqueue.Requester, key FileKey, destination []byte, offset uint64) error {
 	_, err := disk.RetryTransient(func() (int, error) {
-		file, err := c.acquire(key)
+		file, err := c.acquire(requester, key)
 		if err != nil {
 			return 0, err
 		}
 		defer file.release()
-		return file.ReadAt(destination, int64(offset))
+		return key.Segment.Disk.Queue.ReadAt(requester, file.File, destination, int64(offset))
 	})
 	return err
 }
 
-func (c *FileCache) prefetch(key FileKey, ranges []rangeset.Range) {
-	file, err := c.acquire(key)
+// Load is diskqueue.Queue.Load. It returns the requester with which to call ReadAt for ranges.
+func (c *FileCache) Load(requester diskqueue.Requester, key FileKey, ranges []rangeset.Range, readAheadEnd uint64) (diskqueue.Requester, error) {
+	file, err := c.acquire(requester, key)
+	if diskqueue.IsRefusal(err) {
+		return requester, err
+	}
 	if err != nil {
-		return
+		return requester, nil // ReadAt reports it.
 	}
 	defer file.release()
-	if prefetcher, canPrefetch := file.File.(filesystem.Prefetcher); canPrefetch {
-		prefetcher.Prefetch(ranges)
+	isLoaded, err := key.Segment.Disk.Queue.Load(requester, file.File, ranges, readAheadEnd)
+	if isLoaded {
+		return diskqueue.Requester{Class: diskqueue.Live}, nil
 	}
+	return requester, err
 }
 
 // Invalidate makes the next read open the file again.

@@ -20,17 +20,32 @@ func (r *Reader) ReadPayload(read content.PayloadRead) error {
 	return r.ReadCached(read.Destination, read.Entry.Location.Position+read.Offset)
 }
 
-// StartPayloadReads implements content.Reader. It prefetches the small payloads, so that one
+// StartPayloadReads implements content.Reader. It loads the payloads together, so that one
 // task fills the device's queue, and the kernel's read-ahead, which would load other files'
 // blobs, is not triggered. See journal/cold-reads.md.
 func (r *Reader) StartPayloadReads(reads []content.PayloadRead) (finish func(index int) error) {
-	r.Files.prefetch(FileKey{Segment: r.Segment}, joinSmallPayloads(reads, r.Segment.Start))
-	return func(index int) error { return r.ReadPayload(reads[index]) }
+	locateRead := func(read content.PayloadRead) uint64 {
+		return read.Entry.Location.Position + read.Offset - r.Segment.Start
+	}
+	ranges := make([]rangeset.Range, 0, len(reads))
+	for _, read := range reads {
+		if len(read.Destination) > 0 {
+			ranges = append(ranges, rangeset.Range{Start: locateRead(read), End: locateRead(read) + uint64(len(read.Destination))})
+		}
+	}
+	key := FileKey{Segment: r.Segment}
+	requester, err := r.Files.Load(r.Requester, key, ranges, 0)
+	return func(index int) error {
+		if err != nil {
+			return err
+		}
+		return r.Files.ReadAt(requester, key, reads[index].Destination, locateRead(reads[index]))
+	}
 }
 
 // ReadCached implements content.Reader.
 func (r *Reader) ReadCached(destination []byte, offset uint64) error {
-	return r.Files.ReadAt(FileKey{Segment: r.Segment}, destination, offset-r.Segment.Start)
+	return r.Files.ReadAt(r.Requester, FileKey{Segment: r.Segment}, destination, offset-r.Segment.Start)
 }
 
 // ReadDevice implements content.Reader.

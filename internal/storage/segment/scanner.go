@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 const (
@@ -25,6 +26,8 @@ type Slice struct {
 	Segment Segment
 	// IsReadable is false if the disk must not be accessed.
 	IsReadable bool
+	// Requester schedules the reads. A Scanner uses only its class, so that it never takes a refusal for damage.
+	Requester diskqueue.Requester
 }
 
 // Scanner reads a segment from the device and divides it into batches and damage.
@@ -69,7 +72,7 @@ func NewScanner(view Slice) *Scanner {
 		c.Err = view.NewUnreadableError()
 		return c
 	}
-	c.file, c.Err = view.Segment.open(filesystem.Direct)
+	c.file, c.Err = view.Segment.open(view.Requester.Class, filesystem.Direct)
 	return c
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 const (
@@ -74,9 +75,9 @@ func (g Segment) IndexPath(r rangeset.Range) string {
 	return filepath.Join(g.Directory(), fmt.Sprintf(indexNameFormat, g.Start, g.ID, r.Start, r.End))
 }
 
-func (g Segment) open(flags filesystem.Flags) (filesystem.File, error) {
+func (g Segment) open(class diskqueue.Class, flags filesystem.Flags) (filesystem.File, error) {
 	return disk.ConfirmAbsence(g.Disk, func() (filesystem.File, error) {
-		return disk.RetryTransient(func() (filesystem.File, error) { return g.Disk.FileSystem.Open(g.Path(), flags) })
+		return disk.RetryTransient(func() (filesystem.File, error) { return g.Disk.Bind(class).Open(g.Path(), flags) })
 	})
 }
 
@@ -93,7 +94,7 @@ func (g Segment) Create(suffix string) (filesystem.File, error) {
 // that sync fails, neither the size nor a read shows what a power loss would leave.
 func (g Segment) MeasureForRecovery(needsSync bool) (end uint64, err error) {
 	var size int64
-	file, err := g.open(0)
+	file, err := g.open(diskqueue.Live, 0)
 	if err == nil {
 		defer file.Close()
 		if needsSync {

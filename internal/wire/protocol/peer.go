@@ -160,6 +160,8 @@ type FetchRequest struct {
 	Mode FetchMode `json:"mode"`
 	// Segment names the file for FetchFragment.
 	Segment uint64 `json:"segment,omitempty"`
+	// IsUrgent makes a FetchRaw that an epoch change waits for pass the source's other reads.
+	IsUrgent bool `json:"is_urgent,omitempty"`
 }
 
 // LookupRequest runs a query on a peer's index, with the records visible that
