@@ -120,6 +120,11 @@ type DiskStatus struct {
 	State          DiskState `json:"state"`
 	TotalBytes     uint64    `json:"total_bytes"`
 	AvailableBytes uint64    `json:"available_bytes"`
+	// IsArchive is true for an archive disk, and false for a log disk.
+	IsArchive bool `json:"is_archive,omitempty"`
+	// ScrubAgeSeconds is the time since the last complete scrub of the disk ended, or since
+	// its first one began. It is nil if that is unknown.
+	ScrubAgeSeconds *uint64 `json:"scrub_age_seconds,omitempty"`
 }
 
 // LogRanges is a set of offsets in the log of one epoch.
@@ -141,6 +146,8 @@ type Counters struct {
 	// counts once it is stored or discarded.
 	RepairedBytes uint64 `json:"repaired_bytes"`
 	ScrubbedBytes uint64 `json:"scrubbed_bytes"`
+	// ArchivedBytes is the length of the logs that this server has moved into packs.
+	ArchivedBytes uint64 `json:"archived_bytes"`
 	// ChecksumErrors counts damage that reads, transfers and scrubbing found.
 	ChecksumErrors   uint64 `json:"checksum_errors"`
 	RegistryRequests uint64 `json:"registry_requests"`
@@ -178,6 +185,8 @@ type ServerStatus struct {
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
+	// UnarchivedBytes are committed and not in a pack yet. It is nil without archive disks.
+	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
 	// HasConflict is true if a conflict of histories has halted the server.
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// Alarms are conditions that need an operator.
