@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server"
@@ -33,6 +34,8 @@ type machine struct {
 	name   string
 	host   *network.Host
 	disks  *memoryfilesystem.FileSystem
+	// fileSystem is disks, or a view of it that the next process gets.
+	fileSystem filesystem.FileSystem
 	// server is nil until process has started.
 	process *scheduler.Process
 	server  *server.Server
@@ -52,6 +55,7 @@ func (m *machine) String() string { return m.name }
 func (s *script) addMachine(name string) *machine {
 	m := &machine{script: s, name: name, host: s.network.AddHost(name + ":1"), disks: memoryfilesystem.New()}
 	m.disks.Hook = m.simulateDisk
+	m.fileSystem = m.disks
 	s.machines = append(s.machines, m)
 	m.startWithFormat()
 	return m
@@ -88,7 +92,7 @@ func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
 	}
 	store, err := storage.Open(storage.Config{
 		ClusterID: clusterID, ServerName: m.name, Directories: diskDirectories, FormatEmpty: formatEmpty, ReserveBytes: reserveBytes,
-		Runtime: m.process, FileSystem: m.disks, Logger: logger, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
+		Runtime: m.process, FileSystem: m.fileSystem, Logger: logger, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
 	})
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -94,7 +95,7 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 		return nil, lookup.ErrOtherBytes
 	}
 	stored := make([]byte, object.Length)
-	readError := h.Finder.ReadPayload(diskqueue.NewReader(nil, object.Length), object, 0, stored)
+	readError := h.Finder.ReadPayload(diskqueue.NewReader(admission.Caller{}, object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest that has no metadata.
 		err := h.confirmStored(view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -63,7 +64,7 @@ func (f *Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range
 	for offset, stepBytes := uint64(0), uint64(scanBytes); offset < length; {
 		part := rangeset.Range{Start: offset, End: min(offset+stepBytes, length)}
 		stored := data.Bytes[:part.Length()]
-		err := f.ReadPayload(diskqueue.NewReader(nil, length), entry, offset, stored)
+		err := f.ReadPayload(diskqueue.NewReader(admission.Caller{}, length), entry, offset, stored)
 		lost, isLost := errors.AsType[*lostBlockError](err)
 		if isLost && part.Length() > record.BlockBytes {
 			stepBytes = record.BlockBytes

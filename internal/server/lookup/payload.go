@@ -96,7 +96,7 @@ func (f *Finder) completeBlocks(requester diskqueue.Requester, read storage.Payl
 // convertRefusal returns the error for a client that the disk's queue has refused, or nil if a
 // peer should be asked. Passing on the reads of a full queue would only overload the peer too.
 func convertRefusal(err error) error {
-	if errors.Is(err, diskqueue.ErrOverloaded) || errors.Is(err, diskqueue.ErrClientClosed) {
+	if errors.Is(err, diskqueue.ErrOverloaded) || errors.Is(err, diskqueue.ErrCanceled) {
 		return protocol.Errorf(protocol.Overloaded, "%v", err)
 	}
 	return nil

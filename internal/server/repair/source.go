@@ -24,7 +24,7 @@ func (r *Repairer) ServeFetch(request *transport.Request, fetch protocol.FetchRe
 	err := request.ReserveResponse(int(min(fetch.Range.Length(), batch.MaxBytes)))
 	var data *buffer.Buffer
 	if err == nil {
-		data, err = r.answerFetch(diskqueue.NewReader(request.Connection(), fetch.Range.Length()), fetch)
+		data, err = r.answerFetch(diskqueue.NewReader(request.Caller(), fetch.Range.Length()), fetch)
 	}
 	if err != nil {
 		request.Fail(err)

@@ -14,7 +14,7 @@ import (
 func (t *Tail) ReadIndex(request *transport.Request, index *protocol.IndexRequest) {
 	arrival := t.Runtime.Now()
 	t.serveConfirmed(request, index.Epoch, func(view *epoch.View) error {
-		requester := diskqueue.NewReader(request.Connection(), index.Range.Length())
+		requester := diskqueue.NewReader(request.Caller(), index.Range.Length())
 		blob, err := t.Finder.FindBlob(requester, view, index.File, index.Range)
 		if err != nil {
 			return err

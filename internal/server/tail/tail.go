@@ -79,7 +79,7 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		if err != nil {
 			return err
 		}
-		requester := diskqueue.NewReader(request.Connection(), read.Length)
+		requester := diskqueue.NewReader(request.Caller(), read.Length)
 		if read.Mode == protocol.ReadCheck {
 			return t.replyWithData(request, 0, arrival, func([]byte) error {
 				return t.visitChunks(requester, view, file, read, func([]record.Entry) error { return nil })
@@ -150,7 +150,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
 		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
 	}
-	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Client: request.Connection()}
+	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
 	objects, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: 1, IsSufficient: lookup.HasEntry})
 	if err != nil {
@@ -176,7 +176,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 // List answers an authorized listing request. It does not block.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
-		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Client: request.Connection()}
+		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1}
 		if list.Query.Kind == protocol.QueryChunks {
 			file, err := lookup.ResolveFile(view, list.Query.Name)

@@ -3,6 +3,8 @@ package diskqueue
 import (
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 )
 
 // sharePercents is the part of the time left by the live log that each class gets while all are busy.
@@ -17,7 +19,7 @@ const maxLag = 200 * time.Millisecond
 type fairQueue struct {
 	classes [ClassCount]classQueue
 	// flows has the non-empty flows. Its iteration order is never used.
-	flows map[Requester]*flow
+	flows map[flowKey]*flow
 	// loads has the operations with a load, in arrival order.
 	loads []*operation
 	count int
@@ -34,19 +36,26 @@ type classQueue struct {
 	virtualTime time.Duration
 }
 
-// flow holds the operations of one requester.
+// flow holds the operations of one client in one class.
 type flow struct{ operations []*operation }
 
-func (f *fairQueue) hasRequester(requester Requester) bool { return f.flows[requester] != nil }
+type flowKey struct {
+	class  Class
+	client admission.ClientID
+}
+
+func (o *operation) makeFlowKey() flowKey { return flowKey{o.Class, o.Caller.ID} }
+
+func (f *fairQueue) hasFlow(o *operation) bool { return f.flows[o.makeFlowKey()] != nil }
 
 func (f *fairQueue) add(o *operation) {
-	class, owner := &f.classes[o.Class], f.flows[o.Requester]
+	class, owner := &f.classes[o.Class], f.flows[o.makeFlowKey()]
 	if owner == nil {
 		if f.flows == nil {
-			f.flows = map[Requester]*flow{}
+			f.flows = map[flowKey]*flow{}
 		}
 		owner = &flow{}
-		f.flows[o.Requester] = owner
+		f.flows[o.makeFlowKey()] = owner
 		class.rotation = append(class.rotation, owner)
 	}
 	owner.operations = append(owner.operations, o)
@@ -58,10 +67,10 @@ func (f *fairQueue) add(o *operation) {
 }
 
 func (f *fairQueue) remove(o *operation) {
-	class, owner := &f.classes[o.Class], f.flows[o.Requester]
+	class, owner := &f.classes[o.Class], f.flows[o.makeFlowKey()]
 	owner.operations = deleteElement(owner.operations, o)
 	if len(owner.operations) == 0 {
-		delete(f.flows, o.Requester)
+		delete(f.flows, o.makeFlowKey())
 		class.rotation = deleteElement(class.rotation, owner)
 	}
 	class.cost -= o.cost
@@ -100,7 +109,7 @@ func (f *fairQueue) peek() *operation {
 // take removes the result of peek, and gives its class's next turn to another client.
 func (f *fairQueue) take(o *operation) {
 	f.remove(o)
-	if owner := f.flows[o.Requester]; owner != nil {
+	if owner := f.flows[o.makeFlowKey()]; owner != nil {
 		class := &f.classes[o.Class]
 		class.rotation = append(deleteElement(class.rotation, owner), owner)
 	}

@@ -2,9 +2,11 @@ package diskqueue_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -28,12 +30,12 @@ type fixture struct {
 	queue     *diskqueue.Queue
 }
 
-type client struct{ isClosed bool }
+var connectionCount atomic.Uint64
 
-func (c *client) IsClosed() bool { return c.isClosed }
-
+// newRequester returns the requester of a new connection.
 func newRequester(class diskqueue.Class) diskqueue.Requester {
-	return diskqueue.Requester{Class: class, Client: &client{}}
+	caller := admission.Caller{ID: admission.NewConnectionID(connectionCount.Add(1)), Cancellation: &admission.Cancellation{}}
+	return diskqueue.Requester{Class: class, Caller: caller}
 }
 
 // sparseFileSystem has endless files that discard writes, and whose reads leave the destination unchanged.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
@@ -40,48 +41,44 @@ func (c Class) String() string {
 	return [...]string{"live", "small_read", "scan", "archive", "repair", "scrub"}[c]
 }
 
-// Client is a connection that requests work. Implementations are comparable.
-type Client interface {
-	// IsClosed reports whether results can no longer be delivered. It does not block.
-	IsClosed() bool
-}
-
 // Requester says for whom an operation runs. The zero value is the live log.
 type Requester struct {
 	Class Class
-	// Client is nil for the server's own work, which is never refused.
-	Client Client
+	// Caller is zero for the server's own work, which is never refused.
+	Caller admission.Caller
 }
+
+func (r Requester) isRefusable() bool { return r.Caller != admission.Caller{} }
 
 // maxSmallReadBytes take a hard disk far less time than the seek before them.
 const maxSmallReadBytes = 256 << 10
 
 // NewReader returns the requester of a client's read of sizeBytes.
-func NewReader(client Client, sizeBytes uint64) Requester {
+func NewReader(caller admission.Caller, sizeBytes uint64) Requester {
 	if sizeBytes > maxSmallReadBytes {
-		return Requester{Scan, client}
+		return Requester{Scan, caller}
 	}
-	return Requester{SmallRead, client}
+	return Requester{SmallRead, caller}
 }
 
 var (
 	// ErrOverloaded refuses a client that already waits in a long queue.
 	ErrOverloaded = errors.New("the disk's queue is full")
-	// ErrClientClosed drops the work of a closed connection.
-	ErrClientClosed = errors.New("the connection that requested the read is closed")
+	// ErrCanceled drops a request that was canceled, or whose connection has closed.
+	ErrCanceled = errors.New("the read was canceled")
 	// ErrStalled refuses a client while the disk is hung, or far slower than any healthy one.
 	ErrStalled = errors.New("the disk makes no progress")
 )
 
 // IsRefusal reports whether err comes from a Queue. Such an error says nothing about the data.
 func IsRefusal(err error) bool {
-	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrClientClosed) || errors.Is(err, ErrStalled)
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCanceled) || errors.Is(err, ErrStalled)
 }
 
 const (
 	// A disk has stalled if it has operations other than Live and completes none in stallTimeout.
 	stallTimeout = 2 * time.Second
-	// pollInterval is how often a waiting client's connection and the disk's progress are checked.
+	// pollInterval is how often a waiting request's cancellation and the disk's progress are checked.
 	pollInterval = 250 * time.Millisecond
 	// liveTimeout is how long after a Live operation the next one is expected.
 	liveTimeout = time.Second
@@ -186,7 +183,7 @@ func (q *Queue) run(o *operation, execute func() error) error {
 func (q *Queue) submit(o *operation) error {
 	isReady, err := q.enqueue(o)
 	timeout := pollInterval
-	if o.Client == nil {
+	if !o.isRefusable() {
 		timeout = platform.NoTimeout
 	}
 	for !isReady && err == nil {
@@ -221,17 +218,17 @@ func (q *Queue) enqueue(o *operation) (isReady bool, err error) {
 // checkAdmission needs the mutex, like every method below that does not lock it.
 func (q *Queue) checkAdmission(o *operation, now time.Time) error {
 	switch {
-	case o.Client == nil:
+	case !o.isRefusable():
 		return nil
-	case o.Client.IsClosed():
-		return ErrClientClosed
+	case o.Caller.IsCanceled():
+		return ErrCanceled
 	case q.isStalled(now):
 		return ErrStalled
 	case o.isContinuation:
 		return nil
 	case q.waiting.count >= maxWaitingCount:
 		return ErrOverloaded
-	case q.waiting.hasRequester(o.Requester) && q.device.estimateTime(q.waiting.classes[o.Class].cost) > maxBacklog:
+	case q.waiting.hasFlow(o) && q.device.estimateTime(q.waiting.classes[o.Class].cost) > maxBacklog:
 		return ErrOverloaded
 	}
 	return nil
@@ -241,13 +238,13 @@ func (q *Queue) checkAdmission(o *operation, now time.Time) error {
 func (q *Queue) poll(o *operation) (isReady bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if o.isReady || o.Client == nil {
+	if o.isReady || !o.isRefusable() {
 		return o.isReady, nil
 	}
 	now, isQueued := q.runtime.Now(), o.startTime.IsZero()
 	switch {
-	case o.Client.IsClosed():
-		err = ErrClientClosed
+	case o.Caller.IsCanceled():
+		err = ErrCanceled
 	case isQueued && q.isStalled(now), !isQueued && now.Sub(o.startTime) > stallTimeout:
 		err = ErrStalled
 	default:
@@ -287,7 +284,7 @@ func (q *Queue) hasRoomFor(o *operation, now time.Time) bool {
 func (q *Queue) dispatch(now time.Time) {
 	for q.waiting.count > 0 {
 		o := q.waiting.peek()
-		if o.Client != nil && o.Client.IsClosed() {
+		if o.Caller.IsCanceled() {
 			q.waiting.remove(o)
 			o.startTime = now
 			o.signal.Notify()

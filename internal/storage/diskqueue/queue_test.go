@@ -153,14 +153,14 @@ func TestLongQueueRefusesOnlyTheClientThatFillsIt(t *testing.T) {
 	})
 }
 
-func TestWorkOfAClosedClientIsDropped(t *testing.T) {
+func TestCanceledWorkIsDropped(t *testing.T) {
 	for _, flags := range []filesystem.Flags{0, filesystem.Direct} {
 		runFixture(t, timeddisk.HardDisk, func(f *fixture) {
 			const readCount = 40
-			file, connection, droppedCount := f.openFile("/pack", flags), &client{}, 0
-			f.scheduler.After(time.Millisecond, func() { connection.isClosed = true })
+			file, connection, droppedCount := f.openFile("/pack", flags), newRequester(diskqueue.Scan), 0
+			f.scheduler.After(time.Millisecond, connection.Caller.Cancel)
 			f.runParallel(readCount, func(int) {
-				if errors.Is(f.readRandom(diskqueue.Requester{Class: diskqueue.Scan, Client: connection}, file, 16*mebibyte), diskqueue.ErrClientClosed) {
+				if errors.Is(f.readRandom(connection, file, 16*mebibyte), diskqueue.ErrCanceled) {
 					droppedCount++
 				}
 			})
