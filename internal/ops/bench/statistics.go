@@ -35,6 +35,8 @@ type Statistics struct {
 	ReadMegabytesPerSecond float64 `json:"read_mb_per_s"`
 	ReadP50Milliseconds    float64 `json:"read_p50_ms"`
 	ReadP99Milliseconds    float64 `json:"read_p99_ms"`
+	ReadP999Milliseconds   float64 `json:"read_p999_ms"`
+	ReadMaxMilliseconds    float64 `json:"read_max_ms"`
 
 	Errors uint64 `json:"errors"`
 }
@@ -114,6 +116,8 @@ func (t *tally) summarize(elapsed time.Duration) Statistics {
 		ReadMegabytesPerSecond: float64(t.readBytes) / 1e6 / seconds,
 		ReadP50Milliseconds:    t.reads.milliseconds(50),
 		ReadP99Milliseconds:    t.reads.milliseconds(99),
+		ReadP999Milliseconds:   t.reads.milliseconds(99.9),
+		ReadMaxMilliseconds:    t.reads.milliseconds(100),
 		Errors:                 t.errors,
 	}
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
-	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 )
 
 const (
@@ -22,6 +22,7 @@ func listFlappingCases() []Case {
 	return []Case{
 		{"every-minute", prepareFlapping(time.Minute, 2*time.Minute)},
 		{"every-5s", prepareFlapping(5*time.Second, time.Minute)},
+		{"reads", runReadsUnderPauses},
 	}
 }
 
@@ -32,20 +33,12 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 		duration := cmp.Or(options.Duration, defaultDuration)
 		return RunTestbed(ctx, options, Layout{Chains: chainCount}, func(t *Testbed) error {
 			random := rand.New(rand.NewPCG(options.Seed, 0))
-			servers := t.listNodes(localcluster.KindServer)
+			servers := t.listAllServers()
 			pauseCount := 0
 			load := bench.Config{Profile: "4k", Connections: 30 * chainCount, Rate: 100 * float64(chainCount)}
-			measured, err := t.measureFaults(ctx, report, load, func() error {
-				for end := time.Now().Add(duration); time.Now().Before(end); pauseCount++ {
-					target := servers[random.IntN(len(servers))]
-					if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
-						return err
-					}
-					if err := platform.SleepContext(ctx, min(period-flappingPause, time.Until(end))); err != nil {
-						return err
-					}
-				}
-				return nil
+			measured, err := t.measureFaults(ctx, report, load, func() (err error) {
+				pauseCount, err = t.pausePeriodically(ctx, period, duration, func(int) string { return servers[random.IntN(len(servers))] })
+				return err
 			})
 			if err != nil {
 				return err
@@ -58,6 +51,47 @@ func prepareFlapping(period, defaultDuration time.Duration) runFunc {
 			return nil
 		})
 	}
+}
+
+// runReadsUnderPauses reads stored blobs while the members of one chain pause in turn, the tail first.
+func runReadsUnderPauses(ctx context.Context, options Options, report *Report) error {
+	const period = 5 * time.Second
+	return RunTestbed(ctx, options, Layout{Chains: 1}, func(t *Testbed) error {
+		members, _, err := t.ListMembers(ctx, 0)
+		if err != nil {
+			return err
+		}
+		slices.Reverse(members)
+		pauseCount := 0
+		load := bench.Config{Profile: "4k", Connections: 32, Rate: 1000, ReadFraction: 1, DataSetBytes: 16 << 20}
+		measured, err := t.RunLoad(ctx, load, func(*bench.Load) error {
+			return t.measureServers(ctx, report, func() (err error) {
+				pauseCount, err = t.pausePeriodically(ctx, period, cmp.Or(options.Duration, time.Minute), func(index int) string { return members[index%len(members)] })
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		report.add(newFigure("pauses", pauseCount), newFigure("reads", measured.Reads), newFigure("failed_reads", measured.Errors).atMost(0),
+			newFigure("read_p99_ms", measured.ReadP99Milliseconds), newFigure("read_p999_ms", measured.ReadP999Milliseconds).atMost(250).markSpeed(),
+			newFigure("read_max_ms", measured.ReadMaxMilliseconds))
+		return nil
+	})
+}
+
+// pausePeriodically pauses one server at the start of each period, for duration in all.
+func (t *Testbed) pausePeriodically(ctx context.Context, period, duration time.Duration, selectTarget func(index int) string) (pauseCount int, err error) {
+	for end := time.Now().Add(duration); time.Now().Before(end); pauseCount++ {
+		target := selectTarget(pauseCount)
+		if err := holdFault(ctx, flappingPause, func() (undoFunc, error) { return t.Pause(target) }); err != nil {
+			return pauseCount, err
+		}
+		if err := platform.SleepContext(ctx, min(period-flappingPause, time.Until(end))); err != nil {
+			return pauseCount, err
+		}
+	}
+	return pauseCount, nil
 }
 
 // runPausesNearTimeout makes servers resume just as their peers decide to remove them.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,6 +23,9 @@ import (
 // proxyHost is where a proxy listens, on its node's port.
 const proxyHost = "127.0.0.2"
 
+// httpSuffix follows the name of a server in the rules for its HTTP address.
+const httpSuffix = "/http"
+
 // The names of the two groups of clients in partition rules.
 const (
 	OrdinaryClients = "clients"
@@ -38,12 +42,17 @@ type Layout struct {
 	HasProxies bool
 	// HasLoopDisks puts each server's data on a filesystem of its own, which FreezeDisk needs.
 	HasLoopDisks bool
+	// HasSlowLinks is HasProxies for rate limits: the proxies have small buffers, and serve HTTP too.
+	HasSlowLinks bool
+	// HasLightWorkload makes the recorded workload negligible beside a small capacity.
+	HasLightWorkload bool
 }
 
 // Testbed is a local cluster whose faults and client operations are recorded.
 // Its methods are safe for concurrent use on different nodes.
 type Testbed struct {
 	options   Options
+	layout    Layout
 	directory string
 	cluster   *localcluster.Cluster
 	proxies   *faultproxy.Network
@@ -59,8 +68,10 @@ type Testbed struct {
 	mutex      sync.Mutex
 	operations []history.Operation
 	// killed holds the nodes that are down on purpose.
-	killed   map[string]bool
-	cleanups []func()
+	killed map[string]bool
+	// commandPIDs holds the client processes by their names in the proxies' rules.
+	commandPIDs map[string]int
+	cleanups    []func()
 }
 
 // RunTestbed starts a cluster, calls run, and stops the cluster. It also fails
@@ -73,7 +84,7 @@ func RunTestbed(ctx context.Context, options Options, layout Layout, run func(*T
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Testbed{options: options, directory: directory, killed: map[string]bool{}, loopDisks: map[string]*loopDisk{}}
+	t := &Testbed{options: options, layout: layout, directory: directory, commandPIDs: map[string]int{}, killed: map[string]bool{}, loopDisks: map[string]*loopDisk{}}
 	t.recorder = history.NewRecorder(platform.System{}, t.addOperation)
 	err = t.run(ctx, layout, run)
 	if err == nil || ctx.Err() != nil || errors.Is(err, errUnsupported) {
@@ -103,9 +114,12 @@ func (t *Testbed) addCleanup(cleanup func()) {
 }
 
 func (t *Testbed) start(ctx context.Context, layout Layout) error {
-	if layout.HasProxies {
+	if layout.HasProxies || layout.HasSlowLinks {
 		t.proxies = faultproxy.New(t.identifyCaller)
 		t.addCleanup(t.proxies.Close)
+	}
+	if layout.HasSlowLinks {
+		t.proxies.LimitSocketBuffers()
 	}
 	startContext, cancel := context.WithCancelCause(ctx)
 	defer time.AfterFunc(healthTimeout, func() { cancel(context.DeadlineExceeded) }).Stop()
@@ -141,6 +155,11 @@ func (t *Testbed) prepareNode(node localcluster.Node, layout Layout) error {
 		t.loopDisks[node.Name] = disk
 		t.addCleanup(disk.unmount)
 	}
+	if layout.HasSlowLinks && node.Kind == localcluster.KindServer {
+		if err := t.proxies.Listen(node.Name+httpSuffix, findProxyAddress(node.HTTPAddress), node.HTTPAddress); err != nil {
+			return err
+		}
+	}
 	return t.startProxy(node)
 }
 
@@ -156,7 +175,11 @@ func (t *Testbed) findPublicAddress(node localcluster.Node) string {
 	if t.proxies == nil {
 		return node.Address
 	}
-	_, port, _ := net.SplitHostPort(node.Address)
+	return findProxyAddress(node.Address)
+}
+
+func findProxyAddress(backendAddress string) string {
+	_, port, _ := net.SplitHostPort(backendAddress)
 	return net.JoinHostPort(proxyHost, port)
 }
 
@@ -166,7 +189,9 @@ func (t *Testbed) identifyCaller(caller, proxy *net.TCPAddr) string {
 			return group
 		}
 	}
-	pids := map[string]int{}
+	t.mutex.Lock()
+	pids := maps.Clone(t.commandPIDs)
+	t.mutex.Unlock()
 	for _, node := range t.cluster.Nodes() {
 		pids[node.Name] = node.PID
 	}
@@ -225,6 +250,8 @@ func (t *Testbed) listNodes(kind string) []string {
 func (t *Testbed) ListAllNodes() []string {
 	return slices.Concat(t.listNodes(localcluster.KindServer), t.listNodes(localcluster.KindRegistry))
 }
+
+func (t *Testbed) listAllServers() []string { return t.listNodes(localcluster.KindServer) }
 
 // listServers returns the names of a chain's servers, whether or not they are members.
 func (t *Testbed) listServers(chain int) []string {

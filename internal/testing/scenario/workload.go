@@ -23,6 +23,9 @@ const (
 	workloadClientCount = 8
 	workloadInterval    = 25 * time.Millisecond
 	workloadBlobBytes   = 128 << 10
+
+	lightWorkloadInterval  = 400 * time.Millisecond
+	lightWorkloadBlobBytes = 1 << 10
 )
 
 func (t *Testbed) addOperation(operation history.Operation) {
@@ -70,10 +73,15 @@ func (t *Testbed) AllowMissingRecords() (end func()) {
 // every chain to be healthy, reads everything back and checks the history.
 // It adds the recovery time and the size of the history to report.
 func (t *Testbed) RunWorkload(ctx context.Context, report *Report, injectFaults func() error) error {
-	workload := history.NewWorkload(history.WorkloadConfig{
+	config := history.WorkloadConfig{
 		Runtime: platform.System{}, Prefix: fmt.Sprintf("workload/%08x", rand.Uint32()),
 		MaxBlobBytes: workloadBlobBytes, Interval: workloadInterval,
-	})
+	}
+	if t.layout.HasLightWorkload {
+		config.MaxBlobBytes = lightWorkloadBlobBytes
+		config.Interval = lightWorkloadInterval
+	}
+	workload := history.NewWorkload(config)
 	stop, err := t.startWorkers(ctx, workload)
 	if err != nil {
 		return err
@@ -139,7 +147,7 @@ func (t *Testbed) startWorkers(ctx context.Context, workload *history.Workload) 
 	for index := range workloadClientCount {
 		group := OrdinaryClients
 		timeout := []time.Duration{0, 4 * time.Second}[index%2]
-		if t.proxies != nil && index < workloadClientCount/4 {
+		if t.layout.HasProxies && index < workloadClientCount/4 {
 			group = IsolatedClients
 		}
 		opened, err := t.OpenClient(group, timeout)
@@ -190,7 +198,7 @@ func (t *Testbed) RunLoad(ctx context.Context, config bench.Config, during func(
 	if result.Errors > 0 {
 		t.options.Logger.Warn("the load had errors", "count", result.Errors, "first", result.FirstFailure)
 	}
-	if err == nil && (result.Mismatches > 0 || result.Verified < result.Appends) {
+	if err == nil && (result.Mismatches > 0 || result.Verified*uint64(max(config.VerifyEvery, 1)) < result.Appends) {
 		err = fmt.Errorf("P1: %d of %d appends were verified: %w", result.Verified, result.Appends, result.Err())
 	}
 	return result, err

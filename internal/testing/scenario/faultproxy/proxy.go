@@ -1,4 +1,4 @@
-// Package faultproxy partitions and delays the links between local processes.
+// Package faultproxy partitions, delays and limits the links between local processes.
 //
 // Each process is reached through a TCP proxy, which identifies the caller by
 // the process that owns the calling socket. A blocked link behaves like packet
@@ -7,11 +7,14 @@
 package faultproxy
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +32,8 @@ const (
 	// DropBytes is BlockBytes, but a connection that had bytes held is closed
 	// instead of delivering them, as after a retransmission timeout.
 	DropBytes
+	// LimitBytes sends all bytes from From to To through Rule.Link. The last such rule applies.
+	LimitBytes
 )
 
 // Rule applies an Effect to the links from any of From to any of To.
@@ -36,10 +41,11 @@ type Rule struct {
 	From, To []string
 	Effect   Effect
 	Delay    time.Duration
+	Link     *Link
 }
 
 func (r Rule) String() string {
-	effects := map[Effect]string{BlockBytes: "block bytes", BlockConnections: "block connections", DelayBytes: "delay by " + r.Delay.String(), DropBytes: "drop bytes"}
+	effects := map[Effect]string{BlockBytes: "block bytes", BlockConnections: "block connections", DelayBytes: "delay by " + r.Delay.String(), DropBytes: "drop bytes", LimitBytes: fmt.Sprint("limit to ", r.Link)}
 	return fmt.Sprintf("%s from %s to %s", effects[r.Effect], strings.Join(r.From, ","), strings.Join(r.To, ","))
 }
 
@@ -66,6 +72,8 @@ func (r Rule) appliesTo(f flow) bool {
 // Network is a set of proxies and the rules between them. It is safe for concurrent use.
 type Network struct {
 	identify func(caller, proxy *net.TCPAddr) string
+	// controlSocket is nil for the default socket options.
+	controlSocket func(network, address string, socket syscall.RawConn) error
 
 	mutex sync.Mutex
 	// rules is replaced, never modified. nextRemoval is closed when it loses a rule.
@@ -80,9 +88,13 @@ func New(identify func(caller, proxy *net.TCPAddr) string) *Network {
 	return &Network{identify: identify, nextRemoval: make(chan struct{}), listeners: map[string]net.Listener{}}
 }
 
+// LimitSocketBuffers makes a sender notice a Link as soon as it would a real one.
+// It is called before the first Listen.
+func (n *Network) LimitSocketBuffers() { n.controlSocket = limitSocketBuffers }
+
 // Listen starts the proxy of the process called name, which listens on backendAddress.
 func (n *Network) Listen(name, proxyAddress, backendAddress string) error {
-	listener, err := net.Listen("tcp4", proxyAddress)
+	listener, err := (&net.ListenConfig{Control: n.controlSocket}).Listen(context.Background(), "tcp4", proxyAddress)
 	if err != nil {
 		return fmt.Errorf("start the proxy of %s: %w", name, err)
 	}
@@ -148,8 +160,10 @@ func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
 		return n.identify(caller.RemoteAddr().(*net.TCPAddr), caller.LocalAddr().(*net.TCPAddr))
 	})
 	requests, responses := flow{findCaller, callee, false}, flow{findCaller, callee, true}
-	n.waitForLink(requests)
-	backend, err := net.Dial("tcp4", backendAddress)
+	if link, _ := n.waitForLink(requests); link != nil {
+		time.Sleep(2 * link.delay) // The TCP handshake takes a round trip.
+	}
+	backend, err := (&net.Dialer{Control: n.controlSocket}).Dial("tcp4", backendAddress)
 	if err != nil {
 		n.waitForLink(responses)
 		caller.Close()
@@ -162,19 +176,21 @@ func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
 // forward copies source to destination and then closes destination. It ignores
 // write errors: source learns of those through the opposite flow and its rules.
 func (n *Network) forward(f flow, source, destination net.Conn) {
-	defer destination.Close()
+	writer := linkWriter{destination: destination}
+	defer writer.close()
 	chunk := make([]byte, 128<<10)
 	for {
 		length, err := source.Read(chunk)
-		if isDropped := n.waitForLink(f); isDropped || err != nil {
+		link, isDropped := n.waitForLink(f)
+		if isDropped || err != nil {
 			return
 		}
-		_, _ = destination.Write(chunk[:length])
+		writer.write(link, chunk[:length])
 	}
 }
 
-// waitForLink returns once no rule blocks f and its delay has passed.
-func (n *Network) waitForLink(f flow) (isDropped bool) {
+// waitForLink returns once no rule blocks f and its delay has passed. link is nil if no rule limits f.
+func (n *Network) waitForLink(f flow) (link *Link, isDropped bool) {
 	for {
 		n.mutex.Lock()
 		rules := n.rules
@@ -186,13 +202,14 @@ func (n *Network) waitForLink(f flow) (isDropped bool) {
 		for _, rule := range rules {
 			if rule.appliesTo(f) {
 				delay += rule.Delay
-				isBlocked = isBlocked || rule.Effect != DelayBytes
+				isBlocked = isBlocked || rule.Effect != DelayBytes && rule.Effect != LimitBytes
+				link = cmp.Or(rule.Link, link)
 				isDropped = isDropped || rule.Effect == DropBytes
 			}
 		}
 		if !isBlocked {
 			time.Sleep(delay)
-			return isDropped
+			return link, isDropped
 		}
 		<-removal
 	}

@@ -1,6 +1,8 @@
 package faultproxy
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -109,5 +111,25 @@ func TestStoppedProxyRefusesConnections(t *testing.T) {
 	l.network.StopListening("b")
 	if _, err := net.Dial("tcp4", l.proxyAddress); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("dial error = %v, expected ECONNREFUSED", err)
+	}
+}
+
+// A loaded machine only slows a transfer, so the test checks lower bounds.
+func TestLinkLimitsRateAndDelaysBytesInOrder(t *testing.T) {
+	const bytesPerSecond, delay = 1e6, 100 * time.Millisecond
+	l := openLink(t)
+	uplink := NewLink(bytesPerSecond, delay)
+	l.network.Apply(Rule{From: []string{"a"}, To: []string{"b"}, Effect: LimitBytes, Link: uplink})
+	expected := make([]byte, 300_000)
+	_, _ = rand.Read(expected) // It never fails.
+	start := time.Now()
+	go func() { _, _ = l.caller.Write(expected) }() // The comparison detects missing bytes.
+	actual, err := io.ReadAll(io.LimitReader(l.callee, int64(len(expected))))
+	if err != nil || !bytes.Equal(actual, expected) || uplink.SentBytes() != uint64(len(expected)) {
+		t.Fatalf("received %d bytes and error %v, SentBytes = %d; expected the %d sent bytes", len(actual), err, uplink.SentBytes(), len(expected))
+	}
+	minimum := delay + time.Duration(len(expected))*time.Second/bytesPerSecond - burstTurnCount*turnTime
+	if elapsed := time.Since(start); elapsed < minimum {
+		t.Errorf("the transfer took %v, expected at least %v", elapsed, minimum)
 	}
 }
