@@ -65,6 +65,8 @@ type MemberStatus struct {
 	Reachable bool `json:"reachable"`
 	// MissingBytes counts what the member lacks of the chain's logs. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes"`
+	// UnarchivedBytes are committed and not in a pack yet. It is nil unless the member responded and has archive disks.
+	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
 }
 
 // ProvisionalSeal is an earlier epoch whose log may be longer than is known, so that
@@ -118,6 +120,7 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 	s.Writable = s.Writable && isCurrent && report.IsServing && !report.IsFull
 	if isCurrent {
 		added.MissingBytes = report.MissingBytes
+		added.UnarchivedBytes = report.UnarchivedBytes
 		s.Full = s.Full || report.IsFull
 		s.StoredBytes = max(s.StoredBytes, report.StoredBytes)
 	}

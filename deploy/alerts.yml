@@ -22,6 +22,10 @@ groups:
             and on (instance) up{job="chainstore"} == 0
           )
 
+      # A server spreads its files over the disks of a class, so their sum is what runs out.
+      - record: server_class:available_disk_space:ratio
+        expr: sum by (server, class) (chainstore_disk_available_bytes) / sum by (server, class) (chainstore_disk_size_bytes)
+
       - alert: ChainstoreServerDown
         expr: up{job="chainstore"} == 0
         for: 2m
@@ -85,12 +89,41 @@ groups:
           summary: "Disk {{ $labels.disk }} ({{ $labels.path }}) of {{ $labels.server }} has failed or is missing."
 
       - alert: ChainstoreDiskSpaceLow
-        # A server spreads segments over its disks, so their sum is what runs out.
-        expr: sum by (server) (chainstore_disk_available_bytes) / sum by (server) (chainstore_disk_size_bytes) < 0.1
+        expr: server_class:available_disk_space:ratio < 0.1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} of its space left."
+          summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} of its {{ $labels.class }} space left."
+
+      - alert: ChainstoreArchiverBehind
+        # The open pack is always unarchived. The threshold is four packs of the default size.
+        expr: chainstore_unarchived_bytes > 16 * 2^30
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} has {{ $value | humanize1024 }}B to archive."
+
+      - alert: ChainstoreLogDiskFilling
+        expr: server_class:available_disk_space:ratio{class="log"} < 0.25 and on (server) chainstore_unarchived_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.server }} has {{ $value | humanizePercentage }} of its log space left, although it has archive disks."
+
+      - alert: ChainstoreArchiveFull
+        # A pack, of 4 GiB by default, must fit on one disk.
+        expr: max by (server) (chainstore_disk_available_bytes{class="archive"}) < 5 * 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No archive disk of {{ $labels.server }} has space for a pack, so its log disks fill."
+
+      - alert: ChainstoreScrubOverdue
+        # A server raises its rate for a pass every 90 days.
+        expr: max by (server) (chainstore_disk_scrub_age_seconds) > 100 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk of {{ $labels.server }} was last scrubbed {{ $value | humanizeDuration }} ago."
 
       - alert: ChainstoreServerFull
         expr: chainstore_full == 1

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -27,7 +28,12 @@ func printStatus(env *environment, status client.Status) error {
 	}
 
 	reports := health.IndexReports(status)
-	table := env.newTable("CHAIN", "STATE", "EPOCH", "STORED", "WEDGES", "MEMBERS", "REASON")
+	hasArchive := slices.ContainsFunc(status.Servers, func(server client.ServerStatus) bool { return server.UnarchivedBytes != nil })
+	sizeHeadings := "STORED"
+	if hasArchive {
+		sizeHeadings += "\tUNARCHIVED"
+	}
+	table := env.newTable("CHAIN", "STATE", "EPOCH", sizeHeadings, "WEDGES", "MEMBERS", "REASON")
 	stateCounts := map[string]int{}
 	for _, chainStatus := range status.Chains {
 		chain := health.AssessChain(chainStatus, reports)
@@ -36,7 +42,11 @@ func printStatus(env *environment, status client.Status) error {
 			members[index] = formatMember(member.Name, member.Role)
 		}
 		stateCounts[chain.State.Label]++
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%s\n", chain.ID, chain.State.Label, chain.Epoch, humanize.Bytes(chain.StoredBytes),
+		sizes := humanize.Bytes(chain.StoredBytes)
+		if hasArchive {
+			sizes += "\t" + formatOptionalBytes(chain.UnarchivedBytes)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%s\n", chain.ID, chain.State.Label, chain.Epoch, sizes,
 			wedgeCounts[chain.ID], strings.Join(members, " "), chain.Reason)
 		for _, problem := range chain.Problems {
 			problems = append(problems, fmt.Sprintf("chain %d: %s", chain.ID, strings.ReplaceAll(problem.Text, "\n", "\n      ")))
@@ -57,6 +67,13 @@ func printStatus(env *environment, status client.Status) error {
 		fmt.Fprintf(table, "Spares:   %s\n", strings.Join(spares, " "))
 	}
 	return table.Flush()
+}
+
+func formatOptionalBytes(sizeBytes *uint64) string {
+	if sizeBytes == nil {
+		return "-"
+	}
+	return humanize.Bytes(*sizeBytes)
 }
 
 func formatMember(name, role string) string { return name + ":" + role }

@@ -52,3 +52,20 @@ Spares:   spare
 		t.Errorf("output differs (-expected +actual):\n%s", difference)
 	}
 }
+
+func TestPrintStatusShowsTheLargestUnarchivedSize(t *testing.T) {
+	members := []client.MemberStatus{{Name: "a", UnarchivedBytes: new(uint64(1e9))}, {Name: "b", UnarchivedBytes: new(uint64(3e9))}, {Name: "c"}}
+	status := client.Status{
+		Chains:  []client.ChainStatus{{Epoch: 1, Writable: true, StoredBytes: 9e9, Members: members}, {ID: 1}},
+		Servers: []client.ServerStatus{{Name: "a", UnarchivedBytes: members[0].UnarchivedBytes}},
+	}
+	var actual strings.Builder
+	if err := printStatus(&environment{stdout: &actual}, status); err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range []string{"STORED  UNARCHIVED  WEDGES", "9.0 GB  3.0 GB      0", "0 B     -           0"} {
+		if !strings.Contains(actual.String(), expected) {
+			t.Errorf("output lacks %q:\n%s", expected, actual.String())
+		}
+	}
+}

@@ -120,6 +120,24 @@ func TestProblemsComeFirstInLargeCluster(t *testing.T) {
 	})
 }
 
+func TestChainPageShowsBothClassesOfDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		page := New(&fakeSource{chainCount: 1, modify: func(status *client.Status) {
+			status.Chains[0].Members[0].UnarchivedBytes = new(uint64(3e9))
+			status.Servers[0].UnarchivedBytes = new(uint64(3e9))
+			status.Servers[0].Disks = []protocol.DiskStatus{
+				{State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 20},
+				{State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 60, IsArchive: true},
+			}
+		}})
+		actual, err := page.RenderChain(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectInOrder(t, string(actual), "80% full, with 3.0 GB not archived", "Unarchived", ">3.0 GB", ">log 80%<", ">40%<")
+	})
+}
+
 func TestNamesStayText(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		page := New(&fakeSource{chainCount: 1, modify: func(status *client.Status) {

@@ -11,8 +11,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// lowSpaceFraction is the disk usage at which a server is reported.
-const lowSpaceFraction = 0.9
+const (
+	// lowSpaceFraction is the disk usage at which a server is reported.
+	lowSpaceFraction = 0.9
+	// lowLogSpaceFraction applies to log disks that an archiver should keep emptying.
+	lowLogSpaceFraction = 0.75
+)
 
 // The labels of a chain's state, which docs/cli.md defines.
 const (
@@ -34,8 +38,13 @@ type Chain struct {
 	State Condition
 	// Problems has the most severe first.
 	Problems []Problem
-	// UsedFraction is the disk usage of the fullest server.
+	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
+	// UnarchivedBytes is the most that a member has yet to archive. It is nil if none reports archive disks.
+	UnarchivedBytes *uint64
+
+	// fillingLogDisks describes the servers with archive disks whose log disks have little space.
+	fillingLogDisks []string
 }
 
 // chainConditions are in descending severity. The first one that occurs and has a state
@@ -53,6 +62,7 @@ var chainConditions = []struct {
 	{Condition{StateDegraded, SeverityWarning}, StateDegraded, describeMissingMembers},
 	{Condition{"absent", SeverityWarning}, "", describeOtherAbsences},
 	{Condition{"low space", SeverityWarning}, "", describeLowSpace},
+	{Condition{"log disk filling", SeverityWarning}, "", func(c *Chain) []string { return c.fillingLogDisks }},
 	{Condition{StateRepairing, SeverityNotice}, StateRepairing, describeRepair},
 }
 
@@ -61,6 +71,9 @@ func AssessChain(status client.ChainStatus, reports map[string]*client.ServerSta
 	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}}
 	for _, member := range status.Members {
 		chain.addDiskUsage(reports[member.Name])
+		if member.UnarchivedBytes != nil && (chain.UnarchivedBytes == nil || *member.UnarchivedBytes > *chain.UnarchivedBytes) {
+			chain.UnarchivedBytes = member.UnarchivedBytes
+		}
 	}
 	for _, name := range status.Absent {
 		chain.addDiskUsage(reports[name])
@@ -80,12 +93,24 @@ func (c *Chain) addDiskUsage(report *client.ServerStatus) {
 	if report == nil {
 		return
 	}
+	hasArchive := report.UnarchivedBytes != nil
+	c.UsedFraction = max(c.UsedFraction, computeClassUsage(report, hasArchive))
+	if logUsage := computeClassUsage(report, false); hasArchive && logUsage >= lowLogSpaceFraction {
+		c.fillingLogDisks = append(c.fillingLogDisks, fmt.Sprintf("the log disks of %s are %.0f%% full, with %s not archived",
+			report.Name, 100*logUsage, humanize.Bytes(*report.UnarchivedBytes)))
+	}
+}
+
+// computeClassUsage returns the used fraction of a server's archive disks, or of its log disks.
+func computeClassUsage(report *client.ServerStatus, isArchive bool) float64 {
 	var totalBytes, availableBytes uint64
 	for _, disk := range report.Disks {
-		totalBytes += disk.TotalBytes
-		availableBytes += disk.AvailableBytes
+		if disk.IsArchive == isArchive {
+			totalBytes += disk.TotalBytes
+			availableBytes += disk.AvailableBytes
+		}
 	}
-	c.UsedFraction = max(c.UsedFraction, ComputeUsedFraction(totalBytes, availableBytes))
+	return ComputeUsedFraction(totalBytes, availableBytes)
 }
 
 // describeIf returns one formatted text if hasOccurred, and otherwise none.

@@ -12,6 +12,12 @@ func TestAssessChain(t *testing.T) {
 	type chain = client.ChainStatus
 	type report = client.ServerStatus
 	fill := func(c *chain, _ *report) { c.Writable, c.Full = false, true }
+	setAvailableBytes := func(logBytes, archiveBytes uint64) func(*chain, *report) {
+		return func(_ *chain, r *report) {
+			r.UnarchivedBytes = new(uint64(1))
+			r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: logBytes}, {TotalBytes: 100, AvailableBytes: archiveBytes, IsArchive: true}}
+		}
+	}
 	testCases := []struct {
 		name   string
 		modify func(*chain, *report)
@@ -29,6 +35,9 @@ func TestAssessChain(t *testing.T) {
 		{"provisional seal", func(c *chain, _ *report) { c.ProvisionalSeals = []client.ProvisionalSeal{{}} }, "degraded [provisional seal]"},
 		{"missing bytes", func(c *chain, _ *report) { c.Members[0].MissingBytes = new(uint64(1)) }, "repairing [repairing]"},
 		{"low space", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 9}} }, "healthy [low space]"},
+		{"space on both classes of disk", setAvailableBytes(26, 11), "healthy []"},
+		{"low archive space", setAvailableBytes(100, 9), "healthy [low space]"},
+		{"low log space", setAvailableBytes(25, 100), "healthy [log disk filling]"},
 	}
 	for _, testCase := range testCases {
 		status := chain{Epoch: 1, Writable: true}

@@ -85,6 +85,9 @@ func (s scrape) addServer(status *protocol.ServerStatus) {
 	if status.MissingBytes != nil {
 		s.addGauge("missing_bytes", "Bytes of the chain's logs that are absent or damaged on this server.", float64(*status.MissingBytes))
 	}
+	if status.UnarchivedBytes != nil {
+		s.addGauge("unarchived_bytes", "Committed bytes that are not in a pack yet.", float64(*status.UnarchivedBytes))
+	}
 }
 
 func (s scrape) addCounters(counters protocol.Counters) {
@@ -100,6 +103,7 @@ func (s scrape) addCounters(counters protocol.Counters) {
 		{"wedges_total", "Times that a request from a newer epoch wedged the server.", counters.Wedges},
 		{"repaired_bytes_total", "Bytes fetched from peers for repair and for seals.", counters.RepairedBytes},
 		{"scrubbed_bytes_total", "Bytes read and verified by scrubbing.", counters.ScrubbedBytes},
+		{"archived_bytes_total", "Bytes of the logs moved into packs.", counters.ArchivedBytes},
 		{"checksum_errors_total", "Damage found by reads, transfers and scrubbing.", counters.ChecksumErrors},
 		{"registry_requests_total", "Requests sent to the registry.", counters.RegistryRequests},
 	} {
@@ -108,16 +112,23 @@ func (s scrape) addCounters(counters protocol.Counters) {
 }
 
 func (s scrape) addDisk(disk protocol.DiskStatus) {
+	class := "log"
+	if disk.IsArchive {
+		class = "archive"
+	}
 	addGauge := func(name, help string, value float64) {
 		// A label value must be UTF-8, and a path need not be.
-		s.output <- prometheus.MustNewConstMetric(s.describeMetric(name, help, "disk", "path"), prometheus.GaugeValue, value,
-			disk.ID, strings.ToValidUTF8(disk.Path, "\uFFFD"))
+		s.output <- prometheus.MustNewConstMetric(s.describeMetric(name, help, "class", "disk", "path"), prometheus.GaugeValue, value,
+			class, disk.ID, strings.ToValidUTF8(disk.Path, "\uFFFD"))
 	}
 	isUsable := disk.State == protocol.DiskHealthy || disk.State == protocol.DiskFull
 	addGauge("disk_up", "0 if the disk has failed or is missing.", convertBool(isUsable))
 	if isUsable {
 		addGauge("disk_size_bytes", "Capacity of the disk's filesystem.", float64(disk.TotalBytes))
 		addGauge("disk_available_bytes", "Free space of the disk's filesystem.", float64(disk.AvailableBytes))
+	}
+	if disk.ScrubAgeSeconds != nil {
+		addGauge("disk_scrub_age_seconds", "Time since the disk's last complete scrub.", float64(*disk.ScrubAgeSeconds))
 	}
 }
 

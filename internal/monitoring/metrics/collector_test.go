@@ -27,11 +27,12 @@ func newDegradedStatus() protocol.ServerStatus {
 			Members: []cluster.Member{{Name: "s"}, {Name: "t"}, {Name: "u", Repairing: true}},
 			Seals:   []cluster.Seal{{Epoch: 7, PendingMembers: []string{"u"}}, {Epoch: 8}},
 		}),
-		MissingBytes: new(uint64(4096)),
-		Alarms:       []string{"conflicting histories"},
+		MissingBytes:    new(uint64(4096)),
+		UnarchivedBytes: new(uint64(8192)),
+		Alarms:          []string{"conflicting histories"},
 		Disks: []protocol.DiskStatus{
-			{ID: "a", Path: "/data/\"\xff", State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 30},
-			{ID: "b", Path: "/b", State: protocol.DiskMissing},
+			{ID: "a", Path: "/data/\"\xff", State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 30, ScrubAgeSeconds: new(uint64(60))},
+			{ID: "b", Path: "/b", State: protocol.DiskMissing, IsArchive: true},
 		},
 		Counters: protocol.Counters{Appends: 6, ChecksumErrors: 2},
 	}
@@ -80,8 +81,9 @@ func TestCollectorExportsStatus(t *testing.T) {
 		`chainstore_alarms{chain="4",server="s"} 1`,
 		`chainstore_appends_total{chain="4",server="s"} 6`,
 		`chainstore_checksum_errors_total{chain="4",server="s"} 2`,
-		`chainstore_disk_available_bytes{chain="4",disk="a",path="/data/\"` + "\uFFFD" + `",server="s"} 30`,
-		`chainstore_disk_up{chain="4",disk="b",path="/b",server="s"} 0`,
+		`chainstore_disk_available_bytes{chain="4",class="log",disk="a",path="/data/\"` + "\uFFFD" + `",server="s"} 30`,
+		`chainstore_unarchived_bytes{chain="4",server="s"} 8192`,
+		`chainstore_disk_up{chain="4",class="archive",disk="b",path="/b",server="s"} 0`,
 		`chainstore_append_duration_seconds_bucket{chain="4",server="s",le="0.0005"} 1`,
 		`chainstore_append_duration_seconds_bucket{chain="4",server="s",le="0.001"} 3`,
 		`chainstore_append_duration_seconds_bucket{chain="4",server="s",le="8.192"} 3`,
@@ -101,7 +103,7 @@ func TestCollectorExportsStatus(t *testing.T) {
 // A zero would read as "nothing missing" or "expired in 1970".
 func TestCollectorOmitsUnknownValues(t *testing.T) {
 	actual := gatherText(t, protocol.ServerStatus{Name: "spare"}, nil)
-	for _, name := range []string{"chainstore_missing_bytes", "chainstore_chain_", "chainstore_certificate_"} {
+	for _, name := range []string{"chainstore_missing_bytes", "chainstore_unarchived_bytes", "chainstore_chain_", "chainstore_certificate_"} {
 		if strings.Contains(actual, name) {
 			t.Errorf("a spare without credentials exports %s", name)
 		}

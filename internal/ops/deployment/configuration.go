@@ -32,12 +32,13 @@ type commonConfiguration struct {
 type serverConfiguration struct {
 	ClusterID string `toml:"cluster-id"`
 	commonConfiguration
-	HTTP             string   `toml:"http"`
-	DataDirectories  []string `toml:"data-dir,multiline"`
-	Registry         []string `toml:"registry,multiline"`
-	RegistryCAFile   string   `toml:"registry-ca-file,omitempty"`
-	RegistryCertFile string   `toml:"registry-cert-file,omitempty"`
-	RegistryKeyFile  string   `toml:"registry-key-file,omitempty"`
+	HTTP               string   `toml:"http"`
+	DataDirectories    []string `toml:"data-dir,multiline"`
+	ArchiveDirectories []string `toml:"archive-dir,multiline,omitempty"`
+	Registry           []string `toml:"registry,multiline"`
+	RegistryCAFile     string   `toml:"registry-ca-file,omitempty"`
+	RegistryCertFile   string   `toml:"registry-cert-file,omitempty"`
+	RegistryKeyFile    string   `toml:"registry-key-file,omitempty"`
 	serverOptions
 }
 
@@ -74,6 +75,7 @@ func (d Directory) writeConfigurations(inventory *Inventory, options serverOptio
 			commonConfiguration: buildCommonConfiguration(inventory, node),
 			HTTP:                formatListenAddress(node.Address, node.Port+1),
 			DataDirectories:     node.ListDataDirectories(),
+			ArchiveDirectories:  node.ListArchiveDirectories(),
 			Registry:            inventory.Registry.Endpoints,
 			RegistryCAFile:      inventory.Registry.CAFile,
 			RegistryCertFile:    inventory.Registry.CertFile,
@@ -104,10 +106,15 @@ func formatListenAddress(address string, port int) string {
 	return formatAddress(address, port)
 }
 
-// ListDataDirectories returns the node's directory on each of its disks.
-func (n Node) ListDataDirectories() []string {
+// ListDataDirectories returns the node's directory on each of its log disks.
+func (n Node) ListDataDirectories() []string { return n.listDirectories(n.Disks) }
+
+// ListArchiveDirectories returns the node's directory on each of its archive disks.
+func (n Node) ListArchiveDirectories() []string { return n.listDirectories(n.ArchiveDisks) }
+
+func (n Node) listDirectories(disks []string) []string {
 	var directories []string
-	for _, disk := range n.Disks {
+	for _, disk := range disks {
 		directories = append(directories, path.Join(disk, n.Name))
 	}
 	return directories

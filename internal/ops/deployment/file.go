@@ -41,7 +41,7 @@ type File struct {
 
 type host struct {
 	name, address, rack string
-	disks               []string
+	disks, archiveDisks []string
 	serverCount, port   int
 }
 
@@ -60,12 +60,14 @@ type fileSchema struct {
 type serverOptions struct {
 	Reserve   string `toml:"reserve,omitempty"`
 	ScrubRate string `toml:"scrub-rate,omitempty"`
+	PackSize  string `toml:"pack-size,omitempty"`
 }
 
 type hostDefaults struct {
-	Disks   []string `toml:"disks"`
-	Servers *int     `toml:"servers"`
-	Port    *int     `toml:"port"`
+	Disks        []string `toml:"disks"`
+	ArchiveDisks []string `toml:"archive-disks"`
+	Servers      *int     `toml:"servers"`
+	Port         *int     `toml:"port"`
 }
 
 type hostSchema struct {
@@ -115,7 +117,8 @@ func parseFile(path string, content []byte) (*File, error) {
 	if !namePattern.MatchString(schema.Name) {
 		return nil, p.errorf("name", "cluster name is %q, %s", schema.Name, nameRule)
 	}
-	if err := cmp.Or(p.checkSize("reserve", schema.Server.Reserve), p.checkSize("scrub-rate", schema.Server.ScrubRate)); err != nil {
+	options := schema.Server
+	if err := cmp.Or(p.checkSize("reserve", options.Reserve), p.checkSize("scrub-rate", options.ScrubRate), p.checkSize("pack-size", options.PackSize)); err != nil {
 		return nil, err
 	}
 	for index, group := range schema.Hosts {
@@ -179,6 +182,17 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 	}
 	if len(template.disks) == 0 && template.serverCount > 0 {
 		return p.errorf(findKey("disks"), "host %q has no disks: set disks here or in [defaults]", group.Name)
+	}
+	if group.ArchiveDisks == nil {
+		group.ArchiveDisks = defaults.ArchiveDisks
+	}
+	if template.archiveDisks, err = expandDisks(group.ArchiveDisks); err != nil {
+		return p.errorf(findKey("archive-disks"), "%v", err)
+	}
+	for _, disk := range template.archiveDisks {
+		if slices.Contains(template.disks, disk) {
+			return p.errorf(findKey("archive-disks"), "disk %q is in both disks and archive-disks", disk)
+		}
 	}
 	names, err := expandRange(group.Name)
 	if err != nil {

@@ -94,40 +94,57 @@ func (d Directory) readOrCreateInventory(file *File) (*Inventory, error) {
 	return inventory, d.writeInventory(inventory)
 }
 
-// assignDisks returns the servers of host. A server keeps the disks that it had,
-// an unused disk goes to the server with the fewest, and a server that is left
-// without one shares the least used disk.
+// assignDisks returns the servers of host. A disk that changes its class stays with its server.
 func assignDisks(host host, previous []Node) []Node {
 	if host.serverCount == 0 {
 		return nil
 	}
+	previousDisks := make([][]string, host.serverCount)
+	for index := range previousDisks {
+		node := findNode(previous, host.formatServerName(index))
+		previousDisks[index] = slices.Concat(node.Disks, node.ArchiveDisks)
+	}
+	logDisks := divideDisks(host.disks, previousDisks)
+	archiveDisks := divideDisks(host.archiveDisks, previousDisks)
 	servers := make([]Node, host.serverCount)
-	userCounts := map[string]int{}
-	addDisk := func(server *Node, disk string) {
-		server.Disks = append(server.Disks, disk)
-		userCounts[disk]++
-	}
 	for index := range servers {
-		server := &servers[index]
-		*server = Node{Name: host.formatServerName(index), Host: host.name, Rack: host.rack, Address: host.address, Port: host.port + portsPerNode*index}
-		for _, disk := range findNode(previous, server.Name).Disks {
-			if slices.Contains(host.disks, disk) {
-				addDisk(server, disk)
-			}
-		}
-	}
-	for _, disk := range host.disks {
-		if userCounts[disk] == 0 {
-			fewest := slices.MinFunc(servers, func(a, b Node) int { return cmp.Compare(len(a.Disks), len(b.Disks)) })
-			addDisk(&servers[(fewest.Port-host.port)/portsPerNode], disk)
-		}
-	}
-	for index := range servers {
-		if len(servers[index].Disks) == 0 {
-			addDisk(&servers[index], slices.MinFunc(host.disks, func(a, b string) int { return cmp.Compare(userCounts[a], userCounts[b]) }))
+		servers[index] = Node{
+			Name: host.formatServerName(index), Host: host.name, Rack: host.rack, Address: host.address, Port: host.port + portsPerNode*index,
+			Disks: logDisks[index], ArchiveDisks: archiveDisks[index],
 		}
 	}
 	return servers
+}
+
+// divideDisks returns each server's part of disks. A server keeps those in its element of previous,
+// an unused disk goes to the server with the fewest, and a server that is left without one shares
+// the least used disk.
+func divideDisks(disks []string, previous [][]string) [][]string {
+	assigned := make([][]string, len(previous))
+	userCounts := map[string]int{}
+	addDisk := func(serverIndex int, disk string) {
+		assigned[serverIndex] = append(assigned[serverIndex], disk)
+		userCounts[disk]++
+	}
+	for index := range previous {
+		for _, disk := range previous[index] {
+			if slices.Contains(disks, disk) {
+				addDisk(index, disk)
+			}
+		}
+	}
+	for _, disk := range disks {
+		if userCounts[disk] == 0 {
+			fewest := slices.MinFunc(assigned, func(a, b []string) int { return cmp.Compare(len(a), len(b)) })
+			addDisk(slices.IndexFunc(assigned, func(part []string) bool { return len(part) == len(fewest) }), disk)
+		}
+	}
+	for index := range assigned {
+		if len(assigned[index]) == 0 && len(disks) > 0 {
+			addDisk(index, slices.MinFunc(disks, func(a, b string) int { return cmp.Compare(userCounts[a], userCounts[b]) }))
+		}
+	}
+	return assigned
 }
 
 // findNode returns the node called name, or the zero Node.

@@ -123,6 +123,15 @@ func TestAssignDisksNeverMovesDisk(t *testing.T) {
 	}
 }
 
+func TestReclassifiedDiskStaysWithItsServer(t *testing.T) {
+	servers := assignDisks(host{name: "h", serverCount: 2, disks: []string{"a", "b", "c"}}, nil)
+	servers = assignDisks(host{name: "h", serverCount: 2, disks: []string{"ssd"}, archiveDisks: []string{"d", "c", "b", "a"}}, servers)
+	actual := [][]string{servers[0].Disks, servers[0].ArchiveDisks, servers[1].Disks, servers[1].ArchiveDisks}
+	if expected := [][]string{{"ssd"}, {"a", "c"}, {"ssd"}, {"b", "d"}}; !reflect.DeepEqual(actual, expected) {
+		t.Errorf("log and archive disks = %q, expected %q", actual, expected)
+	}
+}
+
 func TestExampleFileGivesFleet(t *testing.T) {
 	file, err := ReadFile("../../../deploy/cluster.toml")
 	if err != nil {

@@ -70,14 +70,15 @@ type Registry struct {
 }
 
 // Node is one process. It listens on Port and Port+1, and keeps its data in the
-// subdirectory Name of each of its Disks.
+// subdirectory Name of each of its Disks and ArchiveDisks.
 type Node struct {
-	Name    string   `json:"name"`
-	Host    string   `json:"host"`
-	Rack    string   `json:"rack,omitempty"`
-	Address string   `json:"address"`
-	Port    int      `json:"port"`
-	Disks   []string `json:"disks"`
+	Name         string   `json:"name"`
+	Host         string   `json:"host"`
+	Rack         string   `json:"rack,omitempty"`
+	Address      string   `json:"address"`
+	Port         int      `json:"port"`
+	Disks        []string `json:"disks"`
+	ArchiveDisks []string `json:"archive_disks,omitempty"`
 }
 
 // FormatAddress returns the HOST:PORT that clients connect to.

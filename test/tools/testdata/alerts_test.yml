@@ -154,3 +154,41 @@ tests:
           - {labels: '{alertname="ChainstoreProvisionalSeal"}', value: 1}
           - {labels: '{alertname="ChainstoreRepairBacklog"}', value: 1}
           - {labels: '{alertname="ChainstoreServerFull"}', value: 1}
+
+  - name: the archive fills, the archiver stops, and the log disk fills
+    interval: 1m
+    input_series:
+      - series: 'chainstore_disk_size_bytes{server="a",class="archive"}'
+        values: 1e12x200
+      - series: 'chainstore_disk_available_bytes{server="a",class="archive"}'
+        values: 5e11x29 1e9x170
+      - series: 'chainstore_unarchived_bytes{server="a"}'
+        values: 4e9x59 2e10x140
+      - series: 'chainstore_disk_size_bytes{server="a",class="log"}'
+        values: 100x200
+      - series: 'chainstore_disk_available_bytes{server="a",class="log"}'
+        values: 90x119 20x80
+      - series: 'chainstore_disk_scrub_age_seconds{server="a",class="archive"}'
+        values: 8e6x119 9e6x80
+      # A server without archive disks keeps its data on its log disks.
+      - series: 'chainstore_disk_size_bytes{server="b",class="log"}'
+        values: 100x200
+      - series: 'chainstore_disk_available_bytes{server="b",class="log"}'
+        values: 20x200
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreArchiveFull"}', value: 1}
+          - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreArchiveFull"}', value: 1}
+          - {labels: '{alertname="ChainstoreArchiverBehind"}', value: 1}
+          - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
+          - {labels: '{alertname="ChainstoreLogDiskFilling"}', value: 1}
+          - {labels: '{alertname="ChainstoreScrubOverdue"}', value: 1}
