@@ -55,8 +55,8 @@ func TestOnlyALastingReadErrorReplacesTheCatalog(t *testing.T) {
 				runMachine(t, 2, func(m *machine) {
 					var remainingCount atomic.Int64
 					openCatalog := m.config.OpenCatalog
-					m.config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
-						catalog, err := openCatalog(directory, onFailure)
+					m.config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
+						catalog, err := openCatalog(directory, queue, onFailure)
 						return faultyCatalog{catalog, testCase.fault, &remainingCount}, err
 					}
 					expected, _ := m.startWithLog()

@@ -170,9 +170,9 @@ func (r *faultRun) startProcess() {
 	r.process, r.store, r.onCatalogFailure = r.NewProcess("server"), nil, nil
 	config := r.config
 	config.Runtime = r.process
-	config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
+	config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
 		r.onCatalogFailure = onFailure
-		return memorycatalog.NewOpener(config.Runtime, r.disks)(directory, onFailure)
+		return memorycatalog.NewOpener(config.Runtime, r.disks)(directory, queue, onFailure)
 	}
 	r.process.Go(func() {
 		store, err := storage.Open(config)

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // interceptedFileSystem calls beforeOpen, which may block, with the path of each Open.
@@ -29,9 +30,9 @@ func TestVerifyFromRepeatsAfterARebuildReplacesAnExtent(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		var failCatalog func(error)
 		openCatalog := m.config.OpenCatalog
-		m.config.OpenCatalog = func(directory string, onFailure func(error)) (catalog.Catalog, error) {
+		m.config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
 			failCatalog = onFailure
-			return openCatalog(directory, onFailure)
+			return openCatalog(directory, queue, onFailure)
 		}
 		var triggerPath atomic.Value
 		m.config.FileSystem = interceptedFileSystem{m.config.FileSystem, func(path string) {

@@ -23,37 +23,47 @@ const (
 var prefetchSlots sync.Map
 
 // IsCached implements CachedFile.
-func (f bufferedFile) IsCached(r rangeset.Range) bool {
-	var lastByte [1]byte
-	return f.readIfCached(r, lastByte[:])
+func (f bufferedFile) IsCached(r rangeset.Range) (isCached bool) {
+	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
+		var lastByte [1]byte
+		isCached = readIfCached(descriptor, r, lastByte[:])
+		return nil
+	})
+	return isCached
 }
 
 // ReadCached implements CachedFile.
-func (f bufferedFile) ReadCached(destination []byte, offset int64) bool {
-	return f.readIfCached(rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))}, destination)
+func (f bufferedFile) ReadCached(destination []byte, offset int64) (isCached bool) {
+	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
+		isCached = ReadCachedDescriptor(uintptr(descriptor), destination, offset)
+		return nil
+	})
+	return isCached
+}
+
+// ReadCachedDescriptor is CachedFile.ReadCached for a file that a library has opened.
+func ReadCachedDescriptor(descriptor uintptr, destination []byte, offset int64) bool {
+	r := rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))}
+	return offset >= 0 && !r.IsEmpty() && readIfCached(int(descriptor), r, destination)
 }
 
 // readIfCached fills suffix with the end of r if all of r is cached. Neither of its two calls
-// suffices: cachestat counts pages that are still being read, and a read with RWF_NOWAIT
-// starts the device on those kernels that have cachestat.
-func (f bufferedFile) readIfCached(r rangeset.Range, suffix []byte) (isCached bool) {
-	_ = f.call("read", func(descriptor int) error { // ReadAt reports a failure.
-		var status unix.Cachestat_t
-		pageBytes := uint64(os.Getpagesize())
-		pageCount := (r.End-1)/pageBytes - r.Start/pageBytes + 1
-		statusErr := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: r.Start, Len: r.Length()}, &status, 0)
-		if statusErr == nil && status.Cache < pageCount {
-			return nil
-		}
-		offset := int64(r.End) - int64(len(suffix))
-		count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
-		if statusErr == nil && errors.Is(err, unix.EOPNOTSUPP) {
-			count, err = unix.Pread(descriptor, suffix, offset)
-		}
-		isCached = err == nil && count == len(suffix)
-		return err
-	})
-	return isCached
+// suffices: cachestat counts pages that are still being read, and on recent kernels a read
+// with RWF_NOWAIT starts the device.
+func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
+	var status unix.Cachestat_t
+	pageBytes := uint64(os.Getpagesize())
+	pageCount := (r.End-1)/pageBytes - r.Start/pageBytes + 1
+	statusErr := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: r.Start, Len: r.Length()}, &status, 0)
+	if statusErr == nil && status.Cache < pageCount {
+		return false
+	}
+	offset := int64(r.End) - int64(len(suffix))
+	count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
+	if statusErr == nil && errors.Is(err, unix.EOPNOTSUPP) {
+		count, err = unix.Pread(descriptor, suffix, offset)
+	}
+	return err == nil && count == len(suffix)
 }
 
 // Load implements CachedFile.

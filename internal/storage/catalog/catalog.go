@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -21,9 +22,9 @@ type Catalog interface {
 	Close() error
 }
 
-// Opener opens or creates the catalog in directory. The catalog calls onFailure, from any
-// task, when it finds a fault in the background.
-type Opener = func(directory string, onFailure func(error)) (Catalog, error)
+// Opener opens or creates the catalog in directory, whose disk has queue. The catalog calls
+// onFailure, from any task, when it finds a fault in the background.
+type Opener = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (Catalog, error)
 
 // ErrNotReady reports that the catalog has failed and its replacement is incomplete.
 var ErrNotReady = errors.New("catalog is being rebuilt")

@@ -182,7 +182,7 @@ func (m *Manager) FinishRecovery(handle *Handle) {
 // open makes the catalog called name on d the current one.
 func (m *Manager) open(d *disk.Disk, name string) (_ *Handle, err error) {
 	handle := &Handle{Directory: filepath.Join(d.Path, name), manager: m, disk: d}
-	handle.catalog, err = m.config.Open(handle.Directory, func(err error) { _ = handle.checkError(err) })
+	handle.catalog, err = m.config.Open(handle.Directory, d.Queue, func(err error) { _ = handle.checkError(err) })
 	if filesystem.IsNoSpace(err) {
 		d.ReleaseMainReserve()
 	}

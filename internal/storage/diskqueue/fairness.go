@@ -58,7 +58,12 @@ func (f *fairQueue) add(o *operation) {
 		f.flows[o.makeFlowKey()] = owner
 		class.rotation = append(class.rotation, owner)
 	}
-	owner.operations = append(owner.operations, o)
+	// Finishing a client's oldest request first frees its memory and delivers bytes earlier.
+	if o.isContinuation {
+		owner.operations = slices.Insert(owner.operations, 0, o)
+	} else {
+		owner.operations = append(owner.operations, o)
+	}
 	class.cost += o.cost
 	f.count++
 	if o.load != nil {

@@ -127,9 +127,8 @@ type Queue struct {
 	// While pauseCount is positive, no operation starts beside one of class Live.
 	pauseCount int
 	// lastRead is where the latest read ended.
-	lastRead     filePosition
-	busyTimes    [ClassCount]time.Duration
-	refusalCount uint64
+	lastRead  filePosition
+	busyTimes [ClassCount]time.Duration
 }
 
 // New returns the queue of an idle disk, which counts as a hard disk until it proves faster.
@@ -139,14 +138,13 @@ func New(runtime platform.Runtime) *Queue {
 
 // Status is a snapshot of a Queue.
 type Status struct {
-	// IsStalled is true while clients get ErrStalled, and IsHung if nothing completes at all.
-	IsStalled, IsHung bool
+	// IsHung is true if no operation other than Live has completed for a long time.
+	IsHung bool
 	// IsSeekLimited is true if the disk currently serves at most a few hundred operations a second.
 	IsSeekLimited bool
 	WaitingCount  int
 	// BusyTimes is the disk time that each class has used.
-	BusyTimes    [ClassCount]time.Duration
-	RefusalCount uint64
+	BusyTimes [ClassCount]time.Duration
 }
 
 // Status does no I/O.
@@ -155,8 +153,8 @@ func (q *Queue) Status() Status {
 	defer q.mutex.Unlock()
 	now := q.runtime.Now()
 	return Status{
-		IsStalled: q.isStalled(now), IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(),
-		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes, RefusalCount: q.refusalCount,
+		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(),
+		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes,
 	}
 }
 
@@ -202,7 +200,6 @@ func (q *Queue) enqueue(o *operation) (isReady bool, err error) {
 		return true, nil
 	}
 	if err := q.checkAdmission(o, now); err != nil {
-		q.refusalCount++
 		return false, err
 	}
 	if o.load == nil && q.waiting.count == 0 && q.hasRoomFor(o, now) {
@@ -250,7 +247,6 @@ func (q *Queue) poll(o *operation) (isReady bool, err error) {
 	default:
 		return false, nil
 	}
-	q.refusalCount++
 	if isQueued {
 		q.waiting.remove(o)
 		q.dispatch(now)

@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -40,8 +41,8 @@ type database struct {
 }
 
 // NewOpener returns a function for storage.Config.OpenCatalog.
-func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) func(string, func(error)) (catalog.Catalog, error) {
-	return func(directory string, _ func(error)) (catalog.Catalog, error) {
+func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) catalog.Opener {
+	return func(directory string, _ *diskqueue.Queue, _ func(error)) (catalog.Catalog, error) {
 		c := &database{runtime: runtime, fileSystem: fileSystem, directory: directory}
 		data, err := filesystem.ReadFile(fileSystem, filepath.Join(directory, fileName))
 		if errors.Is(err, fs.ErrNotExist) {

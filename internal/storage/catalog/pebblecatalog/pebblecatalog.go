@@ -20,6 +20,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
@@ -68,11 +69,11 @@ type database struct {
 }
 
 // Open opens or creates the catalog in directory.
-func Open(directory string, onFailure func(error)) (catalog.Catalog, error) {
+func Open(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
 	if err := makePrivateDirectory(directory); err != nil {
 		return nil, err
 	}
-	return openOn(vfs.Default, directory, onFailure)
+	return openOn(queuedFS{vfs.Default, queue}, directory, onFailure)
 }
 
 // makePrivateDirectory hides the names in the catalog from other users. Pebble's own

@@ -14,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
 // faultyDisk fails every write after the first remainingWrites, and loses unsynced data in a crash.
@@ -170,7 +172,7 @@ func TestCatalogDirectoryIsPrivate(t *testing.T) {
 	existing, absent := t.TempDir(), filepath.Join(t.TempDir(), "catalog")
 	requireNoError(t, os.Chmod(existing, 0o755))
 	for _, directory := range []string{existing, absent} {
-		c, err := Open(directory, func(error) {})
+		c, err := Open(directory, diskqueue.New(platform.System{}), func(error) {})
 		requireNoError(t, err)
 		requireNoError(t, c.Close())
 		information, err := os.Stat(directory)

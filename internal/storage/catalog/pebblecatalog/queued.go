@@ -1,0 +1,40 @@
+package pebblecatalog
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+)
+
+// queuedFS schedules the uncached reads of tables, whose number grows with the clients'
+// lookups. Pebble does not say for whom it reads, so they count as the server's own work.
+// Its writes are not scheduled: they are sequential, and appends wait for them when they lag.
+type queuedFS struct {
+	vfs.FS
+	queue *diskqueue.Queue
+}
+
+func (f queuedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	if err != nil || !isTable(path) {
+		return file, err
+	}
+	return queuedTable{file, f.queue}, nil
+}
+
+type queuedTable struct {
+	vfs.File
+	queue *diskqueue.Queue
+}
+
+func (t queuedTable) ReadAt(destination []byte, offset int64) (count int, err error) {
+	if filesystem.ReadCachedDescriptor(t.Fd(), destination, offset) {
+		return len(destination), nil
+	}
+	err = t.queue.Run(diskqueue.Requester{Class: diskqueue.SmallRead}, len(destination), func() (err error) {
+		count, err = t.File.ReadAt(destination, offset)
+		return err
+	})
+	return count, err
+}
