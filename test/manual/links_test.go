@@ -1,4 +1,4 @@
-// Package manual_test checks the links of the repository's Markdown pages.
+// Package manual_test checks the links and the package table of the repository's Markdown pages.
 package manual_test
 
 import (
