@@ -147,7 +147,10 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 }
 
 func (s *Server) describeTopology(request protocol.TopologyRequest) protocol.TopologyResponse {
-	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Projection: s.epochs.View().Projection}
+	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
+	if projection := s.epochs.View().Projection; projection.ID().Number > request.KnownEpoch {
+		response.Projection = projection
+	}
 	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > request.KnownMapVersion {
 		response.Map = snapshot.Map
 	} else if snapshot.MapVersion() < request.KnownMapVersion {

@@ -198,7 +198,7 @@ func (n filteredNetwork) Dial(address string, timeout time.Duration) (platform.C
 	if err != nil {
 		return nil, err
 	}
-	return filteredConn{conn, n.machine, address}, nil
+	return &filteredConn{Conn: conn, machine: n.machine, address: address}, nil
 }
 
 func (n filteredNetwork) Listen(address string) (platform.Listener, error) {
@@ -213,25 +213,29 @@ type filteredListener struct {
 
 func (l filteredListener) Accept() (platform.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return filteredConn{Conn: conn, machine: l.machine}, err
+	return &filteredConn{Conn: conn, machine: l.machine}, err
 }
 
 type filteredConn struct {
 	platform.Conn
 	machine *machine
 	address string
+	// partialFrame is held back until its last part is written.
+	partialFrame []byte
 }
 
-// WriteBuffers relies on package transport, which writes only whole frames.
-func (c filteredConn) WriteBuffers(buffers [][]byte) error {
+// WriteBuffers relies on package transport, which never splits a header.
+func (c *filteredConn) WriteBuffers(buffers [][]byte) error {
 	var kept [][]byte
-	for data := bytes.Join(buffers, nil); len(data) > 0; {
+	data := append(c.partialFrame, bytes.Join(buffers, nil)...)
+	for len(data) > 0 && len(data) >= frameHeaderBytes+int(binary.LittleEndian.Uint32(data[4:])) {
 		frame := data[:frameHeaderBytes+binary.LittleEndian.Uint32(data[4:])]
 		if filter := c.machine.filterFrame; filter == nil || filter(protocol.Type(frame[3]), c.address, frame[frameHeaderBytes:]) {
 			kept = append(kept, frame)
 		}
 		data = data[len(frame):]
 	}
+	c.partialFrame = data
 	if len(kept) == 0 {
 		return nil
 	}

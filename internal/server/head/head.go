@@ -144,7 +144,7 @@ func (h *Head) submitWrite(w *Write) error {
 	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
 		return err
 	}
-	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w})
+	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, ArrivalTime: w.arrival})
 }
 
 func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
@@ -167,6 +167,21 @@ func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
 	return view.Projection.Chain, h.Epochs.Confirm(view)
 }
 
+// MeasureLoad returns the state of the write path. A server that is not the serving head
+// of a writable epoch reports a stall.
+func (h *Head) MeasureLoad() protocol.Load {
+	view := h.Epochs.View()
+	if !view.IsServing() || !view.Projection.IsWritable() || !view.Replica.IsHead() {
+		return protocol.Load{IsStalled: true}
+	}
+	load := view.Replica.MeasureLoad()
+	load.IsFull = h.checkSpaceLevel(view, false) != nil
+	return load
+}
+
+// IsCanceled implements replication.Waiter.
+func (w *Write) IsCanceled() bool { return w.Request.Caller().IsCanceled() }
+
 // ReleasePayload implements replication.Waiter.
 func (w *Write) ReleasePayload() {
 	w.Payload, w.item.Payload = nil, nil
@@ -179,6 +194,8 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 	switch {
 	case errors.Is(err, replication.ErrSealed):
 		w.Request.Fail(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
+	case errors.Is(err, replication.ErrCanceled):
+		w.Request.Fail(protocol.Errorf(protocol.Overloaded, "%v", err))
 	case err != nil:
 		w.Request.Fail(err)
 	case w.isForwardedBy(entry):

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
 const (
@@ -14,11 +13,15 @@ const (
 	windowBytes = 32 << 20
 	// targetBatchBytes ends a batch. A batch that large is built at once.
 	targetBatchBytes = 256 << 10
-	// pipelineDepth is the number of uncommitted batches above which small writes
+	// pipelineDepth is the number of uncommitted batches of small writes above which those
 	// accumulate instead of starting another batch.
 	pipelineDepth = 3
-	// largeWriteBytes separates the two queues, so that small writes pass queued large ones.
-	largeWriteBytes = 512 << 10
+	// Beyond minLargeBatches, large writes fill the window only with what the chain commits
+	// in largeWindowDelay, because a small write cannot pass a batch.
+	minLargeBatches  = 2
+	largeWindowDelay = 100 * time.Millisecond
+	// sweepInterval is how often a stalled head looks for canceled writes.
+	sweepInterval = 4 * time.Millisecond
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
 	receiptsPerTask    = 24
@@ -27,88 +30,16 @@ const (
 	watermarkDelay = 20 * time.Millisecond
 )
 
-// Write is a record that waits to be committed.
-type Write struct {
-	batch.Item
-	Waiter Waiter
-}
-
-// Waiter observes one write. Its methods must not block.
-type Waiter interface {
-	// ReleasePayload reports that Item.Payload is no longer used. Complete implies it.
-	ReleasePayload()
-	// Complete is called once, with the committed entry or with ErrSealed.
-	Complete(entry *record.Entry, err error)
-}
-
-// writeQueue is committed in order. Replica.mutex guards it.
-type writeQueue struct {
-	writes                         []Write
-	queuedBytes                    int
-	submittedCount, committedCount uint64
-}
-
-// Submit queues a write on the head of a writable epoch. For an append or a
-// reservation, Record.Name is the prefix.
-func (r *Replica) Submit(write Write) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.IsSealed() {
-		return ErrSealed
-	}
-	queue := &r.smallWrites
-	if len(write.Payload) > largeWriteBytes {
-		queue = &r.largeWrites
-	}
-	queue.writes = append(queue.writes, write)
-	queue.queuedBytes += write.EstimateBytes()
-	queue.submittedCount++
-	r.writers.addWriter(&write.Record.Request.Writer)
-	// The first write starts the builder's batch timer.
-	if r.isReady(queue, len(queue.writes) == 1) {
-		r.builderSignal.Notify()
-	}
-	return nil
-}
-
-// WaitForSubmitted waits until every write that was submitted before the call is committed.
-func (r *Replica) WaitForSubmitted() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	smallCount, largeCount := r.smallWrites.submittedCount, r.largeWrites.submittedCount
-	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
-		return r.IsSealed() || r.smallWrites.committedCount >= smallCount && r.largeWrites.committedCount >= largeCount
-	})
-	if r.IsSealed() {
-		return ErrSealed
-	}
-	return nil
-}
-
-// isReady reports whether queue should become a batch now.
+// isReady reports whether queue should become a batch now, if the chain is not stalled.
 func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
-	if len(queue.writes) == 0 || r.received-r.progress.Watermark >= windowBytes {
+	uncommittedBytes := r.received - r.progress.Watermark
+	switch {
+	case len(queue.writes) == 0 || uncommittedBytes >= windowBytes:
 		return false
+	case queue == &r.largeWrites:
+		return r.largeBatchCount < minLargeBatches || uncommittedBytes < uint64(r.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || len(r.window) < pipelineDepth && (isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold())
-}
-
-// takeWrites removes the writes of one batch from queue, if it is ready.
-func (r *Replica) takeWrites(queue *writeQueue, isIntervalOver bool) []Write {
-	if !r.isReady(queue, isIntervalOver) {
-		return nil
-	}
-	count := 0
-	for sizeBytes := 0; count < len(queue.writes) && sizeBytes < targetBatchBytes; count++ {
-		itemBytes := queue.writes[count].EstimateBytes()
-		sizeBytes, queue.queuedBytes = sizeBytes+itemBytes, queue.queuedBytes-itemBytes
-	}
-	writes := queue.writes[:count:count]
-	queue.writes = queue.writes[count:]
-	if len(queue.writes) == 0 {
-		queue.writes = make([]Write, 0, count)
-	}
-	return writes
+	return queue.queuedBytes >= targetBatchBytes || len(r.window)-r.largeBatchCount < pipelineDepth && (isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold())
 }
 
 // builder is the state of the head's only task that extends the log.
@@ -119,35 +50,86 @@ type builder struct {
 	offset uint64
 	// recordsEnd is the end of the last batch with records. loggedWatermark is the
 	// highest watermark in a batch header.
-	recordsEnd, loggedWatermark uint64
+	recordsEnd, loggedWatermark       uint64
+	lastSmallBatchTime, lastSweepTime time.Time
+}
+
+// builderStep is what the builder does next.
+type builderStep struct {
+	small, large, canceled []Write
+	// timeout bounds the wait that follows a step without writes.
+	timeout time.Duration
+	isIdle  bool
 }
 
 func (r *Replica) runBuilder() {
 	b := &builder{Replica: r, files: newFileTable(r.Projection, r.FileBytes)}
-	for builtAt := (time.Time{}); !r.IsSealed(); {
+	for !r.IsSealed() {
 		now := r.Runtime.Now()
-		remainingInterval := batchInterval - now.Sub(builtAt).Abs()
-		r.mutex.Lock()
-		r.writers.advance(now)
-		small, large := r.takeWrites(&r.smallWrites, remainingInterval <= 0), r.takeWrites(&r.largeWrites, true)
-		isIdle, isDelaying := len(r.window) == 0, r.isReady(&r.smallWrites, true)
-		r.mutex.Unlock()
-		if len(small) > 0 {
-			builtAt = now
-			b.buildBatch(small, &r.smallWrites)
+		step := b.planStep(now)
+		failWrites(step.canceled, ErrCanceled)
+		if len(step.small) > 0 {
+			b.lastSmallBatchTime = now
+			b.buildBatch(step.small, &r.smallWrites)
 		}
-		if len(large) > 0 {
-			b.buildBatch(large, &r.largeWrites)
+		if len(step.large) > 0 {
+			b.buildBatch(step.large, &r.largeWrites)
 		}
 		switch {
-		case len(small)+len(large) > 0:
-		case isDelaying:
-			r.builderSignal.Wait(context.Background(), remainingInterval)
-		case !isIdle || b.loggedWatermark >= b.recordsEnd:
-			r.builderSignal.Wait(context.Background(), platform.NoTimeout)
+		case len(step.small)+len(step.large)+len(step.canceled) > 0:
+		case !step.isIdle || b.loggedWatermark >= b.recordsEnd:
+			r.builderSignal.Wait(context.Background(), step.timeout)
 		case !r.builderSignal.Wait(context.Background(), watermarkDelay):
 			b.buildBatch(nil, nil)
 		}
+	}
+}
+
+// planStep takes writes from the queues. A stalled chain gets no batch beyond pipelineDepth,
+// because a write can be canceled, and moved without a second copy, only while it is queued.
+func (b *builder) planStep(now time.Time) builderStep {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.writers.advance(now)
+	if len(b.smallWrites.writes)+len(b.largeWrites.writes) == 0 {
+		return builderStep{timeout: platform.NoTimeout, isIdle: len(b.window) == 0}
+	}
+	if delay := b.pauses.computeRemainingDelay(now); delay > 0 {
+		return builderStep{timeout: delay}
+	}
+	b.watchForPauses(now)
+	step := builderStep{timeout: minStallTimeout}
+	isStalled := b.isStalled(now)
+	if isStalled {
+		b.sweepQueues(now, &step.canceled)
+		step.timeout = sweepInterval
+	}
+	if !isStalled || len(b.window) < pipelineDepth {
+		b.takeBatches(now, &step)
+	}
+	if len(step.canceled) > 0 {
+		b.changed.Broadcast()
+	}
+	return step
+}
+
+func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
+	if now.Sub(b.lastSweepTime).Abs() >= sweepInterval {
+		b.lastSweepTime = now
+		b.smallWrites.takeCanceled(canceled)
+		b.largeWrites.takeCanceled(canceled)
+	}
+}
+
+func (b *builder) takeBatches(now time.Time, step *builderStep) {
+	remainingInterval := batchInterval - now.Sub(b.lastSmallBatchTime).Abs()
+	if b.isReady(&b.smallWrites, remainingInterval <= 0) {
+		step.small = b.smallWrites.takeBatch(&step.canceled)
+	} else if b.isReady(&b.smallWrites, true) {
+		step.timeout = remainingInterval
+	}
+	if b.isReady(&b.largeWrites, true) {
+		step.large = b.largeWrites.takeBatch(&step.canceled)
 	}
 }
 
@@ -176,7 +158,7 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	b.mutex.Unlock()
 	if isSealed {
 		storage.Release()
-		failWrites(writes)
+		failWrites(writes, ErrSealed)
 	}
 }
 
@@ -198,8 +180,8 @@ func (r *Replica) completeWrites(committed []pendingBatch) {
 	}
 }
 
-func failWrites(writes []Write) {
+func failWrites(writes []Write, err error) {
 	for index := range writes {
-		writes[index].Waiter.Complete(nil, ErrSealed)
+		writes[index].Waiter.Complete(nil, err)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -70,6 +71,7 @@ type pendingBatch struct {
 	// On the head, writes correspond to Entries and came from queue.
 	writes []Write
 	queue  *writeQueue
+	mark   throughput.Mark
 }
 
 // Progress is a snapshot of a replica's offsets and timing.
@@ -107,12 +109,18 @@ type Replica struct {
 	upstreamDurable, announcedDurable uint64
 	smallWrites, largeWrites          writeQueue
 	writers                           writerCounter
+	// largeBatchCount counts the batches of window that came from largeWrites.
+	largeBatchCount int
+	commitRate      throughput.Window
+	stalls          stallTimer
+	pauses          pauseDetector
 }
 
 // Start returns a running replica.
 func Start(config Config) *Replica {
 	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
+	r.commitRate.TargetDelay = largeWindowDelay
 	if !r.Projection.IsWritable() {
 		return r
 	}
@@ -166,7 +174,7 @@ func (r *Replica) Seal() {
 
 	r.writerSignal.Notify()
 	r.builderSignal.Notify()
-	failWrites(abandoned)
+	failWrites(abandoned, ErrSealed)
 }
 
 // IsWriting reports whether a disk write is running.
@@ -190,6 +198,10 @@ func (r *Replica) acceptBatch(pending pendingBatch) {
 		panic(fmt.Sprintf("replication: batch at offset %d, expected %d", pending.Offset, r.received))
 	}
 	pending.acceptedAt = r.Runtime.Now()
+	pending.mark = r.commitRate.Start(pending.acceptedAt)
+	if pending.queue == &r.largeWrites {
+		r.largeBatchCount++
+	}
 	if len(r.window) == 0 {
 		r.progress.PendingSince = pending.acceptedAt
 	}
@@ -265,13 +277,18 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 		sendOffset(r.upstream, protocol.TypeWatermark, watermark)
 	}
 	now, count := r.Runtime.Now(), 0
+	r.stalls.recordInterval(max(0, now.Sub(r.progress.PendingSince)))
 	for ; count < len(r.window) && r.window[count].Offset < watermark; count++ {
 		pending := r.window[count]
+		r.commitRate.Finish(pending.mark, len(pending.Bytes), now)
 		pending.storage.Release()
 		r.progress.CommitLatencySum += now.Sub(pending.acceptedAt)
 		r.progress.CommitCount++
+		if pending.queue == &r.largeWrites {
+			r.largeBatchCount--
+		}
 		if pending.queue != nil {
-			pending.queue.committedCount += uint64(len(pending.writes))
+			pending.queue.lastCommitted = pending.writes[len(pending.writes)-1].sequence
 			committed = append(committed, pending)
 		}
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -16,27 +17,44 @@ type frame struct {
 	followingBytes int
 }
 
-// frameDecoder holds the number of bytes that remain of each connection's current frame.
-type frameDecoder map[*network.Conn]int
+// frameDecoder holds the frame of each connection whose end is not written yet.
+type frameDecoder map[*network.Conn]partialFrame
 
-// decodeFrames splits one write. Only a batch may span writes, and its body is then cut short.
+type partialFrame struct {
+	frame
+	remainingBytes int
+}
+
+// decodeFrames splits one write. A batch is reported with its first write, and its body is
+// then cut short. Any other frame is reported whole, with its last write.
 func (d frameDecoder) decodeFrames(conn *network.Conn, data []byte) iter.Seq[frame] {
 	const headerBytes = 16
-	if remainingBytes := d[conn]; remainingBytes > 0 {
-		d[conn] = max(remainingBytes-len(data), 0)
-		data = data[min(remainingBytes, len(data)):]
-	}
 	return func(yield func(frame) bool) {
 		for len(data) > 0 {
-			end := headerBytes + int(binary.LittleEndian.Uint32(data[4:]))
-			if end > len(data) && protocol.Type(data[3]) == protocol.TypeBatch {
-				d[conn] = end - len(data)
-				end = len(data)
+			current := d[conn]
+			isContinued := current.remainingBytes > 0
+			if !isContinued {
+				current.frame = frame{frameType: protocol.Type(data[3]), callID: binary.LittleEndian.Uint64(data[8:])}
+				current.remainingBytes = int(binary.LittleEndian.Uint32(data[4:]))
+				data = data[headerBytes:]
 			}
-			if !yield(frame{protocol.Type(data[3]), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:end], len(data) - end}) {
+			part := slices.Clip(data[:min(current.remainingBytes, len(data))])
+			data = data[len(part):]
+			current.remainingBytes -= len(part)
+			current.followingBytes = len(data)
+			isBatch := current.frameType == protocol.TypeBatch
+			if isContinued && !isBatch {
+				part = slices.Concat(current.body, part)
+			}
+			current.body = part
+			delete(d, conn)
+			if current.remainingBytes > 0 {
+				d[conn] = current
+			}
+			isReported := isBatch && !isContinued || !isBatch && current.remainingBytes == 0
+			if isReported && !yield(current.frame) {
 				return
 			}
-			data = data[end:]
 		}
 	}
 }

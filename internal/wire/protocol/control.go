@@ -17,6 +17,8 @@ type HelloRequest struct {
 // TopologyRequest asks any server for its cluster map and projection.
 type TopologyRequest struct {
 	KnownMapVersion uint64 `json:"known_map_version"`
+	// KnownEpoch is the client's latest epoch of the server's chain, or zero.
+	KnownEpoch uint64 `json:"known_epoch,omitempty"`
 }
 
 // TopologyResponse answers a TopologyRequest.
@@ -24,8 +26,20 @@ type TopologyResponse struct {
 	ClusterID string `json:"cluster_id"`
 	// Map is nil unless it is newer than KnownMapVersion.
 	Map *cluster.Map `json:"map,omitempty"`
-	// Projection is the latest one of the server's chain, if it knows one.
+	// Projection is the latest one of the server's chain, if it knows one after KnownEpoch.
 	Projection *cluster.Projection `json:"projection,omitempty"`
+	// Load is nil from a server of the first release.
+	Load *Load `json:"load,omitempty"`
+}
+
+// Load is the state of a head's write path. It affects only where and when clients send.
+type Load struct {
+	// IsStalled is true if commits are overdue, or the server takes no writes in its epoch.
+	IsStalled bool `json:"is_stalled,omitempty"`
+	// IsFull is true if a blob would get NoSpace.
+	IsFull bool `json:"is_full,omitempty"`
+	// QueueDelay estimates how long a small write waits for its commit.
+	QueueDelay time.Duration `json:"queue_delay_ns,omitempty"`
 }
 
 // MaxHistoryPage bounds the projections of one HistoryResponse.

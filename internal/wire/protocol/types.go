@@ -22,6 +22,7 @@ const (
 	TypeSpace          Type = 18 // cluster.EpochID, the chain's ID; NoSpace if the chain takes no blob
 	TypeCompare        Type = 19 // CompareRequest, Receipt
 	TypeIndex          Type = 20 // IndexRequest, checksum (8 bytes) and data
+	TypeCancel         Type = 21 // the call ID of an earlier request (8 bytes), no response
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.

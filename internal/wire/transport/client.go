@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -21,6 +23,11 @@ const dialTimeout = 2 * time.Second
 // ErrTimeout reports that no response arrived in time. The request may still take effect.
 var ErrTimeout = errors.New("no response before the timeout")
 
+// ErrAbandoned reports that Call.Cancel closed the connection, which says nothing about the server.
+var ErrAbandoned = errors.New("the connection was closed to stop a canceled request")
+
+var errNotSent = protocol.Errorf(protocol.Overloaded, "the request was canceled before it was sent")
+
 // Client sends pipelined requests to one address. It connects on first use and
 // again after a failure, and never resends a request. It is safe for concurrent use.
 type Client struct {
@@ -31,28 +38,53 @@ type Client struct {
 
 	mutex      sync.Mutex
 	session    *session
-	lastCallID uint64
+	lastCallID uint32
 }
 
 // session is one connection attempt and its calls. Client.mutex guards it.
 type session struct {
-	conn         *Conn   // nil while dialing
-	unsent       []Frame // queued while dialing
-	calls        map[uint64]*Call
-	lastResponse time.Time
+	conn   *Conn   // nil while dialing
+	unsent []Frame // queued while dialing
+	calls  map[uint64]*Call
+	// lastProgress is the time of the last notice, or of the last part of a large response.
+	lastResponse, lastProgress time.Time
+}
+
+// Activity says when a connection last showed that its server is running and reachable.
+type Activity struct {
+	// LastSign is the time of any response, of LastProgress, or of the first call.
+	LastSign time.Time
+	// LastProgress is when the transfer of a large frame, in either direction, last advanced
+	// or was reported to be waiting for its turn.
+	LastProgress time.Time
+}
+
+func (s *session) measureActivity() Activity {
+	activity := Activity{s.lastResponse, s.lastProgress}
+	if s.conn == nil {
+		return activity
+	}
+	if written := s.conn.getLastPartialWrite(); written.After(activity.LastProgress) {
+		activity.LastProgress = written
+	}
+	if activity.LastProgress.After(activity.LastSign) {
+		activity.LastSign = activity.LastProgress
+	}
+	return activity
 }
 
 // Call is one request in flight.
 type Call struct {
-	client  *Client
-	session *session
-	id      uint64
-	done    platform.Signal
+	client      *Client
+	session     *session
+	id          uint64
+	done        platform.Signal
+	requestType protocol.Type
 
 	// Client.mutex guards these fields.
-	isDone bool
-	body   *buffer.Buffer
-	err    error
+	isDone, isCanceled bool
+	body               *buffer.Buffer
+	err                error
 }
 
 // NewClient returns a client for address that presents token, unless it is empty.
@@ -65,6 +97,11 @@ func NewClient(runtime platform.Runtime, network platform.Network, address, toke
 // nil. It notifies done when the call ends; several calls may share a signal.
 // The caller must end with Call.Finish.
 func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) *Call {
+	return c.StartTagged(0, requestType, prefix, payload, done)
+}
+
+// StartTagged is Start on behalf of the client that tag names.
+func (c *Client) StartTagged(tag admission.Tag, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) *Call {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session == nil {
@@ -72,8 +109,7 @@ func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer
 		c.session = s
 		c.runtime.Go(func() { c.endSession(s, c.runSession(s)) })
 	}
-	c.lastCallID++
-	call := &Call{client: c, session: c.session, id: c.lastCallID, done: done}
+	call := &Call{client: c, session: c.session, id: c.assignCallID(tag), done: done, requestType: requestType}
 	c.session.calls[call.id] = call
 	if c.session.conn != nil {
 		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
@@ -81,6 +117,63 @@ func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer
 		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
 	}
 	return call
+}
+
+// assignCallID skips 0, which is not the ID of a call. The caller holds mutex.
+func (c *Client) assignCallID(tag admission.Tag) uint64 {
+	c.lastCallID = max(c.lastCallID+1, 1)
+	return uint64(tag)<<32 | uint64(c.lastCallID)
+}
+
+// MeasureActivity describes the connection of call.
+func (call *Call) MeasureActivity() Activity {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	return call.session.measureActivity()
+}
+
+// Cancel asks for the request to be dropped. The call still ends with a result, which is
+// Overloaded if the request was dropped before it had any effect.
+func (call *Call) Cancel() {
+	c := call.client
+	s := call.session
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if call.isDone || call.isCanceled {
+		return
+	}
+	call.isCanceled = true
+	isDropped, isPartial := s.withdraw(call.id)
+	switch {
+	case isDropped:
+		call.complete(nil, errNotSent)
+	case isPartial && !s.isNeeded():
+		// Only the end of the connection stops a frame that has begun.
+		c.endSessionLocked(s, ErrAbandoned)
+	default:
+		// A server of the first release refuses the frame, so it needs an ID of its own.
+		s.conn.Send(Frame{Type: protocol.TypeCancel, CallID: c.assignCallID(0), Prefix: codec.AppendUint64(nil, call.id)})
+	}
+}
+
+func (s *session) withdraw(callID uint64) (isDropped, isPartial bool) {
+	if s.conn != nil {
+		return s.conn.withdraw(callID)
+	}
+	index := slices.IndexFunc(s.unsent, func(frame Frame) bool { return frame.CallID == callID })
+	s.unsent[index].Payload.Release()
+	s.unsent = slices.Delete(s.unsent, index, index+1)
+	return true, false
+}
+
+// isNeeded reports whether s has a call for data that is not canceled.
+func (s *session) isNeeded() bool {
+	for _, call := range s.calls {
+		if !call.isCanceled && call.requestType != protocol.TypeTopology {
+			return true
+		}
+	}
+	return false
 }
 
 // IsDone reports whether the call has a result.
@@ -103,12 +196,19 @@ func (call *Call) Finish() (*buffer.Buffer, error) {
 	return call.body, call.err
 }
 
-// Call is Start, a wait of at most timeout, and Finish. After a timeout it
-// drops the connection if that has been silent for as long.
+// Call is Start, a wait until timeout has passed without Activity.LastProgress advancing,
+// and Finish. After a timeout it drops the connection if that has been silent for as long.
 func (c *Client) Call(ctx context.Context, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, timeout time.Duration) (*buffer.Buffer, error) {
 	done := c.runtime.NewSignal()
 	call := c.Start(requestType, prefix, payload, done)
 	isDone := done.Wait(ctx, timeout)
+	for !isDone && ctx.Err() == nil {
+		idleTime := c.runtime.Now().Sub(call.MeasureActivity().LastProgress).Abs()
+		if idleTime >= timeout {
+			break
+		}
+		isDone = done.Wait(ctx, timeout-idleTime)
+	}
 	body, err := call.Finish()
 	if !isDone && ctx.Err() == nil {
 		c.DisconnectIfSilent(timeout)
@@ -136,13 +236,13 @@ func (c *Client) CallJSON(ctx context.Context, requestType protocol.Type, reques
 	return nil
 }
 
-// DisconnectIfSilent fails every call in flight if no response arrived for
+// DisconnectIfSilent fails every call in flight if the connection has had no activity for
 // duration. A new connection recovers from a partition at once, whereas TCP's
 // retransmission backoff grows to minutes.
 func (c *Client) DisconnectIfSilent(duration time.Duration) {
 	c.mutex.Lock()
 	s := c.session
-	isSilent := s != nil && c.runtime.Now().Sub(s.lastResponse) >= duration
+	isSilent := s != nil && c.runtime.Now().Sub(s.measureActivity().LastSign) >= duration
 	c.mutex.Unlock()
 	if isSilent {
 		c.endSession(s, ErrTimeout)
@@ -170,19 +270,22 @@ func (c *Client) runSession(s *session) error {
 		return errClosed
 	}
 	for {
-		header, body, err := conn.ReadFrame()
+		header, body, err := c.readResponse(s, conn)
 		if err != nil {
 			return errors.New(protocol.AsError(err).Message) // A malformed response is not a refusal by the server.
 		}
 		if err = DecodeResponse(header, body); err != nil {
 			body = nil
 		}
-		// Call ID 0 answers the hello, or reports why the server closes the connection.
+		// Call ID 0 answers the hello, is a notice, or reports why the server closes the connection.
 		if header.CallID == 0 && err != nil {
 			return err
 		}
 		c.mutex.Lock()
 		s.lastResponse = c.runtime.Now()
+		if header.CallID == 0 {
+			s.lastProgress = s.lastResponse
+		}
 		if call := s.calls[header.CallID]; call != nil {
 			call.complete(body, err)
 		} else {
@@ -190,6 +293,29 @@ func (c *Client) runSession(s *session) error {
 		}
 		c.mutex.Unlock()
 	}
+}
+
+// readResponse is Conn.ReadFrame that records the progress of a large body.
+func (c *Client) readResponse(s *session, conn *Conn) (Header, *buffer.Buffer, error) {
+	header, err := conn.ReadHeader()
+	if err != nil {
+		return header, nil, err
+	}
+	body := buffer.Get(header.BodyBytes)
+	for remaining := body.Bytes; len(remaining) > 0; {
+		count, err := conn.reader.Read(remaining)
+		remaining = remaining[count:]
+		if err != nil && len(remaining) > 0 {
+			body.Release()
+			return header, nil, fmt.Errorf("read the last %d of %d body bytes: %w", len(remaining), header.BodyBytes, err)
+		}
+		if len(remaining) > 0 && header.BodyBytes > readBufferBytes {
+			c.mutex.Lock()
+			s.lastProgress = c.runtime.Now()
+			c.mutex.Unlock()
+		}
+	}
+	return header, body, nil
 }
 
 func (c *Client) attachConn(s *session, conn *Conn) bool {
@@ -235,6 +361,10 @@ func (call *Call) complete(body *buffer.Buffer, err error) {
 func (c *Client) endSession(s *session, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.endSessionLocked(s, cause)
+}
+
+func (c *Client) endSessionLocked(s *session, cause error) {
 	if c.session != s {
 		return
 	}

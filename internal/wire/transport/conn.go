@@ -37,8 +37,9 @@ const (
 	readBufferBytes = 4864
 	// immediateBytes bounds the frames that Send writes itself.
 	immediateBytes = 128 << 10
-	// writeTimeout closes a connection whose peer accepts no frames.
-	writeTimeout = 20 * time.Second
+	// writeTimeout closes a connection whose peer does not accept one write of at most maxWriteBytes.
+	maxWriteBytes = 128 << 10
+	writeTimeout  = 20 * time.Second
 )
 
 // Header is the fixed part of a frame.
@@ -84,6 +85,7 @@ type Frame struct {
 type queuedFrame struct {
 	prefix, payload *buffer.Buffer
 	sent            func()
+	callID          uint64
 	// The bytes [start, end) of prefix followed by payload remain to be written.
 	start, end int
 }
@@ -95,19 +97,29 @@ func newQueuedFrame(frame Frame) queuedFrame {
 	}
 	prefix := buffer.Get(headerBytes + len(frame.Prefix))
 	prefix.Bytes = append(header.append(prefix.Bytes[:0]), frame.Prefix...)
-	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, end: headerBytes + header.BodyBytes}
+	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, callID: frame.CallID, end: headerBytes + header.BodyBytes}
 }
 
 // appendUnwritten appends the parts of f that remain to be written.
 func (f queuedFrame) appendUnwritten(buffers [][]byte) [][]byte {
 	prefixBytes := len(f.prefix.Bytes)
 	if f.start < prefixBytes {
-		buffers = append(buffers, f.prefix.Bytes[f.start:])
+		buffers = append(buffers, f.prefix.Bytes[f.start:min(f.end, prefixBytes)])
 	}
-	if f.payload != nil {
+	if f.payload != nil && f.end > prefixBytes {
 		buffers = append(buffers, f.payload.Bytes[max(f.start-prefixBytes, 0):f.end-prefixBytes])
 	}
 	return buffers
+}
+
+// splitOff removes the first sizeBytes from f and returns them.
+func (f *queuedFrame) splitOff(sizeBytes int) queuedFrame {
+	first := queuedFrame{prefix: f.prefix.Retain(), start: f.start, end: f.start + sizeBytes}
+	if f.payload != nil {
+		first.payload = f.payload.Retain()
+	}
+	f.start = first.end
+	return first
 }
 
 func (f queuedFrame) release() {
@@ -140,6 +152,8 @@ type Conn struct {
 	// While hasPartialFrame is true, whole frames wait in deferred.
 	hasPartialFrame bool
 	deferred        []queuedFrame
+	// lastPartialWrite is when the stream last accepted a part of a large frame.
+	lastPartialWrite time.Time
 
 	// The flushing task owns these fields while isFlushing is true.
 	flushQueue    []queuedFrame
@@ -243,17 +257,9 @@ func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 	return true
 }
 
-// flushFrames writes all queued frames with one system call, until none is left.
+// flushFrames writes the queued frames, many with one system call, until none is left.
 func (c *Conn) flushFrames() {
-	for {
-		c.mutex.Lock()
-		c.queue, c.flushQueue = c.flushQueue[:0], c.queue
-		c.isFlushing = len(c.flushQueue) > 0
-		isIdle := !c.isFlushing
-		c.mutex.Unlock()
-		if isIdle {
-			return
-		}
+	for c.takeFrames() {
 		c.flushBuffers = c.flushBuffers[:0]
 		for _, frame := range c.flushQueue {
 			c.flushBuffers = frame.appendUnwritten(c.flushBuffers)
@@ -268,9 +274,58 @@ func (c *Conn) flushFrames() {
 	}
 }
 
-// extendWriteDeadline moves the deadline once per half timeout, since that modifies a timer.
+// takeFrames moves whole frames of at most maxWriteBytes in all to flushQueue, or that
+// much of one larger frame. It returns false, and ends the flush, if the queue is empty.
+func (c *Conn) takeFrames() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isFlushing = len(c.queue) > 0
+	count := 0
+	for sizeBytes := 0; count < len(c.queue); count++ {
+		sizeBytes += c.queue[count].end - c.queue[count].start
+		if sizeBytes > maxWriteBytes && !c.isClosed {
+			break
+		}
+	}
+	c.flushQueue = append(c.flushQueue[:0], c.queue[:count]...)
+	switch {
+	case count == len(c.queue):
+		clear(c.queue)
+		c.queue = c.queue[:0]
+	case count > 0:
+		clear(c.queue[:count])
+		c.queue = c.queue[count:]
+	default:
+		if c.queue[0].start > 0 {
+			c.lastPartialWrite = c.runtime.Now()
+		}
+		c.flushQueue = append(c.flushQueue, c.queue[0].splitOff(maxWriteBytes))
+	}
+	return c.isFlushing
+}
+
+// withdraw drops the queued frame of callID unless a part of it is written, which isPartial reports.
+func (c *Conn) withdraw(callID uint64) (isDropped, isPartial bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.queue, func(frame queuedFrame) bool { return frame.callID == callID })
+	if index < 0 || c.queue[index].start > 0 {
+		return false, index >= 0
+	}
+	c.queue[index].release()
+	c.queue = slices.Delete(c.queue, index, index+1)
+	return true, false
+}
+
+func (c *Conn) getLastPartialWrite() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastPartialWrite
+}
+
+// extendWriteDeadline moves the deadline at most once a second, since that modifies a timer.
 func (c *Conn) extendWriteDeadline() {
-	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout/2 {
+	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout-time.Second {
 		c.writeDeadline = now.Add(writeTimeout)
 		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
 	}
