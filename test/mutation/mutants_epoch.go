@@ -64,9 +64,6 @@ var _ = registerMutants([]mutant{
 	{"R7", "A one-member epoch confirms itself", nameScript("TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt"), []edit{
 		{"server/epoch/confirmation.go", "case projection.IsWritable() && ", "case "},
 	}},
-	{"R7", "Any member serves reads", nameScript("TestR7OnlyTheTailServesReads"), []edit{
-		{"server/tail/tail.go", "!view.Replica.IsTail()", "false && !view.Replica.IsTail()"},
-	}},
 
 	{"R9", "A restart keeps the incarnation", nameScript("TestR9RestartedServerDoesNotServeInItsOldEpoch"), []edit{
 		{"server/server.go", "max(config.Runtime.Uint64(), 1)", "1"},

@@ -129,15 +129,6 @@ func TestR7ReadDoesNotUseAConfirmationThatStartedEarlier(t *testing.T) {
 	})
 }
 
-func TestR7OnlyTheTailServesReads(t *testing.T) {
-	runScript(t, func(s *script) {
-		receipt := s.appendBlob("first")
-		epoch := s.readLatestProjection().ID()
-		s.sendReadTo(s.a, epoch, receipt).expectError(protocol.WrongEpoch)
-		s.sendReadTo(s.b, epoch, receipt).expectError(protocol.WrongEpoch)
-	})
-}
-
 func TestR9RestartedServerDoesNotServeInItsOldEpoch(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.appendBlob("first")

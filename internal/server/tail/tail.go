@@ -1,5 +1,8 @@
 // Package tail serves reads and listings. Every answer that depends on the log,
 // including "unwritten", follows a confirmation of the epoch.
+//
+// The members before the tail also return the bytes that are visible to them, for
+// clients whose tail is stalled. Their watermark may be behind, so they report no absence.
 package tail
 
 import (
@@ -15,6 +18,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -34,12 +38,13 @@ type Tail struct {
 // New returns the read path of a server.
 func New(config Config) *Tail { return &Tail{config} }
 
-// serveConfirmed runs serve on its own task once this server is confirmed as the
-// tail of the epoch requested. serve replies unless it returns an error.
-func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, serve func(view *epoch.View) error) {
+// serveConfirmed runs serve on its own task once the epoch requested is confirmed, if
+// mayServe accepts this member. serve replies unless it returns an error. Only the tail
+// passes that error on.
+func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.EpochID, mayServe func(*replication.Replica) bool, serve func(view *epoch.View) error) {
 	confirm := func(view *epoch.View) {
-		if !view.Replica.IsTail() {
-			request.Fail(view.NewWrongEpochError("%s is not the tail", t.Name))
+		if !mayServe(view.Replica) {
+			request.Fail(t.newNotTailError(view))
 			return
 		}
 		t.Epochs.StartConfirmation(view, func(err error) {
@@ -47,6 +52,9 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 				if err == nil {
 					platform.GrowStack()
 					err = serve(view)
+					if err != nil && !view.Replica.IsTail() {
+						err = t.newNotTailError(view)
+					}
 				}
 				if err != nil {
 					request.Fail(err)
@@ -67,11 +75,15 @@ func (t *Tail) serveConfirmed(request *transport.Request, requested cluster.Epoc
 	})
 }
 
+func (t *Tail) newNotTailError(view *epoch.View) error {
+	return view.NewWrongEpochError("%s is not the tail", t.Name)
+}
+
 // Read answers an authorized read request. It does not block. Unless mayReadContent,
 // a manifest is sent without the object's content.
 func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
 	arrival := t.Runtime.Now()
-	t.serveConfirmed(request, read.Epoch, func(view *epoch.View) error {
+	t.serveConfirmed(request, read.Epoch, (*replication.Replica).MayServeBytes, func(view *epoch.View) error {
 		if read.Mode == protocol.ReadManifest {
 			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
 		}
@@ -175,7 +187,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 
 // List answers an authorized listing request. It does not block.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
-	t.serveConfirmed(request, list.Epoch, func(view *epoch.View) error {
+	t.serveConfirmed(request, list.Epoch, (*replication.Replica).IsTail, func(view *epoch.View) error {
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1}
 		if list.Query.Kind == protocol.QueryChunks {

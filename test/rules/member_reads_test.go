@@ -1,0 +1,74 @@
+package rules
+
+import (
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestR7EarlierMembersReturnVisibleBytesWhileTheTailIsSilent(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("first")
+		epoch := s.readLatestProjection().ID()
+		s.isolate(s.c)
+		s.sendReadTo(s.a, epoch, receipt).expectData("first")
+		s.sendReadTo(s.b, epoch, receipt).expectData("first")
+	})
+}
+
+func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("first")
+		s.c.isSyncBlocked = true
+		s.sendWrite(s.newAppend("uncommitted")).expectPending()
+		for _, m := range []*machine{s.a, s.b} {
+			expectEqual(s, m.name+" holds the blob", m.holdsPayload("uncommitted"), true)
+			s.sendReadTo(m, s.readLatestProjection().ID(), locateNext(receipt, "uncommitted")).expectError(protocol.WrongEpoch)
+		}
+	})
+}
+
+// A member whose watermark is behind would deny bytes that the tail has already returned.
+func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("first")
+		epoch := s.readLatestProjection().ID()
+		s.c.dropFrames(protocol.TypeWatermark)
+		s.sendWrite(s.newAppend("second")).expectPending()
+		second := locateNext(receipt, "second")
+		s.sendRead(second).expectData("second")
+		check := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadCheck, Name: second.File, Offset: second.Offset, Length: second.Length}
+		absentObject := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadManifest, Name: "absent"}
+		for _, m := range []*machine{s.a, s.b} {
+			s.sendReadTo(m, epoch, second).expectError(protocol.WrongEpoch)
+			s.send(m, protocol.TypeRead, check.Append(nil)).expectError(protocol.WrongEpoch)
+			s.send(m, protocol.TypeRead, absentObject.Append(nil)).expectError(protocol.WrongEpoch)
+			s.sendListingTo(m, epoch, 1).expectError(protocol.WrongEpoch)
+		}
+	})
+}
+
+// A repairing member commits before the tail, which would then deny bytes that were already returned.
+func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runWithoutC(func() { s.appendBlob("missed") })
+		receipt := s.appendBlob("first")
+		expectEqual(s, "tail", s.findTail(), s.b)
+		s.c.dropFrames(protocol.TypeWatermark)
+		s.sendWrite(s.newAppend("second")).expectPending()
+		second := locateNext(receipt, "second")
+		s.sendReadTo(s.c, s.readLatestProjection().ID(), second).expectError(protocol.WrongEpoch)
+		s.sendRead(second).expectError(protocol.Unwritten)
+	})
+}
+
+func TestR7EarlierMemberServesNoReadAfterANewerEpoch(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("first")
+		epoch := s.readLatestProjection().ID()
+		s.isolate(s.b)
+		s.waitForMembers(s.a, s.c)
+		expectEqual(s, "epoch of b", s.b.getStatus().Projection.ID(), epoch)
+		s.sendReadTo(s.b, epoch, receipt).expectError(protocol.WrongEpoch)
+	})
+}
