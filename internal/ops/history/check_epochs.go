@@ -81,8 +81,8 @@ func (c *checker) checkRecovery() {
 	recoveries := c.findRecoveries()
 	c.report.RecoveryCount = len(recoveries)
 	for _, o := range c.selectOperations(KindAppend) {
-		// A refusal of a direct request, of excess load or of a misused key is correct.
-		if o.Server != "" || o.Error == protocol.Overloaded || o.Error == protocol.InvalidArgument && o.Key != "" {
+		// A refusal of a direct request or of a misused key is correct. Excess load is a fault that the history lists.
+		if o.Server != "" || o.Error == protocol.InvalidArgument && o.Key != "" {
 			continue
 		}
 		first := sort.Search(len(recoveries), func(index int) bool { return recoveries[index].end > o.Start })

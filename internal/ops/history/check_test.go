@@ -220,6 +220,7 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"unknown object", "P2: listing has", []Operation{{Kind: KindListObjects, Name: "run/", Entries: []Descriptor{newObject(1)}}}},
 		{"stale head", "P4", []Operation{{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(newAppend(1, 0))}},
 		{"stale tail", "P4", []Operation{modifyOperation(newAppend(1, 0), func(o *Operation) { o.Result.Name = formatFile(2) }), inFirstEpoch(newUnwrittenRead(0))}},
+		{"overloaded after the load has ended", "P5", []Operation{fault, withTimes(withError(newAppend(1, 0), protocol.Overloaded), 30, 31)}},
 		{"late append", "P5", []Operation{fault, withTimes(newAppend(1, 0), 5, 26)}},
 		{"failure after recovery", "P5", []Operation{fault, withTimes(failedAppend, 30, 31)}},
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 )
@@ -102,6 +103,10 @@ type injectionState struct {
 	networkFaults faultPeriods
 	// changingServers are the subjects of the map changes in progress.
 	changingServers []*machine
+
+	floodClientCount int
+	floodBytes       uint64
+	largestFloodBlob history.Descriptor
 }
 
 type eventWaiter struct {

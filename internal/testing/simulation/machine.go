@@ -90,6 +90,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
 			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
 		}
+		m.host.BytesPerSecond = s.profile.serverBytesPerSecond
 		for disk := range s.profile.diskCount {
 			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
 		}

@@ -25,6 +25,11 @@ type profile struct {
 	maxNetworkLatency, maxDiskLatency, maxTaskDelay time.Duration
 	taskDelayProbability                            float64
 	windowBytes                                     int
+	// The links of the servers and of the ordinary clients are unlimited at zero.
+	serverBytesPerSecond, clientBytesPerSecond int
+	clientLatency                              time.Duration
+	// memoryDivisor, unless zero, shrinks the servers' memory for requests and responses.
+	memoryDivisor int
 
 	faultDuration, meanFaultGap, maxHoldDuration time.Duration
 	injectorCount                                int

@@ -139,19 +139,30 @@ func (s *simulation) startCluster() error {
 	return nil
 }
 
+// addClient adds an ordinary client.
 func (s *simulation) addClient(timeout time.Duration) (*clientHost, error) {
+	c, err := s.newClient(fmt.Sprintf("client-%d", len(s.clients)), timeout)
+	if err != nil {
+		return nil, err
+	}
+	c.host.BytesPerSecond = s.profile.clientBytesPerSecond
+	c.host.ExtraLatency = s.profile.clientLatency
+	s.clients = append(s.clients, c)
+	return c, nil
+}
+
+func (s *simulation) newClient(name string, timeout time.Duration) (*clientHost, error) {
 	config := client.Config{Timeout: timeout}
 	// The endpoints include future machines, because every initial one may be replaced.
 	for index := range maxMachineCount {
 		config.Endpoints = append(config.Endpoints, formatServerName(index)+serverPort)
 	}
-	host := s.network.AddHost(fmt.Sprintf("client-%d", len(s.clients)))
+	host := s.network.AddHost(name)
 	c, err := client.New(platform.Inject(config, s.control, host.Attach(s.control)))
 	if err != nil {
 		return nil, err
 	}
-	s.clients = append(s.clients, &clientHost{host, c, s.recorder.Wrap(host.Address, c)})
-	return s.clients[len(s.clients)-1], nil
+	return &clientHost{host, c, s.recorder.Wrap(host.Address, c)}, nil
 }
 
 func (s *simulation) startWorker(ctx context.Context, c *clientHost) {

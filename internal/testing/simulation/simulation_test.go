@@ -73,9 +73,12 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, drawProfile, *seedCount, rarePaths) }
+
+// runSeeds runs count seeds, which must reach expectedPaths unless -seeds is below its default.
+func runSeeds(t *testing.T, createProfile func(*scheduler.Scheduler) profile, count uint64, expectedPaths []string) {
 	if *isTraced {
-		if err := Run(*firstSeed, os.Stdout).Err; err != nil {
+		if err := runWithProfile(*firstSeed, os.Stdout, createProfile).Err; err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -86,9 +89,9 @@ func TestSeeds(t *testing.T) {
 	seedCounts := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		group.Go(func() error {
-			result := Run(seed, nil)
+			result := runWithProfile(seed, nil, createProfile)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if result.Err != nil {
@@ -108,8 +111,8 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(&table, "\n%10d %7d  %s", totals[name], seedCounts[name], name)
 	}
-	t.Logf("%d seeds simulated %v; counters by total and by seeds:%s", *seedCount, virtualTime.Round(time.Second), table.String())
-	for _, name := range rarePaths {
+	t.Logf("%d seeds simulated %v; counters by total and by seeds:%s", count, virtualTime.Round(time.Second), table.String())
+	for _, name := range expectedPaths {
 		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("no seed reached %q", name)
 		}

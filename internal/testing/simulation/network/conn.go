@@ -27,6 +27,8 @@ type packet struct {
 	offset  int
 	err     error
 	arrival time.Duration
+	// hasHadTurn means that arrival includes the time on the limited links.
+	hasHadTurn bool
 }
 
 // Conn is one end of a connection. It implements platform.Conn.
@@ -175,6 +177,9 @@ func (c *Conn) sendPacket(p packet) {
 func (c *Conn) transmitPackets() {
 	s := c.network.scheduler
 	for len(c.unsent) > 0 {
+		if c.unsent[0].arrival <= s.Now() {
+			c.limitNextPacket()
+		}
 		p := c.unsent[0]
 		if delay := p.arrival - s.Now(); delay > 0 {
 			s.After(delay, c.transmitPackets)

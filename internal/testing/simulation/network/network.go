@@ -1,5 +1,5 @@
 // Package network simulates TCP between hosts on a scheduler's virtual clock:
-// latency, flow control, resets, retransmission with exponential backoff across
+// latency, bandwidth, flow control, resets, retransmission with exponential backoff across
 // partitions, and hosts that lose power without closing their connections.
 package network
 
@@ -47,11 +47,14 @@ type Host struct {
 	Address string
 	// ExtraLatency is added to everything that the host sends or receives.
 	ExtraLatency time.Duration
+	// BytesPerSecond, unless zero, limits each direction of the host's link.
+	BytesPerSecond int
 
 	network *Network
 	// sockets belong to the running process, if there is one.
-	sockets      *Sockets
-	isPoweredOff bool
+	sockets                            *Sockets
+	isPoweredOff                       bool
+	uplinkBusyUntil, downlinkBusyUntil time.Duration
 }
 
 func (h *Host) String() string { return h.Address }

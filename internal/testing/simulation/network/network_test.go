@@ -87,3 +87,18 @@ func TestRetransmissionBacksOffDuringAPartition(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsTakeTurnsOnALimitedLink(t *testing.T) {
+	runWithLink(t, func(link *testLink) {
+		link.clientHost.BytesPerSecond = 100_000
+		link.clientHost.ExtraLatency = 500 * time.Millisecond
+		other, err := link.sockets.Dial("server", time.Minute)
+		start := link.Now()
+		err = errors.Join(err, other.WriteBuffers([][]byte{make([]byte, 1_000_000)}), link.clientEnd.WriteBuffers([][]byte{make([]byte, 200_000)}))
+		_, readErr := io.ReadFull(link.serverEnd, make([]byte, 200_000))
+		// The transfer has half of the link, and is delayed once.
+		if actual, expected := (link.Now() - start).Round(250*time.Millisecond), 4500*time.Millisecond; actual != expected || err != nil || readErr != nil {
+			t.Errorf("data arrived after %v with errors %v and %v, expected %v", actual, err, readErr, expected)
+		}
+	})
+}
