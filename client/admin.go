@@ -105,13 +105,14 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 	failures := make([]*Error, len(results))
 	platform.RunParallel(c.runtime, len(results), len(results), func(index int) {
 		result := &results[index]
-		for cursor := (protocol.LogPosition{}); !result.Done && result.Error == ""; {
-			step, failure := c.verifyStep(ctx, addresses[index], cursor)
+		request := protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}}
+		for !result.Done && result.Error == "" {
+			step, failure := c.verifyStep(ctx, addresses[index], request)
 			if failure != nil {
 				result.Error = failure.Error()
 				failures[index] = protocol.Errorf(failure.Code, "verify server %s: %s", result.Server, failure.Message)
 			}
-			cursor = step.Next
+			request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks}
 			result.Done = step.IsDone
 			result.CheckedBytes += step.CheckedBytes
 			result.DamagedBytes += step.DamagedBytes
@@ -131,11 +132,11 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 	return results, nil
 }
 
-func (c *Client) verifyStep(ctx context.Context, address string, cursor protocol.LogPosition) (protocol.VerifyResponse, *Error) {
+func (c *Client) verifyStep(ctx context.Context, address string, request protocol.VerifyRequest) (protocol.VerifyResponse, *Error) {
 	o := c.startOperation(ctx)
 	for retryEnd := c.runtime.Now().Add(verifyRetryTimeout); ; {
 		var step protocol.VerifyResponse
-		body, err := o.callServer(address, protocol.TypeVerify, transport.EncodeJSON(protocol.VerifyRequest{Cursor: cursor}), nil, o.deadline)
+		body, err := o.callServer(address, protocol.TypeVerify, transport.EncodeJSON(request), nil, o.deadline)
 		if err == nil {
 			err = decodeJSON(body, &step)
 		}

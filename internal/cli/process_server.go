@@ -11,17 +11,17 @@ import (
 
 type serverCommand struct {
 	nodeFlags
-	ClusterID   string    `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
-	Listen      string    `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
-	HTTP        string    `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
-	DataDir     []string  `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory; repeat it for each disk."`
-	Registry    []string  `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
-	FormatEmpty bool      `help:"Format empty data directories, which declares their previous disks lost."`
-	FormatOnly  bool      `help:"Format empty data directories and exit. If one may just be unmounted, it refuses unless --format-empty is given too."`
-	Reserve     byteCount `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
-	SegmentSize byteCount `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
-	ScrubRate   byteCount `default:"20MB" help:"Bytes verified per second in the background, raised as needed for a pass every 90 days; 0 disables it."`
-	Pprof       string    `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
+	ClusterID   string     `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
+	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
+	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
+	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory; repeat it for each disk."`
+	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
+	FormatEmpty bool       `help:"Format empty data directories, which declares their previous disks lost."`
+	FormatOnly  bool       `help:"Format empty data directories and exit. If one may just be unmounted, it refuses unless --format-empty is given too."`
+	Reserve     byteCount  `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
+	SegmentSize byteCount  `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
+	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
+	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
 	RegistryCAFile   string `name:"registry-ca-file" type:"path" placeholder:"PATH" help:"CA certificate of an existing etcd."`
 	RegistryCertFile string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Client certificate for an existing etcd."`
@@ -32,7 +32,7 @@ func (c *serverCommand) Run(env *environment) (err error) {
 	config := daemon.Config{
 		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, ProfileAddress: c.Pprof,
 		Directories: c.DataDir, FormatEmpty: c.FormatEmpty,
-		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: uint64(c.ScrubRate),
+		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {
@@ -77,4 +77,14 @@ func (c *serverCommand) loadRegistryTLS() (*tls.Config, error) {
 		return nil, fmt.Errorf("--registry-cert-file and --registry-key-file: %w", err)
 	}
 	return config, nil
+}
+
+// defaultScrubRatePerDisk, in bytes per second, covers a disk of 20 TB in 23 days.
+const defaultScrubRatePerDisk = 10_000_000
+
+func (c *serverCommand) selectScrubRate() uint64 {
+	if c.ScrubRate != nil {
+		return uint64(*c.ScrubRate)
+	}
+	return defaultScrubRatePerDisk * uint64(len(c.DataDir))
 }

@@ -126,7 +126,7 @@ func (s *Server) Run() error {
 	s.tasks.Go(s.manager.Run)
 	s.tasks.Go(s.repairer.Run)
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
-		s.tasks.Go(func() { s.repairer.RunScrubber(rate) })
+		s.repairer.StartScrubbers(rate)
 	}
 	err := s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
 		return &session{server: s, conn: conn}

@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", " && lost.WaiveProof", ""},
 	}},
 	{"R14", "Verify counts damage beyond the seal", nameScript("TestVerifyIgnoresDamageBeyondTheSeal"), []edit{
-		{"server/repair/scrub.go", "checked.Range.End = min(checked.Range.End, length)", ""},
+		{"storage/scrub.go", "End: min(next, request.Length)}", "End: next}"},
 	}},
 	{"R14", "Repair uses a connection to a machine that restarted", nameScript("TestRepairDoesNotUseConnectionsToAMachineThatRestarted"), []edit{
 		{"server/manager/heartbeat.go", "their next call.\n\t\tpeer.Disconnect()", "their next call."},

@@ -40,6 +40,9 @@ type machine struct {
 	process *scheduler.Process
 	server  *server.Server
 
+	// scrubBytesPerSecond applies to the next process.
+	scrubBytesPerSecond uint64
+
 	isRegistryUnreachable bool
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
@@ -99,7 +102,7 @@ func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
 	}
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Listener: listener,
-		Registry: registryClient{&s.registry, m}, Store: store, Logger: logger,
+		Registry: registryClient{&s.registry, m}, Store: store, Logger: logger, ScrubBytesPerSecond: m.scrubBytesPerSecond,
 	})
 	if err != nil {
 		return err

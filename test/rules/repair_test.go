@@ -63,7 +63,7 @@ func TestVerifyIgnoresDamageBeyondTheSeal(t *testing.T) {
 		// Without their headers, the last visible batch and the one beyond the seal are one damaged range.
 		path, _ := s.a.findPayload("uncommitted")
 		s.a.disks.Truncate(path, int64(s.readHistory().Seals()[0].Length-batch.Alignment))
-		response := s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectVerification(s)
+		response := s.a.verifyReplica()
 		expectEqual(s, "damaged_bytes", response.DamagedBytes, batch.Alignment)
 		expectEqual(s, "unrepaired_bytes", response.UnrepairedBytes, 0)
 	})

@@ -18,6 +18,8 @@ const (
 	// Direct bypasses the page cache where the filesystem supports that. Offsets,
 	// lengths and buffer addresses must then be multiples of 4,096.
 	Direct
+	// Update opens an existing file for writes too.
+	Update
 )
 
 // ErrLocked reports that another process holds a directory's lock.

@@ -26,6 +26,8 @@ func (OS) Open(path string, flags Flags) (File, error) {
 	mode := unix.O_RDONLY
 	if flags&Create != 0 {
 		mode = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
+	} else if flags&Update != 0 {
+		mode = unix.O_RDWR
 	}
 	var descriptor int
 	err := callSystem("open", path, func() (err error) {

@@ -30,9 +30,19 @@ type Config struct {
 type Store interface {
 	LogReader
 	LogWriter
+	DiskScrubber
 }
 
-// LogReader is the part of Store that scrubs the logs and serves them to peers.
+// DiskScrubber is the part of Store that verifies one disk at a time.
+type DiskScrubber interface {
+	Health() storage.Health
+	ListDiskIDs() []string
+	Scrub(request storage.ScrubRequest) (storage.ScrubResult, error)
+	LoadScrubState(diskID string) storage.ScrubState
+	SaveScrubState(diskID string, state storage.ScrubState) error
+}
+
+// LogReader is the part of Store that verifies the logs and serves them to peers.
 type LogReader interface {
 	State(log cluster.EpochID) storage.LogState
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)

@@ -3,6 +3,7 @@
 package repair
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ type Repairer struct {
 	// deficit is the result of the last MeasureDeficit.
 	deficit                      atomic.Pointer[Deficit]
 	repairedBytes, scrubbedBytes atomic.Uint64
+	// passStartTimes maps a disk ID to the time.Time at which its current scrub began.
+	passStartTimes sync.Map
 }
 
 // Deficit is what a server lacks of the visible logs, apart from ranges that were declared lost.

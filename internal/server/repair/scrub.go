@@ -1,128 +1,135 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	// scrubStepBytes is small, so that a live write never waits long behind a scrub read.
-	scrubStepBytes = 1 << 20
+	// A scrub step takes scrubStepDuration at the configured rate. Its limits keep a hard
+	// disk's seeks few, and the buffers of 80 disks small.
+	scrubStepDuration     = 400 * time.Millisecond
+	minimumScrubStepBytes = 1 << 20
+	maximumScrubStepBytes = 4 << 20
 	// scrubPassDelay separates passes, so that a small archive is not read constantly.
 	scrubPassDelay = 30 * time.Second
-	// maximumPassDuration raises the scrub rate of a server that stores more than the rate covers.
-	maximumPassDuration = 90 * 24 * time.Hour
-	// verifyDuration bounds the work of one VerifyRequest.
-	verifyDuration  = time.Second
-	verifyStepBytes = 16 << 20
-	// reconnectionDelay lets a link that has just healed be noticed before damage is reported as unrepaired.
-	reconnectionDelay = 1500 * time.Millisecond
+	// maximumPassDuration raises the rate of a disk that stores more than the configured rate
+	// covers. It leaves two days of 30 for outages.
+	maximumPassDuration = 28 * 24 * time.Hour
+	// The interval between saves of the progress doubles up to maximumSaveInterval, so that a
+	// server that restarts often still advances.
+	firstSaveInterval   = time.Second
+	maximumSaveInterval = time.Minute
 )
 
-// checkStep verifies about stepBytes of the visible logs from cursor on. It
-// returns the range that it examined, or false at the end of the last log.
-func (r *Repairer) checkStep(cursor *protocol.LogPosition, stepBytes uint64) (checked protocol.LogRange, ok bool, err error) {
+// checkDisk verifies about stepBytes of the visible logs on one disk. At the end of the
+// last log it sets Next.IsDone.
+func (r *Repairer) checkDisk(diskID string, cursor protocol.DiskCursor, stepBytes uint64) (storage.ScrubResult, error) {
 	view := r.Epochs.View()
-	for cursor.Epoch = max(cursor.Epoch, 1); cursor.Epoch <= view.History.Length(); *cursor = (protocol.LogPosition{Epoch: cursor.Epoch + 1}) {
-		log := view.History.Find(cursor.Epoch).ID()
-		length := view.History.VisibleLength(log, r.findWatermark(view))
-		if cursor.Offset >= length {
-			continue
+	watermark := r.findWatermark(view)
+	for number := max(cursor.Epoch, 1); number <= view.History.Length(); number++ {
+		log := view.History.Find(number).ID()
+		result, err := r.Store.Scrub(storage.ScrubRequest{
+			DiskID: diskID, Log: log, Cursor: cursor, Length: view.History.VisibleLength(log, watermark), StepBytes: stepBytes,
+		})
+		if err != nil || result.CheckedBytes > 0 {
+			return result, err
 		}
-		checked = protocol.LogRange{Log: log, Range: rangeset.Range{Start: cursor.Offset, End: length}}
-		if gaps := r.Store.State(log).Indexed.Gaps(checked.Range); len(gaps) > 0 && gaps[0].Start == cursor.Offset {
-			checked.Range = gaps[0]
-		} else {
-			if len(gaps) > 0 {
-				length = gaps[0].Start
-			}
-			checked.Range.End, err = r.Store.Verify(diskqueue.Scrub, log, rangeset.Range{Start: cursor.Offset, End: min(cursor.Offset+stepBytes, length)})
-			// Damage that hides the batch boundaries can extend beyond the visible log.
-			checked.Range.End = min(checked.Range.End, length)
-		}
-		if err == nil {
-			cursor.Offset = checked.Range.End
-		}
-		return checked, true, err
+		cursor = protocol.DiskCursor{}
 	}
-	return checked, false, nil
+	return storage.ScrubResult{Next: protocol.DiskCursor{IsDone: true}}, nil
 }
 
-// RunScrubber reads the whole replica again and again, and leaves what it finds
-// damaged to Run, until Runtime stops.
-func (r *Repairer) RunScrubber(bytesPerSecond uint64) {
-	r.Runtime.Sleep(scrubPassDelay / 3)
-	for cursor := r.selectScrubStart(); !r.Runtime.IsStopped(); {
-		checked, ok, err := r.checkStep(&cursor, scrubStepBytes)
-		switch {
-		case !ok:
-			cursor = protocol.LogPosition{}
-			r.Runtime.Sleep(scrubPassDelay)
-		case err != nil:
-			r.Logger.Warn("scrub step failed", "epoch", cursor.Epoch, "offset", cursor.Offset, "error", err)
-			r.Runtime.Sleep(scrubPassDelay)
-		default:
-			sizeBytes := rangeset.Set{checked.Range}.Intersect(r.Store.State(checked.Log).Indexed).Length()
-			r.scrubbedBytes.Add(sizeBytes)
-			// selectScrubStart has stored a deficit, and Run keeps it current.
-			rate := max(float64(bytesPerSecond), float64(r.deficit.Load().VisibleBytes)/maximumPassDuration.Seconds())
-			r.Runtime.Sleep(time.Duration(float64(sizeBytes) / rate * float64(time.Second)))
+// StartScrubbers reads each disk again and again, at an equal share of bytesPerSecond, until
+// Runtime stops. It leaves what it finds damaged to Run.
+func (r *Repairer) StartScrubbers(bytesPerSecond uint64) {
+	disks := r.Store.Health().Disks
+	for _, status := range disks {
+		if status.ID != "" {
+			r.Runtime.Go((&scrubber{Repairer: r, diskID: status.ID, bytesPerSecond: float64(bytesPerSecond) / float64(len(disks))}).run)
 		}
 	}
 }
 
-// selectScrubStart returns a batch boundary near a uniformly random byte, so
-// that every byte is scrubbed even if the server restarts more often than a pass ends.
-func (r *Repairer) selectScrubStart() protocol.LogPosition {
-	view := r.Epochs.View()
-	offset := r.Runtime.Uint64() % max(r.FindDeficit(view).VisibleBytes, 1) / batch.Alignment * batch.Alignment
-	number := uint64(1)
-	for _, seal := range view.History.Seals() {
-		if offset < seal.Length {
-			break
-		}
-		offset, number = offset-seal.Length, number+1
+// FindScrubAge returns the seconds since the current pass over a disk began, or nil if that is unknown.
+func (r *Repairer) FindScrubAge(diskID string) *uint64 {
+	startTime, isKnown := r.passStartTimes.Load(diskID)
+	if !isKnown {
+		return nil
 	}
-	log := view.History.Find(number).ID()
-	if data, err := r.Store.ReadRaw(diskqueue.Scrub, log, rangeset.Range{Start: offset, End: offset + batch.MaxBytes}); err == nil {
-		defer data.Release()
-		for index := 0; index < len(data.Bytes); index += batch.Alignment {
-			if _, err := batch.PeekLength(data.Bytes[index:], log, offset+uint64(index)); err == nil {
-				return protocol.LogPosition{Epoch: number, Offset: offset + uint64(index)}
-			}
-		}
-	}
-	return protocol.LogPosition{Epoch: number}
+	return new(uint64(max(r.Runtime.Now().Sub(startTime.(time.Time)).Seconds(), 0)))
 }
 
-// Verify checks and repairs the replica from request.Cursor on, for about verifyDuration.
-func (r *Repairer) Verify(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
-	response := protocol.VerifyResponse{Next: request.Cursor}
-	if request.Cursor.Offset%batch.Alignment != 0 {
-		return response, protocol.Errorf(protocol.InvalidArgument, "cursor offset %d is not a batch boundary", request.Cursor.Offset)
+// scrubber is the task of one disk.
+type scrubber struct {
+	*Repairer
+	diskID         string
+	bytesPerSecond float64
+	// state has no PassStartTime until it has been loaded.
+	state        storage.ScrubState
+	saveTime     time.Time
+	saveInterval time.Duration
+}
+
+func (s *scrubber) run() {
+	for s.Runtime.Sleep(scrubPassDelay / 3); !s.Runtime.IsStopped(); {
+		s.Runtime.Sleep(s.runStep())
 	}
-	for start := r.Runtime.Now(); r.Runtime.Now().Sub(start) < verifyDuration; {
-		checked, ok, err := r.checkStep(&response.Next, verifyStepBytes)
-		response.IsDone = !ok
-		if !ok || err != nil {
-			return response, err
-		}
-		damaged := r.Held(checked.Log).Gaps(checked.Range)
-		err = r.fillRanges(checked.Log, damaged, fillMode{class: diskqueue.Repair})
-		if err == nil && len(damaged.Subtract(r.Held(checked.Log))) > 0 {
-			r.Runtime.Sleep(reconnectionDelay)
-			err = r.fillRanges(checked.Log, damaged, fillMode{class: diskqueue.Repair})
-		}
-		if err != nil {
-			return response, err
-		}
-		response.CheckedBytes += checked.Range.Length()
-		response.DamagedBytes += damaged.Length()
-		response.UnrepairedBytes += damaged.Subtract(r.Held(checked.Log)).Length()
+}
+
+// runStep returns the delay before the next step.
+func (s *scrubber) runStep() time.Duration {
+	disks := s.Store.Health().Disks
+	index := slices.IndexFunc(disks, func(status protocol.DiskStatus) bool { return status.ID == s.diskID })
+	if index < 0 || disks[index].State == protocol.DiskMissing || disks[index].State == protocol.DiskFailed {
+		return scrubPassDelay
 	}
-	return response, nil
+	if s.state.PassStartTime.IsZero() {
+		s.loadState()
+	}
+	usedBytes := disks[index].TotalBytes - min(disks[index].AvailableBytes, disks[index].TotalBytes)
+	rate := max(s.bytesPerSecond, float64(usedBytes)/maximumPassDuration.Seconds())
+	stepBytes := uint64(min(max(rate*scrubStepDuration.Seconds(), minimumScrubStepBytes), maximumScrubStepBytes))
+	startTime := s.Runtime.Now()
+	result, err := s.checkDisk(s.diskID, s.state.Cursor, stepBytes)
+	if err != nil {
+		s.Logger.Warn("scrub step failed", "disk", s.diskID, "epoch", s.state.Cursor.Epoch, "offset", s.state.Cursor.Offset, "error", err)
+		return scrubPassDelay
+	}
+	s.scrubbedBytes.Add(result.CheckedBytes)
+	if result.Next.IsDone {
+		s.setState(storage.ScrubState{PassStartTime: s.Runtime.Now()})
+		s.saveState()
+		return scrubPassDelay
+	}
+	s.state.Cursor = result.Next
+	if s.Runtime.Now().Sub(s.saveTime).Abs() >= s.saveInterval {
+		s.saveState()
+	}
+	interval := time.Duration(float64(result.CheckedBytes) / rate * float64(time.Second))
+	return max(interval-s.Runtime.Now().Sub(startTime).Abs(), 0)
+}
+
+func (s *scrubber) loadState() {
+	state := s.Store.LoadScrubState(s.diskID)
+	if state.PassStartTime.IsZero() {
+		state.PassStartTime = s.Runtime.Now()
+	}
+	s.setState(state)
+}
+
+func (s *scrubber) setState(state storage.ScrubState) {
+	s.state = state
+	s.passStartTimes.Store(s.diskID, state.PassStartTime)
+}
+
+func (s *scrubber) saveState() {
+	if err := s.Store.SaveScrubState(s.diskID, s.state); err != nil {
+		s.Logger.Warn("saving the scrub position failed", "disk", s.diskID, "error", err)
+	}
+	s.saveTime = s.Runtime.Now()
+	s.saveInterval = min(max(2*s.saveInterval, firstSaveInterval), maximumSaveInterval)
 }

@@ -116,7 +116,7 @@ func (f *file) computeSizeLimit() int64 {
 
 func (f *file) WriteBuffers(buffers [][]byte, offset int64) error {
 	return f.run(OperationWrite, func(err error) error {
-		if f.flags&filesystem.Create == 0 {
+		if f.flags&(filesystem.Create|filesystem.Update) == 0 {
 			return syscall.EBADF
 		}
 		if slices.ContainsFunc(buffers, func(data []byte) bool { return f.isMisaligned(data, offset) }) {

@@ -82,16 +82,30 @@ type LogPosition struct {
 	Offset uint64 `json:"offset"`
 }
 
+// DiskCursor is how far a scan of one disk has come. The zero value is its start.
+type DiskCursor struct {
+	// LogPosition is a batch boundary.
+	LogPosition
+	// PackOffset is an offset in the file of the pack that starts at LogPosition.
+	PackOffset uint64 `json:"pack_offset,omitempty"`
+	IsDone     bool   `json:"is_done,omitempty"`
+}
+
 // VerifyRequest asks a server to read, check and repair a bounded part of its
 // replica, starting at Cursor. The first request has the zero Cursor.
 type VerifyRequest struct {
 	Cursor LogPosition `json:"cursor"`
+	// Disks is empty in the first request, and then that of the previous response. If it is
+	// nil, the server reads in log order, one disk at a time.
+	Disks map[string]DiskCursor `json:"disks,omitzero"`
 }
 
 // VerifyResponse reports one step of a verification.
 type VerifyResponse struct {
 	Next   LogPosition `json:"next"`
 	IsDone bool        `json:"is_done"`
+	// Disks has a cursor for each disk ID.
+	Disks map[string]DiskCursor `json:"disks,omitzero"`
 	// CheckedBytes were examined. DamagedBytes of them were missing, damaged or had
 	// a damaged index, and UnrepairedBytes of those still are.
 	CheckedBytes    uint64 `json:"checked_bytes"`

@@ -1,0 +1,121 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// verifyReplica runs the steps of the verify command, and returns their totals.
+func (m *machine) verifyReplica() (total protocol.VerifyResponse) {
+	for request := (protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}}); !total.IsDone; {
+		step := m.script.sendJSON(m, protocol.TypeVerify, request).expectVerification(m.script)
+		request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks}
+		total.IsDone = step.IsDone
+		total.CheckedBytes += step.CheckedBytes
+		total.DamagedBytes += step.DamagedBytes
+		total.UnrepairedBytes += step.UnrepairedBytes
+	}
+	return total
+}
+
+// appendOnEachDisk returns a payload on each disk of m, in the order of diskDirectories.
+func (s *script) appendOnEachDisk(m *machine) (payloads []string) {
+	payloads = []string{"first", "second"}
+	s.appendBlob(payloads[0])
+	m.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+		if operation != memoryfilesystem.OperationWrite || !isLogPath(path) {
+			return nil
+		}
+		m.injectDiskError = nil
+		return syscall.EIO // The log continues on the other disk.
+	}
+	s.appendBlob(payloads[1])
+	s.sleep(settleDuration)
+	if path, _ := m.findPayload(payloads[0]); !strings.HasPrefix(path, diskDirectories[0]) {
+		slices.Reverse(payloads)
+	}
+	return payloads
+}
+
+// blockLogReads makes every read of a log file below directory wait until the returned function is called.
+func (m *machine) blockLogReads(directory string) (unblock func()) {
+	m.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+		for m.injectDiskError != nil && operation == memoryfilesystem.OperationRead && isLogPath(path) && strings.HasPrefix(path, directory) {
+			m.script.sleep(pollInterval)
+		}
+		return nil
+	}
+	return func() { m.injectDiskError = nil }
+}
+
+func TestVerifyReadsAllDisksAtOnce(t *testing.T) {
+	for blockedIndex, blockedDirectory := range diskDirectories {
+		runScript(t, func(s *script) {
+			payloads := s.appendOnEachDisk(s.c)
+			s.c.corruptPayload(payloads[1-blockedIndex])
+			unblock := s.c.blockLogReads(blockedDirectory)
+			verification := s.sendJSON(s.c, protocol.TypeVerify, protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}})
+			s.sleep(500 * time.Millisecond)
+			expectEqual(s, "checksum_errors while a disk is blocked", s.c.getStatus().Counters.ChecksumErrors, 1)
+			unblock()
+			verification.expectVerification(s)
+		})
+	}
+}
+
+func TestVerifyCountsEachByteOnce(t *testing.T) {
+	runScript(t, func(s *script) {
+		payloads := s.appendOnEachDisk(s.c)
+		s.c.corruptPayload(payloads[0])
+		for _, m := range s.machines {
+			m.corruptPayload(payloads[1])
+		}
+		total := s.c.verifyReplica()
+		expectEqual(s, "checked_bytes", total.CheckedBytes, s.c.getStatus().StoredBytes)
+		expectEqual(s, "damaged_bytes", total.DamagedBytes, 2*4096)
+		expectEqual(s, "unrepaired_bytes", total.UnrepairedBytes, 4096)
+	})
+}
+
+func TestScrubberOfOneDiskDoesNotWaitForAnother(t *testing.T) {
+	for blockedIndex, blockedDirectory := range diskDirectories {
+		runScript(t, func(s *script) {
+			s.c.scrubBytesPerSecond = 1 << 20
+			s.restartAll()
+			payloads := s.appendOnEachDisk(s.c)
+			s.c.corruptPayload(payloads[1-blockedIndex])
+			unblock := s.c.blockLogReads(blockedDirectory)
+			s.sleep(12 * time.Second)
+			expectEqual(s, "checksum_errors while a disk is blocked", s.c.getStatus().Counters.ChecksumErrors, 1)
+			unblock()
+		})
+	}
+}
+
+func TestScrubberResumesAfterARestart(t *testing.T) {
+	runScript(t, func(s *script) {
+		const blobBytes = 1 << 20
+		for range 8 {
+			s.appendBlob(strings.Repeat("x", blobBytes))
+		}
+		s.appendBlob("last")
+		s.restartAll() // Recovery would find damage in a segment that has no index yet.
+		s.sleep(settleDuration)
+		s.c.corruptPayload("last")
+		// Each process scrubs two blobs.
+		s.c.scrubBytesPerSecond = blobBytes
+		for range 5 {
+			expectEqual(s, "the last blob is repaired early", s.c.holdsPayload("last"), false)
+			s.c.kill()
+			s.c.start()
+			s.sleep(13500 * time.Millisecond)
+		}
+		expectEqual(s, "the last blob is repaired", s.c.holdsPayload("last"), true)
+	})
+}
