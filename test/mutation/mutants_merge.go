@@ -37,4 +37,7 @@ var _ = registerMutants([]mutant{
 	{"R15", "Damaged headers below the watermark are not merged", nameScript("TestR15DamagedHeadersOfARecordedBatchAreMerged"), []edit{
 		{"server/manager/report.go", "!indexed.Contains(recent)", "false && !indexed.Contains(recent)"},
 	}},
+	{"R14", "A restore ignores the copies that peers have not indexed", nameScript("TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed"), []edit{
+		{"server/repair/fill.go", "; !hasAnswered {", "; !hasAnswered || true {"},
+	}},
 })

@@ -307,3 +307,22 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 		})
 	}
 }
+
+// Recovery leaves a damaged last batch out of the index. No seal merges it while another server still lists it.
+func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
+	runScript(t, func(s *script) {
+		payload := string(generateBytes(0, 3*record.BlockBytes))
+		blob := unrecordedBlob{payload, s.sendWrite(s.newAppend(payload)).expectReceipt(), map[*machine]filePosition{}}
+		s.b.kill()
+		s.c.kill()
+		for index, m := range s.machines {
+			path, offset := m.findPayload(payload[:markerBytes])
+			blob.positions[m] = filePosition{path, offset}
+			blob.flipBit(m, index*record.BlockBytes+100)
+		}
+		s.b.start()
+		s.c.start()
+		s.sleep(observationDuration)
+		s.expectRepaired(blob)
+	})
+}

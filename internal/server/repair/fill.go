@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -106,19 +107,36 @@ func (r *Repairer) listSources() []*topology.Peer {
 	return slices.Concat(peers[first:], peers[:first])
 }
 
+// fetchUnverified returns the copies that peer has of a prefix of request.Range. The caller owns them.
+// A peer whose recovery found a batch damaged has not indexed it, but has its intact blocks in a file.
+func fetchUnverified(peer *topology.Peer, request protocol.FetchRequest) [][]byte {
+	body, err := peer.Fetch(request, fetchTimeout)
+	if err == nil {
+		return [][]byte{body.Bytes}
+	}
+	if _, hasAnswered := errors.AsType[*protocol.Error](err); !hasAnswered {
+		return nil
+	}
+	request.Mode = protocol.FetchCopies
+	request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
+	body, err = peer.Fetch(request, fetchTimeout)
+	if err != nil {
+		return nil
+	}
+	return slices.Collect(slices.Chunk(body.Bytes, int(request.Range.Length())))
+}
+
 // restoreRange tries once to rewrite each damaged segment in a range.
 func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, mode fillMode) {
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
 			for _, peer := range peers {
-				body, err := peer.Fetch(mode.newFetchRequest(target.Log, part), fetchTimeout)
-				if err != nil {
-					continue
-				}
-				r.repairedBytes.Add(uint64(len(body.Bytes)))
-				mode.pacer.waitAfter(uint64(len(body.Bytes)))
-				if !yield(body.Bytes) { // The store owns the bytes, so body is not released.
-					return
+				for _, data := range fetchUnverified(peer, mode.newFetchRequest(target.Log, part)) {
+					r.repairedBytes.Add(uint64(len(data)))
+					mode.pacer.waitAfter(uint64(len(data)))
+					if !yield(data) {
+						return
+					}
 				}
 			}
 		}

@@ -145,7 +145,7 @@ const (
 	FetchRaw FetchMode = "raw"
 	// FetchBlocks returns an unverified range within one batch.
 	FetchBlocks FetchMode = "blocks"
-	// FetchCopies returns every unverified copy of a range of at most BlockBytes,
+	// FetchCopies returns every unverified copy of a range of at most one batch's size,
 	// concatenated. It fails unless the server can prove that it has no other.
 	FetchCopies FetchMode = "copies"
 	// FetchFragment returns the unverified bytes of a range of one Fragment.
