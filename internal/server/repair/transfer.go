@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
@@ -39,7 +38,6 @@ type transfer struct {
 
 type pendingFetch struct {
 	call   *transport.Call
-	done   platform.Signal
 	length uint64
 }
 
@@ -91,8 +89,7 @@ func (t *transfer) startFetches() {
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
 		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.mode.pacer.selectChunkBytes(), gaps[0].End)}
 		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
-		done := t.Runtime.NewSignal()
-		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, done), done, chunk.Length()})
+		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, t.Runtime.NewSignal()), chunk.Length()})
 		t.unrequested.Start = chunk.End
 	}
 }
@@ -100,7 +97,7 @@ func (t *transfer) startFetches() {
 func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
 	fetch := t.fetches[0]
 	t.fetches = t.fetches[1:]
-	fetch.done.Wait(context.Background(), fetchTimeout)
+	fetch.call.Wait(context.Background(), fetchTimeout)
 	chunk, err := fetch.call.Finish()
 	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
 		defer chunk.Release()

@@ -196,19 +196,24 @@ func (call *Call) Finish() (*buffer.Buffer, error) {
 	return call.body, call.err
 }
 
-// Call is Start, a wait until timeout has passed without Activity.LastProgress advancing,
-// and Finish. After a timeout it drops the connection if that has been silent for as long.
-func (c *Client) Call(ctx context.Context, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, timeout time.Duration) (*buffer.Buffer, error) {
-	done := c.runtime.NewSignal()
-	call := c.Start(requestType, prefix, payload, done)
-	isDone := done.Wait(ctx, timeout)
+// Wait waits on the signal that was passed to Start, which no other call may share, until the call
+// is done or timeout has passed without Activity.LastProgress advancing.
+func (call *Call) Wait(ctx context.Context, timeout time.Duration) (isDone bool) {
+	isDone = call.done.Wait(ctx, timeout)
 	for !isDone && ctx.Err() == nil {
-		idleTime := c.runtime.Now().Sub(call.MeasureActivity().LastProgress).Abs()
+		idleTime := call.client.runtime.Now().Sub(call.MeasureActivity().LastProgress).Abs()
 		if idleTime >= timeout {
 			break
 		}
-		isDone = done.Wait(ctx, timeout-idleTime)
+		isDone = call.done.Wait(ctx, timeout-idleTime)
 	}
+	return isDone
+}
+
+// Call is Start, Wait and Finish. After a timeout it drops the connection if that has been silent for as long.
+func (c *Client) Call(ctx context.Context, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, timeout time.Duration) (*buffer.Buffer, error) {
+	call := c.Start(requestType, prefix, payload, c.runtime.NewSignal())
+	isDone := call.Wait(ctx, timeout)
 	body, err := call.Finish()
 	if !isDone && ctx.Err() == nil {
 		c.DisconnectIfSilent(timeout)
