@@ -24,18 +24,21 @@ const (
 type bottleneck struct {
 	name   string
 	layout Layout
-	apply  func(*Testbed) error
+	// inFlightCount is the number of appends per client that saturates the cluster. Under a
+	// CPU limit it is large, because a deep queue makes larger batches, which cost less.
+	inFlightCount int
+	apply         func(*Testbed) error
 }
 
 var (
-	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true}, func(t *Testbed) error {
+	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true}, 4, func(t *Testbed) error {
 		for _, name := range t.listAllServers() {
 			t.limitLink([]string{OrdinaryClients}, []string{name}, faultproxy.NewLink(10*bytesPerMegabit, 0))
 		}
 		return nil
 	}}
-	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, func(t *Testbed) error { return t.limitCPU(0.1) }}
-	diskBottleneck = bottleneck{"disks", Layout{Chains: 3, HasLoopDisks: true}, func(t *Testbed) error { return t.limitDisks(4e6) }}
+	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, 48, func(t *Testbed) error { return t.limitCPU(0.1) }}
+	diskBottleneck = bottleneck{"disks", Layout{Chains: 3, HasLoopDisks: true}, 16, func(t *Testbed) error { return t.limitDisks(4e6) }}
 	bottlenecks    = []bottleneck{linkBottleneck, cpuBottleneck, diskBottleneck}
 )
 
@@ -66,7 +69,7 @@ func runLimitedCluster(ctx context.Context, options Options, report *Report, lim
 			return err
 		}
 		fullChainCount := int(fullFraction * float64(layout.Chains))
-		capacity, err := t.measureCapacity(ctx, clientCount)
+		capacity, err := t.measureCapacity(ctx, clientCount, limit.inFlightCount)
 		if err != nil {
 			return err
 		}
@@ -104,9 +107,9 @@ func (t *Testbed) reportServers(ctx context.Context, report *Report, run func() 
 }
 
 // measureCapacity returns the rate of a closed loop of pinned appends, which makes no second copies.
-func (t *Testbed) measureCapacity(ctx context.Context, clientCount int) (appendsPerSecond float64, err error) {
+func (t *Testbed) measureCapacity(ctx context.Context, clientCount, inFlightCount int) (appendsPerSecond float64, err error) {
 	const warmUpTime, measuredTime = time.Second, 5 * time.Second
-	config := bench.Config{Profile: "4k", Connections: clientCount, InFlight: 4, Pin: true, VerifyEvery: verifyInterval}
+	config := bench.Config{Profile: "4k", Connections: clientCount, InFlight: inFlightCount, Pin: true, VerifyEvery: verifyInterval}
 	result, err := t.RunLoad(ctx, config, func(load *bench.Load) error {
 		if err := platform.SleepContext(ctx, warmUpTime); err != nil {
 			return err

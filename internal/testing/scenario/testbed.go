@@ -103,6 +103,9 @@ func (t *Testbed) run(ctx context.Context, layout Layout, run func(*Testbed) err
 		return err
 	}
 	err := run(t)
+	if t.proxies != nil {
+		err = errors.Join(t.proxies.Err(), err)
+	}
 	return errors.Join(t.checkProcesses(), err)
 }
 

@@ -9,11 +9,13 @@ package faultproxy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -74,6 +76,7 @@ type Network struct {
 	identify func(caller, proxy *net.TCPAddr) string
 	// controlSocket is nil for the default socket options.
 	controlSocket func(network, address string, socket syscall.RawConn) error
+	shortage      atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// rules is replaced, never modified. nextRemoval is closed when it loses a rule.
@@ -105,11 +108,26 @@ func (n *Network) Listen(name, proxyAddress, backendAddress string) error {
 		for {
 			conn, err := listener.Accept()
 			if err != nil {
+				n.recordShortage(err)
 				return
 			}
 			go n.relay(conn, name, backendAddress)
 		}
 	}()
+	return nil
+}
+
+func (n *Network) recordShortage(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		n.shortage.Store(new(fmt.Errorf("the proxies ran out of file descriptors, which broke links: %w", err)))
+	}
+}
+
+// Err returns an error if the proxies have caused a fault that no rule asked for.
+func (n *Network) Err() error {
+	if shortage := n.shortage.Load(); shortage != nil {
+		return *shortage
+	}
 	return nil
 }
 
@@ -165,6 +183,7 @@ func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
 	}
 	backend, err := (&net.Dialer{Control: n.controlSocket}).Dial("tcp4", backendAddress)
 	if err != nil {
+		n.recordShortage(err)
 		n.waitForLink(responses)
 		caller.Close()
 		return
