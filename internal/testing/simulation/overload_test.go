@@ -1,0 +1,8 @@
+package simulation
+
+import "testing"
+
+// TestOverloadSeeds fills the servers' queues and limits the links. Such a seed takes longer, so it runs a quarter of -seeds.
+func TestOverloadSeeds(t *testing.T) {
+	runSeeds(t, drawOverloadProfile, *seedCount/4, []string{"history: periods checked for P5"})
+}
