@@ -11,6 +11,6 @@ type CachedFile interface {
 	// ReadCached fills destination from offset and returns true if IsCached would.
 	ReadCached(destination []byte, offset int64) bool
 	// Load reads ranges, which are not empty, into the page cache. It submits all of them
-	// to the device before it waits for the first.
+	// to the device before it waits. When it returns, a few may still be in the device.
 	Load(ranges []rangeset.Range) error
 }

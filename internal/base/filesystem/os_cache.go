@@ -3,6 +3,7 @@ package filesystem
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// loadStepBytes is the least size to which Linux usually truncates a prefetch.
 	loadStepBytes = 128 << 10
+	// A load waits for one step in awaitInterval. A device completes them nearly in order.
+	awaitInterval = 8
 	// prefetchThreadLimit threads keep a device's queue full. More only contend for it.
 	prefetchThreadLimit = 2
 )
@@ -78,8 +81,8 @@ func (f bufferedFile) Load(ranges []rangeset.Range) error {
 		return err
 	}
 	var lastByte [1]byte
-	for _, step := range steps {
-		if _, err := f.osFile.ReadAt(lastByte[:], int64(step.End-1)); err != nil {
+	for group := range slices.Chunk(steps, awaitInterval) {
+		if _, err := f.osFile.ReadAt(lastByte[:], int64(group[len(group)-1].End-1)); err != nil {
 			return err
 		}
 	}

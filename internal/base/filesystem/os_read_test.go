@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -72,7 +73,10 @@ func TestLoadCachesOnlyItsRanges(t *testing.T) {
 	}
 	for _, r := range loaded {
 		actual := make([]byte, r.Length())
-		if !cached.IsCached(r) || !cached.ReadCached(actual, int64(r.Start)) || !bytes.Equal(actual, content[r.Start:r.End]) {
+		for deadline := time.Now().Add(time.Minute); !cached.ReadCached(actual, int64(r.Start)) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+		if !cached.IsCached(r) || !bytes.Equal(actual, content[r.Start:r.End]) {
 			t.Errorf("range %v is not cached with the written bytes", r)
 		}
 	}

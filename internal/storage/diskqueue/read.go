@@ -119,7 +119,7 @@ func (q *Queue) Load(requester Requester, file filesystem.File, ranges []rangese
 	}
 	for isContinuation := false; len(small) > 0; isContinuation = true {
 		var turn []rangeset.Range
-		turn, small = splitTurn(small, p.turnCost)
+		turn, small = splitTurn(small, q.makePlan().turnCost)
 		o := &operation{Requester: requester, cost: computeCost(turn), measuredCost: computeCost(turn), isContinuation: isContinuation}
 		if err := q.run(o, func() error { return cached.Load(turn) }); IsRefusal(err) {
 			return false, err
