@@ -1,0 +1,64 @@
+# One scheduler per disk
+
+Hard-disk figures come from the emulator, which is a model, on a shared machine. See [the baseline](hard-disk-baseline.md).
+
+## Problem
+
+Nothing bounded the reads in a device. A sync is about five device requests in sequence, and each waited behind every
+queued read. At 2,000 appends/s, readers raised append p99 from 0.15 s to between 2 and 24 s, and healthy members were evicted.
+
+## Design
+
+The alternatives in this section were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Who executes | The caller, after a turn is granted. The live log takes a mutex twice and never waits. | A dispatcher thread per disk: two hand-overs on every sync. |
+| Depth | The work that the device completes in 20 ms, or 10 ms beside a live log, from busy time per completed work. | A fixed depth fits one device. The `rotational` flag is wrong for capped cloud disks and arrays. A latency target of a few ms leaves an array of 12 hard disks at depth 1. |
+| Live log on a hard disk | One other operation of at most 1 MiB, then a pause as long as it took. | Strict priority starves reads, because group commit keeps the disk busy. Making the log wait puts the queue on its path. |
+| Shares | Start-time fair queueing over measured disk time: small reads 30%, scans 25%, archiving 25%, repair 15%, scrubbing 5%. Clients of a class take turns. | Shares of bytes or requests: a request costs 8 to 50 ms. |
+| Merging and read-ahead | Into the page cache, on a task of its own. Requesters share a load, and can leave a hung one. | Private buffers: 8 MiB for each of 80 disks exceeds the memory limit. |
+| A hung disk | No completion for 2 s sends reads to a peer, and for 10 s fails the disk. A disk that takes over 250 ms per seek gets one read at a time. | A timeout per request, which fires on a busy disk. |
+| Refusals | Only for clients' requests. | For background work too: every scanner would have to tell a refusal from damage. |
+
+In the simulated devices of the tests, the same rule gives depth 2 on a hard disk, at most 40 on an array of 12, and 256 on an SSD.
+A small read just behind the previous one is not a measurement: a hard disk serves it from its cache, and the window would
+open for the next burst of seeks.
+
+A cached read must not queue, so it needs a test that starts no I/O. `RWF_NOWAIT` starts read-ahead on recent kernels, and
+`cachestat` counts pages that are still being read. The code uses both. Without `cachestat` (before Linux 6.5) it uses the first alone.
+
+Pebble's uncached table reads queue as small reads of the server itself, because Pebble does not say for whom it reads. Its
+writes do not queue, and neither do index files, projections and recovery, which appends or epoch changes wait for.
+
+## Appends beside reads, without archive disks
+
+`diskbench -duration 8s -data-size 1500MB beside-no-archive`, one run, with the scheduler as the only change. No append failed
+and no epoch changed.
+
+| Beside | Append p99, ms | Ratio | b6cd9d4, four runs |
+| --- | --- | --- | --- |
+| Nothing | 123 | | 123 to 183 |
+| 1 reader | 162 | 1.3 | 538 to 8,446 |
+| 16 readers | 166 | 1.3 | 187 to 9,708 |
+| 256 readers | 173 | 1.4 | 2,292 to 24,133 |
+| Random reads | 158 | 1.3 | 128 to 522 |
+| `verify` | 183 | 1.5 | 1,203 to 1,597 |
+
+In that run 16 readers received only 0.5 MB/s, and 256 nothing, although the disks read 30 MB/s. A client's eight requests
+took turns, so none finished. A request that has begun now goes before the client's others.
+
+## SSD and page cache
+
+The cases of `benchmarks/suite.sh reads` with smaller data sets, 1 s each, three alternating runs on a quiet machine.
+
+| Case | Before | First version |
+| --- | --- | --- |
+| Cached 4 KiB, thousand reads/s | 144, 151, 129 | 156, 148, 136 |
+| Cold 4 KiB | 61, 70, 69 | 67, 67, 75 |
+| Cold 1 MiB, MB/s | 1,000, 2,980, 2,676 | 2,948, 3,009, 3,069 |
+| Cold 1 MiB ranges of interleaved 4 KiB blobs | 733, 628, 734 | 696, 481, 643 |
+| Cached ranges | 3,386, 3,263, 3,143 | 2,923, 2,621, 3,217 |
+
+The first version waited for each blob of a load with a system call. It also fixed the size of a request's turns when the
+request began, so the first requests after a write load kept turns of two blobs, and p99 rose from 190 to 450 ms.
