@@ -16,7 +16,7 @@ const (
 	catMemoryBlobs = 1 << 18
 	// catBatchBlobs bounds the blobs of a batch, whose bytes are bounded by maxPieceBytes.
 	catBatchBlobs = 4096
-	// catDepth batches are in flight, each with up to catBatchConcurrency requests.
+	// Up to catDepth batches are in flight, each with up to catBatchConcurrency requests.
 	catDepth            = 8
 	catBatchConcurrency = 16
 
@@ -128,14 +128,25 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	defer batches.close()
 	var batch []ordering.Record
 	var sizeBytes uint64
+	selectLimit := func() uint64 { return uint64(c.downloads.selectPieceBytes(catDepth, minPieceBytes, maxPieceBytes)) }
+	limitBytes := selectLimit()
 	submitBatch := func() error {
 		records := batch
+		batchBytes := int(sizeBytes)
 		batch = nil
 		sizeBytes = 0
-		return batches.submit(func(ctx context.Context) ([]Blob, error) { return c.readBatch(ctx, records) })
+		limitBytes = selectLimit()
+		batches.depth = c.downloads.selectDepth(batchBytes, catDepth)
+		return batches.submit(func(ctx context.Context) (blobs []Blob, err error) {
+			err = c.downloads.measure(batchBytes, func() error {
+				blobs, err = c.readBatch(ctx, records)
+				return err
+			})
+			return blobs, err
+		})
 	}
 	err := advance(ctx, func(r ordering.Record) (err error) {
-		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > maxPieceBytes {
+		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > limitBytes {
 			err = submitBatch()
 		}
 		batch = append(batch, r)

@@ -14,8 +14,9 @@
 // # Timeouts
 //
 // The deadline of a context bounds the whole call. Without one, Config.Timeout
-// bounds each request with its retries, so a long transfer fails only if it
-// stops making progress. Cancellation takes effect within about 100 ms.
+// bounds the time that each request with its retries makes no progress. Bytes that
+// move, a queue that advances, and a running server that works on the request all
+// count as progress. Cancellation takes effect within about 100 ms.
 package client
 
 import (
@@ -57,7 +58,7 @@ func ComputeChecksum(data []byte) Checksum { return checksum.Compute(data) }
 type Config struct {
 	// Endpoints are HOST:PORT addresses of servers. One that answers is enough.
 	Endpoints []string
-	// Timeout bounds a request and its retries if its context has no deadline.
+	// Timeout bounds a request's time without progress if its context has no deadline.
 	// Zero means DefaultTimeout.
 	Timeout time.Duration
 	// TLS enables encryption. It is nil for a cluster without credentials.
@@ -74,13 +75,14 @@ type injection = platform.Injection
 // Client is a handle to a cluster, and one writer in the order of Cat. It is
 // safe for concurrent use. An idle Client runs no timers.
 type Client struct {
-	runtime      platform.Runtime
-	timeout      time.Duration
-	pool         *connectionPool
-	topology     *topology
-	sequencer    *sequencer
-	router       *router
-	objectLayout manifest.Layout
+	runtime            platform.Runtime
+	timeout            time.Duration
+	pool               *connectionPool
+	topology           *topology
+	sequencer          *sequencer
+	router             *router
+	uploads, downloads *transferPacer
+	objectLayout       manifest.Layout
 	// direct is set in the result of Direct.
 	direct *directTarget
 }
@@ -137,6 +139,8 @@ func New(config Config) (*Client, error) {
 		topology:     topology,
 		sequencer:    &sequencer{writer: writer},
 		router:       &router{topology: topology},
+		uploads:      newTransferPacer(runtime),
+		downloads:    newTransferPacer(runtime),
 		objectLayout: manifest.DefaultLayout,
 	}, nil
 }

@@ -5,19 +5,17 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
-	// minPollDelay is how long a request is in flight before the client looks for a
-	// newer epoch, unless its recent appends were slow too.
+	// minPollDelay is how long a request to a silent or stalled server is in flight before the
+	// client looks for a newer epoch.
 	minPollDelay = 200 * time.Millisecond
-	// silenceTimeout is how long a small request is in flight, with no response of
-	// any kind on its connection, before the client connects again.
-	silenceTimeout = 3 * time.Second
 	// The backoff between attempts in one epoch doubles. A newer epoch ends it at once.
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
@@ -41,11 +39,23 @@ type exchange struct {
 	operation *operation
 	chain     *chainView
 	request   request
+	role      role
+	sizeBytes int
 	breaker   *circuitBreaker
+	// window is nil unless the request is a write.
+	window *sendWindow
 	// idleTimeout is how long the connection stays open afterwards.
 	idleTimeout time.Duration
-	// pollDelay is how long an attempt is in flight before the chain is polled.
-	pollDelay time.Duration
+	// An attempt is in flight for probeDelay before its server is probed, and for pollDelay
+	// before a suspected server's chain is polled.
+	probeDelay, pollDelay time.Duration
+
+	// slot is held during an attempt. The write has waited for it since queueTime.
+	slot      windowSlot
+	queueTime time.Time
+	progress  progressAccount
+	// suspicion is the result of the last collect.
+	suspicion suspicion
 
 	// call is an attempt, or while epoch is zero a request for the first projection.
 	call pooledCall
@@ -60,24 +70,31 @@ type exchange struct {
 	// isDone is true after a response or a failure that a retry cannot fix.
 	isDone bool
 	// err is the failure of the last call that ended. isLocalError is true if that
-	// says nothing about the chain.
-	err          *Error
-	isLocalError bool
+	// says nothing about the chain, and isTimeout if this client closed a silent connection.
+	err                     *Error
+	isLocalError, isTimeout bool
 	// isAmbiguous is true if an attempt that ended may have stored a record.
 	isAmbiguous bool
 }
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
 	requestType, _, sizeBytes := r.describe()
-	breaker := &chain.tailBreaker
-	if requestType.IsForHead() {
-		breaker = &chain.headBreaker
+	serverRole := selectRole(requestType)
+	timer := o.client.router.getTimer(serverRole)
+	e := exchange{
+		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
+		idleTimeout: regularIdleTimeout, probeDelay: timer.ProbeDelay(), pollDelay: minPollDelay,
 	}
-	pollDelay := max(minPollDelay, o.client.router.computeStallTimeout(sizeBytes))
-	return exchange{operation: o, chain: chain, request: r, breaker: breaker, idleTimeout: regularIdleTimeout, pollDelay: pollDelay}
+	if requestType == protocol.TypeWrite {
+		e.window = chain.selectWindow(sizeBytes)
+	}
+	return e
 }
 
 func (e *exchange) isInFlight() bool { return e.call.Call != nil }
+
+// isQueued reports whether the next attempt waits for the window.
+func (e *exchange) isQueued() bool { return e.slot.waiter != nil }
 
 // hasNewerEpoch reports whether the chain is known to have left the epoch of the last attempt.
 func (e *exchange) hasNewerEpoch() bool { return e.chain.projection.Load().ID().Number > e.epoch }
@@ -85,31 +102,19 @@ func (e *exchange) hasNewerEpoch() bool { return e.chain.projection.Load().ID().
 // collect ends the attempt in flight if it has a result or its epoch is over. It
 // returns the time by which it must be called again.
 func (e *exchange) collect(now time.Time) (wakeTime time.Time) {
-	if !e.isInFlight() {
-		return e.operation.deadline
-	}
-	if pollTime := e.call.sendTime.Add(e.pollDelay); now.Before(pollTime) {
-		wakeTime = pollTime
-	} else if !e.call.IsDone() {
-		wakeTime = now.Add(recheckInterval)
-		e.watchChain()
-		e.disconnectIfSilent(now)
-	}
-	if e.call.IsDone() || e.hasNewerEpoch() {
+	e.suspicion = suspicion{}
+	switch probeTime := e.call.sendTime.Add(e.probeDelay); {
+	case e.isQueued():
+		e.monitorQueue(now)
+	case !e.isInFlight():
+	case e.call.IsDone() || e.hasNewerEpoch():
 		e.finishCall(now)
-		return e.operation.deadline
+	case now.Before(probeTime):
+		return probeTime
+	default:
+		return e.monitorCall(now)
 	}
-	return wakeTime
-}
-
-// disconnectIfSilent is the only cause of a second attempt in the same epoch while
-// the first may be alive. Each one gives a large request more time, for slow links.
-func (e *exchange) disconnectIfSilent(now time.Time) {
-	_, _, sizeBytes := e.request.describe()
-	timeout := silenceTimeout + placement.EstimateTransferTime(sizeBytes)<<min(2+e.callCount, 9)
-	if now.Sub(e.call.sendTime) >= timeout {
-		e.call.conn.DisconnectIfSilent(timeout)
-	}
+	return now.Add(maxWait)
 }
 
 func (e *exchange) finishCall(now time.Time) {
@@ -117,6 +122,7 @@ func (e *exchange) finishCall(now time.Time) {
 	call := e.call
 	e.call = pooledCall{}
 	if e.epoch == 0 {
+		e.progress.settleFailure()
 		// The connection stays open briefly, since the request most likely goes there next.
 		body, err := c.pool.finish(call, fallbackIdleTimeout)
 		if err == nil {
@@ -132,11 +138,17 @@ func (e *exchange) finishCall(now time.Time) {
 		err = e.request.accept(body)
 	}
 	if err != nil {
+		e.window.release(&e.slot, 0, now)
+		e.progress.settleFailure()
 		e.isAmbiguous = e.isAmbiguous || mayHaveStored(err)
 		e.recordFailure(err, now)
 		return
 	}
-	if requestType, _, sizeBytes := e.request.describe(); requestType == protocol.TypeWrite && c.router.recordReceipt(e.chain, sizeBytes, call.sendTime, now) {
+	latency := max(now.Sub(call.sendTime), time.Nanosecond)
+	e.window.release(&e.slot, latency, now)
+	if e.role == roleTail {
+		c.router.recordRead(e.sizeBytes, latency)
+	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, now) {
 		c.pool.expire(call.conn, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
@@ -148,12 +160,13 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 	c := e.operation.client
 	e.err = classifyError(err)
 	e.isLocalError = isLocalFailure(err)
+	e.isTimeout = errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrAbandoned)
 	c.topology.observeProjection(e.err.Projection)
 	// A listing that names an old cluster map must start again with the new one.
 	listing, isListing := e.request.(*listRequest)
 	e.isDone = !isRetryable(e.err.Code) || isListing && e.err.MapVersion > listing.MapVersion
 	// Any other refusal may be specific to this request.
-	if _, hasCode := errors.AsType[*Error](err); !e.isDone && !e.isLocalError && (!hasCode || e.err.Code == ErrWrongEpoch) {
+	if _, hasCode := errors.AsType[*Error](err); !e.isDone && !e.isLocalError && !e.isTimeout && (!hasCode || e.err.Code == ErrWrongEpoch) {
 		e.breaker.recordOutcome(e.epoch, e.err, now)
 	} else {
 		e.breaker.recordOutcome(e.epoch, nil, now)
@@ -182,9 +195,11 @@ func (e *exchange) suspectsNewerEpoch() bool {
 // collect and send must be called again.
 func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	if e.isDone || e.isInFlight() {
-		return e.operation.deadline
+		return now.Add(maxWait)
 	}
-	if e.suspectsNewerEpoch() {
+	if e.isQueued() {
+		e.unwatchChain() // The writes in flight watch it.
+	} else if e.suspectsNewerEpoch() {
 		if outcome := e.watchChain(); e.epoch == 0 && outcome.err != nil {
 			e.err = outcome.err
 			e.isDone = outcome.isFatal()
@@ -203,11 +218,16 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	case projection == nil && e.isWatching:
 		return now.Add(recheckInterval)
 	}
+	if projection != nil && !e.acquireWindow(now) {
+		return e.reviewQueue(now)
+	}
 	e.callCount++
 	if err := e.breaker.admitCall(e.operation.client.runtime, projection.ID().Number, now); err != nil {
+		e.window.release(&e.slot, 0, now)
 		e.epoch = projection.ID().Number
 		e.err = err
 		e.isLocalError = false
+		e.isTimeout = false
 		e.scheduleRetry(now)
 		return now
 	}
@@ -216,32 +236,47 @@ func (e *exchange) send(now time.Time) (wakeTime time.Time) {
 	} else {
 		e.startAttempt(projection)
 	}
-	return now.Add(e.pollDelay)
+	return now.Add(e.probeDelay)
 }
 
-// requestProjection asks the server that has the request's role in the preferred chain
-// order, so that a healthy chain costs no extra connection.
+// reviewQueue returns when a write that got no slot looks at its chain next. It is notified
+// of a later suspicion, so it needs one prompt look only for a suspicion that already exists.
+func (e *exchange) reviewQueue(now time.Time) (wakeTime time.Time) {
+	if e.isDone {
+		return now
+	}
+	if e.queueTime.Equal(now) {
+		return now.Add(e.probeDelay)
+	}
+	return now.Add(maxWait)
+}
+
+// wait blocks the owner of e until wakeTime or a notification.
+func (e *exchange) wait(wakeTime time.Time) {
+	if e.isQueued() {
+		e.operation.waitInQueue(wakeTime)
+	} else {
+		e.operation.wait(wakeTime)
+	}
+}
+
+// requestProjection asks the server that most likely has the request's role, so that a
+// healthy chain costs no extra connection.
 func (e *exchange) requestProjection() {
 	c := e.operation.client
-	servers := c.topology.clusterMap.Load().Chains[e.chain.id].UsableServers()
-	target := servers[len(servers)-1]
-	if requestType, _, _ := e.request.describe(); requestType.IsForHead() {
-		target = servers[0]
-	}
-	e.call = c.pool.start(target.Address, protocol.TypeTopology, c.topology.encodeRequest(), nil, e.operation.signal)
+	e.call = c.pool.start(c.topology.locateServer(e.chain, e.role), protocol.TypeTopology, c.topology.encodeRequest(0), nil, e.operation.signal)
 }
 
+// startAttempt marks a write as a retry only if an earlier attempt may have been stored,
+// because the head has to look a retry up.
 func (e *exchange) startAttempt(projection *cluster.Projection) {
+	o := e.operation
 	requestType, payload, _ := e.request.describe()
-	target := projection.Tail()
-	if requestType.IsForHead() {
-		target = projection.Head()
-	}
 	if payload != nil {
 		payload.Retain()
 	}
-	prefix := e.request.encode(projection.ID(), e.epoch > 0)
-	e.call = e.operation.client.pool.start(target.Address, requestType, prefix, payload, e.operation.signal)
+	prefix := e.request.encode(projection.ID(), e.isAmbiguous)
+	e.call = o.client.pool.startTagged(admission.ExtractTag(o.ctx), selectMember(projection, e.role).Address, requestType, prefix, payload, o.signal)
 	e.epoch = projection.Epoch
 }
 
@@ -257,20 +292,37 @@ func (e *exchange) unwatchChain() {
 	}
 }
 
-// close abandons the attempt in flight, if any.
-func (e *exchange) close() {
+// suspend is for an exchange on which send is not called for a while.
+func (e *exchange) suspend() {
 	e.unwatchChain()
+	if e.isQueued() {
+		e.window.release(&e.slot, 0, time.Time{})
+		e.progress.settle()
+	}
+}
+
+// close cancels and abandons the attempt in flight, if any.
+func (e *exchange) close() {
+	e.suspend()
 	if !e.isInFlight() {
 		return
 	}
-	body, _ := e.operation.client.pool.finish(e.call, e.idleTimeout)
+	e.call.Cancel()
+	body, err := e.operation.client.pool.finish(e.call, e.idleTimeout)
 	body.Release()
 	e.call = pooledCall{}
-	e.isAmbiguous = e.isAmbiguous || e.epoch > 0
+	e.window.release(&e.slot, 0, time.Time{})
+	e.isAmbiguous = e.isAmbiguous || e.epoch > 0 && (err == nil || !errors.Is(err, ErrOverloaded))
 }
 
 // describeFailure returns the most informative error of an exchange that is not done.
 func (e *exchange) describeFailure() *Error {
+	if e.isQueued() && e.progress.current > 0 && e.suspicion.isZero() {
+		return protocol.Errorf(ErrOverloaded, "the write was still waiting behind earlier ones to chain %d", e.chain.id)
+	}
+	if e.isQueued() && e.err == nil {
+		return protocol.Errorf(ErrUnavailable, "no response from chain %d to earlier writes", e.chain.id)
+	}
 	if e.isInFlight() && e.err == nil {
 		return protocol.Errorf(ErrUnavailable, "no response from server %s of chain %d in epoch %d", e.call.conn.address, e.chain.id, e.epoch)
 	}
@@ -298,9 +350,10 @@ func (o *operation) callChain(chainID uint32, r request) (isAmbiguous bool, err 
 
 func (e *exchange) run() error {
 	o := e.operation
-	for {
+	for baseDeadline := o.deadline; ; {
 		now := o.client.runtime.Now()
 		wakeTime := e.collect(now)
+		o.extendDeadline(baseDeadline, e.measureProgressTime())
 		if e.isDone && e.err == nil {
 			return nil
 		} else if e.isDone {
@@ -309,7 +362,7 @@ func (e *exchange) run() error {
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
 		}
-		o.wait(earlierTime(wakeTime, e.send(now)))
+		e.wait(earlierTime(wakeTime, e.send(now)))
 	}
 }
 

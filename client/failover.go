@@ -8,10 +8,11 @@ import (
 // movablePollDelay is the poll delay of an append that can move instead.
 const movablePollDelay = time.Second
 
-// failover delivers an append to whichever chain of its ranking answers first.
+// failover delivers an append to whichever chain of its ranking answers first. It leaves a
+// chain that refuses it, or whose head is silent or stalled while another chain is not.
 //
-// Invariant: only the active candidate starts attempts. The others keep waiting for
-// an attempt in flight, since a slow chain often still answers before the next one.
+// Invariant: only the active candidate starts attempts. The others have canceled their
+// attempt in flight, and keep waiting for it, since it may already be in a batch.
 type failover struct {
 	operation *operation
 	router    *router
@@ -21,11 +22,9 @@ type failover struct {
 
 	candidates []candidate
 	// active indexes candidates.
-	active         int
-	activationTime time.Time
-	// activationCalls is the active candidate's callCount at activationTime.
+	active int
+	// activationCalls is the active candidate's callCount when it became active.
 	activationCalls int
-	stallTimeout    time.Duration
 }
 
 // candidate is the exchange with the chain at ranking[rank].
@@ -51,13 +50,16 @@ func (o *operation) callRanking(ranking []uint32, r request) (isAmbiguous bool, 
 
 func (f *failover) run() error {
 	o := f.operation
+	baseDeadline := o.deadline
 	now := o.client.runtime.Now()
 	f.activateNext(now)
 	for ; ; now = o.client.runtime.Now() {
-		wakeTime := o.deadline
+		wakeTime := now.Add(maxWait)
+		var progressTime time.Duration
 		for index := range f.candidates {
 			c := &f.candidates[index]
 			wakeTime = earlierTime(wakeTime, c.collect(now))
+			progressTime += c.measureProgressTime()
 			switch {
 			case c.isDone && c.err == nil:
 				return nil
@@ -65,52 +67,80 @@ func (f *failover) run() error {
 				return c.err
 			}
 		}
+		o.extendDeadline(baseDeadline, progressTime)
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, f.candidates[f.active].describeFailure())
 		}
-		if f.mustLeaveActive(now) && !f.activateNext(now) && f.isEveryChainFull() {
+		if !f.isRefused(now) {
+			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
+		} else if !f.activateNext(now) && f.isEveryChainFull() {
 			return f.candidates[f.active].err
 		}
-		wakeTime = earlierTime(wakeTime, f.candidates[f.active].send(now))
-		if stallTime := f.computeStallTime(now); stallTime.After(now) {
-			wakeTime = earlierTime(wakeTime, stallTime)
-		} else {
-			wakeTime = earlierTime(wakeTime, now.Add(recheckInterval))
-		}
-		o.wait(wakeTime)
+		active := &f.candidates[f.active]
+		wakeTime = earlierTime(wakeTime, active.send(now))
+		active.wait(wakeTime)
 	}
 }
 
-// computeStallTime returns when the active chain counts as stalled. A chain that
-// answers this client's other appends is busy, not stalled.
-func (f *failover) computeStallTime(now time.Time) time.Time {
-	stallTime := f.activationTime.Add(f.stallTimeout)
-	if now.Before(stallTime) {
-		return stallTime
-	}
-	return laterTime(stallTime, f.router.findLastReceipt(f.candidates[f.active].chain).Add(f.stallTimeout))
-}
-
-// mustLeaveActive reports whether the append should move on, and makes later
-// appends avoid the chain.
-func (f *failover) mustLeaveActive(now time.Time) bool {
+// isRefused reports whether the active chain's answer or failure means that the append
+// should move on, and makes later appends avoid the chain.
+func (f *failover) isRefused(now time.Time) bool {
 	c := &f.candidates[f.active]
 	projection := c.chain.projection.Load()
 	isReadOnly := projection != nil && !projection.IsWritable()
-	hasFailed := !c.isInFlight() && c.callCount > f.activationCalls && c.err != nil
+	hasFailed := !c.isInFlight() && !c.isQueued() && c.callCount > f.activationCalls && c.err != nil
 	switch {
 	case c.isDone:
 		return f.router.avoidChain(c.chain, causeFull, now)
 	case isReadOnly && !c.isInFlight() && (hasFailed || len(f.candidates) == 1):
 		return true
-	case hasFailed && c.isLocalError:
+	case !hasFailed || c.isLocalError || c.isTimeout:
 		return false
-	case hasFailed && c.err.Code == ErrOverloaded:
+	case c.err.Code == ErrOverloaded:
 		return f.router.avoidChain(c.chain, causeOverload, now)
-	case hasFailed && !c.hasNewerEpoch():
-		return f.router.avoidChain(c.chain, causeFailure, now)
 	}
-	return !now.Before(f.computeStallTime(now)) && f.router.avoidChain(c.chain, causeStall, now)
+	return !c.hasNewerEpoch() && f.router.avoidChain(c.chain, causeFailure, now)
+}
+
+// leaveIfSuspected moves the append from a silent or stalled head, once another chain is known
+// to do better. A stalled head first gets the time to hand the append back. It returns the
+// time by which it must be called again.
+func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
+	c := &f.candidates[f.active]
+	suspected := c.suspicion
+	if suspected.isZero() && c.isQueued() {
+		suspected.since = f.router.findAvoidanceStart(c.chain, now)
+	}
+	if suspected.isZero() {
+		return now.Add(maxWait)
+	}
+	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, f.operation.signal, func(rank int) bool {
+		index := f.findCandidate(rank)
+		return index == f.active || index >= 0 && (f.candidates[index].isDone || f.candidates[index].isInFlight())
+	})
+	if rank < 0 {
+		return retryTime
+	}
+	f.router.avoidChain(c.chain, causeStall, now)
+	if c.isInFlight() {
+		c.call.Cancel()
+		// Several chains rarely stall at once, so each further copy waits 4 times as long.
+		timer := f.router.getTimer(roleHead)
+		delay := (timer.HedgeDelay() + c.estimateResendTime()) << (2 * min(f.countInFlight()-1, 2))
+		hedgeTime := laterTime(suspected.since, c.call.sendTime).Add(delay)
+		if !suspected.isSilent && now.Before(hedgeTime) {
+			return hedgeTime
+		}
+	}
+	if f.findCandidate(rank) < 0 {
+		f.addCandidate(now, func(other int) bool { return other != rank })
+	}
+	f.activate(f.findCandidate(rank))
+	return now.Add(maxWait)
+}
+
+func (f *failover) findCandidate(rank int) (index int) {
+	return slices.IndexFunc(f.candidates, func(c candidate) bool { return c.rank == rank })
 }
 
 // activateNext makes an untried chain active, or else the next tried one that can
@@ -118,28 +148,27 @@ func (f *failover) mustLeaveActive(now time.Time) bool {
 func (f *failover) activateNext(now time.Time) bool {
 	next := len(f.candidates)
 	if next < len(f.ranking) {
-		f.addCandidate(now)
+		f.addCandidate(now, func(rank int) bool { return f.findCandidate(rank) >= 0 })
 	} else if next = f.findIdleCandidate(); next < 0 {
 		return false
 	}
-	f.candidates[f.active].unwatchChain()
-	f.active = next
-	f.activationTime = now
-	f.activationCalls = f.candidates[next].callCount
+	f.activate(next)
 	return true
 }
 
-func (f *failover) addCandidate(now time.Time) {
-	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, func(rank int) bool {
-		return slices.ContainsFunc(f.candidates, func(c candidate) bool { return c.rank == rank })
-	})
+func (f *failover) activate(index int) {
+	f.candidates[f.active].suspend()
+	f.active = index
+	f.activationCalls = f.candidates[index].callCount
+}
+
+func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {
+	rank, chain := f.router.chooseChain(f.ranking, f.sizeBytes, now, isExcluded)
 	added := candidate{f.operation.newExchange(chain, f.request), rank}
-	added.pollDelay = max(added.pollDelay, movablePollDelay)
+	added.pollDelay = movablePollDelay
 	if rank > 0 {
 		added.idleTimeout = fallbackIdleTimeout
 	}
-	// Several chains rarely stall at once, so each further copy waits 4 times as long.
-	f.stallTimeout = f.router.computeStallTimeout(f.sizeBytes) << (2 * min(f.countInFlight(), 2))
 	f.candidates = append(f.candidates, added)
 }
 

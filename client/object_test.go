@@ -48,6 +48,7 @@ func TestInlineObjectOnFullOwnerUsesAnotherChain(t *testing.T) {
 func TestLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
 	content := generateBytes(5 * MaxBlobBytes)
 	runMock(t, 4, func(m *mockCluster, c *Client) {
+		c.uploads.window.SizeBytes = defaultBufferBytes // As after an earlier upload on a fast link.
 		for range 2 {
 			_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(content))
 			m.requireSuccess(err)

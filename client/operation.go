@@ -11,6 +11,8 @@ const (
 	// recheckInterval is how often an operation without a pending event looks for an
 	// ended context, a failed poll, a closed client or a recovered retry budget.
 	recheckInterval = 100 * time.Millisecond
+	// maxWait bounds every wait. A write in a window's queue wakes no more often.
+	maxWait = time.Second
 
 	// A timer that is late by more than minLag is extended by graceFactor times its lag.
 	minLag      = 2 * time.Millisecond
@@ -21,20 +23,30 @@ const (
 // operation is the timeout and the wake-up signal of one request with its retries.
 // It belongs to one task.
 type operation struct {
-	ctx      context.Context
-	client   *Client
-	signal   platform.Signal
-	deadline time.Time
+	ctx                 context.Context
+	client              *Client
+	signal              platform.Signal
+	startTime, deadline time.Time
+	// isDeadlineFixed is true if the deadline is the context's.
+	isDeadlineFixed bool
 	// isWrite makes the first discovery outlast a restart of the whole cluster.
 	isWrite bool
 }
 
 func (c *Client) startOperation(ctx context.Context) *operation {
+	now := c.runtime.Now()
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		deadline = c.runtime.Now().Add(c.timeout)
+		deadline = now.Add(c.timeout)
 	}
-	return &operation{ctx: ctx, client: c, signal: c.runtime.NewSignal(), deadline: deadline}
+	return &operation{ctx: ctx, client: c, signal: c.runtime.NewSignal(), startTime: now, deadline: deadline, isDeadlineFixed: hasDeadline}
+}
+
+// extendDeadline keeps progressTime from counting against Config.Timeout, which alone would end at baseDeadline.
+func (o *operation) extendDeadline(baseDeadline time.Time, progressTime time.Duration) {
+	if !o.isDeadlineFixed {
+		o.deadline = baseDeadline.Add(progressTime)
+	}
 }
 
 // checkExpiry returns the reason why o must stop, if there is one.
@@ -57,6 +69,17 @@ func (o *operation) wait(wakeTime time.Time) {
 	runtime := o.client.runtime
 	wakeTime = earlierTime(earlierTime(wakeTime, o.deadline), runtime.Now().Add(recheckInterval))
 	waitWithGrace(runtime, o.signal, wakeTime, o.deadline)
+}
+
+// waitInQueue is wait for one of possibly very many operations with nothing in flight, for
+// which polling the context would cost more than selecting on it.
+func (o *operation) waitInQueue(wakeTime time.Time) {
+	timeout := max(0, earlierTime(wakeTime, o.deadline).Sub(o.client.runtime.Now()))
+	if timeout <= recheckInterval {
+		o.signal.Wait(context.Background(), timeout)
+	} else {
+		o.signal.Wait(o.ctx, timeout)
+	}
 }
 
 // pause sleeps for duration, and returns the reason why o must stop, if there is one.

@@ -236,7 +236,7 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 		s.probes = append(s.probes, &probe{conn: t.pool.acquire(address)})
 	}
 	p := s.probes[index]
-	p.call = p.conn.Start(protocol.TypeTopology, t.encodeRequest(), nil, s.signal)
+	p.call = p.conn.Start(protocol.TypeTopology, t.encodeRequest(0), nil, s.signal)
 	p.sendTime = now
 	return p
 }

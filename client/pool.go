@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -23,6 +24,10 @@ const (
 	// failureIdleTimeout lasts until the next trial call, which then needs no TLS handshake.
 	failureIdleTimeout = 3 * maxTrialInterval / 2
 )
+
+// disconnectTimeout is how long a connection is silent before the client connects again. A
+// shorter pause keeps the server in its chain, and the requests on the connection.
+const disconnectTimeout = 5 * time.Second
 
 // connectionPool shares one connection per server. It has no timer: an expired
 // connection is closed when any connection is released. It is safe for concurrent use.
@@ -119,8 +124,13 @@ type pooledCall struct {
 
 // start sends a request. It takes over one reference to payload, which may be nil.
 func (p *connectionPool) start(address string, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
+	return p.startTagged(0, address, requestType, prefix, payload, done)
+}
+
+// startTagged is start on behalf of the client that tag names.
+func (p *connectionPool) startTagged(tag admission.Tag, address string, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) pooledCall {
 	conn := p.acquire(address)
-	return pooledCall{conn.Start(requestType, prefix, payload, done), conn, p.runtime.Now()}
+	return pooledCall{conn.StartTagged(tag, requestType, prefix, payload, done), conn, p.runtime.Now()}
 }
 
 // finish returns the result of call, or abandons it, and releases its connection. A
@@ -138,9 +148,8 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	// Other calls get extra time, but overlapping ones must not keep a dead connection open.
-	if !isDone && now.Sub(conn.silenceStart) >= silenceTimeout*time.Duration(min(conn.userCount, 2)) {
-		conn.DisconnectIfSilent(silenceTimeout)
+	if !isDone && now.Sub(conn.silenceStart) >= disconnectTimeout {
+		conn.DisconnectIfSilent(disconnectTimeout)
 		conn.silenceStart = time.Time{}
 	}
 	if errors.Is(err, ErrWrongEpoch) {

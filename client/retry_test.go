@@ -381,16 +381,24 @@ func TestAppendsLeaveCongestedChains(t *testing.T) {
 	for _, test := range []struct{ congestedCount, expectedRank int }{{0, 0}, {1, 1}, {2, 2}} {
 		runMock(t, 3, func(m *mockCluster, c *Client) {
 			ranking := m.rankChains()
-			// The latency rises gradually, as a queue does, so no append stalls.
-			for step := range 60 {
+			// The latency rises gradually, as a queue does, so no append stalls. A client
+			// leaves at a random time, and stays away for at least 5 s.
+			const maxStepCount, expectedRunLength = 100, 10
+			for step, runLength := 0, 0; runLength < expectedRunLength; step++ {
 				for _, id := range ranking[:test.congestedCount] {
 					m.chains[id].intercept = func(protocol.Type) error {
 						platform.Sleep(m.chains[id].servers[0].process, time.Duration(step)*4*time.Millisecond)
 						return nil
 					}
 				}
-				if actual, _ := m.appendText(c, "camera", "frame"); step >= 50 && actual != ranking[test.expectedRank] {
+				actual, _ := m.appendText(c, "camera", "frame")
+				runLength++
+				if actual != ranking[test.expectedRank] {
+					runLength = 0
+				}
+				if step == maxStepCount {
 					t.Errorf("%+v: append %d went to chain %d of ranking %v", test, step, actual, ranking)
+					return
 				}
 			}
 		})

@@ -4,13 +4,28 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// recoveryPollInterval is how often a client checks whether a chain that it would
-// prefer has regained its members.
-const recoveryPollInterval = 2 * time.Second
+const (
+	// recoveryProbeInterval is how often a client checks whether a chain that it would
+	// prefer has regained its members.
+	recoveryProbeInterval = 2 * time.Second
+	// The probes of an avoided chain are a quarter of the avoidance's age apart, up to maxAvoidanceInterval.
+	maxAvoidanceInterval = 20 * time.Second
+	// A chain that is avoided for stallPollDelay may have an epoch that its old head does not know.
+	stallPollDelay = 3 * time.Second
+
+	// alternativeLifetime is how long a probe's answer shows that a chain takes appends.
+	alternativeLifetime = time.Second
+	// Several chains rarely fail at once, and a pause of all must not multiply connections.
+	// So a search probes a second chain after secondProbeMultiple silence timeouts, and one
+	// more for each searchInterval.
+	secondProbeMultiple = 6
+	searchInterval      = 1500 * time.Millisecond
+)
 
 // avoidanceCause is the reason why an append leaves a chain.
 type avoidanceCause int
@@ -22,22 +37,26 @@ const (
 	causeFull
 )
 
-// avoidanceDurations says how long appends avoid a chain, unless it changes its epoch
-// or sends a receipt.
-var avoidanceDurations = [...]time.Duration{
-	causeStall:    time.Second,
-	causeFailure:  time.Second,
-	causeOverload: 200 * time.Millisecond,
-	causeFull:     5 * time.Second,
+// avoidanceRules says how long appends avoid a chain at least, and whether they return only
+// after a probe has shown that it recovered. A new epoch or a receipt ends any avoidance.
+var avoidanceRules = [...]struct {
+	duration   time.Duration
+	needsProbe bool
+}{
+	causeStall:    {250 * time.Millisecond, true},
+	causeFailure:  {time.Second, false},
+	causeOverload: {200 * time.Millisecond, false},
+	causeFull:     {5 * time.Second, true},
 }
 
 // router holds the state behind one client's placement decisions. It is safe for
-// concurrent use.
+// concurrent use. A task that holds its mutex may take the locks of pollers, windows, the
+// topology and the pool.
 type router struct {
 	topology *topology
 
 	mutex  sync.Mutex
-	timer  placement.StallTimer
+	timers [roleCount]placement.ProbeTimer
 	budget placement.RetryBudget
 	// congestion decides when to leave a chain that answers, but late.
 	congestion placement.CongestionDetector
@@ -50,16 +69,25 @@ type router struct {
 
 // chainLoad is the router's state for one chain. router.mutex guards it.
 type chainLoad struct {
-	inFlightBytes int
-	lastReceipt   time.Time
-	// The chain is avoided until avoidanceEnd, as long as it stays in avoidedEpoch.
-	// A receipt resets avoidanceEnd to zero.
-	avoidanceEnd     time.Time
-	avoidedEpoch     uint64
-	nextRecoveryPoll time.Time
-	// hasStalledOnce is true if one stall, and nothing else, followed the last receipt.
-	hasStalledOnce bool
-	congestion     placement.ChainCongestion
+	inFlightBytes     int
+	avoidance         avoidance
+	nextRecoveryProbe time.Time
+	congestion        placement.ChainCongestion
+	probes            [roleCount]probeState
+}
+
+// avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.
+type avoidance struct {
+	epoch uint64
+	// If needsProbe is true, endTime is only the time of the next probe.
+	startTime, endTime time.Time
+	minInterval        time.Duration
+	needsProbe         bool
+}
+
+func isAvoided(chain *chainView, now time.Time) bool {
+	a := &chain.load.avoidance
+	return (a.needsProbe || now.Before(a.endTime)) && chain.projection.Load().ID().Number == a.epoch
 }
 
 // rankChains returns the read-only ranking of prefix.
@@ -81,9 +109,10 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	index = placement.Choose(len(ranking), sizeBytes, func(index int) placement.Condition {
-		condition := r.describeChain(r.topology.findChain(ranking[index]), now)
-		condition.IsImpaired = condition.IsImpaired || isExcluded(index)
-		return condition
+		if isExcluded(index) {
+			return placement.Condition{IsImpaired: true}
+		}
+		return r.describeChain(r.topology.findChain(ranking[index]), now)
 	})
 	for isExcluded(index) {
 		index++ // Every chain is impaired, and Choose returned 0.
@@ -93,25 +122,39 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 	return index, chain
 }
 
-// describeChain also polls a chain that lacks members: no response would tell a
-// client that sends it nothing about its recovery.
 func (r *router) describeChain(chain *chainView, now time.Time) placement.Condition {
-	projection := chain.projection.Load()
 	condition := placement.Condition{IsImpaired: isAvoided(chain, now), IsCongested: chain.load.congestion.IsAvoided(now), InFlightBytes: chain.load.inFlightBytes}
-	if projection == nil || len(projection.Members) >= cluster.ReplicaCount {
-		return condition
+	if projection := chain.projection.Load(); projection != nil {
+		condition.IsDegraded = len(projection.Members) < cluster.ReplicaCount
+		condition.IsImpaired = condition.IsImpaired || !projection.IsWritable()
 	}
-	condition.IsDegraded = true
-	condition.IsImpaired = condition.IsImpaired || !projection.IsWritable()
-	if now.After(chain.load.nextRecoveryPoll) {
-		chain.load.nextRecoveryPoll = now.Add(addJitter(r.topology.runtime, recoveryPollInterval))
-		chain.poller.refresh()
-	}
+	r.probeRecovery(chain, condition.IsDegraded, now)
 	return condition
 }
 
-func isAvoided(chain *chainView, now time.Time) bool {
-	return now.Before(chain.load.avoidanceEnd) && chain.projection.Load().ID().Number == chain.load.avoidedEpoch
+// probeRecovery watches a chain that is avoided or lacks members, since no response would
+// tell a client that sends it nothing about its recovery. The probes share one connection.
+func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time) {
+	load := &chain.load
+	state := &load.probes[roleHead]
+	mayBeReplaced := state.hasFailed || state.pending.Call != nil || state.load != nil && state.load.IsStalled
+	switch a := &load.avoidance; {
+	case a.needsProbe && isAvoided(chain, now):
+		if now.Before(a.endTime) {
+			return
+		}
+		age := now.Sub(a.startTime)
+		a.endTime = now.Add(addJitter(r.topology.runtime, min(max(a.minInterval, age/4), maxAvoidanceInterval)))
+		mayBeReplaced = state.hasFailed || mayBeReplaced && age >= stallPollDelay
+	case isDegraded && now.After(load.nextRecoveryProbe):
+		load.nextRecoveryProbe = now.Add(addJitter(r.topology.runtime, recoveryProbeInterval))
+	default:
+		return
+	}
+	if mayBeReplaced {
+		chain.poller.refresh()
+	}
+	r.probeServerLocked(chain, roleHead, r.topology.locateServer(chain, roleHead), regularIdleTimeout)
 }
 
 func (r *router) releaseChain(chain *chainView, sizeBytes int) {
@@ -120,60 +163,128 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 	chain.load.inFlightBytes -= sizeBytes
 }
 
-// recordReceipt notes that chain answered an attempt that was sent at sendTime, and
-// reports whether appends now leave it as congested.
-func (r *router) recordReceipt(chain *chainView, sizeBytes int, sendTime, now time.Time) (isLeaving bool) {
+// recordReceipt notes that chain answered a write after latency, and reports whether
+// appends now leave it as congested.
+func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Duration, now time.Time) (isLeaving bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if chain.load.hasStalledOnce {
-		chain.load.hasStalledOnce = false
-		r.timer.ObserveFalseAlarm()
-	}
-	r.timer.Observe(sizeBytes, now.Sub(sendTime))
+	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
 	r.budget.Deposit()
-	chain.load.lastReceipt = now
-	chain.load.avoidanceEnd = time.Time{}
-	chain.load.nextRecoveryPoll = now.Add(recoveryPollInterval)
-	return r.congestion.Observe(&chain.load.congestion, sizeBytes, now.Sub(sendTime), now, r.topology.runtime.Uint64)
+	chain.load.avoidance = avoidance{}
+	chain.load.probes[roleHead].stallTime = time.Time{}
+	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
+	return r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
+}
+
+func (r *router) recordRead(sizeBytes int, latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.timers[roleTail].ObserveResponse(sizeBytes, latency)
 }
 
 func (r *router) recordDiscovery(latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.timer.ObserveDiscovery(latency)
+	for index := range r.timers {
+		r.timers[index].ObserveDiscovery(latency)
+	}
 }
 
-func (r *router) computeStallTimeout(sizeBytes int) time.Duration {
+func (r *router) getTimer(serverRole role) placement.ProbeTimer {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.timer.Timeout(sizeBytes)
+	return r.timers[serverRole]
 }
 
-// findLastReceipt returns when chain last made progress for this client.
-func (r *router) findLastReceipt(chain *chainView) time.Time {
+// findAvoidanceStart returns when appends began to avoid chain, or zero if they do not.
+func (r *router) findAvoidanceStart(chain *chainView, now time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return chain.load.lastReceipt
+	if !isAvoided(chain, now) {
+		return time.Time{}
+	}
+	return chain.load.avoidance.startTime
 }
 
-// avoidChain steers appends away from chain. Unless the chain is full that takes a token
-// of the retry budget, which covers every append that leaves the chain meanwhile.
+// avoidChain steers appends away from chain. After a failure or an overload that takes a
+// token of the retry budget, which covers every append that leaves the chain meanwhile.
 // Without a token it returns false.
 func (r *router) avoidChain(chain *chainView, cause avoidanceCause, now time.Time) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isAvoided(chain, now) {
-		return true
-	}
-	if cause != causeFull && !r.budget.Withdraw(now) {
+	if !isAvoided(chain, now) && !avoidanceRules[cause].needsProbe && !r.budget.Withdraw(now) {
 		return false
 	}
-	// A single stall is rarely an epoch change, and may be this client's own overload.
-	if isRepeated := !chain.load.avoidanceEnd.IsZero(); cause == causeFailure || cause == causeStall && isRepeated {
+	r.startAvoidance(chain, cause, now)
+	return true
+}
+
+func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time.Time) {
+	if isAvoided(chain, now) {
+		return
+	}
+	if cause == causeFailure {
 		chain.poller.refresh()
 	}
-	chain.load.hasStalledOnce = cause == causeStall && chain.load.avoidanceEnd.IsZero()
-	chain.load.avoidanceEnd = now.Add(addJitter(r.topology.runtime, avoidanceDurations[cause]))
-	chain.load.avoidedEpoch = chain.projection.Load().ID().Number
-	return true
+	rule := avoidanceRules[cause]
+	chain.load.avoidance = avoidance{
+		epoch: chain.projection.Load().ID().Number, startTime: now, endTime: now.Add(addJitter(r.topology.runtime, rule.duration)),
+		minInterval: rule.duration, needsProbe: rule.needsProbe,
+	}
+	chain.notifyWindowWaiters()
+}
+
+// findAlternative returns the index in ranking of a chain that does better than one that has
+// been suspected since suspicionStart. isExcluded marks the indexes to skip. If there is
+// none yet it returns -1, and the caller tries again at retryTime or when watcher is notified.
+//
+// The evidence is the answer to a probe that was sent during the suspicion. It counts only
+// once the suspicion has outlasted it by the probe's round trip and the chain's queue delay.
+// So nothing moves if every server is paused or overloaded, or if this client's own link or
+// processor is.
+func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	age := now.Sub(suspicionStart)
+	probeLimit := 1 + int(age/searchInterval)
+	retryTime = suspicionStart.Add(secondProbeMultiple * r.timers[roleHead].SilenceTimeout())
+	if !now.Before(retryTime) {
+		probeLimit++
+		retryTime = now.Add(recheckInterval)
+	}
+	var unusable []*chainView
+	for index := 0; index < len(ranking) && probeLimit > 0; index++ {
+		chain := r.topology.findChain(ranking[index])
+		if isExcluded(index) || r.describeChain(chain, now).IsImpaired {
+			continue
+		}
+		state := &chain.load.probes[roleHead]
+		address := r.topology.locateServer(chain, roleHead)
+		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
+		switch {
+		case !isFresh:
+			r.probeServerLocked(chain, roleHead, address, fallbackIdleTimeout)
+			state.addWatcher(watcher)
+			unusable = append(unusable, chain)
+		case state.hasFailed:
+			r.startAvoidance(chain, causeFailure, now)
+			continue
+		case !state.acceptsWrites():
+			unusable = append(unusable, chain)
+		default:
+			readyTime := state.answerTime.Add(state.answerTime.Sub(state.sendTime))
+			if state.load != nil {
+				readyTime = laterTime(readyTime, suspicionStart.Add(state.load.QueueDelay))
+			}
+			if !now.Before(readyTime) {
+				for _, skipped := range unusable {
+					r.startAvoidance(skipped, causeStall, now)
+				}
+				return index, now
+			}
+			retryTime = earlierTime(retryTime, readyTime)
+		}
+		probeLimit--
+	}
+	return -1, retryTime
 }

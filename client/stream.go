@@ -38,22 +38,24 @@ func selectBufferBytes(options []TransferOption) int {
 type readStream struct {
 	*pipeline[*buffer.Buffer]
 	client *Client
-	// pieceBytes is the size of the next piece, and doubles up to pieceLimit.
+	// pieceBytes is the size of the next piece, and doubles up to pieceLimit if the throughput allows.
 	pieceBytes, pieceLimit uint64
+	// depthLimit grows with each piece that is delivered.
+	depthLimit int
 }
 
 // newReadStream returns a stream of totalBytes. deliver must not change a piece.
 func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options []TransferOption, deliver func(piece *buffer.Buffer) error) *readStream {
 	bufferBytes := selectBufferBytes(options)
 	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, maxPieceBytes)
-	depthLimit := min(bufferBytes/pieceLimit, maxReadDepth)
-	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit)}
+	maxDepth := min(bufferBytes/pieceLimit, maxReadDepth)
+	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit), depthLimit: minTransferDepth}
 	if totalBytes <= s.pieceLimit {
 		s.pieceBytes = s.pieceLimit
 	}
-	s.pipeline = newPipeline(ctx, c.runtime, 3, func(piece *buffer.Buffer) error {
+	s.pipeline = newPipeline(ctx, c.runtime, s.depthLimit, func(piece *buffer.Buffer) error {
 		defer piece.Release()
-		s.depth = min(s.depth+1, depthLimit)
+		s.depthLimit = min(s.depthLimit+1, maxDepth)
 		return deliver(piece)
 	})
 	return s
@@ -63,8 +65,17 @@ func (s *readStream) submitRange(r fileRange) error {
 	for start := uint64(0); start < r.length; {
 		piece := r.slice(start, s.pieceBytes)
 		start += piece.length
-		s.pieceBytes = min(2*s.pieceBytes, s.pieceLimit)
-		if err := s.submit(func(ctx context.Context) (*buffer.Buffer, error) { return s.client.readPiece(ctx, piece) }); err != nil {
+		pacer := s.client.downloads
+		s.pieceBytes = min(2*s.pieceBytes, uint64(pacer.selectPieceBytes(maxReadDepth, minPieceBytes, int(s.pieceLimit))))
+		s.depth = pacer.selectDepth(int(s.pieceBytes), s.depthLimit)
+		err := s.submit(func(ctx context.Context) (data *buffer.Buffer, err error) {
+			err = pacer.measure(int(piece.length), func() error {
+				data, err = s.client.readPiece(ctx, piece)
+				return err
+			})
+			return data, err
+		})
+		if err != nil {
 			return err
 		}
 	}

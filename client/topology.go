@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -43,10 +44,43 @@ type chainView struct {
 	id         uint32
 	projection atomic.Pointer[cluster.Projection]
 	poller     poller
-	// headBreaker covers writes, and tailBreaker all other requests.
-	headBreaker, tailBreaker circuitBreaker
+	breakers   [roleCount]circuitBreaker
+	// Small writes have their own window, so that they do not wait for a large one's receipt.
+	smallWindow, largeWindow sendWindow
 	// load belongs to the router.
 	load chainLoad
+}
+
+func (c *chainView) selectWindow(sizeBytes int) *sendWindow {
+	if sizeBytes >= placement.LargeBlobBytes {
+		return &c.largeWindow
+	}
+	return &c.smallWindow
+}
+
+func (c *chainView) notifyWindowWaiters() {
+	c.smallWindow.notifyWaiters()
+	c.largeWindow.notifyWaiters()
+}
+
+func selectMember(projection *cluster.Projection, serverRole role) cluster.Member {
+	if serverRole == roleHead {
+		return projection.Head()
+	}
+	return projection.Tail()
+}
+
+// locateServer returns the address of the server that has serverRole in the chain's latest
+// known epoch, or else in its preferred order.
+func (t *topology) locateServer(chain *chainView, serverRole role) string {
+	if projection := chain.projection.Load(); projection != nil {
+		return selectMember(projection, serverRole).Address
+	}
+	servers := t.clusterMap.Load().Chains[chain.id].UsableServers()
+	if serverRole == roleHead {
+		return servers[0].Address
+	}
+	return servers[len(servers)-1].Address
 }
 
 func newTopology(runtime platform.Runtime, pool *connectionPool, endpoints []string) *topology {
@@ -119,8 +153,9 @@ func addJitter(runtime platform.Runtime, mean time.Duration) time.Duration {
 	return mean*3/4 + time.Duration(runtime.Uint64()%uint64(mean/2+1))
 }
 
-func (t *topology) encodeRequest() []byte {
-	var request protocol.TopologyRequest
+// encodeRequest asks for no projection up to knownEpoch, which is zero unless the server's chain is known.
+func (t *topology) encodeRequest(knownEpoch uint64) []byte {
+	request := protocol.TopologyRequest{KnownEpoch: knownEpoch}
 	if m := t.clusterMap.Load(); m != nil {
 		request.KnownMapVersion = m.Version
 	}

@@ -16,6 +16,9 @@ const (
 	// An upload divides its memory among minUploadDepth to maxUploadDepth blobs.
 	minUploadDepth = 4
 	maxUploadDepth = 64
+	// A blob has at least minUploadBlobBytes however slow the link is, because every later
+	// read of the object pays for each blob.
+	minUploadBlobBytes = 1 << 20
 	// bufferGrowth is the factor by which the buffer of an upload's first blob grows,
 	// so that many small uploads at once do not hold a full blob each.
 	bufferGrowth = 4
@@ -134,13 +137,13 @@ func (u *upload) fillPending(ctx context.Context, sizeBytes int) error {
 	return nil
 }
 
-func (u *upload) selectBlobBytes() int {
+func (u *upload) computeMaxBlobBytes() int {
 	return min(u.client.objectLayout.BlobBytes, u.bufferBytes/minUploadDepth/record.BlockBytes*record.BlockBytes)
 }
 
 // readBlob returns the next blob, which the caller releases, or nil at the end.
 func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
-	blobBytes := u.selectBlobBytes()
+	blobBytes := u.client.uploads.selectPieceBytes(minUploadDepth, minUploadBlobBytes, u.computeMaxBlobBytes())
 	for !u.isExhausted && (u.pending == nil || len(u.pending.Bytes) < blobBytes) {
 		sizeBytes := blobBytes
 		if u.pending != nil {
@@ -171,7 +174,8 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		defer blob.Release()
 		return u.appendBlob(ctx, blob, 0)
 	}}
-	appends := newPipeline(ctx, u.client.runtime, min(u.bufferBytes/u.selectBlobBytes(), maxUploadDepth), func(stored storedBlob) error {
+	maxDepth := min(u.bufferBytes/u.computeMaxBlobBytes(), maxUploadDepth)
+	appends := newPipeline(ctx, u.client.runtime, maxDepth, func(stored storedBlob) error {
 		// A buffer that another task released would stay in that processor's private
 		// slot of the pool, which nearly doubles the memory of a long upload.
 		stored.blob.Release()
@@ -186,9 +190,14 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		if blob == nil {
 			break
 		}
+		appends.depth = u.client.uploads.selectDepth(len(blob.Bytes), maxDepth)
 		err = appends.submit(func(ctx context.Context) (storedBlob, error) {
-			pointer, err := u.appendBlob(ctx, blob, blobIndex)
-			return storedBlob{blob, pointer}, err
+			stored := storedBlob{blob: blob}
+			err := u.client.uploads.measure(len(blob.Bytes), func() (err error) {
+				stored.pointer, err = u.appendBlob(ctx, blob, blobIndex)
+				return err
+			})
+			return stored, err
 		})
 		if err != nil {
 			return manifest.Node{}, err

@@ -70,50 +70,33 @@ func TestCongestedChainIsLastResort(t *testing.T) {
 	}
 }
 
-func TestStallTimerAdapts(t *testing.T) {
-	var timer StallTimer
-	expectTimeout := func(sizeBytes int, minimum, maximum time.Duration) {
+func TestProbeTimerFollowsLatencyAndSilences(t *testing.T) {
+	var timer ProbeTimer
+	expectAfterResponses := func(responseCount int, latency, expectedDelay, expectedTimeout time.Duration) {
 		t.Helper()
-		if actual := timer.Timeout(sizeBytes); actual < minimum*time.Millisecond || actual > maximum*time.Millisecond {
-			t.Errorf("timeout for %d bytes = %v, expected %d to %d ms", sizeBytes, actual, minimum, maximum)
+		for range responseCount {
+			timer.ObserveResponse(4096, latency*time.Millisecond)
+		}
+		delay, timeout := timer.ProbeDelay().Round(time.Millisecond), timer.SilenceTimeout().Round(time.Millisecond)
+		if delay != expectedDelay*time.Millisecond || timeout != expectedTimeout*time.Millisecond {
+			t.Errorf("after %d responses in %d ms: probe delay=%v silence timeout=%v, expected %d and %d ms", responseCount, latency, delay, timeout, expectedDelay, expectedTimeout)
 		}
 	}
-	timer.Observe(4096, time.Millisecond)
-	expectTimeout(4096, 100, 101)
-	expectTimeout(8<<20, 250, 300)
-	timer.Observe(4096, 2*time.Second)
-	timer.Observe(8<<20, 2*time.Second)
-	expectTimeout(4096, 100, 210)
-	for range 50 {
-		timer.Observe(4096, 300*time.Millisecond)
-	}
-	expectTimeout(4096, 1100, 1201)
-}
+	expectAfterResponses(warmUpCount-1, 1, 15, 70)
+	expectAfterResponses(1, 1, 15, 10)
 
-func TestStallTimerFollowsPeakLatency(t *testing.T) {
-	var timer StallTimer
-	expectAfterReceipts := func(receiptCount int, latency, expected time.Duration) {
-		t.Helper()
-		for range receiptCount {
-			timer.Observe(1, latency)
-		}
-		if actual := timer.Timeout(1).Round(time.Millisecond); actual != expected {
-			t.Errorf("timeout after %d receipts in %v = %v, expected %v", receiptCount, latency, actual, expected)
-		}
-	}
-	expectAfterReceipts(1, 40*time.Millisecond, 100*time.Millisecond)
-	expectAfterReceipts(warmUpCount-2, time.Millisecond, 100*time.Millisecond)
-	expectAfterReceipts(1, time.Millisecond, 25*time.Millisecond)
-	expectAfterReceipts(1, 20*time.Millisecond, 40*time.Millisecond)
-	timer.ObserveFalseAlarm()
-	expectAfterReceipts(0, 0, 80*time.Millisecond)
-	timer.ObserveFalseAlarm()
-	expectAfterReceipts(0, 0, 100*time.Millisecond)
-	expectAfterReceipts(355, time.Millisecond, 50*time.Millisecond)
-	expectAfterReceipts(355, time.Millisecond, 25*time.Millisecond)
-	if actual := timer.Timeout(LargeBlobBytes); actual < 100*time.Millisecond {
-		t.Errorf("timeout of a large blob = %v, expected at least 100ms", actual)
-	}
+	// Neither a pause nor a large blob delays the detection of the next pause.
+	timer.ObserveSilence(2 * time.Second)
+	timer.ObserveResponse(LargeBlobBytes, 2*time.Second)
+	expectAfterResponses(0, 0, 15, 10)
+
+	timer.ObserveSilence(500 * time.Millisecond)
+	expectAfterResponses(0, 0, 15, 50)
+	timer.ObserveSilence(500 * time.Millisecond)
+	expectAfterResponses(0, 0, 15, 130)
+	expectAfterResponses(177, 1, 15, 65)
+	expectAfterResponses(1000, 1, 15, 10)
+	expectAfterResponses(100, 300, 600, 600)
 }
 
 func TestRetryBudgetRefills(t *testing.T) {

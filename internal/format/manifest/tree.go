@@ -11,7 +11,7 @@ import (
 type Layout struct {
 	// InlineBytes is the largest inline content. It is below BlobBytes.
 	InlineBytes int
-	// BlobBytes is the size of every content blob but the last.
+	// BlobBytes is the size of the largest content blob.
 	BlobBytes int
 	// RootPointers and IndexPointers bound the pointers of the root and of an index blob.
 	RootPointers, IndexPointers int

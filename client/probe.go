@@ -1,0 +1,202 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// A probe is a topology request on the connection that carries the data. A running server
+// answers it at once, however long it holds other requests, or sends notices while the probe
+// waits behind them. So a connection that stays quiet after a probe has a server that is
+// paused, dead or cut off. See journal/flow-control.md.
+
+// role selects the head or the tail of a chain.
+type role int
+
+const (
+	roleHead role = iota
+	roleTail
+	roleCount
+)
+
+func selectRole(requestType protocol.Type) role {
+	if requestType.IsForHead() {
+		return roleHead
+	}
+	return roleTail
+}
+
+// probeState is what the probes of one role of a chain have shown. router.mutex guards it.
+type probeState struct {
+	address string
+	// pending is the probe in flight, if any.
+	pending pooledCall
+	// sendTime and answerTime belong to the last probe that ended.
+	sendTime, answerTime time.Time
+	hasFailed            bool
+	// load is nil after a failure, and from a server of the first release.
+	load *protocol.Load
+	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
+	stallTime time.Time
+	// watchers are notified when pending ends.
+	watchers []platform.Signal
+}
+
+// suspicion is the reason to believe that a server does not serve its requests. The zero
+// value is none.
+type suspicion struct {
+	// since is when the unanswered probe was sent, or the stall was first reported.
+	since time.Time
+	// isSilent is false if the server answers and reports a stall.
+	isSilent bool
+}
+
+func (s suspicion) isZero() bool { return s.since.IsZero() }
+
+// probeServer sends a probe to address unless one is in flight. It notifies watcher, which
+// may be nil, when that ends.
+func (r *router) probeServer(chain *chainView, serverRole role, address string, watcher platform.Signal) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.probeServerLocked(chain, serverRole, address, 0)
+	chain.load.probes[serverRole].addWatcher(watcher)
+}
+
+func (s *probeState) addWatcher(watcher platform.Signal) {
+	if count := len(s.watchers); s.pending.Call != nil && (count == 0 || s.watchers[count-1] != watcher) {
+		s.watchers = append(s.watchers, watcher)
+	}
+}
+
+// probeServerLocked keeps the connection open for idleTimeout afterwards.
+func (r *router) probeServerLocked(chain *chainView, serverRole role, address string, idleTimeout time.Duration) {
+	t := r.topology
+	state := &chain.load.probes[serverRole]
+	if state.address != address {
+		*state = probeState{address: address, watchers: state.watchers}
+	}
+	if state.pending.Call != nil || t.pool.isClosed.Load() {
+		return
+	}
+	signal := t.runtime.NewSignal()
+	call := t.pool.start(address, protocol.TypeTopology, t.encodeRequest(chain.projection.Load().ID().Number), nil, signal)
+	state.pending = call
+	timeout := r.timers[serverRole].SilenceTimeout()
+	t.runtime.Go(func() {
+		r.waitForProbe(chain, call, signal, timeout)
+		r.finishProbe(chain, serverRole, call, idleTimeout)
+	})
+}
+
+// waitForProbe returns once call has ended. It closes a connection that stays silent, since
+// a new one recovers from a partition at once, whereas TCP's retransmissions back off.
+func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform.Signal, timeout time.Duration) {
+	runtime := r.topology.runtime
+	for wasSilent := false; !call.IsDone(); {
+		now := runtime.Now()
+		quietTime := now.Sub(laterTime(call.sendTime, call.MeasureActivity().LastSign)).Abs()
+		isSilent := quietTime >= timeout
+		if isSilent && !wasSilent {
+			chain.notifyWindowWaiters()
+		}
+		wasSilent = isSilent
+		wakeTime := now.Add(timeout - quietTime)
+		if isSilent {
+			wakeTime = now.Add(min(disconnectTimeout-quietTime, time.Second))
+		}
+		if quietTime >= disconnectTimeout {
+			call.conn.DisconnectIfSilent(0)
+		}
+		waitWithGrace(runtime, signal, wakeTime, wakeTime.Add(maxGrace))
+	}
+}
+
+func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall, idleTimeout time.Duration) {
+	t := r.topology
+	quietStart := laterTime(call.sendTime, call.MeasureActivity().LastProgress)
+	var response protocol.TopologyResponse
+	body, err := t.pool.finish(call, idleTimeout)
+	if err == nil {
+		err = decodeJSON(body, &response)
+	}
+	if err == nil {
+		err = t.observeResponse(call.conn.address, &response)
+	}
+	now := t.runtime.Now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := &chain.load.probes[serverRole]
+	if state.pending.Call != call.Call {
+		return // Another server has the role.
+	}
+	for _, watcher := range state.watchers {
+		watcher.Notify()
+	}
+	state.watchers = nil
+	state.pending = pooledCall{}
+	if errors.Is(err, transport.ErrAbandoned) {
+		return
+	}
+	state.sendTime = call.sendTime
+	state.answerTime = now
+	state.hasFailed = err != nil
+	state.load = response.Load
+	if err == nil {
+		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
+	}
+	if serverRole == roleHead {
+		r.applyHeadProbe(chain, now)
+	}
+}
+
+// applyHeadProbe updates the chain's stall and avoidance from the probe that has just ended.
+func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
+	state := &chain.load.probes[roleHead]
+	// A head of the first release does not say whether its chain commits.
+	mayBeStalled := !state.hasFailed && (state.load == nil || state.load.IsStalled)
+	if !mayBeStalled {
+		state.stallTime = time.Time{}
+	} else if state.stallTime.IsZero() {
+		state.stallTime = now
+		chain.notifyWindowWaiters()
+	}
+	switch {
+	case state.hasFailed:
+	case state.load != nil && state.load.IsFull:
+		r.startAvoidance(chain, causeFull, now)
+	case state.acceptsWrites() && chain.load.avoidance.needsProbe:
+		chain.load.avoidance = avoidance{}
+	}
+}
+
+func (s *probeState) acceptsWrites() bool {
+	return !s.hasFailed && (s.load == nil || !s.load.IsStalled && !s.load.IsFull)
+}
+
+// assessServer reports whether the server at address is silent or stalled. A probe counts
+// as unanswered allowance later than usual. Without a suspicion, recheckTime is when one
+// may arise without a notification, or zero.
+func (r *router) assessServer(chain *chainView, serverRole role, address string, allowance time.Duration, now time.Time) (found suspicion, recheckTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := &chain.load.probes[serverRole]
+	if state.address != address {
+		return suspicion{}, time.Time{}
+	}
+	if probe := state.pending; probe.Call != nil {
+		quietStart := laterTime(probe.sendTime, probe.MeasureActivity().LastSign)
+		recheckTime = quietStart.Add(r.timers[serverRole].SilenceTimeout() + allowance)
+		if !now.Before(recheckTime) && !probe.IsDone() {
+			return suspicion{since: quietStart, isSilent: true}, time.Time{}
+		}
+	}
+	if now.Sub(state.answerTime) < 2*placement.MaxProbeDelay {
+		found.since = state.stallTime
+	}
+	return found, recheckTime
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/throughput"
+)
+
+const (
+	// A client has in flight to a chain what that chain acknowledges in windowDelay, and at
+	// least minWindowBytes. See journal/flow-control.md.
+	windowDelay    = 500 * time.Millisecond
+	minWindowBytes = 16 << 10
+	// writeOverheadBytes is charged for the bookkeeping of each write.
+	writeOverheadBytes = 512
+)
+
+// sendWindow bounds the writes of one size class that are in flight to one chain. The rest
+// wait in the client, oldest operation first, where they can move to another chain or
+// expire without a copy. The zero value is ready for use. It is safe for concurrent use.
+type sendWindow struct {
+	mutex         sync.Mutex
+	estimate      throughput.Window
+	inFlightBytes int
+	waiters       waiterHeap
+	// lastAdvance is the time of the last receipt, or of other progress of a write in flight.
+	lastAdvance time.Time
+	meanLatency time.Duration
+}
+
+// windowSlot is a write's share of a sendWindow, or its position in the queue. The zero
+// value is neither.
+type windowSlot struct {
+	sizeBytes int
+	isHeld    bool
+	mark      throughput.Mark
+	waiter    *windowWaiter
+}
+
+// windowWaiter is a write in the queue. sendWindow.mutex guards it.
+type windowWaiter struct {
+	startTime time.Time
+	sizeBytes int
+	signal    platform.Signal
+	// index is the position in the heap, or -1 once the bytes are granted.
+	index int
+}
+
+func (w *sendWindow) hasRoom() bool {
+	return w.inFlightBytes < max(w.estimate.SizeBytes, minWindowBytes)
+}
+
+// acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
+// another call will succeed. The caller must end with release.
+func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, now time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slot.sizeBytes = payloadBytes + writeOverheadBytes
+	switch {
+	case slot.waiter == nil && len(w.waiters) == 0 && w.hasRoom():
+		w.inFlightBytes += slot.sizeBytes
+	case slot.waiter == nil:
+		slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
+		heap.Push(&w.waiters, slot.waiter)
+		return false
+	case slot.waiter.index >= 0:
+		return false
+	}
+	slot.waiter = nil
+	slot.isHeld = true
+	slot.mark = w.estimate.Start(now)
+	return true
+}
+
+// release gives up slot's bytes or its position. latency is zero unless the write got a receipt at now.
+func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.Time) {
+	if !slot.isHeld && slot.waiter == nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if slot.waiter != nil && slot.waiter.index >= 0 {
+		heap.Remove(&w.waiters, slot.waiter.index)
+	} else {
+		w.inFlightBytes -= slot.sizeBytes
+	}
+	if latency > 0 {
+		w.estimate.TargetDelay = windowDelay
+		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
+		w.meanLatency += (latency - w.meanLatency) / 4
+		w.lastAdvance = now
+	}
+	*slot = windowSlot{}
+	for len(w.waiters) > 0 && w.hasRoom() {
+		granted := w.waiters[0]
+		heap.Pop(&w.waiters)
+		w.inFlightBytes += granted.sizeBytes
+		granted.signal.Notify()
+	}
+}
+
+func (w *sendWindow) recordProgress(progressTime time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.lastAdvance = laterTime(w.lastAdvance, progressTime)
+}
+
+func (w *sendWindow) getProgress() (lastAdvance time.Time, meanLatency time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lastAdvance, w.meanLatency
+}
+
+// notifyWaiters lets the queued writes reconsider their chain.
+func (w *sendWindow) notifyWaiters() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, waiter := range w.waiters {
+		waiter.signal.Notify()
+	}
+}
+
+// waiterHeap implements heap.Interface.
+type waiterHeap []*windowWaiter
+
+func (h waiterHeap) Len() int           { return len(h) }
+func (h waiterHeap) Less(i, j int) bool { return h[i].startTime.Before(h[j].startTime) }
+
+func (h waiterHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index = i
+	h[j].index = j
+}
+
+func (h *waiterHeap) Push(value any) {
+	waiter, _ := value.(*windowWaiter)
+	waiter.index = len(*h)
+	*h = append(*h, waiter)
+}
+
+func (h *waiterHeap) Pop() any {
+	last := len(*h) - 1
+	waiter := (*h)[last]
+	waiter.index = -1
+	(*h)[last] = nil
+	*h = (*h)[:last]
+	return waiter
+}

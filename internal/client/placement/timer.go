@@ -1,0 +1,84 @@
+package placement
+
+import "time"
+
+// See journal/flow-control.md.
+const (
+	// Both the probe delay and the silence timeout are latencyMultiple times the mean
+	// latency of small requests, within these bounds.
+	latencyMultiple                      = 2
+	minProbeDelay, MaxProbeDelay         = 15 * time.Millisecond, time.Second
+	minSilenceTimeout, maxSilenceTimeout = 10 * time.Millisecond, 3 * time.Second
+	// coldSilenceTimeout is the minimum until warmUpCount responses have arrived.
+	coldSilenceTimeout = 70 * time.Millisecond
+	warmUpCount        = 8
+	// The silence timeout is also peakMultiple times the longest recent wait for a probe's
+	// answer. That peak loses 1/peakLifetime with each response.
+	peakMultiple = 2
+	peakLifetime = 256
+	// A wait beyond both minFaultDuration and faultMultiple times the latency is a fault, and no peak.
+	minFaultDuration = time.Second
+	faultMultiple    = 16
+	// baseHedgeDelay outlasts most slow syncs.
+	baseHedgeDelay = 60 * time.Millisecond
+)
+
+// EstimateTransferTime returns the time that sizeBytes take at 50 MB/s.
+func EstimateTransferTime(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * 20 * time.Nanosecond
+}
+
+// ProbeTimer estimates when to ask a quiet server whether it is running, and how long the
+// answer may take. The zero value is ready for use. It is not safe for concurrent use.
+type ProbeTimer struct {
+	meanLatency, peakSilence time.Duration
+	responseCount            int
+}
+
+// ProbeDelay returns how long a connection with a request in flight is quiet before it is probed.
+func (t *ProbeTimer) ProbeDelay() time.Duration {
+	return min(max(latencyMultiple*t.meanLatency, minProbeDelay), MaxProbeDelay)
+}
+
+// SilenceTimeout returns how long after a probe a quiet server counts as silent.
+func (t *ProbeTimer) SilenceTimeout() time.Duration {
+	minimum := minSilenceTimeout
+	if t.responseCount < warmUpCount {
+		minimum = coldSilenceTimeout
+	}
+	return min(max(minimum, latencyMultiple*t.meanLatency, peakMultiple*t.peakSilence), maxSilenceTimeout)
+}
+
+// HedgeDelay returns how long a head reports a stall before an append that it cannot
+// hand back is sent to a second chain.
+func (t *ProbeTimer) HedgeDelay() time.Duration { return baseHedgeDelay + 2*t.ProbeDelay() }
+
+func (t *ProbeTimer) computeTotal() time.Duration { return t.ProbeDelay() + t.SilenceTimeout() }
+
+// ObserveDiscovery takes the duration of a client's first request as a first estimate, so
+// that thousands of clients that start at once do not all suspect their servers.
+func (t *ProbeTimer) ObserveDiscovery(latency time.Duration) {
+	t.meanLatency = max(t.meanLatency, min(latency, maxSilenceTimeout)/2)
+}
+
+// ObserveResponse records the latency of a successful request. One above the sum of the
+// timeouts has twice the weight, but counts for at most twice that sum, so that one pause
+// does not hide the next.
+func (t *ProbeTimer) ObserveResponse(sizeBytes int, latency time.Duration) {
+	t.responseCount++
+	t.peakSilence -= t.peakSilence / peakLifetime
+	switch total := t.computeTotal(); {
+	case sizeBytes >= LargeBlobBytes:
+	case latency > total:
+		t.meanLatency += (min(latency, 2*total) - t.meanLatency) / 4
+	default:
+		t.meanLatency += (latency - t.meanLatency) / 8
+	}
+}
+
+// ObserveSilence records how long a server was quiet before it answered a probe.
+func (t *ProbeTimer) ObserveSilence(duration time.Duration) {
+	if duration < max(minFaultDuration, faultMultiple*t.meanLatency) {
+		t.peakSilence = max(t.peakSilence, min(duration, t.computeTotal()))
+	}
+}
