@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+)
+
+const (
+	// SmallBytes is the largest size of the small class: a 64 KiB block and its framing.
+	SmallBytes = 68 << 10
+
+	// The uses of Controller.Slow stop at different ceilings. Read-ahead is only an
+	// optimization, and a body that is not refused at its start can continue in the
+	// completion pool.
+	readAheadCeilingBytes = 96 << 20
+	chunkCeilingBytes     = 192 << 20
+	prefixCeilingBytes    = 256 << 20
+	slowLimitBytes        = 320 << 20
+)
+
+// Classes has a pool per size class, so that neither class waits for the other.
+type Classes struct{ Small, Large *Pool }
+
+// Select returns the pool for sizeBytes.
+func (c Classes) Select(sizeBytes int) *Pool {
+	if sizeBytes <= SmallBytes {
+		return c.Small
+	}
+	return c.Large
+}
+
+// Controller holds all pools of one server process. It is safe for concurrent use.
+//
+// A task that holds memory of a pool waits only for pools in later rows, or with a timeout:
+//
+//	Slow
+//	completion
+//	Gateway, Requests, Responses, Peers
+type Controller struct {
+	Requests, Responses Classes
+	// Peers is for the requests between servers, and their responses.
+	Peers Classes
+	// Gateway is for HTTP requests. It is separate because each causes further requests.
+	Gateway Classes
+	// Slow is for the memory that is held until a client sends or reads.
+	Slow *Pool
+	// completion holds slow bodies in full once Slow is exhausted. Those can always finish,
+	// so half-received bodies cannot deadlock.
+	completion *Pool
+
+	runtime      platform.Runtime
+	pools        []*Pool
+	limitDivisor int
+	streamCount  atomic.Int64
+}
+
+// NewController returns a controller whose pools total 816 MiB, divided by limitDivisor,
+// which is 1 except in tests.
+func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
+	c := &Controller{runtime: runtime, limitDivisor: limitDivisor}
+	addPool := func(name string, limitBytes int, stallTimeout, waitTimeout time.Duration) *Pool {
+		pool := NewPool(runtime, PoolConfig{name, limitBytes / limitDivisor, stallTimeout, waitTimeout})
+		c.pools = append(c.pools, pool)
+		return pool
+	}
+	addClasses := func(name string, smallBytes, largeBytes int) Classes {
+		return Classes{
+			addPool("small_"+name, smallBytes, 500*time.Millisecond, 4*time.Second),
+			addPool("large_"+name, largeBytes, time.Second, 4*time.Second),
+		}
+	}
+	c.Requests = addClasses("requests", 64<<20, 96<<20)
+	c.Responses = addClasses("responses", 16<<20, 96<<20)
+	c.Peers = addClasses("peers", 8<<20, 56<<20)
+	c.Gateway = addClasses("http", 48<<20, 48<<20)
+	c.Slow = addPool("slow_transfers", slowLimitBytes, time.Second, 4*time.Second)
+	c.completion = addPool("slow_completions", 64<<20, time.Second, platform.NoTimeout)
+	return c
+}
+
+// tryAcquireSlow takes sizeBytes of Slow up to ceilingBytes, which it divides like the limit.
+func (c *Controller) tryAcquireSlow(client ClientID, sizeBytes, ceilingBytes int) (Reservation, bool) {
+	return c.Slow.TryAcquire(client, sizeBytes, ceilingBytes/c.limitDivisor)
+}
+
+// Status returns the usage of every pool.
+func (c *Controller) Status() []PoolStatus {
+	statuses := make([]PoolStatus, len(c.pools))
+	for index, pool := range c.pools {
+		statuses[index] = pool.Status()
+	}
+	return statuses
+}
+
+// SumStatus returns the totals of all pools.
+func (c *Controller) SumStatus() (total PoolStatus) {
+	for _, status := range c.Status() {
+		total.LimitBytes += status.LimitBytes
+		total.UsedBytes += status.UsedBytes
+		total.WaitingBytes += status.WaitingBytes
+		total.RefusalCount += status.RefusalCount
+	}
+	return total
+}
