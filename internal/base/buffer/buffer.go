@@ -1,5 +1,5 @@
 // Package buffer provides pooled, reference-counted byte buffers that are
-// aligned for direct I/O, and a byte budget that bounds their total size.
+// aligned for direct I/O.
 package buffer
 
 import (

@@ -72,10 +72,10 @@ func (c *tlsConn) WriteBuffers(buffers [][]byte) error {
 }
 
 func (c *tlsConn) TryWrite(buffers [][]byte) (count int, needsFlush bool) {
-	if !c.records.isBuffered.Load() || countBytes(buffers) > flushBytes {
+	if !c.records.isBuffered.Load() {
 		return 0, false
 	}
-	count, err := c.encryptBuffers(buffers, func() error { return nil })
+	count, err := c.encryptBuffers(truncateBuffers(buffers, flushBytes), func() error { return nil })
 	if err != nil {
 		return 0, false // The error is permanent, so WriteBuffers gets it too.
 	}
@@ -98,6 +98,18 @@ func (c *tlsConn) encryptBuffers(buffers [][]byte, afterRecord func() error) (co
 		}
 	}
 	return count, writer.Flush()
+}
+
+// truncateBuffers returns the first limitBytes of buffers, and may modify the slice headers.
+func truncateBuffers(buffers [][]byte, limitBytes int) [][]byte {
+	for index, data := range buffers {
+		if len(data) >= limitBytes {
+			buffers[index] = data[:limitBytes]
+			return buffers[:index+1]
+		}
+		limitBytes -= len(data)
+	}
+	return buffers
 }
 
 func countBytes(buffers [][]byte) (count int) {

@@ -14,52 +14,60 @@ type Request struct {
 	// Body is valid until the reply or ReleaseBody.
 	Body *buffer.Buffer
 
-	conn                          *serverConn
-	clientID                      admission.ClientID
-	cancellation                  admission.Cancellation
-	requestBudget, responseBudget *buffer.Budget
-	responseBytes                 int
+	conn         *serverConn
+	clientID     admission.ClientID
+	cancellation admission.Cancellation
+	// requestMemory is held until the reply, and responseMemory until the response is written.
+	requestMemory, responseMemory admission.Reservation
+	// windowBytes is the request's part of its connection's window.
+	windowBytes int
+	reload      Reloader
+	// isSlow is true once the response holds only memory of admission.Controller.Slow.
+	isSlow bool
 }
 
-// Caller returns the request's client. It is canceled when the connection ends.
+// Reloader fills destination with the bytes at offset of a response's payload. It may block.
+type Reloader func(offset int, destination []byte) error
+
+// Caller returns the request's client. It is canceled by the client, or when the connection ends.
 func (r *Request) Caller() admission.Caller {
 	return admission.Caller{ID: r.clientID, Cancellation: &r.cancellation}
 }
 
-func (r *Request) reserveRequest() error {
-	budget, timeout := r.conn.server.requests.selectBudget(r.BodyBytes)
-	if !budget.Acquire(r.BodyBytes+requestOverheadBytes, timeout) {
-		return r.conn.server.newOverloadError(r.BodyBytes)
-	}
-	r.requestBudget = budget
-	return nil
-}
+// ExpectResponse declares a response of sizeBytes, and does not block. A call in
+// Session.Handle keeps the connection's later requests unread while its window is full.
+func (r *Request) ExpectResponse(sizeBytes int) { r.conn.outstanding.charge(r, sizeBytes) }
 
 // ReserveResponse waits for the memory of a response of sizeBytes, or returns
 // Overloaded. It may be called once.
-func (r *Request) ReserveResponse(sizeBytes int) error {
-	if !r.conn.responseBytes.Acquire(sizeBytes, largeBudgetTimeout) {
-		return r.conn.server.newOverloadError(sizeBytes)
+func (r *Request) ReserveResponse(sizeBytes int) (err error) {
+	if r.cancellation.IsCanceled() {
+		return protocol.Errorf(protocol.Overloaded, "the request was canceled")
 	}
-	budget, timeout := r.conn.server.responses.selectBudget(sizeBytes)
-	if !budget.Acquire(sizeBytes, timeout) {
-		r.conn.responseBytes.Release(sizeBytes)
-		return r.conn.server.newOverloadError(sizeBytes)
-	}
-	r.responseBudget = budget
-	r.responseBytes = sizeBytes
-	return nil
+	r.ExpectResponse(sizeBytes)
+	r.responseMemory, err = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).Acquire(r.Caller(), sizeBytes, nil)
+	return convertOverloadError(err)
 }
 
-func (r *Request) releaseBudgets() {
-	if r.requestBudget != nil {
-		r.requestBudget.Release(r.BodyBytes + requestOverheadBytes)
+// selectPool returns the pool of classes for a client, and that of the peers for a peer.
+func (r *Request) selectPool(classes admission.Classes, sizeBytes int) *admission.Pool {
+	if r.isFromPeer() {
+		classes = r.conn.server.Admission.Peers
 	}
-	if r.responseBudget != nil {
-		r.responseBudget.Release(r.responseBytes)
-		r.conn.responseBytes.Release(r.responseBytes)
+	return classes.Select(sizeBytes)
+}
+
+func convertOverloadError(err error) error {
+	if err == nil {
+		return nil
 	}
-	r.conn.slots.Release(1)
+	return protocol.Errorf(protocol.Overloaded, "%v", err)
+}
+
+func (r *Request) finish() {
+	r.requestMemory.Release()
+	r.responseMemory.Release()
+	r.conn.outstanding.remove(r)
 }
 
 // ReleaseBody frees Body before the reply.
@@ -82,6 +90,13 @@ func (r *Request) Reply(prefix []byte, payload *buffer.Buffer) {
 	r.sendResponse(protocol.TypeReply, prefix, payload)
 }
 
+// ReplyReloadable is Reply for a payload that reload can read again, so that a client
+// that reads slowly does not keep it in memory.
+func (r *Request) ReplyReloadable(prefix []byte, payload *buffer.Buffer, reload Reloader) {
+	r.reload = reload
+	r.Reply(prefix, payload)
+}
+
 // ReplyJSON sends err if it is not nil, and value otherwise.
 func (r *Request) ReplyJSON(value any, err error) {
 	if err != nil {
@@ -98,14 +113,20 @@ func (r *Request) Fail(err error) {
 
 func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payload *buffer.Buffer) {
 	r.ReleaseBody()
-	isLast := r.conn.unansweredCount.Add(-1) == 0
-	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.releaseBudgets})
+	r.requestMemory.Release()
+	sizeBytes := len(prefix)
+	if payload != nil {
+		sizeBytes += len(payload.Bytes)
+	}
+	r.responseMemory.ShrinkTo(sizeBytes)
+	isLast := r.conn.outstanding.markAnswered(r, sizeBytes)
+	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.finish, request: r})
 }
 
 // Detach hands the connection to the caller instead of replying. The caller must
 // be Session.Handle, and must close the connection before it returns.
 func (r *Request) Detach() *Conn {
 	r.ReleaseBody()
-	r.releaseBudgets()
+	r.finish()
 	return r.conn.Conn
 }

@@ -44,23 +44,3 @@ func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
 	}
 }
 
-// Refusing the requests of a queue that advances makes a head with 19,000 writers collapse.
-func TestSmallRequestsWaitLongerWhileTheirQueueAdvances(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		budgets := budgetPair{small: buffer.NewBudget(platform.System{}, 1)}
-		expectTimeout := func(expected time.Duration) {
-			t.Helper()
-			if _, actual := budgets.selectBudget(1); actual != expected {
-				t.Errorf("timeout = %v, expected %v", actual, expected)
-			}
-		}
-		budgets.small.Acquire(1, 0)
-		go budgets.small.Acquire(1, time.Hour)
-		synctest.Wait()
-		expectTimeout(smallBudgetTimeout)
-		budgets.small.Release(1)
-		expectTimeout(largeBudgetTimeout)
-		time.Sleep(smallBudgetTimeout)
-		expectTimeout(smallBudgetTimeout)
-	})
-}

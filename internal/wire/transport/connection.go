@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	firstFrameTimeout         = 15 * time.Second
+	reservedFirstFrameTimeout = 500 * time.Millisecond
+	// responseWriteTimeout is long because a full socket accepts bytes again only after a
+	// third of its buffer has drained, and because a blocked connection holds little.
+	responseWriteTimeout = time.Minute
+	cancelBodyBytes      = 8
+)
+
+// serverConn is an accepted connection. One task reads its requests.
+type serverConn struct {
+	*Conn
+	server  *Server
+	session Session
+	id      admission.ClientID
+	// cancellation is canceled once no response can reach the client.
+	cancellation admission.Cancellation
+	outstanding  outstandingRequests
+	writer       responseWriter
+
+	// The reader owns these fields. deadline is the session's. No read or wait of the reader outlasts it.
+	deadline, acceptTime time.Time
+	// busyStart is when the reader began to wait for the current request, or zero.
+	busyStart, lastNotice time.Time
+	observeWait           admission.WaitObserver
+}
+
+func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
+	c := &serverConn{Conn: NewConn(s.runtime, stream), server: s, session: session, acceptTime: s.runtime.Now()}
+	c.outstanding = outstandingRequests{runtime: s.runtime, windowBytes: initialWindowBytes}
+	c.writer.serverConn = c
+	c.flush = c.writer.flushResponses
+	c.writeTimeout = responseWriteTimeout
+	c.observeWait = c.reportWait
+	return c
+}
+
+// Close also cancels the connection's requests.
+func (c *serverConn) Close() {
+	c.cancellation.Cancel()
+	c.Conn.Close()
+}
+
+func (h Header) isFromPeer() bool { return h.Type >= protocol.TypeHeartbeat }
+
+// waitForFirstFrame refuses a client on a connection that is reserved for peers.
+func (c *serverConn) waitForFirstFrame(isReserved bool) error {
+	c.setReadTimeout(firstFrameTimeout)
+	if isReserved {
+		c.setReadTimeout(reservedFirstFrameTimeout)
+	}
+	defer c.setReadTimeout(platform.NoTimeout)
+	data, err := c.reader.Peek(headerBytes)
+	if err != nil || !isReserved {
+		return err
+	}
+	if header, err := decodeHeader(data); err != nil || header.isFromPeer() {
+		return err
+	}
+	c.server.refusedConnectionCount.Add(1)
+	return protocol.Errorf(protocol.Overloaded, "the server has no file descriptor for another client; raise its RLIMIT_NOFILE")
+}
+
+func (c *serverConn) serveRequests(isReserved bool) {
+	c.updateDeadline()
+	err := c.waitForFirstFrame(isReserved)
+	for err == nil {
+		err = c.serveRequest()
+		c.updateDeadline()
+	}
+	c.cancellation.Cancel()
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		c.Send(Frame{Type: protocol.TypeError, Prefix: EncodeJSON(refusal), Sent: c.Close})
+		return
+	}
+	c.Close()
+}
+
+func (c *serverConn) updateDeadline() {
+	session, isExpiring := c.session.(ExpiringSession)
+	if !isExpiring {
+		return
+	}
+	if deadline := session.Deadline(c.acceptTime); !deadline.Equal(c.deadline) {
+		c.deadline = deadline
+		c.setReadTimeout(platform.NoTimeout)
+	}
+}
+
+// limitTimeout shortens timeout so that it ends no later than c.deadline.
+func (c *serverConn) limitTimeout(timeout time.Duration) time.Duration {
+	if c.deadline.IsZero() {
+		return timeout
+	}
+	return min(timeout, c.deadline.Sub(c.runtime.Now()))
+}
+
+func (c *serverConn) setReadTimeout(timeout time.Duration) {
+	var deadline time.Time
+	if timeout = c.limitTimeout(timeout); timeout != platform.NoTimeout {
+		deadline = c.runtime.Now().Add(timeout)
+	}
+	_ = c.stream.SetReadDeadline(deadline) // Fails only if the next read does.
+}
+
+func (c *serverConn) serveRequest() error {
+	header, err := c.ReadHeader()
+	if err != nil {
+		return err
+	}
+	if header.Type == protocol.TypeCancel && header.BodyBytes == cancelBodyBytes {
+		return c.cancelRequest()
+	}
+	c.busyStart = time.Time{}
+	isUrgent, refusal := c.session.Screen(header)
+	c.updateDeadline()
+	request := &Request{Header: header, conn: c, clientID: c.identifyClient(header)}
+	request.cancellation.Parent = &c.cancellation
+	if !c.outstanding.add(request, isUrgent || header.isFromPeer(), c.observeWait) {
+		return net.ErrClosed
+	}
+	receivedBytes := 0
+	if refusal == nil {
+		receivedBytes, err = c.receiveBody(request, isUrgent)
+	}
+	if _, isOverload := errors.AsType[*admission.OverloadError](err); isOverload {
+		refusal = convertOverloadError(err)
+	} else if err != nil {
+		request.finish()
+		return err
+	}
+	if refusal != nil {
+		request.Fail(refusal)
+		return c.discardBody(header.BodyBytes - receivedBytes)
+	}
+	c.session.Handle(request)
+	return nil
+}
+
+// cancelRequest reads the body of a protocol.TypeCancel frame.
+func (c *serverConn) cancelRequest() error {
+	body, err := c.peekBody(cancelBodyBytes)
+	if err != nil {
+		return err
+	}
+	c.outstanding.cancel(binary.LittleEndian.Uint64(body))
+	return c.discardBody(cancelBodyBytes)
+}
+
+func (c *serverConn) identifyClient(header Header) admission.ClientID {
+	session, isIdentified := c.session.(IdentifiedSession)
+	if !isIdentified {
+		return c.id
+	}
+	return cmp.Or(admission.ClientID(session.Identify(header)), c.id)
+}
+
+// Tag returns the high half of the call ID, in which a gateway names its caller.
+func (h Header) Tag() admission.Tag { return admission.Tag(h.CallID >> 32) }
+
