@@ -10,14 +10,16 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	// writeStepBytes must reach the kernel within one stall timeout.
+	// The token is checked before each writeStepBytes of a response.
 	writeStepBytes = 1 << 20
 
 	// inertPolicy keeps a browser from running, framing or loading anything.
@@ -53,9 +55,11 @@ type exchange struct {
 	status      int
 	isCommitted bool
 	isBodyRead  bool
+	// isReadInterrupted is the only field that changes while another goroutine is in Read.
+	isReadInterrupted atomic.Bool
 }
 
-func newExchange(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration, budget *memoryBudget) *exchange {
+func newExchange(writer http.ResponseWriter, request *http.Request, stallTimeout time.Duration, memory *admission.Controller) *exchange {
 	x := &exchange{
 		ctx:          request.Context(),
 		request:      request,
@@ -63,7 +67,7 @@ func newExchange(writer http.ResponseWriter, request *http.Request, stallTimeout
 		controller:   http.NewResponseController(writer),
 		header:       writer.Header(),
 		stallTimeout: stallTimeout,
-		memory:       memoryLease{budget: budget},
+		memory:       memoryLease{controller: memory},
 		status:       http.StatusOK,
 		isBodyRead:   request.ContentLength == 0,
 	}
@@ -87,6 +91,9 @@ func (x *exchange) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	x.extendReadDeadline()
+	if x.isReadInterrupted.Load() {
+		x.interruptRead()
+	}
 	count, err := x.request.Body.Read(destination)
 	x.isBodyRead = errors.Is(err, io.EOF)
 	// The check follows the read, since the token can end while the read blocks.
@@ -94,9 +101,19 @@ func (x *exchange) Read(destination []byte) (int, error) {
 		return 0, err
 	}
 	if err != nil && !x.isBodyRead {
-		return count, protocol.Errorf(protocol.InvalidArgument, "the request body is incomplete: %v", err)
+		return count, newIncompleteBodyError(err)
 	}
 	return count, err
+}
+
+func newIncompleteBodyError(cause error) error {
+	return protocol.Errorf(protocol.InvalidArgument, "the request body is incomplete: %v", cause)
+}
+
+// interruptRead makes a running Read and all later ones fail instead of blocking.
+func (x *exchange) interruptRead() {
+	x.isReadInterrupted.Store(true)
+	_ = x.controller.SetReadDeadline(time.Now()) // Fails only on a closed connection.
 }
 
 // Write sends the status line and the header if they are pending, and then data.
@@ -139,14 +156,12 @@ func (x *exchange) finishResponse(err error) {
 	x.commitResponse()
 }
 
-// commitResponse sends the status unless it was sent, and restarts the stall timeout.
+// commitResponse sends the status unless it was sent.
 func (x *exchange) commitResponse() {
-	// Setting a deadline fails only on a closed connection, where the write fails too.
-	_ = x.controller.SetWriteDeadline(time.Now().Add(x.stallTimeout))
 	if !x.isCommitted {
 		x.isCommitted = true
-		if x.isAnonymous {
-			// Otherwise a caller without a token could hold a descriptor for ever.
+		// A caller without a token could otherwise hold a descriptor for ever.
+		if x.isAnonymous || x.isReadInterrupted.Load() {
 			x.closeAfterResponse()
 		}
 		x.writer.WriteHeader(x.status)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -24,6 +26,7 @@ const testTimeout = 30 * time.Second
 // answers GET and PUT requests for /test/NAME in place of the real routes.
 func newTestHandler(serve func(x *exchange) error) *handler {
 	h := newHandler(Config{
+		Admission:  admission.NewController(platform.System{}, 1),
 		Status:     func() protocol.ServerStatus { return protocol.ServerStatus{Name: "server-0"} },
 		ClusterMap: func() *cluster.Map { return &cluster.Map{} },
 		Logger:     slog.New(slog.DiscardHandler),
@@ -40,7 +43,9 @@ func newTestHandler(serve func(x *exchange) error) *handler {
 
 func startServer(t *testing.T, h *handler) *httptest.Server {
 	t.Helper()
-	server := httptest.NewServer(h)
+	server := httptest.NewUnstartedServer(h)
+	server.Listener = stallListener{server.Listener.(*net.TCPListener), h.stallTimeout}
+	server.Start()
 	t.Cleanup(server.Close)
 	return server
 }

@@ -1,91 +1,133 @@
 package httpapi
 
 import (
-	"sync"
+	"errors"
+	"io"
+	"net"
+	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	// memoryLimitBytes bounds the buffers of all requests together.
-	memoryLimitBytes = 512 << 20
-	// requestBytes is the charge for any admitted request. It covers a small body.
-	requestBytes = 64 << 10
-	// A request above smallRequestBytes cannot take the last quarter of the budget,
-	// so bulk transfers never lock out small appends, reads and HEAD requests.
-	smallRequestBytes = 256 << 10
-
-	// The Nth concurrent stream buffers maxWindowBytes/N, or minWindowBytes if that is
-	// more or a quarter of the budget is in use. So a lone stream runs at full speed,
-	// and over 250 fit in the budget.
-	minWindowBytes = 1 << 20
-	maxWindowBytes = 48 << 20
+	// requestBytes is the charge for any admitted request.
+	requestBytes = 16 << 10
+	// chainPageBytes is the charge for the status page of one chain.
+	chainPageBytes = 256 << 10
+	// relayBytes is the unit in which a large blob passes from net/http to its buffer.
+	relayBytes = 64 << 10
 )
 
-// memoryBudget bounds the buffers of concurrent requests. It never waits: a caller
-// that is refused can use another server. It is safe for concurrent use.
-type memoryBudget struct {
-	limitBytes, bulkLimitBytes int64
-
-	mutex     sync.Mutex
-	usedBytes int64
-	// streamCount is the number of leases whose stream is longer than minWindowBytes.
-	streamCount int64
-}
-
-func newMemoryBudget(limitBytes int64) *memoryBudget {
-	return &memoryBudget{limitBytes: limitBytes, bulkLimitBytes: limitBytes - limitBytes/4}
-}
-
-// memoryLease is one request's share of a budget. It is not safe for concurrent use.
+// memoryLease is the memory of one request. It is not safe for concurrent use.
 type memoryLease struct {
-	budget    *memoryBudget
-	heldBytes int64
-	isStream  bool
+	controller *admission.Controller
+	caller     admission.Caller
+
+	request, blob admission.Reservation
+	stream        admission.Stream
 }
 
-// growTo raises the lease to at least sizeBytes, or returns Overloaded.
-func (l *memoryLease) growTo(sizeBytes int64) error {
-	if sizeBytes <= l.heldBytes {
+// identifyCaller returns the tag of x's token, or else of its connection.
+func (x *exchange) identifyCaller() admission.Tag {
+	if x.principal.TokenID != "" {
+		return admission.ComputeTag(x.principal.TokenID)
+	}
+	return admission.ComputeTag(x.request.RemoteAddr)
+}
+
+// growTo raises the request's memory to sizeBytes, or returns Overloaded. It releases what
+// the request holds first, so that requests do not wait for each other's memory.
+func (l *memoryLease) growTo(sizeBytes int) (err error) {
+	if sizeBytes <= l.request.SizeBytes() {
 		return nil
 	}
-	b := l.budget
-	limitBytes := b.limitBytes
-	if sizeBytes > smallRequestBytes {
-		limitBytes = b.bulkLimitBytes
+	pool := l.controller.Gateway.Small
+	if sizeBytes > admission.SmallBytes {
+		// The memory is held until the caller has read the response.
+		pool = l.controller.Slow
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.usedBytes+sizeBytes-l.heldBytes > limitBytes {
-		return protocol.Errorf(protocol.Overloaded, "HTTP requests hold %d of %d buffer bytes and this one needs %d; retry, or use another server",
-			b.usedBytes, limitBytes, sizeBytes)
-	}
-	b.usedBytes += sizeBytes - l.heldBytes
-	l.heldBytes = sizeBytes
-	return nil
+	l.request.Release()
+	l.request, err = pool.Acquire(l.caller, sizeBytes, nil)
+	return convertOverloadError(err)
 }
 
 // acquireWindow leases buffers for a transfer of transferBytes, and returns the bound
 // that the transfer must observe. It is called at most once.
 func (l *memoryLease) acquireWindow(transferBytes int64) (windowBytes int, err error) {
-	shareBytes := int64(minWindowBytes)
-	l.isStream = transferBytes > minWindowBytes
-	if l.isStream {
-		l.budget.mutex.Lock()
-		l.budget.streamCount++
-		spareBytes := l.budget.limitBytes/4 - l.budget.usedBytes
-		shareBytes = max(shareBytes, min(maxWindowBytes/l.budget.streamCount, spareBytes))
-		l.budget.mutex.Unlock()
+	if transferBytes <= admission.MinStreamBytes {
+		return admission.MinStreamBytes, l.growTo(int(transferBytes))
 	}
-	return int(shareBytes), l.growTo(min(shareBytes, transferBytes))
+	l.stream, err = l.controller.AcquireStream(l.caller, transferBytes)
+	return l.stream.SizeBytes(), convertOverloadError(err)
 }
 
-// release ends the lease. It is called once.
-func (l *memoryLease) release() {
-	l.budget.mutex.Lock()
-	defer l.budget.mutex.Unlock()
-	l.budget.usedBytes -= l.heldBytes
-	if l.isStream {
-		l.budget.streamCount--
+// receiveBlob reads body until its end, or until it has limitBytes.
+func (x *exchange) receiveBlob(body io.Reader, limitBytes int) (*buffer.Buffer, error) {
+	// A read of net/http cannot be resumed after a timeout, but one of a pipe can.
+	pipeReader, pipeWriter := net.Pipe()
+	source := &relayedBody{Conn: pipeReader}
+	relayDone := make(chan struct{})
+	go func() {
+		defer close(relayDone)
+		defer pipeWriter.Close()
+		storage := buffer.Get(relayBytes)
+		defer storage.Release()
+		_, source.err = io.CopyBuffer(pipeWriter, body, storage.Bytes)
+	}()
+	blob, reservation, err := x.memory.controller.Receive(&admission.Body{
+		Source: source, Caller: x.memory.caller, SizeBytes: limitBytes, IsEndedByEOF: true,
+		Pool: x.memory.controller.Gateway.Large, StallTimeout: x.stallTimeout,
+	})
+	x.memory.blob = reservation
+	_ = pipeReader.Close()
+	if err != nil || len(blob.Bytes) == limitBytes {
+		x.interruptRead()
 	}
+	<-relayDone
+	return blob, classifyBodyError(err)
+}
+
+// relayedBody implements admission.Source. It ends with the error of the request body.
+type relayedBody struct {
+	net.Conn
+	// err is set before the pipe's other end is closed.
+	err error
+}
+
+func (b *relayedBody) SetReadTimeout(timeout time.Duration) {
+	_ = b.SetReadDeadline(time.Now().Add(timeout)) // Fails only if the next read does.
+}
+
+func (b *relayedBody) Read(destination []byte) (int, error) {
+	count, err := b.Conn.Read(destination)
+	if errors.Is(err, io.EOF) && b.err != nil {
+		return count, b.err
+	}
+	return count, err
+}
+
+func classifyBodyError(err error) error {
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		return refusal
+	}
+	if _, isOverload := errors.AsType[*admission.OverloadError](err); isOverload || err == nil {
+		return convertOverloadError(err)
+	}
+	return newIncompleteBodyError(err)
+}
+
+func convertOverloadError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return protocol.Errorf(protocol.Overloaded, "%v; retry, or use another server", err)
+}
+
+// release ends the lease.
+func (l *memoryLease) release() {
+	l.request.Release()
+	l.blob.Release()
+	l.stream.Release()
 }

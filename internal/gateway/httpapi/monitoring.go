@@ -44,7 +44,7 @@ func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := x.memory.growTo(smallRequestBytes); err != nil {
+	if err := x.memory.growTo(chainPageBytes); err != nil {
 		return nil, err
 	}
 	return h.statusPage.RenderChain(x.ctx, int(chain))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -129,6 +130,9 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 		// Monitoring must work during an overload.
 		return nil
 	}
+	tag := x.identifyCaller()
+	x.ctx = admission.WithTag(x.ctx, tag)
+	x.memory.caller.ID = admission.ClientID(tag)
 	return x.memory.growTo(requestBytes)
 }
 

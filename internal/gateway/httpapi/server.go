@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
 	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
@@ -29,8 +30,8 @@ import (
 const (
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// defaultStallTimeout bounds each read of a request body and each write of a
-	// response body. A transfer that makes progress has no time limit.
+	// defaultStallTimeout bounds the time in which a request body or a
+	// response does not advance. A transfer that makes progress has no time limit.
 	defaultStallTimeout = time.Minute
 	// maxHeaderBytes holds two percent-encoded names, a token and a browser's headers.
 	maxHeaderBytes = 32 << 10
@@ -40,6 +41,8 @@ const (
 type Config struct {
 	// Client acts for every caller, so it must be allowed to read and write every name.
 	Client *client.Client
+	// Admission is that of the local server.
+	Admission *admission.Controller
 	// Status returns the status of the local server.
 	Status func() protocol.ServerStatus
 	// ProbeRegistry is called once per scrape. It may be nil.
@@ -53,9 +56,9 @@ type Config struct {
 	Logger            *slog.Logger
 }
 
-// NewServer returns an HTTP/1.1 server. The caller supplies the listener and TLS.
+// NewServer returns an HTTP/1.1 server. The caller supplies TLS, and a listener from NewListener.
 func NewServer(config Config) *http.Server {
-	// HTTP/2 would add flow-control buffers that the memory budget does not cover.
+	// HTTP/2 would add flow-control buffers that admission does not cover.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	return &http.Server{
@@ -73,7 +76,6 @@ type handler struct {
 	Config
 	routes         []route
 	stallTimeout   time.Duration
-	memory         *memoryBudget
 	crossOrigin    *http.CrossOriginProtection
 	requestMetrics *metrics.Requests
 	metricsHandler http.Handler
@@ -85,7 +87,6 @@ func newHandler(config Config) *handler {
 		Config:         config,
 		routes:         apiRoutes,
 		stallTimeout:   defaultStallTimeout,
-		memory:         newMemoryBudget(memoryLimitBytes),
 		crossOrigin:    http.NewCrossOriginProtection(),
 		requestMetrics: metrics.NewRequests(),
 		statusPage:     statuspage.New(config.Client),
@@ -104,7 +105,7 @@ func newHandler(config Config) *handler {
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	start := time.Now()
-	x := newExchange(writer, request, h.stallTimeout, h.memory)
+	x := newExchange(writer, request, h.stallTimeout, h.Admission)
 	defer x.memory.release()
 
 	operation, err := h.dispatchRequest(x)

@@ -8,18 +8,14 @@ import (
 	"net/http/httputil"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const (
-	// blobGrowthFactor limits the buffer that a stalled caller holds to this
-	// multiple of the bytes that it has sent.
-	blobGrowthFactor = 16
-	// framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
-	framingSampleBytes = 4 << 10
-)
+// framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
+const framingSampleBytes = 4 << 10
 
 // partialUploadHeaders mark a body as a part of something larger, in some protocol.
 var partialUploadHeaders = []string{"Content-Range", "Range", "X-Update-Range", "Upload-Offset", "Upload-Complete"}
@@ -102,8 +98,7 @@ func hasChunkedFraming(sample []byte) bool {
 }
 
 // readBlob returns the complete, verified request body of at most MaxBlobBytes. The
-// caller releases it. Its buffer grows as the bytes arrive, since Content-Length
-// alone must not let a caller occupy the budget.
+// caller releases it.
 func (x *exchange) readBlob() (*buffer.Buffer, error) {
 	body, err := x.openUpload()
 	if err != nil {
@@ -119,33 +114,40 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 		limitBytes = int(declaredBytes) + 1
 	}
 
-	blob := buffer.Get(min(limitBytes, requestBytes))
-	for filledBytes := 0; ; {
-		count, err := body.Read(blob.Bytes[filledBytes:])
-		filledBytes += count
-		switch {
-		case filledBytes == limitBytes:
-			err = protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", record.MaxBlobBytes)
-		case errors.Is(err, io.EOF):
-			blob.Bytes = blob.Bytes[:filledBytes]
-			return blob, nil
-		case err == nil && filledBytes == len(blob.Bytes):
-			blob, err = x.growBuffer(blob, min(limitBytes, filledBytes*blobGrowthFactor))
-		}
-		if err != nil {
-			blob.Release()
-			return nil, err
-		}
+	startBytes := limitBytes
+	if limitBytes > admission.SmallBytes {
+		startBytes = requestBytes
 	}
+	blob, isComplete, err := x.readBlobStart(body, startBytes)
+	if isComplete || err != nil {
+		return blob, err
+	}
+	defer blob.Release()
+	whole, err := x.receiveBlob(io.MultiReader(bytes.NewReader(blob.Bytes), body), limitBytes)
+	if err == nil && len(whole.Bytes) == limitBytes {
+		whole.Release()
+		return nil, protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", record.MaxBlobBytes)
+	}
+	return whole, err
 }
 
-// growBuffer replaces old with a buffer of sizeBytes. After an error it returns old.
-func (x *exchange) growBuffer(old *buffer.Buffer, sizeBytes int) (*buffer.Buffer, error) {
-	if err := x.memory.growTo(int64(sizeBytes)); err != nil {
-		return old, err
+// readBlobStart reads until the end of body, or until it has sizeBytes.
+func (x *exchange) readBlobStart(body io.Reader, sizeBytes int) (start *buffer.Buffer, isComplete bool, err error) {
+	if err := x.memory.growTo(sizeBytes); err != nil {
+		return nil, false, err
 	}
-	grown := buffer.Get(sizeBytes)
-	copy(grown.Bytes, old.Bytes)
-	old.Release()
-	return grown, nil
+	start = buffer.Get(sizeBytes)
+	filledBytes := 0
+	for filledBytes < sizeBytes && err == nil {
+		var count int
+		count, err = body.Read(start.Bytes[filledBytes:])
+		filledBytes += count
+	}
+	isComplete = errors.Is(err, io.EOF)
+	if err != nil && !isComplete {
+		start.Release()
+		return nil, false, err
+	}
+	start.Bytes = start.Bytes[:filledBytes]
+	return start, isComplete, nil
 }

@@ -11,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -110,52 +113,59 @@ func TestSlowUploadOutlastsStallTimeout(t *testing.T) {
 	}
 }
 
-func TestStalledUploadsDoNotOccupyBudget(t *testing.T) {
-	const stalledCount = 20
-	started := make(chan struct{}, stalledCount+1)
-	h := newTestHandler(func(x *exchange) error {
-		started <- struct{}{}
-		return echoBlob(x)
-	})
-	h.memory = newMemoryBudget(16 << 20)
-	server := startServer(t, h)
-	for range stalledCount {
-		sendRaw(t, server, formatUploadHead(record.MaxBlobBytes)+"abc")
-		waitForValue(t, started)
-	}
-	expectStatus(t, "largest blob", sendRequest(t, server, "PUT", "/test/a", bytes.NewReader(make([]byte, record.MaxBlobBytes))), http.StatusOK)
-}
-
-func TestBulkTransfersLeaveRoomForSmallRequests(t *testing.T) {
+func TestStalledUploadsHoldOnlyTheirBytes(t *testing.T) {
+	const stalledCount, sentBytes = 40, 100 << 10
 	h := newTestHandler(echoBlob)
 	server := startServer(t, h)
-	var leases []*memoryLease
-	var totalBytes int
-	for {
-		lease := &memoryLease{budget: h.memory}
-		leases = append(leases, lease)
-		windowBytes, err := lease.acquireWindow(1 << 40)
-		if err != nil {
-			break
+	for range stalledCount {
+		sendRaw(t, server, formatUploadHead(record.MaxBlobBytes)+strings.Repeat("x", sentBytes))
+	}
+	testutil.RequireNoError(t, platform.PollUntil(t.Context(), testTimeout, func() error {
+		slow, total := h.Admission.Slow.Status(), h.Admission.SumStatus()
+		if slow.UsedBytes < stalledCount*sentBytes || total.UsedBytes > 2*stalledCount*sentBytes {
+			return fmt.Errorf("pools are %+v, expected about %d bytes in all", h.Admission.Status(), stalledCount*sentBytes)
 		}
-		totalBytes += windowBytes
-	}
-	if len(leases) < 250 || totalBytes > memoryLimitBytes {
-		t.Errorf("%d streams got %d bytes, expected at least 250 within %d", len(leases), totalBytes, memoryLimitBytes)
-	}
-
-	refused := readResponse(t, sendRaw(t, server, formatUploadHead(4<<20)+strings.Repeat("x", 2*requestBytes)))
-	if refused.StatusCode != http.StatusTooManyRequests || refused.errorCode() != protocol.Overloaded || refused.Header.Get("Retry-After") == "" {
-		t.Errorf("large blob: %d %v %s, expected 429 with Retry-After", refused.StatusCode, refused.Header, refused.body)
-	}
-	expectStatus(t, "small blob", sendRequest(t, server, "PUT", "/test/a", strings.NewReader("abc")), http.StatusOK)
+		return nil
+	}))
+	expectStatus(t, "largest blob", sendRequest(t, server, "PUT", "/test/a", bytes.NewReader(make([]byte, record.MaxBlobBytes))), http.StatusOK)
 
 	server.CloseClientConnections()
 	server.Close() // Close waits for the handlers.
-	for _, lease := range leases {
-		lease.release()
+	if actual := h.Admission.SumStatus().UsedBytes; actual != 0 {
+		t.Errorf("idle pools use %d bytes, expected 0", actual)
 	}
-	if h.memory.usedBytes != 0 || h.memory.streamCount != 0 {
-		t.Errorf("idle budget has usedBytes=%d streamCount=%d, expected zeros", h.memory.usedBytes, h.memory.streamCount)
+}
+
+func TestStreamsOfOneCallerLeaveRoomForOthers(t *testing.T) {
+	h := newTestHandler(func(x *exchange) error {
+		if x.name == "blob" {
+			return echoBlob(x)
+		}
+		if x.name == "same-caller" {
+			x.memory.caller.ID = 1
+		}
+		_, err := x.memory.acquireWindow(1 << 40)
+		return err
+	})
+	server := startServer(t, h)
+	streamCount := 0
+	for {
+		lease := &memoryLease{controller: h.Admission, caller: admission.Caller{ID: 1}}
+		if _, err := lease.acquireWindow(1 << 40); err != nil {
+			break
+		}
+		streamCount++
+	}
+	if streamCount < 200 {
+		t.Errorf("one caller got %d streams, expected at least 200", streamCount)
+	}
+
+	refused := sendRequest(t, server, "GET", "/test/same-caller", nil)
+	if refused.StatusCode != http.StatusTooManyRequests || refused.errorCode() != protocol.Overloaded || refused.Header.Get("Retry-After") == "" {
+		t.Errorf("stream of that caller: %d %v %s, expected 429 with Retry-After", refused.StatusCode, refused.Header, refused.body)
+	}
+	expectStatus(t, "stream of another caller", sendRequest(t, server, "GET", "/test/other-caller", nil), http.StatusOK)
+	for _, sizeBytes := range []int{3, record.MaxBlobBytes} {
+		expectStatus(t, "blob", sendRequest(t, server, "PUT", "/test/blob", bytes.NewReader(make([]byte, sizeBytes))), http.StatusOK)
 	}
 }

@@ -96,7 +96,7 @@ func (w *responseWriter) gatherBuffers(limitBytes int) [][]byte {
 	clear(w.flushBuffers)
 	w.flushBuffers = w.flushBuffers[:0]
 	for _, frame := range w.flushQueue {
-		if limitBytes == 0 || frame.isEvicted() {
+		if limitBytes < headerBytes || frame.isEvicted() {
 			break
 		}
 		frame.end = min(frame.end, frame.start+limitBytes)

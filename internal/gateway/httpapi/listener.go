@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"errors"
+	"net"
+	"os"
+	"time"
+)
+
+// writeAttemptCount is the number of times that a blocked write is tried within one stall timeout.
+const writeAttemptCount = 4
+
+// NewListener returns a listener whose connections fail a write only after a minute without
+// any progress. A write deadline would drop a steady slow reader, because the kernel wakes a
+// writer only after megabytes of its buffer have drained. TLS goes on top of the result.
+func NewListener(listener *net.TCPListener) net.Listener {
+	return stallListener{listener, defaultStallTimeout}
+}
+
+type stallListener struct {
+	*net.TCPListener
+	stallTimeout time.Duration
+}
+
+func (l stallListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return &stallConn{TCPConn: conn, stallTimeout: l.stallTimeout}, nil
+}
+
+type stallConn struct {
+	*net.TCPConn
+	stallTimeout time.Duration
+}
+
+// Write overrides any write deadline.
+func (c *stallConn) Write(data []byte) (writtenBytes int, err error) {
+	for idleCount := 0; idleCount <= writeAttemptCount; idleCount++ {
+		_ = c.SetWriteDeadline(time.Now().Add(c.stallTimeout / writeAttemptCount)) // Fails only if the write does.
+		var count int
+		count, err = c.TCPConn.Write(data[writtenBytes:])
+		writtenBytes += count
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		if count > 0 {
+			idleCount = 0
+		}
+	}
+	return writtenBytes, err
+}
