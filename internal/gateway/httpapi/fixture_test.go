@@ -44,7 +44,7 @@ func newTestHandler(serve func(x *exchange) error) *handler {
 func startServer(t *testing.T, h *handler) *httptest.Server {
 	t.Helper()
 	server := httptest.NewUnstartedServer(h)
-	server.Listener = stallListener{server.Listener.(*net.TCPListener), h.stallTimeout}
+	server.Listener = stallListener{server.Listener, h.stallTimeout}
 	server.Start()
 	t.Cleanup(server.Close)
 	return server

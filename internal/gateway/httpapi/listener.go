@@ -10,24 +10,29 @@ import (
 // writeAttemptCount is the number of times that a blocked write is tried within one stall timeout.
 const writeAttemptCount = 4
 
-// NewListener returns a listener whose connections fail a write only after a minute without
+// Listen returns a listener whose connections fail a write only after a minute without
 // any progress. A write deadline would drop a steady slow reader, because the kernel wakes a
 // writer only after megabytes of its buffer have drained. TLS goes on top of the result.
-func NewListener(listener *net.TCPListener) net.Listener {
-	return stallListener{listener, defaultStallTimeout}
+func Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return stallListener{listener, defaultStallTimeout}, nil
 }
 
+// stallListener wraps a TCP listener.
 type stallListener struct {
-	*net.TCPListener
+	net.Listener
 	stallTimeout time.Duration
 }
 
 func (l stallListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &stallConn{TCPConn: conn, stallTimeout: l.stallTimeout}, nil
+	return &stallConn{TCPConn: conn.(*net.TCPConn), stallTimeout: l.stallTimeout}, nil
 }
 
 type stallConn struct {

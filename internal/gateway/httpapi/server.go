@@ -56,7 +56,7 @@ type Config struct {
 	Logger            *slog.Logger
 }
 
-// NewServer returns an HTTP/1.1 server. The caller supplies TLS, and a listener from NewListener.
+// NewServer returns an HTTP/1.1 server. The caller supplies TLS, and a listener from Listen.
 func NewServer(config Config) *http.Server {
 	// HTTP/2 would add flow-control buffers that admission does not cover.
 	var protocols http.Protocols

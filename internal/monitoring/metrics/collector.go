@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -43,6 +44,9 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	s.addCounters(status.Counters)
 	s.addHistogram("append_duration_seconds", "Latency of the writes acknowledged as head.", status.AppendLatency)
 	s.addHistogram("read_duration_seconds", "Latency of the reads served as tail.", status.ReadLatency)
+	for _, pool := range status.Memory {
+		s.addPool(pool)
+	}
 	for _, disk := range status.Disks {
 		s.addDisk(disk)
 	}
@@ -109,6 +113,16 @@ func (s scrape) addCounters(counters protocol.Counters) {
 	} {
 		s.output <- prometheus.MustNewConstMetric(s.describeMetric(counter.name, counter.help), prometheus.CounterValue, float64(counter.value))
 	}
+}
+
+func (s scrape) addPool(pool admission.PoolStatus) {
+	add := func(name, help string, valueType prometheus.ValueType, value float64) {
+		s.output <- prometheus.MustNewConstMetric(s.describeMetric(name, help, "pool"), valueType, value, pool.Name)
+	}
+	add("pool_limit_bytes", "Size of a memory pool of requests or responses.", prometheus.GaugeValue, float64(pool.LimitBytes))
+	add("pool_used_bytes", "Bytes of the pool that are in use.", prometheus.GaugeValue, float64(pool.UsedBytes))
+	add("pool_waiting_bytes", "Bytes that queued requests need from the pool.", prometheus.GaugeValue, float64(pool.WaitingBytes))
+	add("pool_refusals_total", "Times that the pool refused a request.", prometheus.CounterValue, float64(pool.RefusalCount))
 }
 
 func (s scrape) addDisk(disk protocol.DiskStatus) {

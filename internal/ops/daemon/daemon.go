@@ -145,7 +145,7 @@ func startServices(config Config, serve func(task func() error)) error {
 		serve(serveHTTP)
 	}
 	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "tls", config.Credentials != nil)
-	go adjustMemoryLimit(storageServer.ConnectionCount)
+	go adjustMemoryLimit(storageServer.ConnectionCount, storageServer.Admission())
 	serve(storageServer.Run)
 	return nil
 }
@@ -186,11 +186,14 @@ func listenHTTP(config Config, storageServer *server.Server, registryClient *etc
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", config.HTTPAddress)
+	listener, err := httpapi.Listen(config.HTTPAddress)
 	if err != nil {
 		return nil, err
 	}
-	httpConfig := httpapi.Config{Client: store, Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum, ClusterMap: storageServer.ClusterMap, Logger: config.Logger}
+	httpConfig := httpapi.Config{
+		Client: store, Admission: storageServer.Admission(), Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum,
+		ClusterMap: storageServer.ClusterMap, Logger: config.Logger,
+	}
 	if config.Credentials != nil {
 		httpConfig.VerifyToken, httpConfig.CertificateExpiry = config.Credentials.VerifyToken, config.Credentials.Expiry
 		listener = tls.NewListener(listener, config.Credentials.ServerTLS())

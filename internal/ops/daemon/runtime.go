@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 )
 
 const (
@@ -25,6 +27,9 @@ const (
 	memoryLimitBytes      = 400 << 20
 	connectionMemoryBytes = 22 << 10
 	memoryLimitInterval   = 250 * time.Millisecond
+	// It also grows with the memory of requests and responses, beyond includedAdmittedBytes.
+	includedAdmittedBytes = 256 << 20
+	admittedStepBytes     = 32 << 20
 	// garbagePercent lets a small heap grow fivefold between collections. Near
 	// memoryLimitBytes the limit triggers them instead.
 	garbagePercent = 400
@@ -73,19 +78,21 @@ func limitConnections(descriptors *semaphore.Weighted) func(net.Conn, http.ConnS
 	}
 }
 
-// computeMemoryLimit moves in steps of 1,024 connections, because setting the limit stops the world.
-func computeMemoryLimit(connectionCount int) int64 {
-	return memoryLimitBytes + int64(connectionCount/1024*1024)*connectionMemoryBytes
+// computeMemoryLimit moves in steps, because setting the limit stops the world. A buffer
+// can be a quarter larger than the bytes that are admitted for it.
+func computeMemoryLimit(connectionCount, admittedBytes int) int64 {
+	extraBytes := max(admittedBytes+admittedBytes/4-includedAdmittedBytes, 0) / admittedStepBytes * admittedStepBytes
+	return memoryLimitBytes + int64(extraBytes) + int64(connectionCount/1024*1024)*connectionMemoryBytes
 }
 
 // adjustMemoryLimit never returns, unless the environment sets the limit.
-func adjustMemoryLimit(countConnections func() int) {
+func adjustMemoryLimit(countConnections func() int, memory *admission.Controller) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	limitBytes := int64(memoryLimitBytes)
 	for range time.Tick(memoryLimitInterval) {
-		if next := computeMemoryLimit(countConnections()); next != limitBytes {
+		if next := computeMemoryLimit(countConnections(), memory.SumStatus().UsedBytes); next != limitBytes {
 			limitBytes = next
 			debug.SetMemoryLimit(limitBytes)
 		}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
@@ -215,6 +216,8 @@ type ServerStatus struct {
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
 	// UnarchivedBytes are committed and not in a pack yet. It is nil without archive disks.
 	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
+	// Memory has the usage of each pool of requests or responses.
+	Memory []admission.PoolStatus `json:"memory,omitempty"`
 	// HasConflict is true if a conflict of histories has halted the server.
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// Alarms are conditions that need an operator.

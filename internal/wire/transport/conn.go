@@ -79,6 +79,8 @@ type Frame struct {
 	IsImmediate bool
 	// Sent may be nil. It is called once the frame is written or dropped.
 	Sent func()
+	// request is set in a response.
+	request *Request
 }
 
 // queuedFrame is a frame, or a piece of one.
@@ -86,6 +88,7 @@ type queuedFrame struct {
 	prefix, payload *buffer.Buffer
 	sent            func()
 	callID          uint64
+	request         *Request
 	// The bytes [start, end) of prefix followed by payload remain to be written.
 	start, end int
 }
@@ -97,7 +100,7 @@ func newQueuedFrame(frame Frame) queuedFrame {
 	}
 	prefix := buffer.Get(headerBytes + len(frame.Prefix))
 	prefix.Bytes = append(header.append(prefix.Bytes[:0]), frame.Prefix...)
-	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, callID: frame.CallID, end: headerBytes + header.BodyBytes}
+	return queuedFrame{prefix: prefix, payload: frame.Payload, sent: frame.Sent, callID: frame.CallID, request: frame.request, end: headerBytes + header.BodyBytes}
 }
 
 // appendUnwritten appends the parts of f that remain to be written.
@@ -144,6 +147,9 @@ type Conn struct {
 	reader  *bufio.Reader
 	// nonblocking is stream, or nil if it has no such method.
 	nonblocking platform.NonblockingWriter
+	// flush writes queue until it is empty, and then clears isFlushing.
+	flush        func()
+	writeTimeout time.Duration
 
 	mutex      sync.Mutex
 	queue      []queuedFrame
@@ -164,7 +170,9 @@ type Conn struct {
 // NewConn returns a Conn that owns stream.
 func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	nonblocking, _ := stream.(platform.NonblockingWriter)
-	return &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking}
+	c := &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking, writeTimeout: writeTimeout}
+	c.flush = c.flushFrames
+	return c
 }
 
 // ReadHeader reads the next frame's header. The caller must consume its body next.
@@ -252,7 +260,7 @@ func (c *Conn) enqueue(frame queuedFrame, isImmediate bool) bool {
 	c.queue = append(c.queue, frame)
 	if !c.isFlushing {
 		c.isFlushing = true
-		c.runtime.Go(c.flushFrames)
+		c.runtime.Go(c.flush)
 	}
 	return true
 }
@@ -325,8 +333,8 @@ func (c *Conn) getLastPartialWrite() time.Time {
 
 // extendWriteDeadline moves the deadline at most once a second, since that modifies a timer.
 func (c *Conn) extendWriteDeadline() {
-	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < writeTimeout-time.Second {
-		c.writeDeadline = now.Add(writeTimeout)
+	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < c.writeTimeout-time.Second {
+		c.writeDeadline = now.Add(c.writeTimeout)
 		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
 	}
 }

@@ -1,8 +1,13 @@
 package transport
 
 import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"net"
+	"time"
+
 	"github.com/rivenmoor/chainstore/internal/base/admission"
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -166,4 +171,3 @@ func (c *serverConn) identifyClient(header Header) admission.ClientID {
 
 // Tag returns the high half of the call ID, in which a gateway names its caller.
 func (h Header) Tag() admission.Tag { return admission.Tag(h.CallID >> 32) }
-

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,10 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // peerConnectionReserve lets a chain change its epoch while clients hold every other descriptor.
@@ -56,10 +52,10 @@ type Server struct {
 	// Admission may be replaced before Serve.
 	Admission *admission.Controller
 
-	runtime         platform.Runtime
-	logger          *slog.Logger
-	connectionCount atomic.Int64
-	refusedConnectionCount   atomic.Uint64
+	runtime                platform.Runtime
+	logger                 *slog.Logger
+	connectionCount        atomic.Int64
+	refusedConnectionCount atomic.Uint64
 
 	mutex sync.Mutex
 	// conns holds each connection that is open or has unanswered requests.

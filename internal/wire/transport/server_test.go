@@ -5,12 +5,10 @@ import (
 	"log/slog"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -43,4 +41,3 @@ func TestPeersConnectWhileClientsHoldEveryDescriptor(t *testing.T) {
 		}
 	}
 }
-
