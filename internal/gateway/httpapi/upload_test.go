@@ -36,7 +36,7 @@ func TestBlobSurvivesBufferGrowth(t *testing.T) {
 	server := startServer(t, newTestHandler(echoBlob))
 	data := make([]byte, record.MaxBlobBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, requestBytes * blobGrowthFactor, record.MaxBlobBytes} {
+	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, admission.SmallBytes, record.MaxBlobBytes} {
 		expected := data[:size]
 		// net/http knows the length of a bytes.Reader only, so the second body is chunked.
 		for _, body := range []io.Reader{bytes.NewReader(expected), io.MultiReader(bytes.NewReader(expected))} {
