@@ -22,6 +22,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull,
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
+		Memory: s.Admission().Status(),
 		Counters: protocol.Counters{
 			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors,
 			RepairedBytes: s.repairer.RepairedBytes(), ScrubbedBytes: s.repairer.ScrubbedBytes(),

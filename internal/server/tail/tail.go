@@ -83,6 +83,9 @@ func (t *Tail) newNotTailError(view *epoch.View) error {
 // a manifest is sent without the object's content.
 func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
 	arrival := t.Runtime.Now()
+	if read.Mode == protocol.ReadData {
+		request.ExpectResponse(int(read.Length))
+	}
 	t.serveConfirmed(request, read.Epoch, (*replication.Replica).MayServeBytes, func(view *epoch.View) error {
 		if read.Mode == protocol.ReadManifest {
 			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
@@ -97,9 +100,13 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 				return t.visitChunks(requester, view, file, read, func([]record.Entry) error { return nil })
 			})
 		}
-		return t.replyWithData(request, read.Length, arrival, func(data []byte) error {
-			return t.visitChunks(requester, view, file, read, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, read.Offset, data) })
-		})
+		// Visible bytes never change, so a part can be read again without a confirmation.
+		readPart := func(offset int, data []byte) error {
+			part := protocol.ReadRequest{Name: read.Name, Offset: read.Offset + uint64(offset), Length: uint64(len(data))}
+			return t.visitChunks(requester, view, file, &part, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, part.Offset, data) })
+		}
+		request.SetReloader(readPart)
+		return t.replyWithData(request, read.Length, arrival, func(data []byte) error { return readPart(0, data) })
 	})
 }
 
@@ -187,6 +194,7 @@ func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name s
 
 // List answers an authorized listing request. It does not block.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
+	request.ExpectResponse(list.Query.Limit * listedEntryBytes)
 	t.serveConfirmed(request, list.Epoch, (*replication.Replica).IsTail, func(view *epoch.View) error {
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
 		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1}

@@ -90,12 +90,9 @@ func (r *Request) Reply(prefix []byte, payload *buffer.Buffer) {
 	r.sendResponse(protocol.TypeReply, prefix, payload)
 }
 
-// ReplyReloadable is Reply for a payload that reload can read again, so that a client
-// that reads slowly does not keep it in memory.
-func (r *Request) ReplyReloadable(prefix []byte, payload *buffer.Buffer, reload Reloader) {
-	r.reload = reload
-	r.Reply(prefix, payload)
-}
+// SetReloader precedes a Reply whose payload reload can read again, so that a client that
+// reads slowly does not keep the payload in memory.
+func (r *Request) SetReloader(reload Reloader) { r.reload = reload }
 
 // ReplyJSON sends err if it is not nil, and value otherwise.
 func (r *Request) ReplyJSON(value any, err error) {
@@ -117,6 +114,8 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 	sizeBytes := len(prefix)
 	if payload != nil {
 		sizeBytes += len(payload.Bytes)
+	} else {
+		r.reload = nil
 	}
 	r.responseMemory.ShrinkTo(sizeBytes)
 	isLast := r.conn.outstanding.markAnswered(r, sizeBytes)
