@@ -42,7 +42,12 @@ func sendBytes(t *testing.T, address string, data []byte) platform.Conn {
 // callServer sends one frame and returns the error in the response.
 func callServer(t *testing.T, address string, frame []byte) error {
 	t.Helper()
-	header, body, err := transport.NewConn(platform.System{}, sendBytes(t, address, frame)).ReadFrame()
+	conn := transport.NewConn(platform.System{}, sendBytes(t, address, frame))
+	header, body, err := conn.ReadFrame()
+	// A reply with call ID 0 is a notice that the frame is arriving.
+	for err == nil && header.Type == protocol.TypeReply && header.CallID == 0 {
+		header, body, err = conn.ReadFrame()
+	}
 	testutil.RequireNoError(t, err)
 	return transport.DecodeResponse(header, body)
 }

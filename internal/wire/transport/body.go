@@ -13,7 +13,7 @@ const (
 	// requestOverheadBytes is charged for the bookkeeping of each request.
 	requestOverheadBytes = 2 << 10
 	// bodyStallTimeout closes a connection that sends almost nothing in mid-frame.
-	bodyStallTimeout = 30 * time.Second
+	bodyStallTimeout = 15 * time.Second
 	discardStepBytes = 16 << 10
 )
 
