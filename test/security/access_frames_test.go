@@ -187,7 +187,12 @@ func checkBinaryListener(t *testing.T, c caller, address string, requests []fram
 		if frameType == protocol.TypeHello || slices.ContainsFunc(requests, func(r frameRequest) bool { return r.frameType == frameType }) {
 			continue
 		}
-		_, err := server.Call(t.Context(), frameType, make([]byte, 8), nil, requestTimeout)
+		body := make([]byte, 8)
+		if frameType == protocol.TypeCancel {
+			// A well-formed one has no response, and reaches only the calls of its own connection.
+			body = body[:7]
+		}
+		_, err := server.Call(t.Context(), frameType, body, nil, requestTimeout)
 		if err == nil || len(c.allowed) > 0 && !strings.Contains(err.Error(), "is not a request") {
 			t.Errorf("%s: type %d: error = %v, expected that it is not a request", address, frameType, err)
 		}
