@@ -33,8 +33,9 @@ type mockCluster struct {
 	clusterMap *cluster.Map
 	chains     []*mockChain
 	// process runs the clients.
-	process *countingProcess
-	sockets platform.Network
+	process    *countingProcess
+	sockets    platform.Network
+	clientHost *network.Host
 }
 
 // countingProcess counts the tasks that have not ended.
@@ -64,6 +65,10 @@ type mockChain struct {
 	// alterResponse may be nil. It changes the body of a binary response.
 	alterResponse func(body []byte)
 	isFull        bool
+	// load is nil for servers of the first release.
+	load *protocol.Load
+	// While isHolding is true, writes wait in a queue from which they can be canceled.
+	isHolding bool
 }
 
 type mockServer struct {
@@ -84,7 +89,8 @@ func runMock(t *testing.T, chainCount int, test func(m *mockCluster, c *Client))
 		s := scheduler.New(seed)
 		m := &mockCluster{t: t, scheduler: s, network: network.New(s), process: &countingProcess{Process: s.NewProcess("client")}}
 		m.network.MaxLatency, m.network.WindowBytes = 200*time.Microsecond, 1<<20
-		m.sockets = m.network.AddHost("client:1").Attach(m.process.Process)
+		m.clientHost = m.network.AddHost("client:1")
+		m.sockets = m.clientHost.Attach(m.process.Process)
 		var groups [][]cluster.Server
 		for range chainCount {
 			groups = append(groups, m.startChain())
@@ -210,6 +216,12 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 			return err
 		}
 		chain.writes = append(chain.writes, write)
+		for chain.isHolding {
+			if request.Caller().IsCanceled() {
+				return protocol.Errorf(ErrOverloaded, "the write was canceled")
+			}
+			s.mock.scheduler.Sleep(time.Millisecond)
+		}
 	}
 	if chain.intercept != nil {
 		if err := chain.intercept(request.Type); err != nil {
@@ -219,7 +231,7 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 	var response []byte
 	switch request.Type {
 	case protocol.TypeTopology:
-		response = transport.EncodeJSON(protocol.TopologyResponse{ClusterID: m.ClusterID, Map: m, Projection: chain.projection})
+		response = transport.EncodeJSON(protocol.TopologyResponse{ClusterID: m.ClusterID, Map: m, Projection: chain.projection, Load: chain.load})
 	case protocol.TypeStatus:
 		response = transport.EncodeJSON(ServerStatus{Name: s.server.Name, ClusterID: m.ClusterID, MapVersion: m.Version, Projection: chain.projection, IsServing: true})
 	case protocol.TypeRegistryStatus:

@@ -42,7 +42,7 @@ type probeState struct {
 	// load is nil after a failure, and from a server of the first release.
 	load *protocol.Load
 	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
-	stallTime time.Time
+	stallTime, receiptTime time.Time
 	// watchers are notified when pending ends.
 	watchers []platform.Signal
 }
@@ -58,13 +58,19 @@ type suspicion struct {
 
 func (s suspicion) isZero() bool { return s.since.IsZero() }
 
-// probeServer sends a probe to address unless one is in flight. It notifies watcher, which
-// may be nil, when that ends.
-func (r *router) probeServer(chain *chainView, serverRole role, address string, watcher platform.Signal) {
+// probeIfQuiet sends a probe to address if interval has passed since quietStart, the last
+// receipt and the last probe, and notifies watcher when that ends. It returns the time by
+// which it must be called again.
+func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string, quietStart time.Time, interval time.Duration, now time.Time, watcher platform.Signal) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.probeServerLocked(chain, serverRole, address, 0)
-	chain.load.probes[serverRole].addWatcher(watcher)
+	state := &chain.load.probes[serverRole]
+	if dueTime := laterTime(quietStart, laterTime(state.receiptTime, state.answerTime)).Add(interval); now.Before(dueTime) {
+		return dueTime
+	}
+	r.probeServer(chain, serverRole, address, 0)
+	state.addWatcher(watcher)
+	return now.Add(interval)
 }
 
 func (s *probeState) addWatcher(watcher platform.Signal) {
@@ -73,8 +79,8 @@ func (s *probeState) addWatcher(watcher platform.Signal) {
 	}
 }
 
-// probeServerLocked keeps the connection open for idleTimeout afterwards.
-func (r *router) probeServerLocked(chain *chainView, serverRole role, address string, idleTimeout time.Duration) {
+// probeServer keeps the connection open for idleTimeout afterwards.
+func (r *router) probeServer(chain *chainView, serverRole role, address string, idleTimeout time.Duration) {
 	t := r.topology
 	state := &chain.load.probes[serverRole]
 	if state.address != address {

@@ -64,11 +64,12 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 	e.progress.transferTime = max(0, activity.LastProgress.Sub(sendTime))
 
 	interval := min(max(e.probeDelay, now.Sub(sendTime)/4), placement.MaxProbeDelay)
-	wakeTime = laterTime(sendTime, activity.LastSign).Add(interval)
-	if !now.Before(wakeTime) {
-		c.router.probeServer(e.chain, e.role, address, e.operation.signal)
-		wakeTime = now.Add(interval)
+	quietStart := laterTime(sendTime, activity.LastSign)
+	if e.role == roleHead {
+		// A stalled head still answers polls and refuses other writes.
+		quietStart = laterTime(sendTime, activity.LastProgress)
 	}
+	wakeTime = c.router.probeIfQuiet(e.chain, e.role, address, quietStart, interval, now, e.operation.signal)
 	var recheckTime time.Time
 	e.suspicion, recheckTime = c.router.assessServer(e.chain, e.role, address, e.estimateResendTime(), now)
 	if recheckTime.After(now) {

@@ -154,7 +154,7 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 	if mayBeReplaced {
 		chain.poller.refresh()
 	}
-	r.probeServerLocked(chain, roleHead, r.topology.locateServer(chain, roleHead), regularIdleTimeout)
+	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead), regularIdleTimeout)
 }
 
 func (r *router) releaseChain(chain *chainView, sizeBytes int) {
@@ -172,6 +172,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Dur
 	r.budget.Deposit()
 	chain.load.avoidance = avoidance{}
 	chain.load.probes[roleHead].stallTime = time.Time{}
+	chain.load.probes[roleHead].receiptTime = now
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	return r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)
 }
@@ -263,7 +264,7 @@ func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time
 		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
 		switch {
 		case !isFresh:
-			r.probeServerLocked(chain, roleHead, address, fallbackIdleTimeout)
+			r.probeServer(chain, roleHead, address, fallbackIdleTimeout)
 			state.addWatcher(watcher)
 			unusable = append(unusable, chain)
 		case state.hasFailed:

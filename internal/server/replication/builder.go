@@ -20,6 +20,9 @@ const (
 	// in largeWindowDelay, because a small write cannot pass a batch.
 	minLargeBatches  = 2
 	largeWindowDelay = 100 * time.Millisecond
+	// Beyond pipelineDepth, small writes get smallWindowMultiple times that much. The rest stay
+	// queued, where they can be canceled and a seal need not copy them.
+	smallWindowMultiple = 4
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
@@ -38,8 +41,10 @@ func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 		return false
 	case queue == &r.largeWrites:
 		return r.largeBatchCount < minLargeBatches || uncommittedBytes < uint64(r.commitRate.SizeBytes)
+	case len(r.window)-r.largeBatchCount >= pipelineDepth:
+		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || len(r.window)-r.largeBatchCount < pipelineDepth && (isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold())
+	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold()
 }
 
 // builder is the state of the head's only task that extends the log.
