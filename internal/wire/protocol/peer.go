@@ -162,6 +162,8 @@ type FetchRequest struct {
 	Segment uint64 `json:"segment,omitempty"`
 	// IsUrgent makes a FetchRaw that an epoch change waits for pass the source's other reads.
 	IsUrgent bool `json:"is_urgent,omitempty"`
+	// AvoidsPacks makes the source refuse a range that overlaps one of its packs.
+	AvoidsPacks bool `json:"avoids_packs,omitempty"`
 }
 
 // LookupRequest runs a query on a peer's index, with the records visible that

@@ -48,6 +48,8 @@ const (
 	TypeReplicate Type = 57 // epoch, log offset; then the connection carries the frames below
 	TypeHoldings  Type = 58 // cluster.EpochID, the rangeset.Set of that log that the server holds
 	TypePatch     Type = 59 // PatchRequest, empty
+	TypeListPacks Type = 60 // PackListRequest, PackListResponse
+	TypeFetchPack Type = 61 // PackFetchRequest, blocks of the file
 )
 
 // Frames of a replication stream. They have no response.

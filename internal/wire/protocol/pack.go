@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+const (
+	// MaxListedPacks bounds the ranges of a PackListRequest and the packs of its response.
+	MaxListedPacks = 64
+	// MaxPackFetchBytes bounds PackFetchRequest.Blocks.
+	MaxPackFetchBytes = 8 << 20
+)
+
+// PackListRequest asks for the first packs of Log that overlap Ranges. It needs no membership.
+type PackListRequest struct {
+	Log    cluster.EpochID `json:"log"`
+	Ranges rangeset.Set    `json:"ranges"`
+}
+
+// PackListResponse lists packs on working disks in log order, damaged or not.
+type PackListResponse struct {
+	Packs []PackLocation `json:"packs,omitempty"`
+	// HasPacks is false if the server has no pack of any log, and no archive disk.
+	HasPacks bool `json:"has_packs"`
+}
+
+// PackLocation names a pack of a known log, and the disk that stores it.
+type PackLocation struct {
+	Range  rangeset.Range `json:"range"`
+	DiskID string         `json:"disk"`
+}
+
+// PackFetchRequest asks for unverified blocks of a pack's file. It needs no membership.
+type PackFetchRequest struct {
+	Pack LogRange `json:"pack"`
+	// Blocks is a range of the file.
+	Blocks rangeset.Range `json:"blocks"`
+}
