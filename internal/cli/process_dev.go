@@ -16,16 +16,17 @@ import (
 const defaultBasePort = 7100
 
 type devCommand struct {
-	Dir      string `default:"chainstore-dev" help:"Directory of the cluster; an existing cluster is reopened."`
-	Chains   *int   `placeholder:"N" help:"Number of chains of 3 servers (default: 2)."`
-	BasePort *int   `placeholder:"PORT" help:"First of two ports per node (default: 7100)."`
-	Disks    *int   `placeholder:"N" help:"Data directories per server (default: 1)."`
-	Spares   int    `placeholder:"N" help:"Servers that belong to no chain."`
-	Secure   bool   `help:"Use TLS and tokens."`
+	Dir          string `default:"chainstore-dev" help:"Directory of the cluster; an existing cluster is reopened."`
+	Chains       *int   `placeholder:"N" help:"Number of chains of 3 servers (default: 2)."`
+	BasePort     *int   `placeholder:"PORT" help:"First of two ports per node (default: 7100)."`
+	Disks        *int   `placeholder:"N" help:"Data directories per server (default: 1)."`
+	ArchiveDisks int    `placeholder:"N" help:"Archive directories per server. A reopened cluster can get more."`
+	Spares       int    `placeholder:"N" help:"Servers that belong to no chain."`
+	Secure       bool   `help:"Use TLS and tokens."`
 }
 
 func (c *devCommand) Run(env *environment) error {
-	config := localcluster.Config{Directory: c.Dir, Spares: c.Spares, Secure: c.Secure, Progress: env.stderr}
+	config := localcluster.Config{Directory: c.Dir, ArchiveDisks: c.ArchiveDisks, Spares: c.Spares, Secure: c.Secure, Progress: env.stderr}
 	if !localcluster.Exists(c.Dir) {
 		config.BasePort = defaultBasePort
 	}

@@ -14,12 +14,14 @@ type serverCommand struct {
 	ClusterID   string     `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
 	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
-	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory; repeat it for each disk."`
+	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
+	ArchiveDir  []string   `type:"path" sep:"none" placeholder:"DIR" help:"Directory on an archive disk, which takes committed data in packs; repeat it for each disk."`
 	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
 	FormatEmpty bool       `help:"Format empty data directories, which declares their previous disks lost."`
 	FormatOnly  bool       `help:"Format empty data directories and exit. If one may just be unmounted, it refuses unless --format-empty is given too."`
 	Reserve     byteCount  `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
 	SegmentSize byteCount  `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
+	PackSize    byteCount  `default:"4GiB" help:"Length of log per pack; the same on all servers of a chain."`
 	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
 	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
@@ -31,7 +33,7 @@ type serverCommand struct {
 func (c *serverCommand) Run(env *environment) (err error) {
 	config := daemon.Config{
 		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, ProfileAddress: c.Pprof,
-		Directories: c.DataDir, FormatEmpty: c.FormatEmpty,
+		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
 	}

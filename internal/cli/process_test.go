@@ -40,7 +40,7 @@ func TestServerConfigFile(t *testing.T) {
 	expected := serverCommand{
 		nodeFlags: nodeFlags{Config: parsed.Server.Config, Name: "override", Credentials: directory, LogLevel: slog.LevelWarn, LogFormat: "text"},
 		ClusterID: "c", Listen: "127.0.0.1:1", DataDir: []string{filepath.Join(directory, "a,b"), "/disk"},
-		Registry: []string{"r0=127.0.0.1:2", "127.0.0.1:3"}, FormatEmpty: true, Reserve: 4096, SegmentSize: 256 << 20, ScrubRate: new(byteCount(1e6)),
+		Registry: []string{"r0=127.0.0.1:2", "127.0.0.1:3"}, FormatEmpty: true, Reserve: 4096, PackSize: 4 << 30, SegmentSize: 256 << 20, ScrubRate: new(byteCount(1e6)),
 	}
 	if err != nil || !reflect.DeepEqual(parsed.Server, expected) {
 		t.Errorf("command = %+v, %v; expected %+v", parsed.Server, err, expected)

@@ -125,6 +125,7 @@ func (s *Server) Run() error {
 	s.tasks.Go(s.epochs.RunRegistryPolling)
 	s.tasks.Go(s.manager.Run)
 	s.tasks.Go(s.repairer.Run)
+	s.config.Store.StartArchiver(s.repairer.FindCommittedLength)
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)
 	}

@@ -19,12 +19,12 @@ func (s *Server) Status() protocol.ServerStatus {
 	snapshot, health, deficit := s.topology.Snapshot(), s.config.Store.Health(), s.repairer.MeasureDeficit(view)
 	status := protocol.ServerStatus{
 		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(),
-		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull,
+		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.config.Store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
 		Memory: s.Admission().Status(),
 		Counters: protocol.Counters{
-			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors,
+			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors, ArchivedBytes: health.ArchivedBytes,
 			RepairedBytes: s.repairer.RepairedBytes(), ScrubbedBytes: s.repairer.ScrubbedBytes(),
 			RegistryRequests: s.registry.RequestCount(),
 		},

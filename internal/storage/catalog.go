@@ -22,17 +22,23 @@ import (
 // extentTable is the first byte of the catalog keys of extents.
 const extentTable = index.FirstUnusedTable
 
+func encodeExtentKey(e *extent) []byte {
+	return binary.BigEndian.AppendUint64(record.AppendLog([]byte{extentTable}, e.segment.Log), e.Start)
+}
+
 // encodeExtentRow returns the catalog row that records the coverage of e.
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	key = binary.BigEndian.AppendUint64(record.AppendLog([]byte{extentTable}, e.segment.Log), e.Start)
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile)
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
+	}
+	if e.segment.IsPack() {
+		value = codec.AppendVarint(value, e.segment.PackEnd)
 	}
 	for _, r := range e.damaged {
 		value = codec.AppendVarint(codec.AppendVarint(value, r.Start), r.End)
 	}
-	return key, value
+	return encodeExtentKey(e), value
 }
 
 func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e *extent, watermark uint64, err error) {
@@ -43,11 +49,15 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	e = &extent{segment: segment.Segment{Log: record.ReadLog(codec.NewDecoder(key[1:]))}}
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
-	decoder.ReadFlags(&e.isWholeFile)
+	var isInPack bool
+	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack)
 	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
 	e.segment.Start = decoder.ReadVarint()
 	e.segment.ID = decoder.ReadVarint()
 	watermark = decoder.ReadVarint()
+	if isInPack {
+		e.segment.PackEnd = decoder.ReadVarint()
+	}
 	for len(decoder.Remaining()) > 0 {
 		e.damaged = e.damaged.Add(rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()})
 	}
@@ -71,7 +81,7 @@ func (s *Store) loadExtents(handle *catalog.Handle) error {
 			return errors.Join(err, rows.Close())
 		}
 		e.catalogGeneration = handle.Generation
-		s.withMutex(func() { s.ensureTable(e.segment.Log).insertExtent(e, watermark) })
+		s.withMutex(func() { s.insertExtent(e, watermark) })
 	}
 	return rows.Close()
 }
@@ -98,7 +108,7 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 	return err
 }
 
-// fillCatalog fills a new catalog from the index files while the store runs.
+// fillCatalog fills a new catalog from the index files and the packs while the store runs.
 func (s *Store) fillCatalog(handle *catalog.Handle) error {
 	var extents []*extent
 	s.withMutex(func() {
@@ -110,7 +120,7 @@ func (s *Store) fillCatalog(handle *catalog.Handle) error {
 			}
 		}
 	})
-	for _, e := range extents {
+	recatalog := func(e *extent) error {
 		if s.tasks.IsStopped() {
 			return errClosed
 		}
@@ -119,9 +129,19 @@ func (s *Store) fillCatalog(handle *catalog.Handle) error {
 		for filesystem.IsResourceShortage(err) && s.tasks.Sleep(catalog.RetryDelay) {
 			err = s.recatalogExtent(handle, e)
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	}
+	findDisk := func(e *extent) (d *disk.Disk) {
+		// The segments form one group, because each one that has to be scanned is indexed in RAM.
+		s.withMutex(func() {
+			if e.isPack {
+				d = e.segment.Disk
+			}
+		})
+		return d
+	}
+	if err := runPerDisk(s, extents, findDisk, recatalog); err != nil {
+		return err
 	}
 	// Another file may have a range that recatalogExtent dropped.
 	s.recoverAllDisks(handle)
@@ -146,7 +166,7 @@ func (s *Store) recatalogExtent(handle *catalog.Handle, e *extent) error {
 	if isCataloged {
 		return nil
 	}
-	_, summary, err := readIndex(view.Slice)
+	summary, err := readSummary(view)
 	if err == nil {
 		return s.insertExtentRows(handle, e, summary)
 	}

@@ -41,7 +41,7 @@ func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r
 			return nil
 		}
 		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) {
-			return nil, s.files.ReadAt(requester, segment.FileKey{Segment: g}, data, r.Start-g.Start)
+			return nil, s.files.ReadLog(requester, g, data, r.Start)
 		})
 		if err == nil {
 			copies = append(copies, data...)

@@ -27,15 +27,18 @@ type extent struct {
 	latestAttempt *restoreAttempt
 	// isWholeFile is true if the segment has no other bytes that recovery must examine.
 	isWholeFile bool
-	isOpen      bool
-	isLocked    bool
+	// isPack is true if segment is a pack, Range is all of it and the rows are those of its summary. It never
+	// changes. A pack whose summary is damaged, or of which only a part is needed, is indexed like a segment.
+	isPack   bool
+	isOpen   bool
+	isLocked bool
 	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
 	// catalogGeneration identifies the latest catalog that has the rows of the index.
 	catalogGeneration uint32
 	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index.
 	needsRestoredIndex bool
-	// isIndexSuspect is set when a read of the index file fails.
+	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
 	isIndexSuspect bool
 	// isDirty requests a pass of the maintenance task, which exists while hasTask is set.
 	isDirty, hasTask bool
@@ -51,7 +54,7 @@ func (e *extent) listDamage() rangeset.Set {
 
 // LogState describes what a store has of one log. It holds Indexed minus Damaged.
 type LogState struct {
-	// Indexed ranges are covered by Lookup. Only a catalog rebuild can shrink them.
+	// Indexed ranges are covered by Lookup. Below a final length, only a catalog rebuild can shrink them.
 	Indexed rangeset.Set
 	// Damaged is the subset of Indexed that needs Restore.
 	Damaged rangeset.Set
@@ -64,6 +67,8 @@ type logTable struct {
 	LogState
 	// extents are sorted and disjoint, and Indexed is their union.
 	extents []*extent
+	// packed is the union of the extents that are packs.
+	packed rangeset.Set
 	// isDamageStale is true if Damaged must be computed again.
 	isDamageStale bool
 	// writeLock is held while extents are added or grow.
@@ -101,7 +106,13 @@ func (t *logTable) findExtent(offset uint64) *extent {
 	return nil
 }
 
-func (t *logTable) insertExtent(e *extent, watermark uint64) {
+// insertExtent needs the mutex.
+func (s *Store) insertExtent(e *extent, watermark uint64) {
+	t := s.ensureTable(e.segment.Log)
+	if e.isPack {
+		t.packed = t.packed.Add(e.Range)
+		s.hasPacks.Store(true)
+	}
 	t.extents = slices.Insert(t.extents, len(t.extents)-len(t.listExtentsFrom(e.Start)), e)
 	t.addCoverage(e, watermark)
 }
@@ -116,6 +127,7 @@ func (t *logTable) addCoverage(e *extent, watermark uint64) {
 func (t *logTable) removeExtent(e *extent) {
 	t.extents = slices.DeleteFunc(t.extents, func(other *extent) bool { return other == e })
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
+	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
 	t.isDamageStale = true
 }
 
@@ -147,21 +159,25 @@ func (s *Store) State(log cluster.EpochID) LogState {
 // extentView is a copy of an extent's state, for I/O without the mutex.
 type extentView struct {
 	segment.Slice
-	extent     *extent
-	hasBuilder bool
+	extent             *extent
+	hasBuilder, isPack bool
 }
 
 func (e *extent) view() extentView {
-	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil}
+	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil, e.isPack}
 }
 
 // newReader returns the reader for the file format of view's extent. It does no I/O.
 func (s *Store) newReader(view extentView) content.Reader {
-	return &segment.Reader{Slice: view.Slice, Files: s.files, AwaitWriter: func() (isOpen bool) {
+	reader := &segment.Reader{Slice: view.Slice, Files: s.files, AwaitWriter: func() (isOpen bool) {
 		s.lockLog(view.Segment.Log).writeLock.Release()
 		s.withMutex(func() { isOpen = view.extent.isOpen })
 		return isOpen
 	}}
+	if view.Segment.IsPack() {
+		return segment.PackReader{Reader: reader}
+	}
+	return reader
 }
 
 func (s *Store) viewExtent(log cluster.EpochID, offset uint64) (extentView, error) {
@@ -174,7 +190,7 @@ func (s *Store) viewExtent(log cluster.EpochID, offset uint64) (extentView, erro
 }
 
 // lockExtent waits until e is closed and no other task works on its files. It fails
-// if a catalog rebuild removed e.
+// if a catalog rebuild or the archiver removed e.
 func (s *Store) lockExtent(e *extent) (view extentView, isCurrent bool) {
 	s.waitUntil(platform.NoTimeout, func() bool {
 		if e.isLocked || e.isOpen {
@@ -199,16 +215,21 @@ func (s *Store) ReportDamage(log cluster.EpochID, batchRange rangeset.Range) {
 
 // markDamaged ignores a segment that was not read, or was replaced since view was taken.
 func (s *Store) markDamaged(view extentView, r rangeset.Range) {
+	s.markRangesDamaged(view, rangeset.Set{}.Add(r))
+}
+
+func (s *Store) markRangesDamaged(view extentView, ranges rangeset.Set) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	e := view.extent
-	r = r.Intersect(view.Range)
-	if e.segment != view.Segment || !view.IsReadable || e.damaged.Contains(r) {
+	ranges = ranges.Intersect(rangeset.Set{view.Range})
+	isCurrent := e.segment == view.Segment && s.logs[e.segment.Log].findExtent(e.Start) == e
+	if !isCurrent || !view.IsReadable || len(ranges.Subtract(e.damaged)) == 0 {
 		return
 	}
-	s.logger.Warn("log range is damaged", "log", e.segment.Log, "range", r, "path", e.segment.Path())
+	s.logger.Warn("log range is damaged", "log", e.segment.Log, "range", ranges[0], "damaged_bytes", ranges.Length(), "path", e.segment.Path())
 	s.checksumErrors.Add(1)
-	e.damaged = e.damaged.Add(r)
+	e.damaged = e.damaged.Union(ranges)
 	s.logs[e.segment.Log].isDamageStale = true
 	// The file may be truncated or deleted, so it takes no more batches.
 	s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })

@@ -24,6 +24,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memorycatalog"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
@@ -40,6 +41,15 @@ var (
 func TestCombinedFaults(t *testing.T) {
 	platform.RunParallel(platform.System{}, *seedCount, runtime.GOMAXPROCS(0), func(number int) {
 		if err := runFaults(uint64(*firstSeed + number)); err != nil {
+			t.Errorf("seed=%d: %v", *firstSeed+number, err)
+		}
+	})
+}
+
+// TestCombinedFaultsWithPacks is TestCombinedFaults on a store that archives small packs.
+func TestCombinedFaultsWithPacks(t *testing.T) {
+	platform.RunParallel(platform.System{}, *seedCount, runtime.GOMAXPROCS(0), func(number int) {
+		if err := newFaultRun(uint64(*firstSeed + number)).addArchive().run(); err != nil {
 			t.Errorf("seed=%d: %v", *firstSeed+number, err)
 		}
 	})
@@ -76,6 +86,10 @@ type faultRun struct {
 	expected *model
 	logs     []*trackedLog
 	logger   *slog.Logger
+	// Faults are drawn from directories, pathPatterns and damagedSuffixes.
+	directories     []string
+	pathPatterns    []*regexp.Regexp
+	damagedSuffixes []string
 
 	process *scheduler.Process
 	// store is nil until the process has recovered.
@@ -106,7 +120,9 @@ type trackedLog struct {
 	damagedAt   time.Duration
 }
 
-func runFaults(seed uint64) error {
+func runFaults(seed uint64) error { return newFaultRun(seed).run() }
+
+func newFaultRun(seed uint64) *faultRun {
 	r := &faultRun{
 		Scheduler: scheduler.New(seed), disks: memoryfilesystem.New(), expected: newModel(seed),
 		logger: slog.New(slog.DiscardHandler), finalLengths: map[cluster.EpochID]uint64{},
@@ -131,6 +147,29 @@ func runFaults(seed uint64) error {
 	for range 2 {
 		r.logs = append(r.logs, &trackedLog{modelLog: r.expected.addLog(draw(r, 6, 16), 0), damagedAt: -settleTime})
 	}
+	r.directories = r.config.Directories
+	r.pathPatterns = failingPathPatterns
+	r.damagedSuffixes = []string{".log", ".log", ".idx", "/rows"}
+	return r
+}
+
+func (r *faultRun) addArchive() *faultRun {
+	for number := range 1 + r.Random.IntN(3) {
+		r.config.ArchiveDirectories = append(r.config.ArchiveDirectories, fmt.Sprintf("/archive%d", number))
+	}
+	r.config.PackBytes = draw[uint64](r, 8<<10, 32<<10, 64<<10)
+	r.directories = slices.Concat(r.directories, r.config.ArchiveDirectories)
+	r.pathPatterns = append(slices.Clip(r.pathPatterns), regexp.MustCompile(`\.pack`), regexp.MustCompile(`^/archive`), regexp.MustCompile(`^/archive0`))
+	r.damagedSuffixes = append(r.damagedSuffixes, ".pack", ".pack", ".pack.tmp")
+	return r
+}
+
+func (r *faultRun) findCommitted(id cluster.EpochID) storage.CommittedLength {
+	_, isFinal := r.finalLengths[id]
+	return storage.CommittedLength{Bytes: r.expected.visibleLength(id), IsFinal: isFinal}
+}
+
+func (r *faultRun) run() error {
 	r.NewProcess("test").Go(func() { r.Stop(r.runSteps()) })
 	return r.Run()
 }
@@ -180,6 +219,7 @@ func (r *faultRun) startProcess() {
 			r.Sleep(500 * time.Millisecond)
 		}
 		store.Recover(r.finalLengths)
+		store.StartArchiver(r.findCommitted)
 		r.store, r.config.FormatEmpty = store, false
 	})
 }
@@ -217,7 +257,7 @@ func (r *faultRun) drawErrors() {
 		memoryfilesystem.OperationOpen, memoryfilesystem.OperationCreate, memoryfilesystem.OperationRead, memoryfilesystem.OperationWrite, memoryfilesystem.OperationSync, memoryfilesystem.OperationSize,
 		memoryfilesystem.OperationList, memoryfilesystem.OperationRemove, memoryfilesystem.OperationRename, memoryfilesystem.OperationSyncDirectory,
 	}, func(memoryfilesystem.Operation) bool { return r.DrawBool(0.65) })
-	r.failingPaths, r.errorProbability = draw(r, failingPathPatterns...), draw(r, 0.1, 0.6, 1)
+	r.failingPaths, r.errorProbability = draw(r, r.pathPatterns...), draw(r, 0.1, 0.6, 1)
 	r.logger.Info("FAULT errors", "operations", r.failingOperations, "paths", r.failingPaths, "probability", r.errorProbability)
 }
 
@@ -246,7 +286,7 @@ func (r *faultRun) toggleMount() {
 		r.unmounted = ""
 		return
 	}
-	r.unmounted = draw(r, r.config.Directories...)
+	r.unmounted = draw(r, r.directories...)
 	r.logger.Info("FAULT unmounted", "path", r.unmounted)
 	if r.DrawBool(0.8) {
 		r.crash()
@@ -255,7 +295,7 @@ func (r *faultRun) toggleMount() {
 
 func (r *faultRun) toggleHang() {
 	if r.hung == "" {
-		r.hung = draw(r, r.config.Directories...)
+		r.hung = draw(r, r.directories...)
 	} else {
 		r.hung = ""
 	}
@@ -273,7 +313,7 @@ func (r *faultRun) toggleBackup() {
 		r.backup.Restore("/", r.disks.Snapshot("/"))
 		return
 	}
-	directory := draw(r, r.config.Directories...)
+	directory := draw(r, r.directories...)
 	r.crash()
 	r.logger.Info("FAULT old disk", "path", directory)
 	r.disks.Restore(directory, r.backup.Snapshot(directory))
@@ -292,7 +332,7 @@ func (r *faultRun) failCatalog() {
 }
 
 func (r *faultRun) toggleFullDisk() {
-	directory := draw(r, r.config.Directories...)
+	directory := draw(r, r.directories...)
 	capacityBytes := draw(r, 0, 1+r.disks.UsedBytes(directory)+r.Random.Uint64N(64<<10))
 	r.logger.Info("FAULT capacity", "path", directory, "bytes", capacityBytes)
 	r.disks.SetCapacity(directory, capacityBytes)
@@ -311,7 +351,7 @@ func (r *faultRun) crash() {
 }
 
 func (r *faultRun) damageFile() {
-	suffix := draw(r, ".log", ".log", ".idx", "/rows")
+	suffix := draw(r, r.damagedSuffixes...)
 	paths := slices.DeleteFunc(r.disks.ListFiles("/"), func(path string) bool { return !strings.HasSuffix(path, suffix) })
 	if len(paths) > 0 {
 		r.damagePath(draw(r, paths...))
@@ -332,6 +372,10 @@ func (r *faultRun) damagePath(path string) {
 		offset = 0
 	}
 	for _, log := range r.logs {
+		if id, isPack := log.parsePackPath(strings.TrimSuffix(path, ".tmp")); isPack {
+			log.damageCount, log.damagedAt = log.damageCount+1, r.Now()
+			log.protected = log.protected.Subtract(rangeset.Set{id.Range})
+		}
 		if start, isSegment := log.parseSegmentPath(path); isSegment {
 			log.damageCount, log.damagedAt = log.damageCount+1, r.Now()
 			for _, b := range log.batches {
@@ -350,14 +394,32 @@ func (l *modelLog) parseSegmentPath(path string) (start uint64, isSegment bool) 
 	return start, err == nil && strings.HasSuffix(path, ".log")
 }
 
-// scanDevice returns the batches of log that are intact after any power loss.
-func (r *faultRun) scanDevice(log *trackedLog) (intact rangeset.Set) {
-	r.disks.VisitDurable("/", func(path string, data []byte) {
-		if !strings.HasSuffix(path, ".log") {
+func (l *modelLog) parsePackPath(path string) (id pack.ID, isPack bool) {
+	_, name, _ := strings.Cut(path, fmt.Sprintf("%016x/", l.id.Checksum))
+	id.Log = l.id
+	_, err := fmt.Sscanf(name, "%x-%x-%x.pack", &id.Start, new(uint64), &id.End)
+	return id, err == nil && strings.HasSuffix(path, ".pack")
+}
+
+func (r *faultRun) scanDevice(log *trackedLog) rangeset.Set { return log.scanDevice(r.disks) }
+
+// scanDevice returns the batches of l that are intact after any power loss.
+func (l *modelLog) scanDevice(disks *memoryfilesystem.FileSystem) (intact rangeset.Set) {
+	disks.VisitDurable("/", func(path string, data []byte) {
+		if !strings.HasSuffix(path, ".log") && !strings.HasSuffix(path, ".pack") {
 			return
 		}
-		start, isSegment := log.parseSegmentPath(path)
-		for _, b := range log.batches {
+		start, isSegment := l.parseSegmentPath(path)
+		if id, isPack := l.parsePackPath(path); isPack {
+			reader := pack.Reader{ID: id, File: bytes.NewReader(data)}
+			header, err := reader.ReadHeader()
+			if err != nil {
+				return
+			}
+			start, isSegment, data = id.Start, true, make([]byte, id.Length())
+			_ = reader.ReadLog(header, data, start) // What is damaged differs from the batches.
+		}
+		for _, b := range l.batches {
 			if isSegment && b.Offset >= start && bytes.HasPrefix(data[min(b.Offset-start, uint64(len(data))):], b.Bytes) {
 				intact = intact.Add(b.Range())
 			}
@@ -464,6 +526,9 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	if copies, err := store.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, b.Range()); err == nil && isProtected && damageCount == log.damageCount && !bytes.Contains(copies, b.Bytes) {
 		return fmt.Errorf("ReadCopies omits %v, which the device has", b.Range())
 	}
+	if err := checkArchivedRead(store, r.expected, b, false); err != nil {
+		return err
+	}
 	entry, isIndexed := b.Entries[0], store.State(log.id).Indexed.Contains(b.Range())
 	entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)
 	if err == nil && entry.Kind == record.KindAppend && isIndexed && store.State(log.id).Indexed.Contains(b.Range()) && describeEntries(entries) != describeEntries(b.Entries[:1]) {
@@ -477,7 +542,7 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 func (r *faultRun) checkRecovery() error {
 	r.clearErrors()
 	r.unmounted, r.hung = "", ""
-	for _, directory := range r.config.Directories {
+	for _, directory := range r.directories {
 		r.disks.SetCapacity(directory, 0)
 	}
 	r.Sleep(reopenTimeout)

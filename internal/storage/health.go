@@ -8,8 +8,13 @@ import (
 // Health is a summary of the disks and the catalog at one instant.
 type Health struct {
 	Disks []protocol.DiskStatus
-	// IsFull is true if no disk has space for new blobs.
+	// IsFull is true if no disk has space for new blobs. While an archive disk works, only those count.
 	IsFull bool
+	// IngestLimit is nil unless the archive has space. It is then the number of bytes per second that
+	// the log disks can take until the archiver frees space.
+	IngestLimit *uint64
+	// ArchivedBytes is the length of log that was packed since Open.
+	ArchivedBytes uint64
 	// IsExhausted is true from a write that failed for lack of space, or a measurement that
 	// shows that every write would, until some disk has had space for some seconds.
 	IsExhausted bool
@@ -28,11 +33,13 @@ func (s *Store) Health() Health {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	disks := s.disks.Health()
-	return Health{
+	health := Health{
 		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks,
 		IsCatalogReady: s.catalog.IsReady(),
-		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount,
+		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 	}
+	s.applyArchiveSpace(&health)
+	return health
 }
 
 // Probe writes and syncs a small file on a disk that new segments would use. It

@@ -66,7 +66,7 @@ func (s *Store) maintainExtent(e *extent) error {
 	s.withMutex(func() {
 		s.changed.WaitUntil(s.runtime, &s.mutex, indexingTimeout, func() bool { return s.indexingCount < maxIndexingCount })
 		s.indexingCount++
-		isIndexSuspect = e.isIndexSuspect
+		isIndexSuspect = e.isIndexSuspect && !e.isPack
 		isUsable = e.segment.Disk.IsUsable()
 	})
 	defer s.update(func() { s.indexingCount-- })

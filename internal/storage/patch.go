@@ -35,15 +35,16 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	}
 	defer s.unlockExtent(e)
 	view.Requester.Class = diskqueue.Repair
-	fetchNothing := func(rangeset.Range) iter.Seq[[]byte] { return func(func([]byte) bool) {} }
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
 	r.scanner.Patch = segment.Patch{Range: rangeset.Range{Start: position, End: position + uint64(len(data))}, Data: data}
-	if _, err := r.replaceSegment(); err != nil {
+	if _, err := r.replaceFile(); err != nil {
 		return fmt.Errorf("patch range %v of log %v: %w", r.scanner.Patch.Range, log, err)
 	}
 	return nil
 }
+
+func fetchNothing(rangeset.Range) iter.Seq[[]byte] { return func(func([]byte) bool) {} }
 
 // holdsBytes reports whether the device has data at position, inside batchRange.
 func (s *Store) holdsBytes(view extentView, batchRange rangeset.Range, position uint64, data []byte) bool {

@@ -28,6 +28,17 @@ func (s *Store) Lookup(requester diskqueue.Requester, query protocol.Query, visi
 	if query.Limit <= 0 {
 		query.Limit = protocol.MaxQueryLimit
 	}
+	for {
+		var restoreCount uint64
+		entries, err := s.lookUpOnce(requester, query, visibleLength, &restoreCount)
+		if err == nil || diskqueue.IsRefusal(err) || !s.hasReplacedExtents(restoreCount) {
+			return entries, err
+		}
+	}
+}
+
+// lookUpOnce sets restoreCount to Store.restoreCount as it was before the search.
+func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64, restoreCount *uint64) ([]record.Entry, error) {
 	// An index leaves builders only after the catalog has it, so the order of these
 	// two steps can find a record twice but cannot miss one.
 	var builders []*index.Builder
@@ -35,6 +46,7 @@ func (s *Store) Lookup(requester diskqueue.Requester, query protocol.Query, visi
 	s.withMutex(func() {
 		builders = s.builders
 		handle = s.catalog.AcquireReady()
+		*restoreCount = s.restoreCount
 	})
 	if handle != nil {
 		defer handle.Release()
@@ -79,24 +91,38 @@ func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, e
 		return data, nil
 	}
 	data := make([]byte, run.Length)
-	view, err := s.readExtent(requester, run.Log, run.ExtentStart, func(view extentView) error {
-		return s.files.ReadAt(requester, segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
-	})
-	if err == nil && checksum.Compute(data) != run.Checksum {
-		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.Segment.IndexPath(view.Range))
+	var err error
+	if run.PackEnd == 0 {
+		err = s.readIndexedRun(requester, run, data)
+	} else {
+		err = s.readPackContent(requester, run, data, run.Offset, 0)
 	}
 	if err != nil {
-		if view.extent != nil && !filesystem.IsResourceShortage(err) && !diskqueue.IsRefusal(err) {
-			s.suspectIndex(view)
-		}
 		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)
 	}
 	s.runs.add(key, data)
 	return data, nil
 }
 
+// readIndexedRun fills data with a verified run of an index file.
+func (s *Store) readIndexedRun(requester diskqueue.Requester, run index.Run, data []byte) error {
+	view, err := s.readExtent(requester, run.Log, run.ExtentStart, func(view extentView) error {
+		if view.isPack {
+			return errRunMoved
+		}
+		return s.files.ReadAt(requester, segment.FileKey{Segment: view.Segment, Index: view.Range}, data, run.Offset)
+	})
+	if err == nil && checksum.Compute(data) != run.Checksum {
+		err = fmt.Errorf("%w: checksum mismatch at offset %d of %s", index.ErrCorrupt, run.Offset, view.Segment.IndexPath(view.Range))
+	}
+	if isDamage(err) && view.extent != nil && !view.isPack {
+		s.suspectIndex(view)
+	}
+	return err
+}
+
 // readExtent calls read for the extent at offset, and again if it failed because
-// Restore replaced the segment meanwhile.
+// Restore or the archiver replaced the segment meanwhile.
 func (s *Store) readExtent(requester diskqueue.Requester, log cluster.EpochID, offset uint64, read func(extentView) error) (extentView, error) {
 	view, err := s.viewExtent(log, offset)
 	for err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -17,7 +18,49 @@ import (
 const (
 	firstReclamationDelay = 10 * time.Second
 	reclamationInterval   = 6 * time.Hour
+	// The archiver depends on the space of its leftovers, so their directories are examined more often.
+	pendingReclamationInterval = 2 * time.Second
 )
+
+// logDirectory is the directory of one log on one disk.
+type logDirectory struct {
+	disk *disk.Disk
+	log  cluster.EpochID
+}
+
+// verifiedCopies holds the extents whose files one pass has found intact and durably recorded.
+type verifiedCopies map[*extent]segment.Segment
+
+// requestReclamation needs the mutex.
+func (s *Store) requestReclamation(d *disk.Disk, log cluster.EpochID) {
+	if directory := (logDirectory{d, log}); s.archiver.Load() != nil && !slices.Contains(s.pendingReclamations, directory) {
+		s.pendingReclamations = append(s.pendingReclamations, directory)
+	}
+}
+
+// requestFinalReclamation follows the last pack of log, after which a file with a torn end can be deleted.
+func (s *Store) requestFinalReclamation(log cluster.EpochID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range s.disks.ListUsable() {
+		if !d.IsArchive {
+			s.requestReclamation(d, log)
+		}
+	}
+}
+
+func (s *Store) runPendingReclamations() {
+	for s.tasks.Sleep(pendingReclamationInterval) {
+		var pending []logDirectory
+		s.withMutex(func() {
+			pending = s.pendingReclamations
+			s.pendingReclamations = nil
+		})
+		for _, directory := range pending {
+			s.reclaimLog(directory.disk, directory.log, verifiedCopies{})
+		}
+	}
+}
 
 // runReclamation deletes the segments that no extent uses: those of an interrupted
 // restore, and those that were replaced while their disk was missing or had failed.
@@ -27,7 +70,7 @@ func (s *Store) runReclamation() {
 			names, _ := d.FileSystem.List(filepath.Join(d.Path, segment.LogsDirectory)) // The next pass tries again.
 			for _, name := range names {
 				if log, isValid := segment.ParseLogName(name); isValid {
-					s.reclaimLog(d, log)
+					s.reclaimLog(d, log, verifiedCopies{})
 				}
 			}
 		}
@@ -42,19 +85,30 @@ type unusedSegment struct {
 	end uint64
 }
 
-func (s *Store) reclaimLog(d *disk.Disk, log cluster.EpochID) {
-	for _, unused := range s.listUnusedSegments(d, log) {
+func (s *Store) reclaimLog(d *disk.Disk, log cluster.EpochID, verified verifiedCopies) {
+	if !d.IsUsable() {
+		return
+	}
+	segments, err := s.listUnusedSegments(d, log)
+	isPending := err != nil && !disk.IsAbsent(err)
+	for _, unused := range segments {
 		if s.tasks.IsStopped() || !d.IsUsable() {
 			return
 		}
-		s.reclaimSegment(unused)
+		isPending = s.reclaimSegment(unused, verified) || isPending
+	}
+	if isPending {
+		s.withMutex(func() { s.requestReclamation(d, log) })
 	}
 }
 
-func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments []*unusedSegment) {
+func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments []*unusedSegment, err error) {
 	directory := segment.Segment{Disk: d, Log: log}.Directory()
 	isUsed := map[segment.Segment]bool{}
-	names, _ := d.FileSystem.List(directory) // The next pass tries again.
+	names, err := d.FileSystem.List(directory)
+	if err != nil {
+		return nil, err
+	}
 	s.withMutex(func() {
 		for _, e := range s.logs[log].listExtentsFrom(0) {
 			if e.segment.Disk == d {
@@ -73,35 +127,38 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 		}
 		unused := segments[len(segments)-1]
 		unused.paths = append(unused.paths, filepath.Join(directory, name))
-		unused.end = max(unused.end, indexed.End)
-		if indexed.IsEmpty() {
+		unused.end = max(unused.end, indexed.End, g.PackEnd)
+		if indexed.IsEmpty() && !g.IsPack() {
 			size, err := segment.MeasureFile(d, filepath.Join(directory, name))
 			if err != nil {
-				return nil
+				return nil, err
 			}
 			unused.end = max(unused.end, g.Start+uint64(size))
 		}
 	}
-	return segments
+	return segments, nil
 }
 
 // reclaimSegment deletes unused if other segments have an intact copy of its whole
 // range. Their locks exclude a restore or a recovery that writes or adopts unused.
-func (s *Store) reclaimSegment(unused *unusedSegment) {
+// It reports whether they cover that range, but the file could not be deleted yet.
+func (s *Store) reclaimSegment(unused *unusedSegment, verified verifiedCopies) (isPending bool) {
 	r := rangeset.Range{Start: unused.Start, End: unused.end}
+	if a := s.archiver.Load(); a != nil {
+		// A torn write beyond the final length would keep the whole file on a log disk forever.
+		if committed := a.findCommitted(unused.Log); committed.IsFinal && committed.Bytes > r.Start {
+			r.End = min(r.End, max(committed.Bytes, s.State(unused.Log).Indexed.ContiguousEnd(r.Start)))
+		}
+	}
 	var extents []*extent
 	s.withMutex(func() {
 		table := s.logs[unused.Log]
-		if table == nil || !table.Indexed.Contains(r) {
+		if table == nil || !table.Indexed.Contains(r) || s.isWritingPack(unused.Segment) {
 			return
 		}
-		for _, e := range table.listExtentsFrom(r.Start) {
-			if e.Start >= r.End {
-				break
-			}
-			extents = append(extents, e)
-		}
-		if slices.ContainsFunc(extents, func(e *extent) bool { return e.isOpen || e.isLocked }) {
+		extents = slices.Clone(table.listExtentsIn(r))
+		isPending = slices.ContainsFunc(extents, func(e *extent) bool { return e.isOpen || e.isLocked })
+		if isPending {
 			extents = nil
 		}
 		for _, e := range extents {
@@ -111,15 +168,23 @@ func (s *Store) reclaimSegment(unused *unusedSegment) {
 	for _, e := range extents {
 		defer s.unlockExtent(e)
 	}
-	if len(extents) == 0 || slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == unused.Segment || !s.isDurableCopy(e) }) {
-		return
+	if len(extents) == 0 || slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == unused.Segment }) {
+		return isPending
 	}
+	for _, e := range extents {
+		if verified[e] != e.segment && !s.isDurableCopy(e) {
+			return true
+		}
+		verified[e] = e.segment
+	}
+	defer s.files.Invalidate(segment.FileKey{Segment: unused.Segment})
 	for _, path := range unused.paths {
 		if unused.Disk.FileSystem.Remove(path) != nil {
-			return
+			return true
 		}
 	}
 	s.logger.Info("reclaimed an unused segment", "path", unused.Path(), "range", r)
+	return false
 }
 
 // isDurableCopy reports whether the batches and the index of e, which is locked, are
@@ -133,9 +198,14 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	if !s.waitUntil(0, isCataloged) {
 		return false
 	}
-	if _, err := s.verifyBatches(view, view.Range); err != nil {
-		return false
+	var err error
+	if view.isPack {
+		view.Requester.Class = diskqueue.Archive
+		if isIntact, _ := s.verifyPack(view, selectWholeFile); !isIntact {
+			return false
+		}
+	} else if _, err = s.verifyBatches(view, view.Range); err == nil {
+		_, _, err = readIndex(view.Slice)
 	}
-	_, _, err := readIndex(view.Slice)
 	return err == nil && s.publishExtent(e, nil) == nil && s.waitUntil(0, isCataloged)
 }

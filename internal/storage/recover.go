@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -82,14 +83,58 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 			directories[log] = append(directories[log], d)
 		}
 	}
+	var incomplete []cluster.EpochID
+	var packs []segment.Segment
+	listings := map[cluster.EpochID][]*segment.Files{}
 	for _, log := range slices.SortedFunc(maps.Keys(directories), compareLogs) {
 		if length, isFinal := completeLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
-			s.recoverLog(handle, log, disks, segment.List(log, directories[log], !s.isRecovered))
+			incomplete = append(incomplete, log)
+			listings[log] = segment.List(log, directories[log], !s.isRecovered)
+			packs = s.appendAdoptablePacks(packs, log, listings[log])
 		}
+	}
+	// A pack was verified before it got its name, and takes precedence over the segments that it replaces.
+	_ = runPerDisk(s, packs, func(file segment.Segment) *disk.Disk { return file.Disk }, func(file segment.Segment) error {
+		s.adoptPack(handle, file)
+		return nil
+	})
+	for _, log := range incomplete {
+		s.recoverLog(handle, log, disks, listings[log])
 	}
 	for _, d := range disks {
 		d.CheckRecoveryError(s.CheckProjectionsLoaded(d))
 	}
+}
+
+// appendAdoptablePacks appends the packs in files that overlap neither an extent nor an earlier one of them.
+func (s *Store) appendAdoptablePacks(packs []segment.Segment, log cluster.EpochID, files []*segment.Files) []segment.Segment {
+	taken := s.State(log).Indexed
+	for _, file := range files {
+		if r := file.PackID().Range; file.IsPack() && file.HasLog && taken.Gaps(r).Length() == r.Length() {
+			taken = taken.Add(r)
+			packs = append(packs, file.Segment)
+		}
+	}
+	return packs
+}
+
+// adoptPack adds the extent of file. If its summary is damaged, the scan that follows adopts its batches.
+func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
+	summary, err := readPackSummary(diskqueue.Live, file)
+	if err != nil {
+		s.checksumErrors.Add(1)
+		s.logger.Warn("indexing a pack whose summary is damaged", "path", file.Path(), "error", err)
+		return
+	}
+	table := s.lockLog(file.Log)
+	defer table.writeLock.Release()
+	if e := newPackExtent(file); s.isUnindexed(e) {
+		s.adoptExtent(handle, e, summary)
+	}
+}
+
+func (s *Store) isUnindexed(e *extent) bool {
+	return s.State(e.segment.Log).Indexed.Gaps(e.Range).Length() == e.Length()
 }
 
 // recoverLog adopts the index files that the catalog lacks, and scans the bytes that
@@ -137,7 +182,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 // segment ends at log offset storedEnd.
 func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) {
 	view := extentView{Slice: segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: true}, extent: e}
-	if s.State(e.segment.Log).Indexed.Gaps(e.Range).Length() != e.Length() {
+	if !s.isUnindexed(e) {
 		return
 	}
 	_, summary, err := readIndex(view.Slice)
@@ -146,12 +191,18 @@ func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) 
 		s.logger.Warn("rebuilding a damaged index", "path", e.segment.IndexPath(e.Range), "error", err)
 		return
 	}
-	err = s.insertExtentRows(handle, e, summary)
+	if s.adoptExtent(handle, e, summary) && storedEnd < e.End {
+		s.markDamaged(view, e.Range)
+	}
+}
+
+// adoptExtent adds e, none of whose range is Indexed, and its rows. The caller has locked its log.
+func (s *Store) adoptExtent(handle *catalog.Handle, e *extent, summary *index.Summary) (isAdopted bool) {
+	err := s.insertExtentRows(handle, e, summary)
 	if filesystem.IsNoSpace(err) && handle.IsLoaded || filesystem.IsResourceShortage(err) {
 		// Another catalog would fail in the same way. The scan that follows indexes e in RAM.
-		return
+		return false
 	}
-	var isAdopted bool
 	s.withMutex(func() {
 		if err != nil {
 			handle.Fail(err)
@@ -159,12 +210,10 @@ func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) 
 		// A rebuild that has started would miss e. The scan that follows adopts its batches.
 		isAdopted = !handle.IsFailed() || !s.isRecovered
 		if isAdopted {
-			s.logs[e.segment.Log].insertExtent(e, summary.Watermark)
+			s.insertExtent(e, summary.Watermark)
 		}
 	})
-	if isAdopted && storedEnd < e.End {
-		s.markDamaged(view, e.Range)
-	}
+	return isAdopted
 }
 
 // adoptBatches adds extents for the batches in stored that are not Indexed. The caller
@@ -221,7 +270,7 @@ func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) boo
 	table := s.logs[view.Segment.Log]
 	table.RecordedWatermark = max(table.RecordedWatermark, watermark)
 	for _, e := range extents {
-		table.insertExtent(e, watermark)
+		s.insertExtent(e, watermark)
 		s.builders = append(slices.Clip(s.builders), e.builder)
 		s.scheduleMaintenance(e)
 	}

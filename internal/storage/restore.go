@@ -56,8 +56,12 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetch, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
 	remaining := damage
-	if r.canRepairAny(damage) {
-		if remaining, err = r.replaceSegment(); err != nil {
+	if attempt := e.latestAttempt; e.isPack && attempt != nil && len(attempt.damaged) > 0 {
+		// A pack is replaced only as a whole, so another copy of the same batches would achieve nothing.
+		remaining = attempt.damaged
+	}
+	if r.canRepairAny(remaining) {
+		if remaining, err = r.replaceFile(); err != nil {
 			return fmt.Errorf("restore range %v of log %v: %w", view.Range, log, err)
 		}
 	}
@@ -94,6 +98,9 @@ func (s *Store) restoreFromBatches(class diskqueue.Class, batches []*batch.Batch
 	}
 	findDamage := func() rangeset.Set { return rangeset.Set{written}.Subtract(s.State(log).Damaged.Gaps(written)) }
 	for damage := findDamage(); len(damage) > 0; {
+		if err := s.checkRestorableFrom(log, damage[0].Start, written); err != nil {
+			return err
+		}
 		err := s.Restore(class, log, damage[0], fetch)
 		previousBytes := damage.Length()
 		damage = findDamage()
@@ -118,7 +125,7 @@ type restorer struct {
 	scanner *segment.Scanner
 	// fetched holds the latest batches from peers, so that canRepairAny costs no transfer.
 	fetched []segment.Span
-	// builder indexes the new file. It is nil if the metadata of some batch is unavailable.
+	// builder indexes the new file. It is nil for a pack, and if the metadata of some batch is unavailable.
 	builder *index.Builder
 	// remaining holds the ranges that are damaged in the new file.
 	remaining rangeset.Set
@@ -191,21 +198,31 @@ func (r *restorer) canRepairAny(damage rangeset.Set) bool {
 	return false
 }
 
-// replaceSegment writes the new file and its index, makes the catalog name them, and
-// only then deletes the old files. It returns the ranges that are still damaged.
-func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
+// replaceFile rewrites the extent in its present format. It returns the ranges that are still damaged.
+func (r *restorer) replaceFile() (remaining rangeset.Set, err error) {
+	if r.view.isPack {
+		return r.replacePack()
+	}
+	s := r.store
+	var selected *disk.Disk
+	if r.view.Segment.Disk.IsArchive {
+		selected = s.selectPackDisk(r.view.Length())
+	}
+	if selected == nil {
+		selected = s.disks.Select(r.view.Length() + s.disks.MarginBytes())
+	}
+	return r.replaceSegment(selected)
+}
+
+// replaceSegment writes the new file and its index to selected, which may be nil, makes the catalog
+// name them, and only then deletes the old files. It returns the ranges that are still damaged.
+func (r *restorer) replaceSegment(selected *disk.Disk) (remaining rangeset.Set, err error) {
 	s := r.store
 	e := r.view.extent
-	old := r.view.Segment
-	selected := s.disks.Select(e.Length() + s.disks.MarginBytes())
-	if selected == nil {
-		return nil, ErrNoSpace
-	}
-	replacement := segment.New(s.runtime, selected, old.Log, e.Start, old.Generation()+1)
-	err = r.writeSegment(replacement)
-	remaining = r.remaining
-	if err == nil {
-		r.removeSupersededAttempt(replacement)
+	r.builder = index.NewBuilder(r.view.Segment.Log, r.view.Start)
+	replacement, err := r.copyToSegment(selected)
+	if err != nil {
+		return nil, err
 	}
 	var encodedIndex []byte
 	if builder := cmp.Or(r.builder, e.builder); builder != nil {
@@ -213,26 +230,47 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	} else {
 		encodedIndex, _, _ = readIndex(r.view.Slice) // Lookups fail until a later call completes the index.
 	}
-	if err == nil && encodedIndex != nil {
-		err = s.writeIndex(replacement, e.Range, encodedIndex)
+	if encodedIndex != nil {
+		if err := s.writeIndex(replacement, e.Range, encodedIndex); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
+	s.switchSegment(r.view, replacement, r.remaining, encodedIndex)
+	return r.remaining, nil
+}
+
+// copyToSegment writes the extent's batches to a new segment on selected, which may be nil.
+func (r *restorer) copyToSegment(selected *disk.Disk) (copied segment.Segment, err error) {
+	if selected == nil {
+		return copied, ErrNoSpace
+	}
+	old := r.view.Segment
+	copied = segment.New(r.store.runtime, selected, old.Log, r.view.Start, old.Generation()+1)
+	if err := r.writeSegment(copied); err != nil {
 		// A file that was renamed stays, as after a crash: its fetched batches may be the last copy by now.
-		return nil, errors.Join(err, selected.FileSystem.Remove(replacement.Path()+filesystem.TemporarySuffix))
+		return copied, errors.Join(err, selected.FileSystem.Remove(copied.Path()+filesystem.TemporarySuffix))
 	}
-	var isShared, isReadable bool
+	r.removeSupersededAttempt(copied)
+	return copied, nil
+}
+
+// switchSegment makes the locked extent of view use replacement, in which remaining is damaged. It
+// reports whether the catalog has recorded that, and only then deletes the old files.
+func (s *Store) switchSegment(view extentView, replacement segment.Segment, remaining rangeset.Set, encodedIndex []byte) (isRecorded bool) {
+	e := view.extent
+	old := view.Segment
+	var isShared bool
 	s.withMutex(func() {
 		s.restoreCount++
 		e.restoreNumber = s.restoreCount
 		e.segment = replacement
 		e.damaged = remaining
-		e.needsRestoredIndex = encodedIndex == nil
+		e.needsRestoredIndex = encodedIndex == nil && !e.isPack
 		s.logs[old.Log].isDamageStale = true
 		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.
 		isShared = !e.isWholeFile
 		e.isWholeFile = true
 		e.latestAttempt = nil
-		isReadable = old.Disk.IsReadable()
 	})
 	s.logger.Info("restored a segment", "log", old.Log, "range", e.Range, "path", replacement.Path(), "damaged_bytes", remaining.Length())
 	s.files.Invalidate(segment.FileKey{Segment: old})
@@ -240,13 +278,13 @@ func (r *restorer) replaceSegment() (remaining rangeset.Set, err error) {
 	if err := s.publishExtent(e, encodedIndex); err != nil {
 		// The old files stay, because the catalog on disk may still name them.
 		s.withMutex(func() { s.scheduleMaintenance(e) })
-	} else if isReadable {
-		_ = old.Disk.FileSystem.Remove(old.IndexPath(e.Range)) // A file that stays only takes space.
-		if !isShared {
-			_ = old.Disk.FileSystem.Remove(old.Path())
-		}
+		return false
 	}
-	return remaining, nil
+	s.removeFile(segment.FileKey{Segment: old, Index: e.Range})
+	if !isShared {
+		s.removeFile(segment.FileKey{Segment: old})
+	}
+	return true
 }
 
 // removeSupersededAttempt keeps restores that cannot write an index from filling the
@@ -295,7 +333,6 @@ func (r *restorer) copyBatches(file filesystem.File, target *disk.Disk) (err err
 	first, second := buffer.Get(sizeBytes), buffer.Get(sizeBytes)
 	defer first.Release()
 	defer second.Release()
-	r.builder = index.NewBuilder(r.view.Segment.Log, r.view.Start)
 	current := r.appendPart(first.Bytes[:0], r.view.Start)
 	next := second.Bytes
 	for offset := r.view.Start; len(current) > 0 && err == nil; current, next = next, current {

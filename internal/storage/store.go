@@ -5,7 +5,8 @@
 // range of one segment, normally all of it, and is the unit of indexing and repair.
 // Its index is in RAM until it is closed, and then in an index file and the catalog.
 // Both depend only on the log's bytes, so replacing a segment changes only the
-// extent's own catalog row.
+// extent's own catalog row. On a server with archive disks, the archiver later replaces the
+// extents of each committed window by one extent that is a pack, and is its own index.
 //
 // This package owns the extents: it writes, indexes, recovers and restores them, and reads
 // them through content.Reader. The packages disk, metadata and catalog own the other state.
@@ -50,6 +51,7 @@ import (
 
 const (
 	defaultSegmentBytes = 256 << 20
+	defaultPackBytes    = 4 << 30
 	defaultReserveBytes = 64 << 20
 	defaultCacheBytes   = 32 << 20
 
@@ -69,8 +71,9 @@ var (
 // Config holds the identity and the dependencies of a Store.
 type Config struct {
 	ClusterID, ServerName string
-	// Directories has one directory per disk.
-	Directories []string
+	// Directories has one directory per log disk, and ArchiveDirectories one per archive disk.
+	// Without the latter, the store creates no pack.
+	Directories, ArchiveDirectories []string
 	// FormatEmpty formats empty or absent directories, and declares the disks that
 	// were at those paths lost.
 	FormatEmpty bool
@@ -84,6 +87,8 @@ type Config struct {
 
 	// SegmentBytes is the size at which a segment is closed. Zero means 256 MiB.
 	SegmentBytes uint64
+	// PackBytes is the length of log per pack. Zero means 4 GiB.
+	PackBytes uint64
 	// ReserveBytes is the size of each disk's main reserve file, and scales the margins of
 	// free space. Zero means 64 MiB.
 	ReserveBytes uint64
@@ -103,9 +108,13 @@ type Store struct {
 	disks   *disk.Set
 	catalog *catalog.Manager
 
-	files          *segment.FileCache
-	runs           *runCache
-	checksumErrors atomic.Uint64
+	files                         *segment.FileCache
+	runs                          *runCache
+	checksumErrors, archivedBytes atomic.Uint64
+	// archiver is nil until StartArchiver, and without archive disks.
+	archiver atomic.Pointer[archiver]
+	// hasPacks is set by the first extent that is a pack.
+	hasPacks atomic.Bool
 	// finalLengths and isRecovered are not modified after Recover.
 	finalLengths map[cluster.EpochID]uint64
 	isRecovered  bool
@@ -117,8 +126,12 @@ type Store struct {
 	logs    map[cluster.EpochID]*logTable
 	// removedExtentCount is reported as Health.RemovedExtentCount.
 	removedExtentCount uint64
-	// restoreCount counts the segments that restores have replaced.
+	// restoreCount counts the replacements of files by restores and by the archiver.
 	restoreCount uint64
+	// replacingCount calls of replaceExtents may have changed the catalog but not yet the extents.
+	replacingCount int
+	// pendingReclamations holds the directories with files that reclamation should examine again soon.
+	pendingReclamations []logDirectory
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// builders holds the indexes that the catalog lacks. It is copied on write.
@@ -130,6 +143,7 @@ type Store struct {
 // Open locks the directories and checks their identities. It reads no log.
 func Open(config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.PackBytes = cmp.Or(config.PackBytes, defaultPackBytes)
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
@@ -137,13 +151,13 @@ func Open(config Config) (*Store, error) {
 		logs: map[cluster.EpochID]*logTable{},
 	}
 	s.disks = disk.NewSet(disk.Config{
-		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories,
+		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
 		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
 		Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
 		// The current catalog was opened or created without a disk that is reopened.
 		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll},
 	})
-	s.Files = metadata.NewFiles(s.runtime, s.disks)
+	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
 	s.catalog = catalog.NewManager(catalog.Config{
 		Runtime: s.runtime, Logger: logger, Tasks: s.tasks, Disks: s.disks, Open: config.OpenCatalog, Fill: s.fillCatalog,
 	})

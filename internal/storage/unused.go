@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -37,6 +38,10 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment.Segment) Fetch {
 // listCandidateSegments returns the files of log that may hold a part of r. It fails
 // unless it has listed every disk, and then returns the files of the others.
 func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment.Segment, listErr error) {
+	maxSegmentBytes := s.config.SegmentBytes + batch.MaxBytes
+	if s.disks.HasArchive() || s.hasPacks.Load() {
+		maxSegmentBytes += s.config.PackBytes // The restore of a pack copies it to a segment.
+	}
 	disks, hasAllDisks := s.disks.ListForProof()
 	if !hasAllDisks {
 		listErr = errors.New("a disk is missing, failed or not read completely")
@@ -48,7 +53,7 @@ func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (se
 		}
 		for _, name := range names {
 			g, indexed, isValid := segment.ParseFileName(d, log, name)
-			if isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < g.Start+s.config.SegmentBytes+batch.MaxBytes {
+			if isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < cmp.Or(g.PackEnd, g.Start+maxSegmentBytes) {
 				segments = append(segments, g)
 			}
 		}

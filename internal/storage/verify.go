@@ -84,7 +84,7 @@ func (s *Store) listRestoredAfter(log cluster.EpochID, restoreCount uint64) (res
 }
 
 func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, err error) {
-	if r.Start == view.Start && view.IsReadable && !view.hasBuilder {
+	if r.Start == view.Start && view.IsReadable && !view.hasBuilder && !view.isPack {
 		if _, _, err := readIndex(view.Slice); err != nil {
 			s.withMutex(func() { view.extent.isIndexSuspect = true })
 			// The caller expects the index to be repaired and counted on return.

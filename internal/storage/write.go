@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -39,6 +40,7 @@ func (s *Store) Write(batches []*batch.Batch) error {
 
 // WriteInBackground is Write for repair, which takes turns with reads.
 func (s *Store) WriteInBackground(batches []*batch.Batch) error {
+	s.waitForLogSpace()
 	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes())
 }
 
@@ -130,20 +132,22 @@ func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches 
 		e.End = end
 		writer.isWriting = false
 		if isNew {
-			table.insertExtent(e, watermark)
+			s.insertExtent(e, watermark)
 			s.builders = append(slices.Clip(s.builders), e.builder)
 		} else {
 			table.addCoverage(e, watermark)
 		}
-		if writer.isClosing || s.isSegmentFull(e.Length(), e.builder.RecordCount()) {
+		if writer.isClosing || s.isSegmentFull(e.Range, e.builder.RecordCount()) {
 			s.closeWriter(writer)
 		}
 	})
 	return count, nil
 }
 
-func (s *Store) isSegmentFull(sizeBytes uint64, recordCount int) bool {
-	return sizeBytes >= s.config.SegmentBytes || recordCount >= maxSegmentRecords
+func (s *Store) isSegmentFull(r rangeset.Range, recordCount int) bool {
+	// A segment that ends with its pack can be deleted as soon as that is recorded.
+	endsPack := s.disks.HasArchive() && r.End >= pack.FindWindowEnd(r.Start, s.config.PackBytes)
+	return r.Length() >= s.config.SegmentBytes || recordCount >= maxSegmentRecords || endsPack
 }
 
 // reserveWriter returns the segment for the first count batches, or nil if those are
@@ -190,7 +194,7 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 
 	for recordCount := writer.extent.builder.RecordCount(); count < len(batches); count++ {
 		next := batches[count]
-		if table.Indexed.Contains(next.Range()) || s.isSegmentFull(next.Offset-writer.extent.Start, recordCount) {
+		if table.Indexed.Contains(next.Range()) || s.isSegmentFull(rangeset.Range{Start: writer.extent.Start, End: next.Offset}, recordCount) {
 			break
 		}
 		recordCount += len(next.Entries)

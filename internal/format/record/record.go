@@ -107,6 +107,8 @@ type Location struct {
 	// BlockChecksums has one checksum per BlockBytes of the payload. It is empty
 	// if the payload is at most one block, which Record.Checksum covers.
 	BlockChecksums []checksum.Sum `json:"block_checksums,omitempty"`
+	// PackPosition is the position of the payload in this server's pack, or 0 if that is unknown.
+	PackPosition uint64 `json:"-"`
 }
 
 // Entry is a record as an index returns it.

@@ -31,12 +31,13 @@ type Config struct {
 	// HTTPAddress and ProfileAddress may be empty, which disables that listener.
 	HTTPAddress, ProfileAddress string
 
-	Directories []string
+	// Directories are on log disks, and ArchiveDirectories on archive disks.
+	Directories, ArchiveDirectories []string
 	// FormatEmpty and IsFormatUnchecked are those of storage.Config.
 	FormatEmpty, IsFormatUnchecked bool
-	// ReserveBytes and SegmentBytes are as in storage.Config.
-	ReserveBytes, SegmentBytes uint64
-	ScrubBytesPerSecond        uint64
+	// ReserveBytes, SegmentBytes and PackBytes are as in storage.Config.
+	ReserveBytes, SegmentBytes, PackBytes uint64
+	ScrubBytesPerSecond                   uint64
 
 	RegistryEndpoints []string
 	// RegistryTLS, if not nil, replaces Credentials toward the registry.
@@ -172,10 +173,10 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 
 func openStore(config Config) (*storage.Store, error) {
 	return storage.Open(storage.Config{
-		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories,
+		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
 		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked,
 		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
-		SegmentBytes: config.SegmentBytes, ReserveBytes: config.ReserveBytes,
+		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, ReserveBytes: config.ReserveBytes,
 	})
 }
 

@@ -34,7 +34,7 @@ type Config struct {
 	Executable string
 	Directory  string
 	// The defaults are 2 chains, 1 disk per server, no spares and 3 registry nodes.
-	Chains, Disks, Spares, RegistryNodes int
+	Chains, Disks, ArchiveDisks, Spares, RegistryNodes int
 	// BasePort is the first of two ports per node. It defaults to a free range.
 	BasePort int
 	// Secure enables TLS and tokens.

@@ -27,6 +27,7 @@ type layout struct {
 	ClusterID     string `json:"cluster_id"`
 	Chains        int    `json:"chains"`
 	Disks         int    `json:"disks"`
+	ArchiveDisks  int    `json:"archive_disks,omitempty"`
 	Spares        int    `json:"spares"`
 	RegistryNodes int    `json:"registry_nodes"`
 	BasePort      int    `json:"base_port"`
@@ -50,7 +51,7 @@ func loadLayout(config Config) (layout, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		created := layout{
 			ClusterID: "dev-" + strings.ToLower(rand.Text()[:8]), Chains: cmp.Or(config.Chains, 2), Disks: cmp.Or(config.Disks, 1),
-			Spares: config.Spares, RegistryNodes: cmp.Or(config.RegistryNodes, 3), BasePort: config.BasePort, Secure: config.Secure,
+			ArchiveDisks: config.ArchiveDisks, Spares: config.Spares, RegistryNodes: cmp.Or(config.RegistryNodes, 3), BasePort: config.BasePort, Secure: config.Secure,
 		}
 		return created, created.validate()
 	}
@@ -64,12 +65,14 @@ func loadLayout(config Config) (layout, error) {
 	if err != nil {
 		return layout{}, fmt.Errorf("read %s: %w", path, err)
 	}
+	stored.ArchiveDisks = max(stored.ArchiveDisks, config.ArchiveDisks)
 	for _, setting := range []struct {
 		flag              string
 		requested, stored int
 	}{
 		{"--chains", config.Chains, stored.Chains},
 		{"--disks", config.Disks, stored.Disks},
+		{"--archive-disks", config.ArchiveDisks, stored.ArchiveDisks},
 		{"--spares", config.Spares, stored.Spares},
 		{"--base-port", config.BasePort, stored.BasePort},
 		{"the registry node count", config.RegistryNodes, stored.RegistryNodes},
@@ -82,7 +85,7 @@ func loadLayout(config Config) (layout, error) {
 	if config.Secure && !stored.Secure {
 		return layout{}, fmt.Errorf("the cluster in %s was created without --secure; omit it or use another --dir", config.Directory)
 	}
-	return stored, nil
+	return stored, stored.validate()
 }
 
 func (l layout) validate() error {
@@ -92,6 +95,8 @@ func (l layout) validate() error {
 		return fmt.Errorf("--chains is %d, expected 1 to %d", l.Chains, maxCount)
 	case l.Disks < 1 || l.Disks > maxCount:
 		return fmt.Errorf("--disks is %d, expected 1 to %d", l.Disks, maxCount)
+	case l.ArchiveDisks < 0 || l.ArchiveDisks > maxCount:
+		return fmt.Errorf("--archive-disks is %d, expected 0 to %d", l.ArchiveDisks, maxCount)
 	case l.Spares < 0 || l.Spares > maxCount:
 		return fmt.Errorf("--spares is %d, expected 0 to %d", l.Spares, maxCount)
 	case l.RegistryNodes != 1 && l.RegistryNodes != 3 && l.RegistryNodes != 5:

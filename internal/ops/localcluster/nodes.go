@@ -36,6 +36,8 @@ type Node struct {
 	// PeerAddress is set only for a registry node.
 	PeerAddress     string   `json:"peer_address,omitempty"`
 	DataDirectories []string `json:"data_directories"`
+	// ArchiveDirectories is empty unless the node is a server with archive disks.
+	ArchiveDirectories []string `json:"archive_directories,omitempty"`
 	// Command starts the node, also after its data directories were emptied.
 	Command []string `json:"command"`
 
@@ -58,6 +60,9 @@ func planNodes(config Config, l layout) []Node {
 			}
 			for disk := range l.Disks {
 				node.DataDirectories = append(node.DataDirectories, filepath.Join(config.Directory, node.Name, fmt.Sprintf("disk-%d", disk)))
+			}
+			for disk := range l.ArchiveDisks {
+				node.ArchiveDirectories = append(node.ArchiveDirectories, filepath.Join(config.Directory, node.Name, fmt.Sprintf("archive-%d", disk)))
 			}
 		} else {
 			node.Name = fmt.Sprintf("registry-%d", index-l.countServers())
@@ -82,6 +87,9 @@ func (c *Cluster) buildCommand(node Node) []string {
 	command := []string{c.config.Executable, node.Kind, "--name", node.Name, "--listen", node.Address}
 	for _, directory := range node.DataDirectories {
 		command = append(command, "--data-dir", directory)
+	}
+	for _, directory := range node.ArchiveDirectories {
+		command = append(command, "--archive-dir", directory)
 	}
 	if c.layout.Secure {
 		command = append(command, "--credentials", c.CredentialsDirectory(node.Name))

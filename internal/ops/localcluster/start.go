@@ -88,7 +88,7 @@ func (c *Cluster) prepare() (err error) {
 	}
 	directories := []string{filepath.Dir(c.LogPath(""))}
 	for _, node := range c.nodes {
-		directories = append(directories, node.DataDirectories...)
+		directories = slices.Concat(directories, node.DataDirectories, node.ArchiveDirectories)
 	}
 	for _, directory := range directories {
 		if err := os.MkdirAll(directory, 0o700); err != nil {

@@ -53,6 +53,10 @@ func (f *fixture) Find(_ *epoch.View, search lookup.Search) (entries []record.En
 	return entries, f.findError
 }
 
+func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) int {
+	return 0
+}
+
 func (f *fixture) ReadPayloads(_ diskqueue.Requester, reads []storage.PayloadRead) error {
 	for _, read := range reads {
 		copy(read.Destination, fileContent[read.Entry.Offset+read.Offset:read.Entry.Range().End])

@@ -138,6 +138,9 @@ func (m *Manager) Load(read func(*Handle) error) (*Handle, error) {
 	if d == nil || !d.IsUsable() {
 		return nil, fmt.Errorf("disk %q of the catalog is not usable", location.DiskID)
 	}
+	if d.IsArchive {
+		return nil, fmt.Errorf("disk %q of the catalog has become an archive disk", location.DiskID)
+	}
 	var handle *Handle
 	err := m.repeatRead(func() (err error) {
 		if handle == nil {

@@ -18,6 +18,8 @@ import (
 type Disk struct {
 	// ID is 16 random hex digits, or empty for a directory that was never formatted.
 	ID, Path string
+	// IsArchive is true for an archive disk, and false for a log disk.
+	IsArchive bool
 	// FileSystem serves every access to the disk's files, except a catalog's own.
 	// A direct call is not delayed, so whatever the live log does not wait for goes through Queue.
 	FileSystem filesystem.FileSystem
@@ -36,7 +38,9 @@ type Disk struct {
 
 	// Set.mutex guards the fields below.
 	isLost bool
-	space  filesystem.Space
+	// hasPackIdentity is true if the identity files have packFormatVersion.
+	hasPackIdentity bool
+	space           filesystem.Space
 	// isExhausted is set when the disk has no space for a batch. Since spaceSince, unless that
 	// is zero, every measurement has shown space.
 	isExhausted bool
@@ -63,7 +67,10 @@ func (d *Disk) isReadable() bool { return d.isPresent() && !d.isLost && !d.isHun
 func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.ReserveBytes }
 
 func (s *Set) newDisk(known knownDisk) *Disk {
-	return &Disk{ID: known.ID, Path: known.Path, FileSystem: s.config.FileSystem, Queue: diskqueue.New(s.runtime), set: s, wakeup: s.runtime.NewSignal(), isLost: known.IsLost}
+	return &Disk{
+		ID: known.ID, Path: known.Path, IsArchive: s.isArchivePath(known.Path), FileSystem: s.config.FileSystem, Queue: diskqueue.New(s.runtime), set: s,
+		wakeup: s.runtime.NewSignal(), isLost: known.IsLost,
+	}
 }
 
 // IsUsable reports whether d is present, not lost and not failed. Only then does its content count as held.
@@ -117,8 +124,8 @@ func (s *Set) Health() Health {
 		case d.isFull():
 			state = protocol.DiskFull
 		}
-		health.IsFull = health.IsFull && (!d.isUsable() || d.isFull())
-		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
+		health.IsFull = health.IsFull && (!d.isUsableLogDisk() || d.isFull())
+		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, IsArchive: d.IsArchive, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
 	}
 	return health
 }

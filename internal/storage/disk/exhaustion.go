@@ -19,7 +19,7 @@ const (
 
 // isExhausted reports whether a write would fail for lack of space. It needs the mutex.
 func (s *Set) isExhausted() bool {
-	disks := s.filterDisks((*Disk).isUsable)
+	disks := s.filterDisks((*Disk).isUsableLogDisk)
 	return len(disks) > 0 && !slices.ContainsFunc(disks, func(d *Disk) bool { return !d.isExhausted })
 }
 
@@ -32,7 +32,7 @@ func (d *Disk) markExhausted() {
 func (s *Set) MarkExhausted() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, d := range s.disks {
+	for _, d := range s.filterDisks(func(d *Disk) bool { return !d.IsArchive }) {
 		d.markExhausted()
 		d.wakeup.Notify()
 	}

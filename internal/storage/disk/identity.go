@@ -25,6 +25,15 @@ type identity struct {
 	FormatPath string          `json:"format_path,omitempty"`
 	Disks      []knownDisk     `json:"disks"`
 	Catalog    CatalogLocation `json:"catalog"`
+	// HasPacks is true if any disk of the server may hold a pack. The file then has packFormatVersion.
+	HasPacks bool `json:"has_packs,omitempty"`
+}
+
+func (i *identity) selectFormatVersion() uint32 {
+	if i.HasPacks {
+		return packFormatVersion
+	}
+	return baseFormatVersion
 }
 
 func (i *identity) listsDisk(id diskID) bool {
@@ -51,7 +60,7 @@ var errUnreadable = errors.New("directory is unreadable")
 
 func (s *Set) openDisks() error {
 	var identities []*identity
-	for _, directory := range s.config.Directories {
+	for _, directory := range s.listDirectories() {
 		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
 		found, err := s.openDisk(d, s.config.FormatEmpty)
 		if found != nil {
@@ -71,7 +80,7 @@ func (s *Set) openDisks() error {
 	if len(identities) > 0 && !slices.ContainsFunc(identities, func(found *identity) bool { return found.Catalog != identities[0].Catalog }) {
 		s.catalogLocation = identities[0].Catalog
 	}
-	if len(s.ListUsable()) == 0 {
+	if len(s.listDisks((*Disk).isUsableLogDisk)) == 0 {
 		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or pass --format-empty to format empty directories",
 			s.config.Directories, s.config.ServerName)
 	}
@@ -200,6 +209,7 @@ func (s *Set) readIdentity(d *Disk) (found *identity, err error) {
 	}
 	if bytes.Equal(copies[0], copies[1]) {
 		d.savedIdentity = copies[0]
+		d.hasPackIdentity = found.HasPacks
 	}
 	return found, nil
 }
@@ -208,6 +218,7 @@ func (s *Set) readIdentity(d *Disk) (found *identity, err error) {
 // records. After Open it needs identityLock and changeState.
 func (s *Set) mergeIdentities(identities []*identity) {
 	for _, found := range identities {
+		s.hasPacks = s.hasPacks || found.HasPacks
 		for _, known := range found.Disks {
 			d := s.findDisk(known.ID)
 			if d == nil {
@@ -232,7 +243,7 @@ func (s *Set) addDisk(known knownDisk) *Disk {
 
 // buildIdentity returns what the identity files of d should contain. It needs the mutex.
 func (s *Set) buildIdentity(d *Disk) *identity {
-	current := &identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation}
+	current := &identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation, HasPacks: s.hasPacks}
 	for _, other := range s.disks {
 		if other.ID != "" {
 			current.Disks = append(current.Disks, knownDisk{ID: other.ID, Path: other.Path, IsLost: other.isLost})
@@ -261,13 +272,14 @@ func (s *Set) saveIdentities() error {
 		}
 		for _, name := range identityNames {
 			if err == nil {
-				err = d.WriteFile(filepath.Join(d.Path, name), EncodeMetadata(0, encoded))
+				err = d.WriteFile(filepath.Join(d.Path, name), encodeEnvelope(current.selectFormatVersion(), 0, encoded))
 			}
 		}
 		switch {
 		case err == nil:
 			d.savedIdentity = encoded
 			d.isNew = false
+			s.withMutex(func() { d.hasPackIdentity = current.HasPacks })
 		case d.isNew:
 			return fmt.Errorf("format data directory %q: %w", d.Path, err)
 		default:

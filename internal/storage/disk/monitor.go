@@ -62,9 +62,9 @@ func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
 	return err
 }
 
-// failDisk stops writing to d unless it is the last usable disk. It needs changeState.
+// failDisk stops writing to d unless it is the last usable log disk. It needs changeState.
 func (s *Set) failDisk(d *Disk, cause error) {
-	if d.isUsable() && slices.ContainsFunc(s.disks, func(other *Disk) bool { return other != d && other.isUsable() }) {
+	if d.isUsable() && slices.ContainsFunc(s.disks, func(other *Disk) bool { return other != d && other.isUsableLogDisk() }) {
 		s.logger.Error("disk failed", "disk", d.ID, "path", d.Path, "error", cause)
 		d.isFailed = true
 		d.wakeup.Notify()

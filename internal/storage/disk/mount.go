@@ -67,7 +67,7 @@ func (s *Set) awaitsDisk(path string) (isAwaited bool) {
 func (s *Set) WatchMissing() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, directory := range s.config.Directories {
+	for _, directory := range s.listDirectories() {
 		if path := filepath.Clean(directory); s.awaitsDisk(path) {
 			s.tasks.Start(func() { s.watchDirectory(path) })
 		}
@@ -149,6 +149,7 @@ func (s *Set) attachDisk(opened *Disk, found *identity) {
 	d.lock = opened.lock
 	d.formatPath = opened.formatPath
 	d.savedIdentity = opened.savedIdentity
+	d.hasPackIdentity = opened.hasPackIdentity
 	d.space = opened.space
 	d.isReopening = true
 	s.mergeIdentities(identities)

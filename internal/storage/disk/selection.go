@@ -7,7 +7,7 @@ import (
 // ErrNoDisk reports that no disk is usable.
 var ErrNoDisk = errors.New("every disk is missing, failed or lost")
 
-// Select returns a disk for a new file that has availableBytes of space, or nil.
+// Select returns a log disk for a new file that has availableBytes of space, or nil.
 func (s *Set) Select(availableBytes uint64) *Disk {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -25,7 +25,7 @@ func (s *Set) SelectAlternative(current *Disk) *Disk {
 func (s *Set) HasAlternative(current *Disk) bool { return len(s.listDisks(current.isAlternative)) > 0 }
 
 func (d *Disk) isAlternative(other *Disk) bool {
-	return other != d && other.isUsable() && !other.isFull()
+	return other != d && other.isUsableLogDisk() && !other.isFull()
 }
 
 // SelectForAppend decides whether a file on current takes a write that needs availableBytes
@@ -55,9 +55,14 @@ func (d *Disk) computeRank() (rank int) {
 	return rank
 }
 
-// selectDisk draws one of the best-ranked disks that accept, in proportion to their
+// selectDisk is drawDisk among the log disks. It needs the mutex.
+func (s *Set) selectDisk(accept func(*Disk) bool) *Disk {
+	return s.drawDisk(func(d *Disk) bool { return !d.IsArchive && accept(d) })
+}
+
+// drawDisk draws one of the best-ranked disks that accept, in proportion to their
 // available space, so that disks fill at the same time. It needs the mutex.
-func (s *Set) selectDisk(accept func(*Disk) bool) (selected *Disk) {
+func (s *Set) drawDisk(accept func(*Disk) bool) (selected *Disk) {
 	var totalWeight uint64
 	for _, d := range s.disks {
 		if !d.isUsable() || !accept(d) || selected != nil && d.computeRank() > selected.computeRank() {

@@ -19,10 +19,10 @@ import (
 
 // Config holds the identity and the dependencies of a Set. storage.Config describes the exported settings.
 type Config struct {
-	ClusterID, ServerName          string
-	Directories                    []string
-	FormatEmpty, IsFormatUnchecked bool
-	ReserveBytes                   uint64
+	ClusterID, ServerName           string
+	Directories, ArchiveDirectories []string
+	FormatEmpty, IsFormatUnchecked  bool
+	ReserveBytes                    uint64
 
 	Runtime    platform.Runtime
 	FileSystem filesystem.FileSystem
@@ -65,6 +65,8 @@ type Set struct {
 	// callbacks are the calls to the owner that the current changeState has yet to make.
 	callbacks []func()
 	isStopped bool
+	// hasPacks is true once any disk may hold a pack.
+	hasPacks bool
 }
 
 // NewSet does no I/O. Open must follow.

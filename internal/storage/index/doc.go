@@ -35,5 +35,6 @@
 // A run ID is the epoch, FROM and the run's offset in its index file. The value of a run's
 // row holds its file range, its first and last batch, and its position and checksum in the
 // index file. An extent's row is inserted atomically with its runs, and is the record of what
-// the catalog covers. Rows are never deleted: lookups skip records beyond an epoch's sealed length.
+// the catalog covers. A run of a pack has the pack's length at the end of its ID and of its value.
+// Rows are deleted only when others take over their range: lookups skip records beyond an epoch's sealed length.
 package index

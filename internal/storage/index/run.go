@@ -132,6 +132,9 @@ func (r *Run) appendEntries(entries []record.Entry, data []byte, bounds rangeset
 			if entry.Location.Batch.End > visibleLength {
 				break
 			}
+			if r.PackEnd != 0 {
+				entry.Location.PackPosition = r.LocatePayload(offset)
+			}
 			entries = append(entries, entry)
 		}
 		offset += length

@@ -16,6 +16,9 @@ func (f *Files) DiscardProjections(fromNumber uint64) error {
 	if !f.disks.Health().HasAllDisks {
 		return fmt.Errorf("discard projections from epoch %d: a disk is missing or has failed", fromNumber)
 	}
+	if !f.backlog.waitUntilEmpty(f.runtime) {
+		return fmt.Errorf("discard projections from epoch %d: copies are still being written to archive disks", fromNumber)
+	}
 	for _, d := range f.disks.ListUsable() {
 		if err := discardProjectionFiles(d, fromNumber); err != nil {
 			return fmt.Errorf("discard projections from epoch %d on disk %s: %w", fromNumber, d.ID, err)

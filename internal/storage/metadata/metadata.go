@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
 )
 
 const (
@@ -29,7 +30,9 @@ var ErrProjectionConflict = errors.New("another projection is stored for this ep
 // Files is safe for concurrent use. Its lock precedes those of the disks.
 type Files struct {
 	runtime platform.Runtime
+	tasks   *task.Group
 	disks   *disk.Set
+	backlog archiveBacklog
 	// lock serializes access to the files, and changes of nextProjection.
 	lock platform.Lock
 	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
@@ -37,15 +40,38 @@ type Files struct {
 }
 
 // NewFiles does no I/O.
-func NewFiles(runtime platform.Runtime, disks *disk.Set) *Files {
-	return &Files{runtime: runtime, disks: disks}
+func NewFiles(runtime platform.Runtime, tasks *task.Group, disks *disk.Set) *Files {
+	return &Files{runtime: runtime, tasks: tasks, disks: disks}
 }
 
 // writeCopies writes the file called name to disks until the holders, which have it
-// already, and those number targetCopyCount. It fails if there is then no copy.
+// already, and those number targetCopyCount. It fails if there is then no copy. It waits
+// for an archive disk only if no other disk has a copy.
 func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) error {
-	candidates := slices.DeleteFunc(f.disks.ListUsable(), func(d *disk.Disk) bool { return slices.Contains(holders, d) })
-	copyCount := len(holders)
+	var logDisks, archiveDisks []*disk.Disk
+	for _, d := range f.disks.ListUsable() {
+		switch {
+		case slices.Contains(holders, d):
+		case d.IsArchive:
+			archiveDisks = append(archiveDisks, d)
+		default:
+			logDisks = append(logDisks, d)
+		}
+	}
+	copyCount, err := f.addCopies(len(holders), logDisks, name, data)
+	switch {
+	case len(archiveDisks) == 0 || copyCount >= targetCopyCount:
+	case copyCount == 0 && !f.backlog.waitUntilEmpty(f.runtime):
+	case copyCount == 0:
+		_, err = f.addCopies(0, archiveDisks, name, data)
+	default:
+		f.backlog.add(f.tasks, func() { _, _ = f.addCopies(copyCount, archiveDisks, name, data) }) // The next start adds missing copies.
+	}
+	return err
+}
+
+// addCopies writes to candidates in order until there are targetCopyCount copies, and returns their number.
+func (f *Files) addCopies(copyCount int, candidates []*disk.Disk, name string, data []byte) (int, error) {
 	err := disk.ErrNoDisk
 	for copyCount < targetCopyCount && len(candidates) > 0 {
 		results := f.disks.RunOnDisks(candidates[:min(targetCopyCount-copyCount, len(candidates))], func(d *disk.Disk) error {
@@ -65,9 +91,9 @@ func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) erro
 		err = errors.Join(results...)
 	}
 	if copyCount > 0 {
-		return nil
+		return copyCount, nil
 	}
-	return err
+	return 0, err
 }
 
 func formatProjectionPath(number uint64) string {
@@ -139,7 +165,7 @@ func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
 func (f *Files) PutProjection(number uint64, encoded []byte) error {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
-	_, _, err := f.readProjection(f.disks.ListUsable(), number, encoded)
+	_, _, err := f.readProjection(f.listPromptDisks(), number, encoded)
 	if err != nil {
 		return err
 	}
@@ -155,12 +181,12 @@ func (f *Files) PutProjection(number uint64, encoded []byte) error {
 func (f *Files) LoadClusterMap() []byte {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
-	_, encoded := f.readClusterMap()
+	_, encoded := readClusterMap(f.disks.ListUsable())
 	return encoded
 }
 
-func (f *Files) readClusterMap() (version uint64, encoded []byte) {
-	for _, d := range f.disks.ListUsable() {
+func readClusterMap(disks []*disk.Disk) (version uint64, encoded []byte) {
+	for _, d := range disks {
 		if storedVersion, stored, err := d.ReadMetadataFile(filepath.Join(d.Path, clusterMapName)); err == nil && storedVersion >= version {
 			version, encoded = storedVersion, stored
 		}
@@ -172,7 +198,7 @@ func (f *Files) readClusterMap() (version uint64, encoded []byte) {
 func (f *Files) PutClusterMap(version uint64, encoded []byte) error {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
-	if storedVersion, _ := f.readClusterMap(); storedVersion > version {
+	if storedVersion, _ := readClusterMap(f.listPromptDisks()); storedVersion > version {
 		return nil
 	}
 	if err := f.writeCopies(nil, clusterMapName, disk.EncodeMetadata(version, encoded)); err != nil {

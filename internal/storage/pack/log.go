@@ -65,7 +65,8 @@ func (h Header) isOutsideRuns(r tableRecord) bool {
 
 // ReadLog fills destination with the unverified bytes of the log at offset, inside the pack's range.
 // A damaged payload is returned as it is stored, and damaged metadata as zeros, so the batches' own
-// checksums show both. It fails if a read does, or if the batch table is damaged.
+// checksums show both. So is each MiB whose part of the batch table is damaged, and the
+// error then matches ErrCorrupt.
 //
 // It needs up to two requests to the file for each run that has a record in the range.
 func (r Reader) ReadLog(header Header, destination []byte, offset uint64) error {
@@ -74,17 +75,26 @@ func (r Reader) ReadLog(header Header, destination []byte, offset uint64) error 
 		return fmt.Errorf("log range %v is outside %v", requested, r.ID)
 	}
 	clear(destination)
-	for start := offset; start < requested.End; start += tableStepBytes {
-		step := rangeset.Range{Start: start, End: min(start+tableStepBytes, requested.End)}
-		batches, err := r.readTable(header, step)
+	return r.readLogInSteps(header, logBuffer{requested, destination}, tableStepBytes)
+}
+
+func (r Reader) readLogInSteps(header Header, output logBuffer, stepBytes uint64) (corruption error) {
+	for start := output.Start; start < output.End; {
+		end := min(r.ID.Start+FindWindowEnd(start-r.ID.Start, stepBytes), output.End)
+		step := logBuffer{rangeset.Range{Start: start, End: end}, output.data[start-output.Start : end-output.Start]}
+		batches, err := r.readTable(header, step.Range)
 		if err == nil {
-			err = r.reproduceBatches(batches, logBuffer{step, destination[start-offset : step.End-offset]})
+			err = r.reproduceBatches(batches, step)
+		} else if errors.Is(err, ErrCorrupt) && stepBytes > directoryStrideBytes {
+			err = r.readLogInSteps(header, step, directoryStrideBytes)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
+		corruption = cmp.Or(corruption, err)
+		start = end
 	}
-	return nil
+	return corruption
 }
 
 // logBuffer holds a range of the log.

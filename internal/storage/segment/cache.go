@@ -21,10 +21,20 @@ type FileKey struct {
 	Index   rangeset.Range
 }
 
+// Path is that of the file that k names.
+func (k FileKey) Path() string {
+	if k.Index.IsEmpty() {
+		return k.Segment.Path()
+	}
+	return k.Segment.IndexPath(k.Index)
+}
+
 // FileCache keeps recently read files open for buffered reads.
 type FileCache struct {
 	mutex sync.Mutex
 	files *simplelru.LRU[FileKey, *sharedFile]
+	// invalidationCount keeps a file that was deleted while it was being opened out of the cache, where it would keep its space.
+	invalidationCount uint64
 }
 
 // sharedFile is closed when the cache and every reader have released it.
@@ -51,18 +61,15 @@ func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*shared
 	if isCached {
 		shared.referenceCount.Add(1)
 	}
+	invalidationCount := c.invalidationCount
 	c.mutex.Unlock()
 	if isCached {
 		return shared, nil
 	}
-	path := key.Segment.Path()
-	if !key.Index.IsEmpty() {
-		path = key.Segment.IndexPath(key.Index)
-	}
 	var file filesystem.File
 	d := key.Segment.Disk
 	open := func() (err error) {
-		file, err = d.FileSystem.Open(path, 0)
+		file, err = d.FileSystem.Open(key.Path(), 0)
 		return err
 	}
 	err := d.Queue.Run(requester, 0, open)
@@ -70,17 +77,25 @@ func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*shared
 		return nil, err
 	}
 	shared = &sharedFile{File: file}
-	shared.referenceCount.Store(2)
+	shared.referenceCount.Store(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.files.Remove(key)
-	c.files.Add(key, shared)
+	if c.invalidationCount == invalidationCount {
+		shared.referenceCount.Add(1)
+		c.files.Remove(key)
+		c.files.Add(key, shared)
+	}
 	return shared, nil
 }
 
 // ReadAt fills destination from a file offset.
 func (c *FileCache) ReadAt(requester diskqueue.Requester, key FileKey, destination []byte, offset uint64) error {
-	_, err := disk.RetryTransient(func() (int, error) {
+	_, err := c.readPrefix(requester, key, destination, offset)
+	return err
+}
+
+func (c *FileCache) readPrefix(requester diskqueue.Requester, key FileKey, destination []byte, offset uint64) (count int, err error) {
+	return disk.RetryTransient(func() (int, error) {
 		file, err := c.acquire(requester, key)
 		if err != nil {
 			return 0, err
@@ -88,7 +103,6 @@ func (c *FileCache) ReadAt(requester diskqueue.Requester, key FileKey, destinati
 		defer file.release()
 		return key.Segment.Disk.Queue.ReadAt(requester, file.File, destination, int64(offset))
 	})
-	return err
 }
 
 // Load is diskqueue.Queue.Load. It returns the requester with which to call ReadAt for ranges.
@@ -112,6 +126,7 @@ func (c *FileCache) Load(requester diskqueue.Requester, key FileKey, ranges []ra
 func (c *FileCache) Invalidate(key FileKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.invalidationCount++
 	c.files.Remove(key)
 }
 

@@ -45,7 +45,7 @@ func (r *Reader) StartPayloadReads(reads []content.PayloadRead) (finish func(ind
 
 // ReadCached implements content.Reader.
 func (r *Reader) ReadCached(destination []byte, offset uint64) error {
-	return r.Files.ReadAt(r.Requester, FileKey{Segment: r.Segment}, destination, offset-r.Segment.Start)
+	return r.Files.ReadLog(r.Requester, r.Segment, destination, offset)
 }
 
 // ReadDevice implements content.Reader.

@@ -66,13 +66,18 @@ func (v Slice) NewUnreadableError() error {
 }
 
 // NewScanner opens the file of view. A failure is reported in Err.
-func NewScanner(view Slice) *Scanner {
+func NewScanner(view Slice) *Scanner { return openScanner(view, filesystem.Direct) }
+
+// NewCachedScanner is NewScanner that reads through the page cache. What it finds may not be on the device.
+func NewCachedScanner(view Slice) *Scanner { return openScanner(view, 0) }
+
+func openScanner(view Slice, flags filesystem.Flags) *Scanner {
 	c := &Scanner{view: view}
 	if !view.IsReadable {
 		c.Err = view.NewUnreadableError()
 		return c
 	}
-	c.file, c.Err = view.Segment.open(view.Requester.Class, filesystem.Direct)
+	c.file, c.Err = view.Segment.open(view.Requester.Class, flags)
 	return c
 }
 

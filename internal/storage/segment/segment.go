@@ -3,15 +3,18 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
 const (
@@ -20,6 +23,9 @@ const (
 	logNameFormat     = "%010d-%016x"
 	segmentNameFormat = "%016x-%016x.log"
 	indexNameFormat   = "%016x-%016x-%016x-%016x.idx"
+	packNameFormat    = "%016x-%016x-%016x.pack"
+	// A pack has an index file only if its own summary cannot be used.
+	packIndexNameFormat = packNameFormat + "-%016x-%016x.idx"
 	// generationShift divides a segment ID into a generation and random bits.
 	generationShift = 40
 )
@@ -30,11 +36,20 @@ type Segment struct {
 	Log  cluster.EpochID
 	// Start is the log offset of the file's first byte.
 	Start, ID uint64
+	// PackEnd is the log offset at which a pack ends, or 0 for a file of batches.
+	PackEnd uint64
 }
 
 // New draws the ID of a new file. generation is 0, or above that of the file that it replaces.
 func New(runtime platform.Runtime, d *disk.Disk, log cluster.EpochID, start, generation uint64) Segment {
-	return Segment{d, log, start, generation<<generationShift | runtime.Uint64()>>(64-generationShift)}
+	return Segment{Disk: d, Log: log, Start: start, ID: generation<<generationShift | runtime.Uint64()>>(64-generationShift)}
+}
+
+// NewPack is New for the pack id.
+func NewPack(runtime platform.Runtime, d *disk.Disk, id pack.ID, generation uint64) Segment {
+	g := New(runtime, d, id.Log, id.Start, generation)
+	g.PackEnd = id.End
+	return g
 }
 
 // Generation is the number of replacements that led to g.
@@ -50,12 +65,23 @@ func ParseLogName(name string) (log cluster.EpochID, isValid bool) {
 	return log, err == nil && name == formatLogName(log)
 }
 
-// ParseFileName decodes the name of a segment, or of an index, whose range is not empty.
+// ParseFileName decodes the name of a segment or pack, or of an index, whose range is not empty.
 func ParseFileName(d *disk.Disk, log cluster.EpochID, name string) (g Segment, indexed rangeset.Range, isValid bool) {
 	g = Segment{Disk: d, Log: log}
 	if _, err := fmt.Sscanf(name, segmentNameFormat, &g.Start, &g.ID); err == nil {
 		return g, indexed, name == filepath.Base(g.Path())
 	}
+	if _, err := fmt.Sscanf(name, packNameFormat, &g.Start, &g.ID, &g.PackEnd); err == nil {
+		if g.PackEnd <= g.Start || (g.Start|g.PackEnd)%batch.Alignment != 0 {
+			return g, indexed, false
+		}
+		if name == filepath.Base(g.Path()) {
+			return g, indexed, true
+		}
+		_, err = fmt.Sscanf(name, packIndexNameFormat, &g.Start, &g.ID, &g.PackEnd, &indexed.Start, &indexed.End)
+		return g, indexed, err == nil && !indexed.IsEmpty() && name == filepath.Base(g.IndexPath(indexed))
+	}
+	g.PackEnd = 0
 	_, err := fmt.Sscanf(name, indexNameFormat, &g.Start, &g.ID, &indexed.Start, &indexed.End)
 	return g, indexed, err == nil && !indexed.IsEmpty() && name == filepath.Base(g.IndexPath(indexed))
 }
@@ -65,17 +91,32 @@ func (g Segment) Directory() string {
 	return filepath.Join(g.Disk.Path, LogsDirectory, formatLogName(g.Log))
 }
 
-// Path is that of the file of batches.
+// Path is that of the file of batches, or of the pack.
 func (g Segment) Path() string {
+	if g.IsPack() {
+		return filepath.Join(g.Directory(), fmt.Sprintf(packNameFormat, g.Start, g.ID, g.PackEnd))
+	}
 	return filepath.Join(g.Directory(), fmt.Sprintf(segmentNameFormat, g.Start, g.ID))
 }
 
 // IndexPath is that of the index file of the extent r.
 func (g Segment) IndexPath(r rangeset.Range) string {
+	if g.IsPack() {
+		return filepath.Join(g.Directory(), fmt.Sprintf(packIndexNameFormat, g.Start, g.ID, g.PackEnd, r.Start, r.End))
+	}
 	return filepath.Join(g.Directory(), fmt.Sprintf(indexNameFormat, g.Start, g.ID, r.Start, r.End))
 }
 
+// open returns a file whose offset 0 is the log offset g.Start.
 func (g Segment) open(class diskqueue.Class, flags filesystem.Flags) (filesystem.File, error) {
+	file, err := g.openRaw(class, flags)
+	if err != nil || !g.IsPack() {
+		return file, err
+	}
+	return &packFile{file, logReader{pack: pack.Reader{ID: g.PackID(), File: file}}}, nil
+}
+
+func (g Segment) openRaw(class diskqueue.Class, flags filesystem.Flags) (filesystem.File, error) {
 	return disk.ConfirmAbsence(g.Disk, func() (filesystem.File, error) {
 		return disk.RetryTransient(func() (filesystem.File, error) { return g.Disk.Bind(class).Open(g.Path(), flags) })
 	})
@@ -116,7 +157,7 @@ func (g Segment) FindEnd() (uint64, error) {
 	if disk.IsAbsent(err) {
 		return g.Start, nil
 	}
-	return g.Start + uint64(sizeBytes), err
+	return cmp.Or(g.PackEnd, g.Start+uint64(sizeBytes)), err
 }
 
 // MeasureFile returns the size of the file at path on d.

@@ -69,9 +69,11 @@ func (c *database) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	c.isDirty = true
 	for key, value := range rows {
 		inserted := row{bytes.Clone(key), bytes.Clone(value)}
-		if position, exists := slices.BinarySearchFunc(c.rows, key, compareKey); exists {
-			c.rows[position] = inserted
-		} else {
+		position, exists := slices.BinarySearchFunc(c.rows, key, compareKey)
+		if exists {
+			c.rows = slices.Delete(c.rows, position, position+1)
+		}
+		if value != nil {
 			c.rows = slices.Insert(c.rows, position, inserted)
 		}
 	}

@@ -220,7 +220,12 @@ func (c *database) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	insertion := c.db.NewBatch()
 	defer insertion.Close()
 	for key, value := range rows {
-		if err := insertion.Set(key, value, nil); err != nil {
+		if value == nil {
+			err = insertion.Delete(key, nil)
+		} else {
+			err = insertion.Set(key, value, nil)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ func (d *faultyDisk) open() (catalog.Catalog, error) {
 }
 
 func insertAndSync(c catalog.Catalog, key string) error {
-	if err := c.Insert(func(yield func(key, value []byte) bool) { yield([]byte(key), nil) }); err != nil {
+	if err := c.Insert(func(yield func(key, value []byte) bool) { yield([]byte(key), []byte{}) }); err != nil {
 		return err
 	}
 	return c.Sync()

@@ -1,0 +1,346 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+const (
+	archiverInterval = 100 * time.Millisecond
+	// A window is skipped for archiveRetryDelay after a failure, and for emptyWindowDelay if no batch starts in it.
+	archiveRetryDelay = time.Second
+	emptyWindowDelay  = time.Minute
+	// No pack is planned while the jobs use more than maxJobMemoryBytes. That admits 4 packs of the
+	// mixed profile that are being written, or 2 of 4 KiB blobs, and as many that are being read back.
+	maxJobMemoryBytes = 136 << 20
+)
+
+// CommittedLength says how much of a log is committed, and may therefore be in a pack.
+type CommittedLength struct {
+	Bytes uint64
+	// IsFinal is true if the log has a final seal.
+	IsFinal bool
+}
+
+// excludes reports whether the byte at offset will never be visible.
+func (c CommittedLength) excludes(offset uint64) bool { return c.IsFinal && offset >= c.Bytes }
+
+// archiver moves committed batches from segments into packs. One task finds and plans the packs in log
+// order, and each is then written by a job, of which an archive disk has one at a time.
+type archiver struct {
+	*Store
+	findCommitted func(cluster.EpochID) CommittedLength
+
+	// Store.mutex guards the fields below.
+	jobs       []*archiveJob
+	isPlanning bool
+	retryTimes map[logOffset]time.Time
+	// recentDisks took the latest jobs, in that order.
+	recentDisks []*disk.Disk
+}
+
+type logOffset struct {
+	log    cluster.EpochID
+	offset uint64
+}
+
+// archiveJob writes a pack, or moves a segment, to an archive disk.
+type archiveJob struct {
+	log cluster.EpochID
+	rangeset.Range
+	disk *disk.Disk
+	// target is the pack's file. Reclamation must not take it for a leftover.
+	target      segment.Segment
+	memoryBytes int
+	startTime   time.Time
+	// doneBytes of totalBytes were written or read back.
+	doneBytes, totalBytes uint64
+}
+
+// window is a log range that is ready for the archiver. Its first pack has the first batch that starts in it.
+type window struct {
+	log cluster.EpochID
+	rangeset.Range
+	committed CommittedLength
+	sources   []extentView
+}
+
+// StartArchiver starts to pack what findCommitted reports, if the store has archive disks. It must be
+// called once, after Recover. findCommitted must not block, and is called without a lock of the store.
+func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLength) {
+	if !s.disks.HasArchive() {
+		return
+	}
+	a := &archiver{Store: s, findCommitted: findCommitted, retryTimes: map[logOffset]time.Time{}}
+	s.archiver.Store(a)
+	s.tasks.Start(s.runPendingReclamations)
+	s.tasks.Start(func() {
+		for !s.tasks.IsStopped() {
+			if !a.startNextJob() {
+				s.tasks.Sleep(archiverInterval)
+			}
+		}
+	})
+}
+
+// unarchivedLog is a log with Indexed ranges that are not in packs.
+type unarchivedLog struct {
+	id        cluster.EpochID
+	ranges    rangeset.Set
+	committed CommittedLength
+}
+
+func (l unarchivedLog) listCommitted() rangeset.Set {
+	return l.ranges.Intersect(rangeset.Set{}.Add(rangeset.Range{End: l.committed.Bytes}))
+}
+
+// listUnarchivedLogs returns the oldest log first.
+func (a *archiver) listUnarchivedLogs() (logs []unarchivedLog) {
+	a.withMutex(func() {
+		for id, table := range a.logs {
+			if !slices.Equal(table.Indexed, table.packed) {
+				logs = append(logs, unarchivedLog{id: id, ranges: table.Indexed.Subtract(table.packed)})
+			}
+		}
+	})
+	slices.SortFunc(logs, func(x, y unarchivedLog) int { return compareLogs(x.id, y.id) })
+	for position := range logs {
+		logs[position].committed = a.findCommitted(logs[position].id)
+	}
+	return logs
+}
+
+// UnarchivedBytes returns the committed bytes that are in segments. It does no I/O, and
+// returns nil if the store does not archive.
+func (s *Store) UnarchivedBytes() *uint64 {
+	a := s.archiver.Load()
+	if a == nil {
+		return nil
+	}
+	var sizeBytes uint64
+	for _, log := range a.listUnarchivedLogs() {
+		sizeBytes += log.listCommitted().Length()
+	}
+	return &sizeBytes
+}
+
+// listActiveJobs omits the jobs on a disk that has failed, which may never end. It needs the mutex.
+func (a *archiver) listActiveJobs() []*archiveJob {
+	return slices.DeleteFunc(slices.Clone(a.jobs), func(job *archiveJob) bool { return !job.disk.IsUsable() })
+}
+
+// startNextJob reports whether there was work.
+func (a *archiver) startNextJob() bool {
+	if !a.catalog.IsReady() {
+		return false
+	}
+	logs := a.listUnarchivedLogs()
+	var found *window
+	var isOverBudget bool
+	a.withMutex(func() {
+		now := a.runtime.Now()
+		maps.DeleteFunc(a.retryTimes, func(_ logOffset, retryTime time.Time) bool {
+			return !retryTime.After(now) || retryTime.Sub(now) > emptyWindowDelay
+		})
+		memoryBytes := 0
+		for _, job := range a.listActiveJobs() {
+			memoryBytes += job.memoryBytes
+		}
+		isOverBudget = memoryBytes > maxJobMemoryBytes
+		for position := 0; position < len(logs) && found == nil && !isOverBudget; position++ {
+			found = a.findWindow(logs[position])
+		}
+		a.isPlanning = found != nil
+	})
+	if found == nil {
+		return !isOverBudget && a.startEviction(logs)
+	}
+	if err := a.startPack(found); err != nil {
+		a.recordFailure(logOffset{found.log, found.Start}, err)
+	}
+	return true
+}
+
+func (a *archiver) recordFailure(start logOffset, err error) {
+	if !errors.Is(err, errClosed) {
+		a.logger.Warn("archiving failed", "log", start.log, "offset", start.offset, "error", err)
+	}
+	a.delayRetry(start, archiveRetryDelay)
+}
+
+func (a *archiver) delayRetry(start logOffset, delay time.Duration) {
+	a.withMutex(func() { a.retryTimes[start] = a.runtime.Now().Add(delay) })
+}
+
+// findWindow returns the first window of log that is committed and held up to its end, or nil. It needs the mutex.
+func (a *archiver) findWindow(log unarchivedLog) *window {
+	table := a.logs[log.id]
+	windowBytes := a.config.PackBytes
+	taken := table.packed
+	for _, job := range a.listActiveJobs() {
+		if job.log == log.id && job.target.IsPack() {
+			taken = taken.Add(job.Range)
+		}
+	}
+	isTaken := func(offset uint64) bool { return taken.ContiguousEnd(offset) > offset }
+	for _, free := range log.listCommitted().Subtract(taken) {
+		start := free.Start
+		if start > 0 && !isTaken(start-1) {
+			// What precedes is missing, so the first known boundary of a pack is that of the next window.
+			start = pack.FindWindowEnd(start-1, windowBytes)
+		}
+		endsPack := isTaken(free.End) || log.committed.IsFinal && free.End == log.committed.Bytes
+		for ; start < free.End; start = pack.FindWindowEnd(start, windowBytes) {
+			end := pack.FindWindowEnd(start, windowBytes)
+			if end > free.End && !endsPack {
+				break
+			}
+			if found := a.prepareWindow(log, rangeset.Range{Start: start, End: min(end, free.End)}); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
+}
+
+// prepareWindow closes the segments of r, and returns nil unless they are indexed and intact and
+// an archive disk has space for them. It needs the mutex.
+func (a *archiver) prepareWindow(log unarchivedLog, r rangeset.Range) *window {
+	table := a.logs[log.id]
+	_, isDelayed := a.retryTimes[logOffset{log.id, r.Start}]
+	isMoving := slices.ContainsFunc(a.listActiveJobs(), func(job *archiveJob) bool { return job.log == log.id && job.Overlaps(r) })
+	if isDelayed || isMoving || !table.Indexed.Contains(r) || len(a.disks.ListArchive(r.Length())) == 0 {
+		return nil
+	}
+	extents := table.listExtentsIn(r)
+	a.closeWriters(func(writer *segmentWriter) bool { return slices.Contains(extents, writer.extent) })
+	found := &window{log: log.id, Range: r, committed: log.committed}
+	for _, e := range extents {
+		// Nothing repairs the bytes beyond a final length.
+		damage := e.listDamage()
+		if e.builder != nil || len(damage) > 0 && !log.committed.excludes(damage[0].Start) {
+			return nil
+		}
+		view := e.view()
+		view.Requester.Class = diskqueue.Archive
+		found.sources = append(found.sources, view)
+	}
+	return found
+}
+
+// startPack plans the first pack of w, and starts its job once a disk is idle.
+func (a *archiver) startPack(w *window) error {
+	builder, err := a.planPack(w.sources, w.Range, func(builder *pack.Builder) bool { return builder.IsFull(a.config.PackBytes) })
+	if err != nil {
+		return err
+	}
+	if builder == nil {
+		a.delayRetry(logOffset{w.log, w.Start}, emptyWindowDelay)
+		return nil
+	}
+	id := builder.ID()
+	if err := cmp.Or(a.splitExtent(id.Log, id.Start, w.committed), a.splitExtent(id.Log, id.End, w.committed)); err != nil {
+		return err
+	}
+	const writeBufferBytes = 3 * packChunkBytes
+	job := &archiveJob{log: id.Log, Range: id.Range, memoryBytes: builder.IndexBytes() + writeBufferBytes}
+	layout := builder.Finish()
+	fileBytes := layout.Header.FileBytes()
+	if err := a.admitJob(job, fileBytes, 2*fileBytes); err != nil {
+		return err
+	}
+	writer := &packWriter{store: a.Store, class: diskqueue.Archive, target: segment.NewPack(a.runtime, job.disk, id, 0)}
+	writer.onProgress = func(sizeBytes uint64) { a.withMutex(func() { job.doneBytes += sizeBytes }) }
+	a.withMutex(func() { job.target = writer.target })
+	a.runJob(job, w.Start, func() error {
+		err := writer.write(func() error {
+			err := writer.gather(layout, w.sources)
+			layout = nil // Reading back needs one chunk.
+			a.withMutex(func() { job.memoryBytes = packChunkBytes })
+			return err
+		})
+		if err == nil {
+			err = a.installPack(writer.target)
+		}
+		if err == nil {
+			a.archivedBytes.Add(id.Length())
+			if w.committed.excludes(id.End) {
+				a.requestFinalReclamation(id.Log)
+			}
+			a.logger.Info("archived a pack", "log", id.Log, "range", id.Range, "path", writer.target.Path())
+		}
+		return err
+	})
+	return nil
+}
+
+// admitJob waits for an idle archive disk with sizeBytes of space, and assigns it to job.
+func (a *archiver) admitJob(job *archiveJob, sizeBytes, transferredBytes uint64) (err error) {
+	isDecided := func() bool {
+		candidates := a.disks.ListArchive(sizeBytes)
+		switch {
+		case a.tasks.IsStopped():
+			err = errClosed
+		case len(candidates) == 0:
+			err = ErrNoSpace
+		default:
+			job.disk = a.selectIdleDisk(candidates)
+		}
+		if job.disk != nil {
+			job.startTime = a.runtime.Now()
+			job.totalBytes = transferredBytes
+			a.jobs = append(a.jobs, job)
+			a.recentDisks = append(slices.DeleteFunc(a.recentDisks, func(d *disk.Disk) bool { return d == job.disk }), job.disk)
+		}
+		return err != nil || job.disk != nil
+	}
+	for !a.waitUntil(archiverInterval, isDecided) {
+	}
+	return err
+}
+
+// selectIdleDisk avoids the half of the candidates that took the latest jobs, so that a long read
+// uses several disks. Among the rest, a disk with more space is more likely. It needs the mutex.
+func (a *archiver) selectIdleDisk(candidates []*disk.Disk) *disk.Disk {
+	recent := a.recentDisks[max(0, len(a.recentDisks)-len(candidates)/2):]
+	idle := slices.DeleteFunc(candidates, func(d *disk.Disk) bool {
+		return slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.disk == d })
+	})
+	preferred := slices.DeleteFunc(slices.Clone(idle), func(d *disk.Disk) bool { return slices.Contains(recent, d) })
+	if len(preferred) == 0 {
+		return a.disks.SelectAmong(idle)
+	}
+	return a.disks.SelectAmong(preferred)
+}
+
+// runJob runs work in the background. After a failure, the window at windowStart is delayed.
+func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error) {
+	a.tasks.Start(func() {
+		err := work()
+		if err != nil {
+			a.recordFailure(logOffset{job.log, windowStart}, err)
+		}
+		a.update(func() {
+			a.jobs = slices.DeleteFunc(a.jobs, func(other *archiveJob) bool { return other == job })
+			if err != nil {
+				a.requestReclamation(job.disk, job.log)
+			}
+		})
+	})
+}
+
+// isWritingPack reports whether a job is creating or installing file. It needs the mutex.
+func (s *Store) isWritingPack(file segment.Segment) bool {
+	a := s.archiver.Load()
+	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.target == file })
+}

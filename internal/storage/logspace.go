@@ -1,0 +1,147 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+// The archiver frees log space a pack at a time, which can be tens of seconds apart. Writes are therefore
+// limited to the rate at which the remaining space lasts until then, instead of stopping when it is gone.
+const (
+	// minSpaceHorizon exceeds the age of a limit when the head applies it.
+	minSpaceHorizon = 2 * time.Second
+	maxSpaceHorizon = time.Minute
+	// assumedJobRate is the speed of a job, in bytes per second, before it has shown its own.
+	assumedJobRate = 150e6
+)
+
+// hasArchiveSpace reports whether an archive disk can take at least a segment.
+func (s *Store) hasArchiveSpace() bool {
+	return len(s.disks.ListArchive(s.config.SegmentBytes+min(s.config.SegmentBytes, batch.MaxBytes))) > 0
+}
+
+// applyArchiveSpace makes health describe the space of the archive, if one of its disks works. It needs the mutex.
+func (s *Store) applyArchiveSpace(health *Health) {
+	a := s.archiver.Load()
+	if a == nil || len(s.disks.ListArchive(0)) == 0 {
+		return
+	}
+	health.IsFull = !s.hasArchiveSpace()
+	if health.IsFull {
+		return
+	}
+	horizon := minSpaceHorizon
+	if jobs := a.listActiveJobs(); len(jobs) > 0 {
+		remaining := maxSpaceHorizon
+		for _, job := range jobs {
+			remaining = min(remaining, job.estimateRemainingTime(s.runtime.Now()))
+		}
+		horizon += remaining
+	}
+	headroomBytes, _ := s.disks.MeasureLogSpace()
+	health.IngestLimit = new(uint64(float64(headroomBytes) / horizon.Seconds()))
+}
+
+func (job *archiveJob) estimateRemainingTime(now time.Time) time.Duration {
+	// One second at the assumed rate steadies the estimate of a job that has just started.
+	rate := (float64(job.doneBytes) + assumedJobRate) / (now.Sub(job.startTime).Abs().Seconds() + 1)
+	seconds := float64(job.totalBytes-min(job.doneBytes, job.totalBytes)) / rate
+	return time.Duration(min(seconds, maxSpaceHorizon.Seconds()) * float64(time.Second))
+}
+
+// isLogSpaceLow reports whether the remaining log space should be left to appends.
+func (s *Store) isLogSpaceLow() bool {
+	headroomBytes, totalBytes := s.disks.MeasureLogSpace()
+	return headroomBytes < min(totalBytes/4, max(s.config.PackBytes/2, 2*s.config.SegmentBytes))
+}
+
+// waitForLogSpace delays repair while log space is low and the archiver is freeing some.
+func (s *Store) waitForLogSpace() {
+	a := s.archiver.Load()
+	mayWrite := func() bool {
+		return a == nil || s.tasks.IsStopped() || !s.isLogSpaceLow() || !a.isPlanning && len(a.listActiveJobs()) == 0
+	}
+	for !s.waitUntil(archiverInterval, mayWrite) {
+	}
+}
+
+// startEviction moves a segment that cannot be packed to an archive disk, and reports whether it found
+// one. That is any beyond the final length of its log. While log space is low and no job will free some, it
+// is any at all: its window may be damaged, incomplete or larger than the log disks.
+func (a *archiver) startEviction(logs []unarchivedLog) bool {
+	var view extentView
+	a.withMutex(func() {
+		if len(a.listActiveJobs()) > 0 {
+			return
+		}
+		isLow := a.isLogSpaceLow()
+		for _, log := range logs {
+			for _, r := range log.ranges {
+				if !isLow && log.committed.IsFinal {
+					r.Start = max(r.Start, log.committed.Bytes)
+				}
+				if view.extent == nil && (isLow || log.committed.IsFinal) {
+					view = a.findEvictable(log, r)
+				}
+			}
+		}
+	})
+	if view.extent == nil {
+		return false
+	}
+	job := &archiveJob{log: view.Segment.Log, Range: view.Range}
+	if err := a.admitJob(job, view.Length(), view.Length()); err != nil {
+		return false
+	}
+	a.runJob(job, view.Start, func() error { return a.moveExtent(view.extent, job) })
+	return true
+}
+
+// findEvictable returns the first extent in r that is on a log disk, or nothing. It needs the mutex.
+func (a *archiver) findEvictable(log unarchivedLog, r rangeset.Range) extentView {
+	if r.IsEmpty() {
+		return extentView{}
+	}
+	extents := a.logs[log.id].listExtentsIn(r)
+	position := slices.IndexFunc(extents, func(e *extent) bool {
+		_, isDelayed := a.retryTimes[logOffset{log.id, e.Start}]
+		// Closing a small segment that still grows would free too little.
+		isSmallAndOpen := e.isOpen && !log.committed.IsFinal && !a.isLogFull()
+		return r.Contains(e.Range) && !e.isPack && !e.segment.Disk.IsArchive && e.segment.Disk.IsUsable() && !isDelayed && !isSmallAndOpen &&
+			len(a.disks.ListArchive(e.Length())) > 0
+	})
+	if position < 0 {
+		return extentView{}
+	}
+	a.closeWriters(func(writer *segmentWriter) bool { return writer.extent == extents[position] })
+	return extents[position].view()
+}
+
+// isLogFull reports whether less than an eighth of a segment fits on the log disks.
+func (s *Store) isLogFull() bool {
+	headroomBytes, _ := s.disks.MeasureLogSpace()
+	return headroomBytes < s.config.SegmentBytes/8
+}
+
+func (a *archiver) moveExtent(e *extent, job *archiveJob) error {
+	view, isCurrent := a.lockExtent(e)
+	if !isCurrent {
+		return errExtentsChanged
+	}
+	view.Requester.Class = diskqueue.Archive
+	r := &restorer{store: a.Store, view: view, fetch: a.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
+	_, err := r.replaceSegment(job.disk)
+	r.scanner.Close()
+	a.unlockExtent(e)
+	if r.scanner.HasUnreadBytes {
+		a.markRangesDamaged(view, r.remaining)
+	}
+	a.reclaimLog(view.Segment.Disk, view.Segment.Log, verifiedCopies{})
+	view.Segment.Disk.RefreshSpace()
+	return err
+}

@@ -1,0 +1,206 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+// packChunkBytes is the unit in which packs are written and verified. It gives a hard disk
+// that has other work 83% of its sequential rate.
+const packChunkBytes = 8 << 20
+
+// errRunMoved reports that a catalog row was read while its extent was being replaced.
+var errRunMoved = errors.New("the extent of the run was replaced")
+
+// ReadArchived fills a prefix of destination with verified, visible bytes of the file name from
+// offset on, and returns its length. It reads packs only, with one request per run and no
+// index. The caller gets the rest, and the reason why it is missing, from Lookup and ReadPayloads.
+func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int) {
+	if !s.hasPacks.Load() {
+		return 0
+	}
+	requested := rangeset.Range{Start: offset, End: offset + uint64(len(destination))}
+	for _, run := range s.findPackedRuns(name, requested, visibleLength) {
+		part := run.Range.Intersect(requested)
+		var readAheadEnd uint64
+		if requester.Class == diskqueue.Scan {
+			readAheadEnd = run.LocatePayload(run.Range.End)
+		}
+		if s.readPackContent(requester, run, destination[count:part.End-offset], run.LocatePayload(part.Start), readAheadEnd) != nil {
+			break
+		}
+		count = int(part.End - offset)
+	}
+	return count
+}
+
+// findPackedRuns leaves a failure of the catalog to the lookup that follows.
+func (s *Store) findPackedRuns(name string, bounds rangeset.Range, visibleLength func(cluster.EpochID) uint64) []index.Run {
+	handle := s.catalog.AcquireReady()
+	if handle == nil {
+		return nil
+	}
+	defer handle.Release()
+	rows, err := handle.NewIterator()
+	if err != nil {
+		return nil
+	}
+	runs, err := index.FindPackedRuns(rows, name, bounds, visibleLength)
+	if errors.Join(err, rows.Close()) != nil {
+		return nil
+	}
+	return runs
+}
+
+// readPackContent reads verified content of the pack of run, and loads ahead as far as the
+// position readAheadEnd, which may be 0. It has any damage examined in the background.
+func (s *Store) readPackContent(requester diskqueue.Requester, run index.Run, destination []byte, position, readAheadEnd uint64) error {
+	view, err := s.readExtent(requester, run.Log, run.ExtentStart, func(view extentView) error {
+		if !view.isPack || view.Range != (rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}) {
+			return errRunMoved
+		}
+		return s.files.NewPackReader(requester, view.Segment, pack.LocateBlocks(rangeset.Range{End: readAheadEnd}).End).ReadContent(destination, position)
+	})
+	if isDamage(err) && view.IsReadable && !errors.Is(err, errRunMoved) {
+		s.suspectBlocks(view, pack.LocateBlocks(rangeset.Range{Start: position, End: position + uint64(len(destination))}))
+	}
+	return err
+}
+
+// isDamage reports whether err, the result of a read, says something about the stored bytes.
+func isDamage(err error) bool {
+	return err != nil && !filesystem.IsResourceShortage(err) && !diskqueue.IsRefusal(err)
+}
+
+// suspectBlocks verifies a range of a pack's file in the background, unless the pack is being examined.
+func (s *Store) suspectBlocks(view extentView, blocks rangeset.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e := view.extent
+	if e.isIndexSuspect || e.damaged.Contains(e.Range) {
+		return
+	}
+	e.isIndexSuspect = true
+	view.Requester = diskqueue.Requester{Class: diskqueue.Repair}
+	s.tasks.Start(func() {
+		if isIntact, _ := s.verifyPack(view, func(uint64) rangeset.Range { return blocks }); isIntact {
+			// A cached descriptor may belong to a file that was replaced.
+			s.files.Invalidate(segment.FileKey{Segment: view.Segment})
+		}
+		s.withMutex(func() { e.isIndexSuspect = false })
+	})
+}
+
+func selectWholeFile(fileBytes uint64) rangeset.Range { return rangeset.Range{End: fileBytes} }
+
+// verifyPack reads the blocks that selectBlocks chooses from the device, and marks the batches
+// that depend on an invalid one as Damaged. It fails only if the process lacks resources or is closing.
+func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) rangeset.Range) (isIntact bool, err error) {
+	if !view.IsReadable {
+		return false, nil
+	}
+	var damaged rangeset.Set
+	err = view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
+		header, err := reader.ReadHeader()
+		if err != nil {
+			return err
+		}
+		invalid, err := s.findInvalidBlocks(reader, selectBlocks(header.FileBytes()), func(uint64) {})
+		if err == nil && len(invalid) > 0 {
+			damaged, err = reader.ListAffectedBatches(header, invalid)
+		}
+		return err
+	})
+	if err != nil {
+		if !isDamage(err) || errors.Is(err, errClosed) {
+			return false, err
+		}
+		damaged = rangeset.Set{view.Range}
+	}
+	s.markRangesDamaged(view, damaged)
+	return len(damaged) == 0, nil
+}
+
+// findInvalidBlocks reads a range of whole blocks, and calls onRead with the size of each part. A
+// part that cannot be read is invalid.
+func (s *Store) findInvalidBlocks(reader pack.Reader, blocks rangeset.Range, onRead func(sizeBytes uint64)) (invalid rangeset.Set, err error) {
+	chunk := buffer.Get(int(min(blocks.Length(), packChunkBytes)))
+	defer chunk.Release()
+	for start := blocks.Start; start < blocks.End; start += packChunkBytes {
+		if s.tasks.IsStopped() {
+			return nil, errClosed
+		}
+		part := rangeset.Range{Start: start, End: min(start+packChunkBytes, blocks.End)}
+		data := chunk.Bytes[:part.Length()]
+		err := reader.ReadBlocks(data, start)
+		switch {
+		case err == nil:
+			invalid = invalid.Union(reader.ID.FindInvalidBlocks(data, start))
+		case isDamage(err):
+			invalid = invalid.Add(part)
+		default:
+			return nil, err
+		}
+		onRead(part.Length())
+	}
+	return invalid, nil
+}
+
+// readSummary returns the verified catalog rows of an extent, from its pack or its index file.
+func readSummary(view extentView) (summary *index.Summary, err error) {
+	if !view.isPack {
+		_, summary, err = readIndex(view.Slice)
+		return summary, err
+	}
+	if !view.IsReadable {
+		return nil, view.NewUnreadableError()
+	}
+	return readPackSummary(view.Requester.Class, view.Segment)
+}
+
+func readPackSummary(class diskqueue.Class, file segment.Segment) (summary *index.Summary, err error) {
+	err = file.WithPackReader(class, func(reader pack.Reader) error {
+		header, err := reader.ReadHeader()
+		if err == nil {
+			summary, err = reader.ReadSummary(header)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the summary of %s: %w", file.Path(), err)
+	}
+	return summary, nil
+}
+
+// runPerDisk calls action for each item. Those of one disk run in order, and the disks in parallel.
+func runPerDisk[Item any](s *Store, items []Item, findDisk func(Item) *disk.Disk, action func(Item) error) error {
+	var disks []*disk.Disk
+	groups := map[*disk.Disk][]Item{}
+	for _, item := range items {
+		d := findDisk(item)
+		if groups[d] == nil {
+			disks = append(disks, d)
+		}
+		groups[d] = append(groups[d], item)
+	}
+	errs := make([]error, len(disks))
+	platform.RunParallel(s.runtime, len(disks), len(disks), func(position int) {
+		for _, item := range groups[disks[position]] {
+			if errs[position] = action(item); errs[position] != nil {
+				return
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
