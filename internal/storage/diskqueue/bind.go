@@ -64,7 +64,7 @@ type boundFile struct {
 }
 
 func (f *boundFile) ReadAt(destination []byte, offset int64) (int, error) {
-	return f.queue.ReadAt(f.requester, f.File, destination, offset)
+	return f.queue.readAt(f.requester, f.File, destination, offset)
 }
 
 func (f *boundFile) WriteBuffers(buffers [][]byte, offset int64) error {

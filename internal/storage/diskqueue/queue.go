@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
@@ -44,7 +45,7 @@ func (c Class) String() string {
 // Requester says for whom an operation runs. The zero value is the live log.
 type Requester struct {
 	Class Class
-	// Caller is zero for the server's own work, which is never refused.
+	// Caller is zero for the server's own work, which is never refused. But see MarkArchive.
 	Caller admission.Caller
 }
 
@@ -106,11 +107,14 @@ type operation struct {
 	startTime time.Time
 	// isReady ends the requester's wait.
 	isReady bool
+	// isWithdrawn is true if the requester got a refusal instead.
+	isWithdrawn bool
 }
 
 // Queue is the scheduler of one disk. It is safe for concurrent use.
 type Queue struct {
-	runtime platform.Runtime
+	runtime   platform.Runtime
+	isArchive atomic.Bool
 
 	mutex   sync.Mutex
 	waiting fairQueue
@@ -179,12 +183,18 @@ func (q *Queue) run(o *operation, execute func() error) error {
 
 // submit returns when the requester may execute o, or when o's load has ended.
 func (q *Queue) submit(o *operation) error {
-	isReady, err := q.enqueue(o)
+	if isReady, err := q.enqueue(o); isReady || err != nil {
+		return err
+	}
+	return q.waitUntilReady(o)
+}
+
+func (q *Queue) waitUntilReady(o *operation) (err error) {
 	timeout := pollInterval
 	if !o.isRefusable() {
 		timeout = platform.NoTimeout
 	}
-	for !isReady && err == nil {
+	for isReady := false; !isReady && err == nil; {
 		o.signal.Wait(context.Background(), timeout)
 		isReady, err = q.poll(o)
 	}
@@ -221,7 +231,7 @@ func (q *Queue) checkAdmission(o *operation, now time.Time) error {
 		return ErrCanceled
 	case q.isStalled(now):
 		return ErrStalled
-	case o.isContinuation:
+	case o.isContinuation || o.Caller == lookupCaller:
 		return nil
 	case q.waiting.count >= maxWaitingCount:
 		return ErrOverloaded
@@ -247,6 +257,7 @@ func (q *Queue) poll(o *operation) (isReady bool, err error) {
 	default:
 		return false, nil
 	}
+	o.isWithdrawn = true
 	if isQueued {
 		q.waiting.remove(o)
 		q.dispatch(now)

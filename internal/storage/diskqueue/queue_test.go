@@ -216,3 +216,24 @@ func TestSlowDiskTakesOneClientAtATime(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupLeavesAHungArchiveDisk(t *testing.T) {
+	for _, flags := range []filesystem.Flags{0, filesystem.Direct} {
+		for _, model := range []timeddisk.Model{timeddisk.HardDisk, timeddisk.SSD} {
+			runFixture(t, model, func(f *fixture) {
+				f.queue.MarkArchive()
+				file, lookup := f.openFile("/pack", flags), diskqueue.Requester{Class: diskqueue.Live}
+				for range 20 {
+					f.expectNoError(f.readRandom(lookup, file, pageBytes))
+				}
+				f.disk.IsHung = true
+				if err := f.readRandom(lookup, file, pageBytes); !errors.Is(err, diskqueue.ErrStalled) {
+					t.Errorf("flags=%d model=%+v: error = %v, expected %v", flags, model, err, diskqueue.ErrStalled)
+				}
+				f.disk.IsHung = false
+				f.scheduler.Sleep(time.Second)
+				f.expectNoError(f.readRandom(lookup, file, pageBytes))
+			})
+		}
+	}
+}

@@ -44,6 +44,14 @@ func (p plan) computeTurnBytes() int {
 
 // ReadAt is file.ReadAt. A read that the page cache can serve does not queue.
 func (q *Queue) ReadAt(requester Requester, file filesystem.File, destination []byte, offset int64) (int, error) {
+	return q.readAt(q.adaptRequester(requester), file, destination, offset)
+}
+
+func makeRange(offset int64, length int) rangeset.Range {
+	return rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(length)}
+}
+
+func (q *Queue) readAt(requester Requester, file filesystem.File, destination []byte, offset int64) (int, error) {
 	if requester.Class == Live || len(destination) == 0 || offset < 0 {
 		return file.ReadAt(destination, offset)
 	}
@@ -53,12 +61,14 @@ func (q *Queue) ReadAt(requester Requester, file filesystem.File, destination []
 	}
 	p := q.makePlan()
 	if hasCache && p.isSeekLimited {
-		requested := rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(destination))}
-		isLoaded, err := q.loadInTurns(requester, cached, []rangeset.Range{requested}, 0)
+		isLoaded, err := q.loadInTurns(requester, cached, []rangeset.Range{makeRange(offset, len(destination))}, 0)
 		if err != nil {
 			return 0, err
 		}
-		if isLoaded {
+		if isLoaded && cached.ReadCached(destination, offset) {
+			return len(destination), nil
+		}
+		if isLoaded && !q.isArchive.Load() {
 			return file.ReadAt(destination, offset)
 		}
 	}
@@ -67,14 +77,9 @@ func (q *Queue) ReadAt(requester Requester, file filesystem.File, destination []
 
 func (q *Queue) readInTurns(requester Requester, file filesystem.File, destination []byte, offset int64, partBytes int) (count int, err error) {
 	for part := range slices.Chunk(destination, partBytes) {
-		start := uint64(offset) + uint64(count)
 		o := &operation{Requester: requester, cost: seekCost + cost(len(part)), isContinuation: count > 0}
-		err := q.run(o, func() error {
-			q.recordRead(o, file, rangeset.Range{Start: start, End: start + uint64(len(part))})
-			partCount, err := file.ReadAt(part, int64(start))
-			count += partCount
-			return err
-		})
+		partCount, err := q.readTurn(o, file, part, offset+int64(count))
+		count += partCount
 		if err != nil {
 			return count, err
 		}
@@ -99,6 +104,7 @@ func (q *Queue) recordRead(o *operation, file filesystem.File, r rangeset.Range)
 // If isLoaded, the caller reads the ranges from file, and otherwise with ReadAt, which
 // reports any I/O error. The only errors of Load are refusals.
 func (q *Queue) Load(requester Requester, file filesystem.File, ranges []rangeset.Range, readAheadEnd uint64) (isLoaded bool, err error) {
+	requester = q.adaptRequester(requester)
 	cached, hasCache := file.(filesystem.CachedFile)
 	if !hasCache || requester.Class == Live {
 		return false, nil
@@ -121,7 +127,7 @@ func (q *Queue) Load(requester Requester, file filesystem.File, ranges []rangese
 		var turn []rangeset.Range
 		turn, small = splitTurn(small, q.makePlan().turnCost)
 		o := &operation{Requester: requester, cost: computeCost(turn), measuredCost: computeCost(turn), isContinuation: isContinuation}
-		if err := q.run(o, func() error { return cached.Load(turn) }); IsRefusal(err) {
+		if err := q.runDetachable(o, func() error { return cached.Load(turn) }, func() {}); IsRefusal(err) {
 			return false, err
 		} else if err != nil {
 			return false, nil

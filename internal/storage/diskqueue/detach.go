@@ -1,0 +1,107 @@
+package diskqueue
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+)
+
+// A task cannot leave a system call. A hung log disk ends the server's membership, which
+// frees the requests that wait for it. A hung archive disk must not, so there a request's
+// operations run on other tasks, and use none of its memory.
+
+// lookupCaller stands for the server's own reads on behalf of a request, such as an append's lookups.
+var lookupCaller = admission.Caller{Cancellation: &admission.Cancellation{}}
+
+// MarkArchive declares that the disk has no live log. Open, ReadAt and Load then fail with
+// ErrStalled for the classes up to Scan, also without a Caller and from inside the device.
+func (q *Queue) MarkArchive() { q.isArchive.Store(true) }
+
+func (q *Queue) adaptRequester(requester Requester) Requester {
+	if requester.Class > Scan || !q.isArchive.Load() {
+		return requester
+	}
+	if !requester.isRefusable() {
+		requester.Caller = lookupCaller
+	}
+	requester.Class = max(requester.Class, SmallRead)
+	return requester
+}
+
+func (q *Queue) isDetached(o *operation) bool { return o.isRefusable() && q.isArchive.Load() }
+
+// runDetachable is run, except that it may return a refusal while execute still runs. It
+// then calls discard, once execute has returned or if it never starts.
+func (q *Queue) runDetachable(o *operation, execute func() error, discard func()) error {
+	if err := q.submit(o); err != nil {
+		discard()
+		return err
+	}
+	if !q.isDetached(o) {
+		defer q.complete(o)
+		return execute()
+	}
+	var result error
+	waiter := &operation{Requester: o.Requester, signal: q.runtime.NewSignal(), startTime: o.startTime}
+	q.runtime.Go(func() {
+		result = execute()
+		q.complete(o)
+		if !q.markReadyUnlessWithdrawn(waiter) {
+			discard()
+		}
+	})
+	if err := q.waitUntilReady(waiter); err != nil {
+		return err
+	}
+	return result
+}
+
+func (q *Queue) markReadyUnlessWithdrawn(o *operation) (isReady bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !o.isWithdrawn {
+		o.markReady()
+	}
+	return o.isReady
+}
+
+// Open opens the file at path, which is on this disk, for buffered reads.
+func (q *Queue) Open(requester Requester, fileSystem filesystem.FileSystem, path string) (filesystem.File, error) {
+	var file filesystem.File
+	open := func() (err error) {
+		file, err = fileSystem.Open(path, 0)
+		return err
+	}
+	closeFile := func() {
+		if file != nil {
+			_ = file.Close() // It was not used.
+		}
+	}
+	if err := q.runDetachable(&operation{Requester: q.adaptRequester(requester), cost: seekCost}, open, closeFile); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// readTurn executes o, which is file.ReadAt.
+func (q *Queue) readTurn(o *operation, file filesystem.File, destination []byte, offset int64) (int, error) {
+	var count int
+	target := destination
+	read := func() (err error) {
+		q.recordRead(o, file, makeRange(offset, len(target)))
+		count, err = file.ReadAt(target, offset)
+		return err
+	}
+	if !q.isDetached(o) {
+		err := q.run(o, read)
+		return count, err
+	}
+	private := buffer.Get(len(destination))
+	target = private.Bytes
+	err := q.runDetachable(o, read, private.Release)
+	if IsRefusal(err) {
+		return 0, err
+	}
+	defer private.Release()
+	return copy(destination, target[:count]), err
+}
