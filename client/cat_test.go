@@ -151,3 +151,38 @@ func TestListingsFailIfChainIsUnreadable(t *testing.T) {
 		}
 	})
 }
+
+func TestHolesCostFewListingsAndAreFoundWhenFilled(t *testing.T) {
+	const holeCount, maxListingCount = 500, 20
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		reservation, err := c.Reserve(t.Context(), "sparse", 2*holeCount+1)
+		m.requireSuccess(err)
+		writeByte := func(offset int64) {
+			_, err := c.Write(t.Context(), reservation.File, offset, []byte("x"))
+			m.requireSuccess(err)
+		}
+		for index := range int64(holeCount + 1) {
+			writeByte(2 * index)
+		}
+		listingCount := 0
+		m.chains[0].intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeList {
+				listingCount++
+			}
+			return nil
+		}
+		var offsets []int64
+		for blob, err := range c.Cat(t.Context(), "sparse", Follow()) {
+			m.requireSuccess(err)
+			offsets = append(offsets, blob.Offset)
+			if len(offsets) == holeCount+1 {
+				writeByte(holeCount + 1)
+			} else if len(offsets) > holeCount+1 {
+				break
+			}
+		}
+		if last := offsets[len(offsets)-1]; last != holeCount+1 || listingCount > maxListingCount {
+			t.Errorf("last offset = %d after %d listings, expected %d after at most %d", last, listingCount, holeCount+1, maxListingCount)
+		}
+	})
+}

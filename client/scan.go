@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -21,19 +22,50 @@ const (
 	minScanPartBytes = 4 << 20
 	// scanConcurrency bounds the parts that are listed at once.
 	scanConcurrency = 16
+	// Listing relistedChunkCount known chunks again costs about as much as one more request.
+	relistedChunkCount = 64
 )
 
 // prefixScanner finds the chunks of one prefix that its earlier scans have not. A scan
-// that finds nothing costs one listing per chain and one per hole in a file.
+// that finds nothing costs one listing per chain and one per group of nearby holes in a file.
 type prefixScanner struct {
 	client *Client
 	prefix string
-	// scanned holds, by file, the ranges of the chunks that were found.
-	scanned map[string]rangeset.Set
+	// scanned holds, by file, the chunks that were found.
+	scanned map[string]scannedChunks
+}
+
+type scannedChunks struct {
+	ranges     rangeset.Set
+	chunkCount uint64
+}
+
+// foundChunks holds the new chunks of one file in the order of their arrival.
+type foundChunks struct {
+	ranges     []rangeset.Range
+	chunkCount uint64
+}
+
+// addChunk extends one of the last ranges if it can, since the parts of a file arrive interleaved.
+func (c foundChunks) addChunk(chunk rangeset.Range) foundChunks {
+	c.chunkCount++
+	recent := c.ranges[max(len(c.ranges)-scanConcurrency, 0):]
+	if index := slices.IndexFunc(recent, func(r rangeset.Range) bool { return r.End == chunk.Start }); index >= 0 {
+		recent[index].End = chunk.End
+	} else {
+		c.ranges = append(c.ranges, chunk)
+	}
+	return c
+}
+
+// listUnknownRanges returns ranges that cover the offsets below sizeBytes without a known chunk.
+func (c scannedChunks) listUnknownRanges(sizeBytes uint64) rangeset.Set {
+	meanChunkBytes := c.ranges.Length() / max(c.chunkCount, 1)
+	return c.ranges.Gaps(rangeset.Range{End: sizeBytes}).Bridge(relistedChunkCount * meanChunkBytes)
 }
 
 func newPrefixScanner(c *Client, prefix string) *prefixScanner {
-	return &prefixScanner{c, prefix, map[string]rangeset.Set{}}
+	return &prefixScanner{c, prefix, map[string]scannedChunks{}}
 }
 
 // scan gives merger at least the chunks that were visible when it began and that no
@@ -43,22 +75,32 @@ func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger) error
 	if err != nil {
 		return err
 	}
-	found, err := s.listRecords(ctx, gaps, merger.Add)
+	found := map[string]foundChunks{}
+	err = s.listRecords(ctx, gaps, func(r ordering.Record) error {
+		if s.hasScanned(&r) {
+			return nil
+		}
+		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
+		return merger.Add(r)
+	})
 	if err == nil && merger.NeedsEarlierScans() {
 		err = s.listEarlierScans(ctx, merger)
 	}
 	if err != nil {
 		return err
 	}
-	for index, ranges := range found {
-		for _, r := range ranges {
-			s.scanned[gaps[index].file] = s.scanned[gaps[index].file].Add(r)
-		}
+	for file, chunks := range found {
+		earlier := s.scanned[file]
+		s.scanned[file] = scannedChunks{earlier.ranges.Union(rangeset.Collect(chunks.ranges)), earlier.chunkCount + chunks.chunkCount}
 	}
 	return nil
 }
 
-// listGaps returns the ranges below each file's size that have no known chunk.
+func (s *prefixScanner) hasScanned(r *ordering.Record) bool {
+	return s.scanned[r.File].ranges.Contains(rangeset.Range{Start: r.Offset, End: r.Offset + 1})
+}
+
+// listGaps returns at least the ranges below each file's size that have no known chunk.
 func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err error) {
 	err = s.client.runWithCurrentMap(ctx, func(m *cluster.Map) error {
 		gaps = nil
@@ -73,7 +115,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 				return nil
 			}
 			var err error
-			gaps, err = appendFileRanges(gaps, entry.Name, s.scanned[entry.Name].Gaps(rangeset.Range{End: entry.Length}))
+			gaps, err = appendFileRanges(gaps, entry.Name, s.scanned[entry.Name].listUnknownRanges(entry.Length))
 			return err
 		})
 	})
@@ -95,21 +137,14 @@ func appendFileRanges(parts []fileRange, file string, ranges rangeset.Set) ([]fi
 	return parts, nil
 }
 
-// listRecords calls consume, one call at a time, for the chunks that start in parts. It
-// returns their ranges for each part.
-func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, consume func(ordering.Record) error) ([][]rangeset.Range, error) {
+// listRecords calls consume, one call at a time, for the chunks that start in parts.
+func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, consume func(ordering.Record) error) error {
 	var mutex sync.Mutex
-	found := make([][]rangeset.Range, len(parts))
-	return found, runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
+	return runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
 		part := parts[index]
 		return s.client.listChunks(ctx, part, func(entry *record.Entry) error {
 			if entry.Offset < part.offset {
 				return nil
-			}
-			if ranges := found[index]; len(ranges) > 0 && ranges[len(ranges)-1].End == entry.Offset {
-				ranges[len(ranges)-1].End += entry.Length
-			} else {
-				found[index] = append(ranges, entry.Range())
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -123,13 +158,14 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) (err error) {
 	var parts []fileRange
 	for _, file := range slices.Sorted(maps.Keys(s.scanned)) {
-		if parts, err = appendFileRanges(parts, file, s.scanned[file]); err != nil {
+		if parts, err = appendFileRanges(parts, file, s.scanned[file].ranges.Bridge(math.MaxUint64)); err != nil {
 			return err
 		}
 	}
-	_, err = s.listRecords(ctx, parts, func(r ordering.Record) error {
-		merger.MarkEarlier(r)
+	return s.listRecords(ctx, parts, func(r ordering.Record) error {
+		if s.hasScanned(&r) {
+			merger.MarkEarlier(r)
+		}
 		return nil
 	})
-	return err
 }

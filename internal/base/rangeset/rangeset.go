@@ -2,6 +2,7 @@
 package rangeset
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -53,10 +54,31 @@ func (s Set) Add(r Range) Set {
 
 // Union returns the offsets that are in s or in other.
 func (s Set) Union(other Set) Set {
-	for _, r := range other {
-		s = s.Add(r)
+	if len(other) == 0 {
+		return s
 	}
-	return s
+	return Collect(slices.Concat(s, other))
+}
+
+// Collect returns the union of ranges, which it may reorder.
+func Collect(ranges []Range) Set {
+	ranges = slices.DeleteFunc(ranges, Range.IsEmpty)
+	slices.SortFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	return Set(ranges).Bridge(0)
+}
+
+// Bridge returns s together with its inner gaps of at most maxGapLength.
+func (s Set) Bridge(maxGapLength uint64) Set {
+	var result Set
+	for _, r := range s {
+		last := len(result) - 1
+		if last >= 0 && (Range{Start: result[last].End, End: r.Start}).Length() <= maxGapLength {
+			result[last].End = max(result[last].End, r.End)
+		} else {
+			result = append(result, r)
+		}
+	}
+	return result
 }
 
 // Subtract returns the offsets of s that are not in other.
