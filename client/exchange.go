@@ -55,7 +55,8 @@ type exchange struct {
 	queueTime time.Time
 	progress  progressAccount
 	// suspicion is the result of the last collect.
-	suspicion suspicion
+	suspicion  suspicion
+	memberRead memberRead
 
 	// call is an attempt, or while epoch is zero a request for the first projection.
 	call pooledCall
@@ -304,6 +305,7 @@ func (e *exchange) suspend() {
 // close cancels and abandons the attempt in flight, if any.
 func (e *exchange) close() {
 	e.suspend()
+	e.cancelMemberRead()
 	if !e.isInFlight() {
 		return
 	}
@@ -358,6 +360,9 @@ func (e *exchange) run() error {
 			return nil
 		} else if e.isDone {
 			return e.err
+		}
+		if e.readFromMembers() {
+			return nil
 		}
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
