@@ -144,7 +144,7 @@ func (h *Head) submitWrite(w *Write) error {
 	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
 		return err
 	}
-	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, ArrivalTime: w.arrival})
+	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
 }
 
 func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {

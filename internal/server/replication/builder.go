@@ -23,6 +23,10 @@ const (
 	// Beyond pipelineDepth, small writes get smallWindowMultiple times that much. The rest stay
 	// queued, where they can be canceled and a seal need not copy them.
 	smallWindowMultiple = 4
+	// For sharingDuration after a small write, they fill it only with one batch, or else with
+	// what it commits in sharedWindowDelay or in twice the latency of a small batch.
+	sharingDuration   = 5 * time.Second
+	sharedWindowDelay = 25 * time.Millisecond
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.

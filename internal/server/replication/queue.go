@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -20,10 +21,11 @@ var ErrCanceled = errors.New("the write was canceled before it entered a batch")
 type Write struct {
 	batch.Item
 	Waiter Waiter
+	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
-	// sequence is the position in the write's queue, starting at 1.
-	sequence uint64
+	// submission and sequence count from 1, in the order of Submit and of writeQueue.writes.
+	submission, sequence uint64
 }
 
 // Waiter observes one write. Its methods must not block.
@@ -36,19 +38,42 @@ type Waiter interface {
 	Complete(entry *record.Entry, err error)
 }
 
-// writeQueue is committed in order, except for the writes that are canceled. Replica.mutex guards it.
+// writeQueue is committed in order, except for the writes that are canceled. Clients take
+// turns in it, as described at clientTurns. Replica.mutex guards it.
 type writeQueue struct {
 	writes      []Write
 	queuedBytes int
+	turns       clientTurns
 	// These are the sequences of the last write that reached each stage.
-	lastSubmitted, lastBatched, lastCommitted uint64
+	lastQueued, lastBatched, lastCommitted uint64
 }
 
 func (q *writeQueue) push(write Write) {
-	q.lastSubmitted++
-	write.sequence = q.lastSubmitted
+	if q.turns.admit(&write) {
+		q.enqueue(write)
+	}
+}
+
+func (q *writeQueue) enqueue(write Write) {
+	q.lastQueued++
+	write.sequence = q.lastQueued
 	q.writes = append(q.writes, write)
 	q.queuedBytes += write.EstimateBytes()
+}
+
+// releaseWrites accounts for writes that have left q.writes, and queues their clients' next ones.
+func (q *writeQueue) releaseWrites(writes []Write) {
+	for index := range writes {
+		q.queuedBytes -= writes[index].EstimateBytes()
+		q.turns.release(&writes[index], q.enqueue)
+	}
+}
+
+// takeAll removes every write.
+func (q *writeQueue) takeAll() []Write {
+	writes := q.writes
+	q.writes = nil
+	return append(writes, q.turns.takeDeferred(func(Write) bool { return true })...)
 }
 
 // takeBatch removes the writes of one batch, and appends the canceled ones among them to
@@ -56,15 +81,15 @@ func (q *writeQueue) push(write Write) {
 func (q *writeQueue) takeBatch(canceled *[]Write) []Write {
 	count := 0
 	for sizeBytes := 0; count < len(q.writes) && sizeBytes < targetBatchBytes; count++ {
-		itemBytes := q.writes[count].EstimateBytes()
-		sizeBytes += itemBytes
-		q.queuedBytes -= itemBytes
+		sizeBytes += q.writes[count].EstimateBytes()
 	}
-	writes := removeCanceled(q.writes[:count:count], canceled)
+	writes := q.writes[:count:count]
 	q.writes = q.writes[count:]
 	if len(q.writes) == 0 {
 		q.writes = make([]Write, 0, count)
 	}
+	q.releaseWrites(writes)
+	writes = removeWrites(writes, isCanceled, canceled)
 	if len(writes) > 0 {
 		q.lastBatched = writes[len(writes)-1].sequence
 	}
@@ -73,20 +98,22 @@ func (q *writeQueue) takeBatch(canceled *[]Write) []Write {
 
 // takeCanceled moves every canceled write to canceled.
 func (q *writeQueue) takeCanceled(canceled *[]Write) {
+	*canceled = append(*canceled, q.turns.takeDeferred(isCanceled)...)
 	start := len(*canceled)
-	q.writes = removeCanceled(q.writes, canceled)
-	for index := start; index < len(*canceled); index++ {
-		q.queuedBytes -= (*canceled)[index].EstimateBytes()
-	}
+	q.writes = removeWrites(q.writes, isCanceled, canceled)
+	q.releaseWrites((*canceled)[start:])
 }
 
-func removeCanceled(writes []Write, canceled *[]Write) []Write {
+func isCanceled(write Write) bool { return write.Waiter.IsCanceled() }
+
+// removeWrites moves the writes that isMatch accepts to removed, and returns the others.
+func removeWrites(writes []Write, isMatch func(Write) bool, removed *[]Write) []Write {
 	return slices.DeleteFunc(writes, func(write Write) bool {
-		isCanceled := write.Waiter.IsCanceled()
-		if isCanceled {
-			*canceled = append(*canceled, write)
+		isRemoved := isMatch(write)
+		if isRemoved {
+			*removed = append(*removed, write)
 		}
-		return isCanceled
+		return isRemoved
 	})
 }
 
@@ -108,6 +135,9 @@ func (r *Replica) Submit(write Write) error {
 	if len(write.Payload) > largeWriteBytes {
 		queue = &r.largeWrites
 	}
+	if len(write.Payload) <= admission.SmallBytes {
+		r.lastSmallWriteTime = write.ArrivalTime
+	}
 	queue.push(write)
 	r.writers.addWriter(&write.Record.Request.Writer)
 	// The first write starts the builder's timers.
@@ -122,7 +152,12 @@ func (r *Replica) Submit(write Write) error {
 func (r *Replica) WaitForSubmitted() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lastSmall, lastLarge := r.smallWrites.lastSubmitted, r.largeWrites.lastSubmitted
+	// A deferred write gets its sequence only when its turn comes.
+	lastSmall, lastLarge := r.smallWrites.turns.lastSubmission, r.largeWrites.turns.lastSubmission
+	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
+		return r.IsSealed() || !r.smallWrites.turns.hasDeferredThrough(lastSmall) && !r.largeWrites.turns.hasDeferredThrough(lastLarge)
+	})
+	lastSmall, lastLarge = r.smallWrites.lastQueued, r.largeWrites.lastQueued
 	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
 		return r.IsSealed() || r.smallWrites.isSettledThrough(lastSmall) && r.largeWrites.isSettledThrough(lastLarge)
 	})

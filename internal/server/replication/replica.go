@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -68,6 +69,8 @@ type pendingBatch struct {
 	*batch.Batch
 	storage    *buffer.Buffer
 	acceptedAt time.Time
+	// isUnobstructed is true if neither the batch nor a predecessor in the window was large, and those were few.
+	isUnobstructed bool
 	// On the head, writes correspond to Entries and came from queue.
 	writes []Write
 	queue  *writeQueue
@@ -112,8 +115,11 @@ type Replica struct {
 	// largeBatchCount counts the batches of window that came from largeWrites.
 	largeBatchCount int
 	commitRate      throughput.Window
-	stalls          stallTimer
-	pauses          pauseDetector
+	// smallLatency is the mean commit latency of small batches with no large one ahead.
+	smallLatency       time.Duration
+	lastSmallWriteTime time.Time
+	stalls             stallTimer
+	pauses             pauseDetector
 }
 
 // Start returns a running replica.
@@ -121,6 +127,8 @@ func Start(config Config) *Replica {
 	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
 	r.commitRate.TargetDelay = largeWindowDelay
+	r.smallWrites.turns = newClientTurns(2 * targetBatchBytes)
+	r.largeWrites.turns = newClientTurns(record.MaxBlobBytes)
 	if !r.Projection.IsWritable() {
 		return r
 	}
@@ -161,12 +169,13 @@ func (r *Replica) Progress() Progress {
 func (r *Replica) Seal() {
 	r.mutex.Lock()
 	r.isSealed.Store(true)
-	abandoned := slices.Concat(r.smallWrites.writes, r.largeWrites.writes)
+	abandoned := slices.Concat(r.smallWrites.takeAll(), r.largeWrites.takeAll())
 	for _, pending := range r.window {
 		abandoned = append(abandoned, pending.writes...)
 		pending.storage.Release()
 	}
-	r.window, r.smallWrites.writes, r.largeWrites.writes, r.progress.PendingSince = nil, nil, nil, time.Time{}
+	r.window = nil
+	r.progress.PendingSince = time.Time{}
 	replaceConn(&r.upstream, nil)
 	replaceConn(&r.downstream, nil)
 	r.changed.Broadcast()
@@ -202,6 +211,7 @@ func (r *Replica) acceptBatch(pending pendingBatch) {
 	if pending.queue == &r.largeWrites {
 		r.largeBatchCount++
 	}
+	pending.isUnobstructed = r.largeBatchCount == 0 && len(r.window) < pipelineDepth
 	if len(r.window) == 0 {
 		r.progress.PendingSince = pending.acceptedAt
 	}
@@ -218,7 +228,8 @@ func (r *Replica) runWriter() {
 		batches, storage = batches[:0], storage[:0]
 		r.mutex.Lock()
 		for _, pending := range r.window {
-			if pending.Offset >= r.progress.Durable && pending.Offset < r.progress.Durable+groupBytes {
+			// A batch that would overfill the group starts the next, so that it does not delay those before it.
+			if pending.Offset == r.progress.Durable || pending.Offset > r.progress.Durable && pending.Range().End <= r.progress.Durable+groupBytes {
 				batches, storage = append(batches, pending.Batch), append(storage, pending.storage.Retain())
 			}
 		}
@@ -284,6 +295,9 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 		pending.storage.Release()
 		r.progress.CommitLatencySum += now.Sub(pending.acceptedAt)
 		r.progress.CommitCount++
+		if pending.isUnobstructed {
+			r.smallLatency += (min(now.Sub(pending.acceptedAt).Abs(), largeWindowDelay) - r.smallLatency) / 8
+		}
 		if pending.queue == &r.largeWrites {
 			r.largeBatchCount--
 		}

@@ -1,0 +1,28 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"admission", "A retry does not wait for a deferred first attempt", testID{"internal/server/replication", "TestWaitForSubmittedCoversDeferredWrites"}, []edit{
+		{"server/replication/turns.go", "return t.deferredBound <= submission", "return false"},
+	}},
+	{"admission", "One client fills the write queue", testID{"internal/server/replication", "TestClientsTakeTurnsInTheQueue"}, []edit{
+		{"server/replication/turns.go", "if queuedBytes >= t.quantumBytes {", "if false {"},
+	}},
+	{"admission", "A pool serves its waiters in arrival order", testID{"internal/base/admission", "TestPoolServesClientThatHoldsLeast"}, []edit{
+		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},
+	}},
+	{"admission", "One client takes a whole pool", testID{"internal/base/admission", "TestOneClientCannotTakeWholePool"}, []edit{
+		{"base/admission/pool.go", "freeBytes >= 0 && p.heldBytes[client] < reserveBytes", "freeBytes >= 0"},
+	}},
+	{"admission", "A slow body is refused when memory is exhausted", testID{"internal/base/admission", "TestSlowBodiesFinishAndDelayNoFastBody"}, []edit{
+		{"base/admission/controller.go", "time.Second, platform.NoTimeout)", "time.Second, time.Second)"},
+	}},
+	{"admission", "A slow body loses its first bytes", testID{"internal/base/admission", "TestReceive"}, []edit{
+		{"base/admission/chunks.go", "copy(chunk.Bytes, part)", "clear(chunk.Bytes[:len(part)])"},
+	}},
+	{"admission", "An evicted response is reloaded from its start", testID{"internal/wire/transport", "TestStalledReadersHoldLittleAndResume"}, []edit{
+		{"wire/transport/responses.go", "return reload(offset,", "return reload(0,"},
+	}},
+	{"admission", "Peers wait for the memory of clients", testID{"internal/wire/transport", "TestPeersHaveTheirOwnMemory"}, []edit{
+		{"wire/transport/request.go", "if r.isFromPeer() {", "if false {"},
+	}},
+})
