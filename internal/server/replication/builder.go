@@ -20,13 +20,13 @@ const (
 	// in largeWindowDelay, because a small write cannot pass a batch.
 	minLargeBatches  = 2
 	largeWindowDelay = 100 * time.Millisecond
-	// Beyond pipelineDepth, small writes get smallWindowMultiple times that much. The rest stay
-	// queued, where they can be canceled and a seal need not copy them.
-	smallWindowMultiple = 4
 	// For sharingDuration after a small write, they fill it only with one batch, or else with
 	// what it commits in sharedWindowDelay or in twice the latency of a small batch.
 	sharingDuration   = 5 * time.Second
 	sharedWindowDelay = 25 * time.Millisecond
+	// Beyond pipelineDepth, small writes get smallWindowMultiple times that much. The rest stay
+	// queued, where they can be canceled and a seal need not copy them.
+	smallWindowMultiple = 4
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
@@ -44,11 +44,19 @@ func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	case len(queue.writes) == 0 || uncommittedBytes >= windowBytes:
 		return false
 	case queue == &r.largeWrites:
-		return r.largeBatchCount < minLargeBatches || uncommittedBytes < uint64(r.commitRate.SizeBytes)
+		return r.hasRoomForLargeBatch(int(uncommittedBytes))
 	case len(r.window)-r.largeBatchCount >= pipelineDepth:
 		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}
 	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold()
+}
+
+func (r *Replica) hasRoomForLargeBatch(uncommittedBytes int) bool {
+	if r.Runtime.Now().Sub(r.lastSmallWriteTime).Abs() >= sharingDuration {
+		return r.largeBatchCount < minLargeBatches || uncommittedBytes < r.commitRate.SizeBytes
+	}
+	delay := min(max(sharedWindowDelay, 2*r.smallLatency), largeWindowDelay)
+	return r.largeBatchCount == 0 || float64(uncommittedBytes) < float64(r.commitRate.SizeBytes)*delay.Seconds()/largeWindowDelay.Seconds()
 }
 
 // builder is the state of the head's only task that extends the log.
