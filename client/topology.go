@@ -155,7 +155,7 @@ func addJitter(runtime platform.Runtime, mean time.Duration) time.Duration {
 
 // encodeRequest asks for no projection up to knownEpoch, which is zero unless the server's chain is known.
 func (t *topology) encodeRequest(knownEpoch uint64) []byte {
-	request := protocol.TopologyRequest{KnownEpoch: knownEpoch}
+	request := protocol.TopologyRequest{MapFormat: cluster.LatestFormat, KnownEpoch: knownEpoch}
 	if m := t.clusterMap.Load(); m != nil {
 		request.KnownMapVersion = m.Version
 	}

@@ -2,9 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -15,19 +20,23 @@ import (
 type tokenCommands struct {
 	Create createTokenCommand `cmd:"" help:"Issue a token into a new file with mode 0600."`
 	List   listTokensCommand  `cmd:"" help:"List the ID, role, scope and expiry of the issued tokens."`
-	Revoke revokeTokenCommand `cmd:"" help:"Make every server refuse a token."`
+	Revoke revokeTokenCommand `cmd:"" help:"Make every server refuse tokens."`
 }
 
 type createTokenCommand struct {
-	Output   string        `arg:"" name:"token-file" help:"File to create."`
-	Role     string        `required:"" enum:"append,read,admin" help:"One of: ${enum}."`
-	Scope    *string       `placeholder:"PREFIX" help:"Limit the token to this prefix and the names below it (default: every name)."`
-	Lifetime time.Duration `help:"How long the token is valid, such as 720h (default: until it is revoked)."`
+	Output     string        `arg:"" name:"token-file" help:"File to create."`
+	Role       string        `required:"" enum:"append,read,admin" help:"One of: ${enum}."`
+	Scope      *string       `placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it (default: every name)."`
+	ScopesFrom *string       `placeholder:"FILE" xor:"scope" help:"Issue one token for each line of this file, with that line as its scope. The token file then has one JSON value per line."`
+	Lifetime   time.Duration `help:"How long the token is valid, such as 720h (default: until it is revoked)."`
 	deploymentFlag
 	JSON bool `name:"json" help:"Print JSON."`
 }
 
 func (c *createTokenCommand) Run(env *environment) error {
+	if c.ScopesFrom != nil {
+		return c.createTokens(env)
+	}
 	scope, err := readOptionalFlag("--scope", c.Scope)
 	if err != nil {
 		return err
@@ -37,6 +46,44 @@ func (c *createTokenCommand) Run(env *environment) error {
 		return err
 	}
 	return printClaims(env, c.JSON, claims)
+}
+
+func (c *createTokenCommand) createTokens(env *environment) error {
+	scopes, err := parseLines("--scopes-from", *c.ScopesFrom, func(line string) (string, error) { return line, protocol.ValidateName(line) })
+	if err != nil {
+		return err
+	}
+	issued, err := c.directory().CreateTokens(c.Output, access.Role(c.Role), scopes, c.Lifetime)
+	for index := 0; err == nil && index < len(issued); index++ {
+		err = printClaims(env, c.JSON, issued[index].Claims)
+	}
+	return err
+}
+
+// parseLines parses each line of a UTF-8 file that is not blank, without its surrounding white space.
+func parseLines[Value any](flag, path string, parse func(line string) (Value, error)) (values []Value, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%s: %v", flag, err)
+	}
+	if !utf8.Valid(content) {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%s: %s is not UTF-8", flag, path)
+	}
+	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" {
+			continue
+		}
+		value, err := parse(line)
+		if err != nil {
+			return nil, protocol.Errorf(protocol.InvalidArgument, "%s: line %d of %s: %s", flag, index+1, path, protocol.AsError(err).Message)
+		}
+		values = append(values, value)
+	}
+	if len(values) == 0 {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%s: %s is empty", flag, path)
+	}
+	return values, nil
 }
 
 func printClaims(env *environment, isJSON bool, claims security.Claims) error {
@@ -68,39 +115,93 @@ func (c *listTokensCommand) Run(env *environment) error {
 }
 
 type revokeTokenCommand struct {
-	Token string `arg:"" name:"id-or-file" help:"ID of the token, or its file."`
+	Tokens []string `arg:"" optional:"" name:"id-or-file" help:"ID of a token, or its file."`
+	From   *string  `placeholder:"FILE" help:"Also revoke one token for each line of this file: an ID, or a line of list --json or of create --scopes-from."`
 	changeFlags
 	deploymentFlag
 	waitFlag
 }
 
 func (c *revokeTokenCommand) Run(env *environment) error {
-	id := c.Token
-	clusterID := ""
-	if !security.IsTokenID(id) {
-		token, err := security.ReadTokenFile(c.Token)
-		if err != nil {
-			// The argument is not repeated, because it may be the token itself.
-			return protocol.Errorf(protocol.InvalidArgument, "the argument is neither an ID of 16 hex digits nor a readable token file; see `chainstore admin token list`")
-		}
-		claims, _ := security.ParseClaims(token) // ReadTokenFile has checked it.
-		id = claims.ID
-		clusterID = claims.ClusterID
+	tokens, err := c.readTokens()
+	if err != nil {
+		return err
 	}
-	// The servers accept any ID, so a typing error would leave the token valid.
-	tokens, err := c.directory().ListTokens()
-	if clusterID == "" && err == nil && !slices.ContainsFunc(tokens, func(claims security.Claims) bool { return claims.ID == id }) {
-		fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, id)
+	c.warnOfUnknownIDs(env, tokens)
+	ids := make([]string, len(tokens))
+	for index, claims := range tokens {
+		ids[index] = claims.ID
 	}
 	if config, err := c.loadConfig(); err == nil {
-		if own, _ := security.ParseClaims(config.Token); own.ID == id {
-			return protocol.Errorf(protocol.InvalidArgument, "token %s is the one in --token-file: create another admin token and revoke with that", id)
+		if own, _ := security.ParseClaims(config.Token); slices.Contains(ids, own.ID) {
+			return protocol.Errorf(protocol.InvalidArgument, "token %s is the one in --token-file: create another admin token and revoke with that", own.ID)
 		}
 	}
-	return c.applyPlan(env, c.Wait, func(s admin.Snapshot) (*admin.Plan, error) {
-		if clusterID != "" && clusterID != s.Map.ClusterID {
-			return nil, protocol.Errorf(protocol.InvalidArgument, "token %s belongs to cluster %q, not to %s", id, clusterID, s.Map.ClusterID)
+	return c.withSession(func(session *admin.Session) error {
+		plan, err := session.Revoke(env.ctx, ids, c.DryRun, func(s admin.Snapshot) error {
+			for _, claims := range tokens {
+				if claims.ClusterID != "" && claims.ClusterID != s.Map.ClusterID {
+					return protocol.Errorf(protocol.InvalidArgument, "token %s belongs to cluster %q, not to %s", claims.ID, claims.ClusterID, s.Map.ClusterID)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return admin.PlanRevoke(s, id)
+		return c.reportAndWait(env, session, c.Wait, plan)
 	})
+}
+
+// readTokens returns claims without a ClusterID for the tokens of which only the ID is given.
+func (c *revokeTokenCommand) readTokens() (tokens []security.Claims, err error) {
+	if c.From != nil {
+		if tokens, err = parseLines("--from", *c.From, parseTokenLine); err != nil {
+			return nil, err
+		}
+	}
+	for _, argument := range c.Tokens {
+		claims := security.Claims{ID: argument}
+		if !security.IsTokenID(argument) {
+			token, err := security.ReadTokenFile(argument)
+			if err != nil {
+				// The argument is not repeated, because it may be the token itself.
+				return nil, protocol.Errorf(protocol.InvalidArgument, "the argument is neither an ID of 16 hex digits nor a readable token file; see `chainstore admin token list`")
+			}
+			claims, _ = security.ParseClaims(token) // ReadTokenFile has checked it.
+		}
+		tokens = append(tokens, claims)
+	}
+	if len(tokens) == 0 {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "expected an ID, a token file or --from")
+	}
+	return tokens, nil
+}
+
+func parseTokenLine(line string) (claims security.Claims, err error) {
+	if json.Unmarshal([]byte(line), &claims) != nil {
+		claims.ID = strings.ToLower(line)
+	}
+	if !security.IsTokenID(claims.ID) {
+		// The line is not repeated, because it may contain a token.
+		return claims, errors.New(`expected an ID of 16 hex digits, or JSON with such an "id"`)
+	}
+	return claims, nil
+}
+
+// warnOfUnknownIDs reveals typing errors: the servers accept any ID, and the token would stay valid.
+func (c *revokeTokenCommand) warnOfUnknownIDs(env *environment, tokens []security.Claims) {
+	issued, err := c.directory().ListTokens()
+	if err != nil {
+		return
+	}
+	isIssued := map[string]bool{}
+	for _, claims := range issued {
+		isIssued[claims.ID] = true
+	}
+	for _, claims := range tokens {
+		if claims.ClusterID == "" && !isIssued[claims.ID] {
+			fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, claims.ID)
+		}
+	}
 }

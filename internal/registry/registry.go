@@ -9,13 +9,16 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// MapStream holds the encoded cluster maps, numbered by version. After a rebuild
-// it starts at the latest version. A registry whose MapStream is empty is not
+// MapStream holds the encoded cluster maps, numbered by version. It may drop all
+// but the latest. A registry whose MapStream is empty is not
 // initialized, and servers do not use it.
 const MapStream = "map"
 
 // ChainStream returns the stream of a chain's encoded projections, numbered by epoch.
 func ChainStream(chain uint32) string { return fmt.Sprintf("chain-%d", chain) }
+
+// RevocationStream returns the stream whose entry 1 is the encoded revocation list called name.
+func RevocationStream(name string) string { return "revocations-" + name }
 
 // Entry is one value of a stream.
 type Entry struct {

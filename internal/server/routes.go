@@ -32,7 +32,7 @@ type route struct {
 func (s *Server) buildRoutes() map[protocol.Type]route {
 	return map[protocol.Type]route{
 		protocol.TypeHello:          {"", smallRequestBytes, true, (*session).handleHello},
-		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, answerJSON(s.describeTopology)},
+		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, handleJSON(s.handleTopology)},
 		protocol.TypeWrite:          {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
 		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONAsync(s.head.CheckSpace)},
 		protocol.TypeCompare:        {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
@@ -43,10 +43,12 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeRegistryStatus: {access.Monitor, smallRequestBytes, false, s.handleRegistryStatus},
 		protocol.TypeHistory:        {access.Monitor, smallRequestBytes, true, answerJSON(s.pageHistory)},
 
-		protocol.TypeChangeMap: {access.Administer, configurationBytes, false, answerJSONAsync(s.changeMap)},
-		protocol.TypeVerify:    {access.Administer, smallRequestBytes, false, answerJSONAsync(s.repairer.Verify)},
-		protocol.TypeLosses:    {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
-		protocol.TypeFreeze:    {access.Administer, smallRequestBytes, true, answerJSONAsync(s.manager.Freeze)},
+		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerJSONAsync(s.changeMap)},
+		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.repairer.Verify)},
+		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
+		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, s.handleCompaction},
+		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
+		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerJSONAsync(s.manager.Freeze)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
@@ -146,19 +148,6 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 	return nil
 }
 
-func (s *Server) describeTopology(request protocol.TopologyRequest) protocol.TopologyResponse {
-	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
-	if projection := s.epochs.View().Projection; projection.ID().Number > request.KnownEpoch {
-		response.Projection = projection
-	}
-	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > request.KnownMapVersion {
-		response.Map = snapshot.Map
-	} else if snapshot.MapVersion() < request.KnownMapVersion {
-		s.epochs.RequestCatchUp()
-	}
-	return response
-}
-
 func (s *Server) handleStatus(_ *session, request *transport.Request) error {
 	request.ReplyJSON(s.Status(), nil)
 	return nil
@@ -172,22 +161,6 @@ func (s *Server) handleRegistryStatus(_ *session, request *transport.Request) er
 func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryResponse {
 	page := s.epochs.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)
 	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page)}
-}
-
-func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
-	if err := s.topology.RefreshMap(); err != nil {
-		return struct{}{}, err
-	}
-	current := s.ClusterMap()
-	if next.Version > current.Version {
-		if err := current.ValidateSuccessor(&next); err != nil {
-			return struct{}{}, protocol.Errorf(protocol.InvalidArgument, "%v", err)
-		}
-		if isCommitted, err := s.topology.CommitMap(&next); isCommitted || err != nil {
-			return struct{}{}, err
-		}
-	}
-	return struct{}{}, protocol.Errorf(protocol.Written, "cluster map version %d exists", next.Version)
 }
 
 func (s *Server) handleConfirm(_ *session, request *transport.Request) error {

@@ -117,7 +117,7 @@ func (s *Server) loadClusterMap() error {
 	if err != nil {
 		return err
 	}
-	return s.topology.InstallMap(stored)
+	return s.topology.InstallStoredMap(stored)
 }
 
 // Run serves until Close, which returns nil, or until the listener is closed.

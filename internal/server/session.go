@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -28,6 +29,9 @@ type session struct {
 	// when that ended or will end, or zero if no end is known.
 	wasValid   bool
 	validUntil time.Time
+	// isRevoked is what checkedMap says of the token, so that a request costs no search.
+	checkedMap *cluster.Map
+	isRevoked  bool
 }
 
 // Deadline keeps a caller without a valid credential from holding a descriptor.
@@ -42,6 +46,7 @@ func (s *session) Deadline(acceptTime time.Time) time.Time {
 }
 
 func (s *session) authenticate(token string) {
+	s.checkedMap = nil
 	s.principal, s.failure, s.isAuthenticated = access.Principal{Role: access.RoleMember}, nil, true
 	if authenticate := s.server.config.Authenticate; authenticate != nil {
 		var err error
@@ -99,7 +104,6 @@ func (s *session) checkCredential(permission access.Permission) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	var revokedTokens []string
 	if s.principal.TokenID != "" {
 		clusterMap := s.server.ClusterMap()
 		if clusterMap == nil {
@@ -108,9 +112,11 @@ func (s *session) checkCredential(permission access.Permission) error {
 		if err := s.principal.CheckExpiry(s.server.config.Runtime.Now()); err != nil {
 			return err
 		}
-		revokedTokens = clusterMap.RevokedTokens
+		if clusterMap != s.checkedMap {
+			s.checkedMap, s.isRevoked = clusterMap, clusterMap.IsRevoked(s.principal.TokenID)
+		}
 	}
-	return s.principal.Authorize(permission, revokedTokens)
+	return s.principal.Authorize(permission, func(string) bool { return s.isRevoked })
 }
 
 // Handle dispatches a request that Screen accepted.

@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -18,7 +19,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	view := s.epochs.View()
 	snapshot, health, deficit := s.topology.Snapshot(), s.config.Store.Health(), s.repairer.MeasureDeficit(view)
 	status := protocol.ServerStatus{
-		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(),
+		Name: s.config.Name, ClusterID: s.config.ClusterID, Incarnation: s.incarnation, MapVersion: snapshot.MapVersion(), MapFormat: cluster.LatestFormat,
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.config.Store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),

@@ -51,6 +51,8 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeChangeMap, classAdmin, empty, false},
 		{protocol.TypeVerify, classAdmin, empty, false},
 		{protocol.TypeLosses, classAdmin, empty, false},
+		{protocol.TypeCompactRevocations, classAdmin, empty, false},
+		{protocol.TypeRevocationList, classAdmin, empty, false},
 		{protocol.TypeFreeze, classAdmin, empty, false},
 		{protocol.TypeSeal, classMember, encodeJSON(protocol.SealRequest{Epoch: epoch}), false},
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},

@@ -83,6 +83,9 @@ func (m *Map) ValidateSuccessor(next *Map) error {
 		return fmt.Errorf("map version %d with %d chains does not follow version %d with %d chains of cluster %s",
 			next.Version, len(next.Chains), m.Version, len(m.Chains), m.ClusterID)
 	}
+	if !slices.Equal(next.RevocationLists, m.RevocationLists) {
+		return fmt.Errorf("revocation_lists cannot change from %d to %d lists; upgrade the command", len(m.RevocationLists), len(next.RevocationLists))
+	}
 	expectedChainsVersion := m.ChainsVersion
 	for _, chain := range next.Chains[len(m.Chains):] {
 		expectedChainsVersion = next.Version

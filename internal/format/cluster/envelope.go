@@ -7,8 +7,15 @@ import (
 	"fmt"
 )
 
-// formatVersion is the version of encoded projections and cluster maps.
-const formatVersion = 1
+// Content is encoded in the oldest format that can hold it, so that a server which would
+// misread it refuses it, and no other.
+const (
+	initialFormat = 1
+	// RevocationListFormat added revocation lists.
+	RevocationListFormat = 2
+	// LatestFormat is the newest format that this release reads.
+	LatestFormat = RevocationListFormat
+)
 
 // envelope is the encoding of a projection or a cluster map in the registry, on
 // disk and on the wire. SHA256 covers the exact bytes of Content.
@@ -18,10 +25,10 @@ type envelope struct {
 	Content json.RawMessage `json:"content"`
 }
 
-func encodeEnvelope(content any) (encoded []byte, digest [sha256.Size]byte) {
+func encodeEnvelope(format int, content any) (encoded []byte, digest [sha256.Size]byte) {
 	contentBytes := mustMarshal(content)
 	digest = sha256.Sum256(contentBytes)
-	return mustMarshal(envelope{formatVersion, hex.EncodeToString(digest[:]), contentBytes}), digest
+	return mustMarshal(envelope{format, hex.EncodeToString(digest[:]), contentBytes}), digest
 }
 
 func decodeEnvelope(encoded []byte, content any) (digest [sha256.Size]byte, err error) {
@@ -29,8 +36,8 @@ func decodeEnvelope(encoded []byte, content any) (digest [sha256.Size]byte, err 
 	if err := json.Unmarshal(encoded, &decoded); err != nil {
 		return digest, err
 	}
-	if decoded.Format != formatVersion {
-		return digest, fmt.Errorf("format version is %d, expected %d", decoded.Format, formatVersion)
+	if decoded.Format < initialFormat || decoded.Format > LatestFormat {
+		return digest, fmt.Errorf("format version is %d, expected %d to %d", decoded.Format, initialFormat, LatestFormat)
 	}
 	digest = sha256.Sum256(decoded.Content)
 	if actual := hex.EncodeToString(digest[:]); actual != decoded.SHA256 {

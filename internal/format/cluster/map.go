@@ -119,8 +119,13 @@ type Map struct {
 	// SpareDelaySeconds is how long a server is away before a spare replaces it.
 	// Zero disables automatic replacement.
 	SpareDelaySeconds uint64 `json:"spare_delay_seconds,omitempty"`
-	// RevokedTokens holds the IDs of tokens that servers refuse.
-	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+	// RevokedTokens holds the IDs of recently revoked tokens, and RevocationLists names the
+	// lists of all earlier ones. Only unscoped admin tokens and servers receive these fields.
+	RevokedTokens   []string `json:"revoked_tokens,omitempty"`
+	RevocationLists []string `json:"revocation_lists,omitempty"`
+
+	// attachedLists is empty, or the content of RevocationLists.
+	attachedLists []*RevocationList
 }
 
 // NewMap returns version 1 of a map with one chain per group of servers, and
@@ -136,9 +141,17 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 	return m
 }
 
+// SelectFormat returns the oldest format that can hold m.
+func (m *Map) SelectFormat() int {
+	if len(m.RevocationLists) > 0 {
+		return RevocationListFormat
+	}
+	return initialFormat
+}
+
 // Encode returns the stored form of m.
 func (m *Map) Encode() []byte {
-	encoded, _ := encodeEnvelope(m)
+	encoded, _ := encodeEnvelope(m.SelectFormat(), m)
 	return encoded
 }
 
@@ -182,7 +195,7 @@ func (m *Map) Validate() error {
 	if nextSlot != SlotCount {
 		return fmt.Errorf("chains own %d slots, expected %d", nextSlot, SlotCount)
 	}
-	return validateServers(servers)
+	return errors.Join(validateServers(servers), m.validateRevocationLists())
 }
 
 func validateServers(servers []Server) error {

@@ -74,7 +74,7 @@ type Projection struct {
 
 // NewProjection encodes configuration. The caller must not modify it afterwards.
 func NewProjection(configuration Configuration) *Projection {
-	encoded, digest := encodeEnvelope(configuration)
+	encoded, digest := encodeEnvelope(initialFormat, configuration)
 	return &Projection{configuration, EpochID{configuration.Epoch, binary.BigEndian.Uint64(digest[:])}, encoded}
 }
 

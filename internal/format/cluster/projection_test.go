@@ -85,7 +85,7 @@ func addEnvelope(content []byte) []byte {
 	if !json.Valid(content) {
 		return content
 	}
-	encoded, _ := encodeEnvelope(json.RawMessage(content))
+	encoded, _ := encodeEnvelope(initialFormat, json.RawMessage(content))
 	return encoded
 }
 

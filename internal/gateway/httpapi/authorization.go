@@ -39,7 +39,7 @@ func (h *handler) authorizeRequest(x *exchange, permission access.Permission) (e
 		if err := x.principal.CheckExpiry(time.Now()); err != nil {
 			return err
 		}
-		return x.principal.Authorize(permission, clusterMap.RevokedTokens)
+		return x.principal.Authorize(permission, clusterMap.IsRevoked)
 	}
 	err = x.reauthorize()
 	x.isAnonymous = errors.Is(err, protocol.Unauthenticated)

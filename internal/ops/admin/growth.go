@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -110,26 +109,6 @@ func PlanSpareDelay(s Snapshot, delay time.Duration) (*Plan, error) {
 		plan.addEffect("spares replace no server automatically")
 	} else {
 		plan.addEffect("a spare replaces a server that has been away for %s (spares: %d)", delay, len(s.Map.Spares))
-	}
-	return plan.finish(s.Map)
-}
-
-// PlanRevoke makes every server refuse the token with this ID.
-func PlanRevoke(s Snapshot, tokenID string) (*Plan, error) {
-	plan := &Plan{Next: s.Map.Next()}
-	version := s.Map.Version
-	if !slices.Contains(s.Map.RevokedTokens, tokenID) {
-		plan.Next.RevokedTokens = append(plan.Next.RevokedTokens, tokenID)
-		version = plan.Next.Version
-	}
-	plan.addEffect("token %s is revoked", tokenID)
-	plan.describePending = func(s Snapshot) string {
-		for _, server := range listUsableServers(s.Map) {
-			if status := s.Statuses[server.Name]; status != nil && status.MapVersion < version {
-				return server.Name + " has an older cluster map"
-			}
-		}
-		return ""
 	}
 	return plan.finish(s.Map)
 }

@@ -69,6 +69,9 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 		err = s.resolveConflicts(ctx, plan.Next, restorations)
 	}
 	if err == nil {
+		err = s.restoreRevocationLists(ctx, plan.Next, rebuild)
+	}
+	if err == nil {
 		err = appendEntry(rebuild, registry.MapStream, registry.Entry{Number: plan.Next.Version, Value: plan.Next.Encode()})
 	}
 	if err != nil {

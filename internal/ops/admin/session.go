@@ -132,7 +132,7 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 // fetchNewerMap returns the map of server, unless that is not newer than known.
 func (s *Session) fetchNewerMap(ctx context.Context, server cluster.Server, known *cluster.Map) (*cluster.Map, error) {
 	var topology protocol.TopologyResponse
-	if err := s.callServer(ctx, server.Address, protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known.Version}, &topology); err != nil {
+	if err := s.callServer(ctx, server.Address, protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known.Version, MapFormat: cluster.LatestFormat}, &topology); err != nil {
 		return nil, fmt.Errorf("fetch cluster map from server %s: %w", server.Name, err)
 	}
 	if topology.Map == nil {

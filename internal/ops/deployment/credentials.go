@@ -1,12 +1,9 @@
 package deployment
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -111,52 +108,6 @@ func updateDirectories(directories []string, update func(directory string) error
 		group.Go(func() error { return update(directory) })
 	}
 	return group.Wait()
-}
-
-// CreateToken issues a token into the new file outputPath and records its claims.
-// If outputPath exists, the error matches fs.ErrExist.
-func (d Directory) CreateToken(outputPath string, role access.Role, scope string, lifetime time.Duration) (security.Claims, error) {
-	if _, err := os.Lstat(outputPath); err == nil {
-		return security.Claims{}, fmt.Errorf("token file %s: %w", outputPath, fs.ErrExist)
-	}
-	authority, err := d.openAuthority()
-	if err != nil {
-		return security.Claims{}, err
-	}
-	token, _, err := authority.IssueToken(role, scope, lifetime)
-	if err != nil {
-		return security.Claims{}, err
-	}
-	claims, err := security.ParseClaims(token)
-	if err != nil {
-		return security.Claims{}, err
-	}
-	// The record comes first: a token whose ID is unknown cannot be revoked.
-	record, err := os.OpenFile(d.tokenRecordFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return security.Claims{}, err
-	}
-	if err := errors.Join(json.NewEncoder(record).Encode(claims), record.Sync(), record.Close()); err != nil {
-		return security.Claims{}, err
-	}
-	return claims, security.WriteSecretFile(outputPath, []byte(token+"\n"))
-}
-
-// ListTokens returns the claims of the tokens that CreateToken issued, oldest first.
-func (d Directory) ListTokens() ([]security.Claims, error) {
-	content, err := os.ReadFile(d.tokenRecordFile())
-	if err != nil {
-		return nil, err
-	}
-	var tokens []security.Claims
-	for decoder := json.NewDecoder(bytes.NewReader(content)); decoder.More(); {
-		var claims security.Claims
-		if err := decoder.Decode(&claims); err != nil {
-			return nil, fmt.Errorf("parse record %d of %s: %w", len(tokens)+1, d.tokenRecordFile(), err)
-		}
-		tokens = append(tokens, claims)
-	}
-	return tokens, nil
 }
 
 // LoadRegistryConfig returns what an operator needs to connect to the registry.

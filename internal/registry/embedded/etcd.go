@@ -20,8 +20,8 @@ const (
 	quotaBytes = 8 << 30
 	// maxRequestBytes bounds a cluster map, which takes about 150 bytes per server.
 	maxRequestBytes = 8 << 20
-	// Only the "latest" keys are ever overwritten, so compaction has little to do.
-	compactionRetention = "1h"
+	// Compaction frees the deleted cluster maps. Nothing reads an old revision.
+	compactionRetention = "5m"
 )
 
 // disableProxies makes etcd dial its peers directly. Its transport always uses

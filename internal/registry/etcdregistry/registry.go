@@ -32,6 +32,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// retainedMapCount bounds the stored cluster maps. Keeping a few lets a hedged Append
+// recognize its own entry after later changes.
+const retainedMapCount = 8
+
 // Config locates one cluster's registry.
 type Config struct {
 	// Endpoints are client addresses of the form [NAME=][http://|https://]HOST:PORT.
@@ -133,6 +137,13 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 		Failure: []*etcdserverpb.RequestOp{{
 			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key}},
 		}},
+	}
+	if stream == registry.MapStream && entry.Number > retainedMapCount {
+		start, _ := c.formatEntryRange(stream, 0)
+		firstRetained, _ := c.formatEntryRange(stream, entry.Number-retainedMapCount+1)
+		request.Success = append(request.Success, &etcdserverpb.RequestOp{
+			Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: start, RangeEnd: firstRetained}},
+		})
 	}
 	response, attemptCount, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.TxnResponse, error) {

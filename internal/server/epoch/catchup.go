@@ -150,7 +150,7 @@ func (t *Tracker) CatchUpFromPeer(peer *topology.Peer) error {
 	heartbeat := peer.LastHeartbeat()
 	if known := t.Topology.Snapshot().MapVersion(); heartbeat.MapVersion > known {
 		var response protocol.TopologyResponse
-		err := peer.Control.CallJSON(context.Background(), protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known}, &response, peerTimeout)
+		err := peer.Control.CallJSON(context.Background(), protocol.TypeTopology, protocol.TopologyRequest{KnownMapVersion: known, MapFormat: cluster.LatestFormat}, &response, peerTimeout)
 		if err == nil && response.Map != nil {
 			if err = response.Map.Validate(); err == nil {
 				err = t.Topology.InstallMap(response.Map)

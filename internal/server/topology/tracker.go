@@ -24,6 +24,9 @@ const RegistryTimeout = 1500 * time.Millisecond
 type Store interface {
 	PutClusterMap(version uint64, encoded []byte) error
 	DeclareDisksLost(ids []string) error
+	// LoadRevocationList returns nil if it has no valid copy.
+	LoadRevocationList(name string) []byte
+	PutRevocationList(name string, encoded []byte) error
 }
 
 // Config holds the dependencies of a Tracker.
@@ -66,10 +69,30 @@ func (t *Tracker) Close() {
 	}
 }
 
-// InstallMap makes a committed map current and stores it, unless it is not newer.
+// InstallMap makes a committed map current and stores it, unless it is not newer. It
+// first obtains the map's revocation lists, so no request is checked against a part of them.
 func (t *Tracker) InstallMap(next *cluster.Map) error {
+	return t.installMap(next, t.loadRevocationList, t.readRevocationList, t.fetchRevocationList)
+}
+
+// InstallStoredMap is InstallMap at start-up. It uses no network, and leaves the server
+// without a map if a list is damaged, as damage to the map itself does.
+func (t *Tracker) InstallStoredMap(stored *cluster.Map) error {
+	err := t.installMap(stored, t.loadRevocationList)
+	if errors.Is(err, errListUnavailable) {
+		t.Logger.Warn("the stored cluster map is incomplete", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (t *Tracker) installMap(next *cluster.Map, sources ...listSource) error {
 	if next.ClusterID != t.ClusterID {
 		return fmt.Errorf("cluster map belongs to cluster %q, expected %q", next.ClusterID, t.ClusterID)
+	}
+	next, unstored, err := t.attachRevocationLists(next, sources)
+	if err != nil {
+		return err
 	}
 	isNewer := t.replaceSnapshot(next)
 	if !isNewer {
@@ -77,7 +100,7 @@ func (t *Tracker) InstallMap(next *cluster.Map) error {
 	}
 	// Storing waits for the disks, which must not delay the caller.
 	t.Runtime.Go(func() {
-		err := t.Store.PutClusterMap(next.Version, next.Encode())
+		err := errors.Join(t.storeRevocationLists(unstored), t.Store.PutClusterMap(next.Version, next.Encode()))
 		if chain := next.FindChain(t.Name); chain != nil {
 			err = errors.Join(err, t.Store.DeclareDisksLost(chain.FindServer(t.Name).LostDisks))
 		}
@@ -127,6 +150,9 @@ func (t *Tracker) RefreshMap() error {
 	case version == known.MapVersion():
 		return nil
 	case version < known.MapVersion():
+		if err := t.restoreRevocationLists(known.Map); err != nil {
+			return err
+		}
 		isStored, err := t.Registry.Append(registry.MapStream, registry.Entry{Number: known.Map.Version, Value: known.Map.Encode()}, RegistryTimeout)
 		if isStored {
 			t.Logger.Warn("restored a cluster map that the registry had lost", "version", known.Map.Version)

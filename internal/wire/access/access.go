@@ -67,12 +67,12 @@ func (p Principal) CheckExpiry(now time.Time) error {
 	return nil
 }
 
-// Authorize checks that p has permission and was not revoked.
-func (p Principal) Authorize(permission Permission, revokedTokens []string) error {
+// Authorize checks that p has permission and, unless isRevoked is nil, that it was not revoked.
+func (p Principal) Authorize(permission Permission, isRevoked func(tokenID string) bool) error {
 	switch {
 	case p.Role == "":
 		return protocol.Errorf(protocol.Unauthenticated, "no valid token or server certificate was presented")
-	case p.TokenID != "" && slices.Contains(revokedTokens, p.TokenID):
+	case p.TokenID != "" && isRevoked != nil && isRevoked(p.TokenID):
 		return protocol.Errorf(protocol.Unauthenticated, "token %s is revoked", p.TokenID)
 	case !slices.Contains(rolePermissions[p.Role], permission):
 		return protocol.Errorf(protocol.PermissionDenied, "role %s may not %s", p.Role, permission)

@@ -39,7 +39,7 @@ func TestAuthorizeChecksRevocationAndScope(t *testing.T) {
 		{Role: RoleAdmin, TokenID: "valid", Scope: "lab1"}: protocol.PermissionDenied,
 		{Role: RoleMember}:                                 nil,
 	} {
-		if actual := principal.Authorize(Administer, []string{"revoked", ""}); !errors.Is(actual, expected) {
+		if actual := principal.Authorize(Administer, func(tokenID string) bool { return tokenID == "revoked" || tokenID == "" }); !errors.Is(actual, expected) {
 			t.Errorf("principal=%+v: error = %v, expected %v", principal, actual, expected)
 		}
 	}

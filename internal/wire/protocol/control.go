@@ -18,8 +18,15 @@ type HelloRequest struct {
 // TopologyRequest asks any server for its cluster map and projection.
 type TopologyRequest struct {
 	KnownMapVersion uint64 `json:"known_map_version"`
+	// MapFormat is the newest format of the map that the caller understands. Zero means 1.
+	MapFormat int `json:"map_format,omitempty"`
 	// KnownEpoch is the client's latest epoch of the server's chain, or zero.
 	KnownEpoch uint64 `json:"known_epoch,omitempty"`
+}
+
+// RevocationListRequest asks for a list that the server's cluster map names.
+type RevocationListRequest struct {
+	Name string `json:"name"`
 }
 
 // TopologyResponse answers a TopologyRequest.
@@ -201,6 +208,8 @@ type ServerStatus struct {
 	ClusterID   string `json:"cluster_id"`
 	Incarnation uint64 `json:"incarnation"`
 	MapVersion  uint64 `json:"map_version"`
+	// MapFormat is the newest format of the map that the server understands. Zero means 1.
+	MapFormat int `json:"map_format,omitempty"`
 	// Projection is the latest that the server knows. It is nil for a spare.
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsServing is true if Projection names this process and it is not sealed.

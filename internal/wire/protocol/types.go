@@ -34,6 +34,9 @@ const (
 	TypeVerify    Type = 31 // VerifyRequest, VerifyResponse
 	TypeFreeze    Type = 32 // FreezeRequest, FreezeResponse
 	TypeLosses    Type = 33 // LossRequest, LossResponse
+
+	TypeCompactRevocations Type = 34 // empty, empty
+	TypeRevocationList     Type = 35 // RevocationListRequest, the encoded cluster.RevocationList
 )
 
 // Requests between the servers of a chain.

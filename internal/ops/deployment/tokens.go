@@ -1,0 +1,95 @@
+package deployment
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
+)
+
+// IssuedToken is one line of the file that CreateTokens writes.
+type IssuedToken struct {
+	security.Claims
+	Token string `json:"token"`
+}
+
+// CreateToken issues a token into the new file outputPath and records its claims.
+// If outputPath exists, the error matches fs.ErrExist.
+func (d Directory) CreateToken(outputPath string, role access.Role, scope string, lifetime time.Duration) (security.Claims, error) {
+	issued, err := d.issueTokens(outputPath, role, []string{scope}, lifetime)
+	if err != nil {
+		return security.Claims{}, err
+	}
+	return issued[0].Claims, security.WriteSecretFile(outputPath, []byte(issued[0].Token+"\n"))
+}
+
+// CreateTokens is CreateToken for one token per scope. The file has one IssuedToken per line, as JSON.
+func (d Directory) CreateTokens(outputPath string, role access.Role, scopes []string, lifetime time.Duration) ([]IssuedToken, error) {
+	issued, err := d.issueTokens(outputPath, role, scopes, lifetime)
+	if err != nil {
+		return nil, err
+	}
+	return issued, security.WriteSecretFile(outputPath, encodeLines(issued, func(token IssuedToken) any { return token }))
+}
+
+func encodeLines(tokens []IssuedToken, selectValue func(IssuedToken) any) []byte {
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	for _, token := range tokens {
+		_ = encoder.Encode(selectValue(token)) // The claims were encoded when they were signed.
+	}
+	return lines.Bytes()
+}
+
+// issueTokens records the claims before any token is written out: a token whose ID is
+// unknown cannot be revoked.
+func (d Directory) issueTokens(outputPath string, role access.Role, scopes []string, lifetime time.Duration) ([]IssuedToken, error) {
+	if _, err := os.Lstat(outputPath); err == nil {
+		return nil, fmt.Errorf("token file %s: %w", outputPath, fs.ErrExist)
+	}
+	authority, err := d.openAuthority()
+	if err != nil {
+		return nil, err
+	}
+	issued := make([]IssuedToken, len(scopes))
+	for index, scope := range scopes {
+		token, _, err := authority.IssueToken(role, scope, lifetime)
+		if err != nil {
+			return nil, err
+		}
+		claims, err := security.ParseClaims(token)
+		if err != nil {
+			return nil, err
+		}
+		issued[index] = IssuedToken{claims, token}
+	}
+	record, err := os.OpenFile(d.tokenRecordFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	_, err = record.Write(encodeLines(issued, func(token IssuedToken) any { return token.Claims }))
+	return issued, errors.Join(err, record.Sync(), record.Close())
+}
+
+// ListTokens returns the claims of the tokens that CreateToken issued, oldest first.
+func (d Directory) ListTokens() ([]security.Claims, error) {
+	content, err := os.ReadFile(d.tokenRecordFile())
+	if err != nil {
+		return nil, err
+	}
+	var tokens []security.Claims
+	for decoder := json.NewDecoder(bytes.NewReader(content)); decoder.More(); {
+		var claims security.Claims
+		if err := decoder.Decode(&claims); err != nil {
+			return nil, fmt.Errorf("parse record %d of %s: %w", len(tokens)+1, d.tokenRecordFile(), err)
+		}
+		tokens = append(tokens, claims)
+	}
+	return tokens, nil
+}

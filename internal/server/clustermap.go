@@ -1,0 +1,63 @@
+package server
+
+import (
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+func (s *Server) handleTopology(session *session, request *transport.Request, topology protocol.TopologyRequest) {
+	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
+	if projection := s.epochs.View().Projection; projection.ID().Number > topology.KnownEpoch {
+		response.Projection = projection
+	}
+	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > topology.KnownMapVersion {
+		response.Map = selectMapFor(session.principal, topology.MapFormat, snapshot.Map)
+	} else if snapshot.MapVersion() < topology.KnownMapVersion {
+		s.epochs.RequestCatchUp()
+	}
+	request.ReplyJSON(response, nil)
+}
+
+// selectMapFor returns what a caller that reads mapFormat gets of m, or nil.
+func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cluster.Map {
+	switch {
+	case principal.Authorize(access.Administer, nil) != nil:
+		return m.OmitRevocations()
+	case principal.Role == access.RoleMember && max(mapFormat, 1) < m.SelectFormat():
+		// An older server would ignore the revocation lists, and accept their tokens again.
+		return nil
+	}
+	return m
+}
+
+func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
+	if err := s.topology.RefreshMap(); err != nil {
+		return struct{}{}, err
+	}
+	current := s.ClusterMap()
+	if next.Version > current.Version {
+		if err := current.ValidateSuccessor(&next); err != nil {
+			return struct{}{}, protocol.Errorf(protocol.InvalidArgument, "%v", err)
+		}
+		if isCommitted, err := s.topology.CommitMap(&next); isCommitted || err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, protocol.Errorf(protocol.Written, "cluster map version %d exists", next.Version)
+}
+
+func (s *Server) handleCompaction(_ *session, request *transport.Request) error {
+	s.config.Runtime.Go(func() { request.ReplyJSON(struct{}{}, s.topology.CompactRevocations()) })
+	return nil
+}
+
+func (s *Server) handleRevocationList(_ *session, request *transport.Request, query protocol.RevocationListRequest) {
+	list := s.ClusterMap().FindRevocationList(query.Name)
+	if list == nil {
+		request.Fail(protocol.Errorf(protocol.Unavailable, "%s has no revocation list %.100q", s.config.Name, query.Name))
+		return
+	}
+	request.Reply(list.Encode(), nil)
+}
