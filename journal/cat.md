@@ -76,3 +76,14 @@ output had the same MD5 each time. The times only show that it is not slower.
 The merger alone took 84 s and 238 MiB for 40 million records, and 28 s for 4 million with keys: a key costs three
 system calls, and a disk read once the table exceeds the page cache. Sorting the keys would be faster, but `Follow` needs
 lookups anyway. Nothing larger was run.
+
+## Holes
+
+`cat` of a file with 100,000 holes took 24 s, against 1 s for 10,000. Adding each found range copied the whole set, and the second scan sent one
+listing per hole. Ranges are now merged once per scan, and holes that are at most 64 mean chunks apart share a listing. On a heavily loaded machine
+the two sizes then took 0.9 and 5.1 s, with 0.3 and 2.3 s of client CPU.
+
+## A stalled blob
+
+The independent check found a blob behind others that were sent after its receipt. Its writer's previous blob had stalled at a paused head, and
+the merge raised each blob's time to its predecessor's. Lowering the predecessor's time to its successor's keeps both orders.

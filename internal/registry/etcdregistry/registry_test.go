@@ -277,3 +277,17 @@ func TestNewRefusesInvalidEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLatestMapsAreKept(t *testing.T) {
+	t.Parallel()
+	const versionCount, expectedCount = 20, 8
+	client := openClient(t, "a", startNode(t))
+	for version := range uint64(versionCount) {
+		checkAppend(t, client, registry.MapStream, newEntry(version+1, "map"), true)
+	}
+	checkAppend(t, client, registry.MapStream, newEntry(1, "deleted number"), false)
+	actual, err := client.Read(registry.MapStream, 0, versionCount, timeout)
+	if err != nil || len(actual) != expectedCount || actual[expectedCount-1].Number != versionCount {
+		t.Errorf("entries = %+v, %v; expected the last %d", actual, err, expectedCount)
+	}
+}
