@@ -29,17 +29,23 @@ const (
 var errRegistryUnavailable = errors.New("the registry does not answer")
 
 // formatDisks implements `server --format-only`. The disks that are present reveal an
-// unmounted one to daemon.Format. If there is none, only the cluster can, and without
-// the registry that check is deferred to waitForFormatCheck.
+// unmounted one to daemon.Format. Without a log disk the server cannot run to declare that one lost,
+// so the cluster decides instead. Without the registry that check is deferred to waitForFormatCheck.
 func formatDisks(ctx context.Context, config daemon.Config) error {
 	if config.FormatEmpty {
-		if err := daemon.Format(config); err != nil {
+		if err := daemon.Format(config, true); err != nil {
 			return err
 		}
 		return removeUncheckedMarkers(config)
 	}
-	if slices.ContainsFunc(config.Directories, hasContent) {
-		return daemon.Format(config)
+	missing, err := daemon.ListMissingDisks(config)
+	if err != nil {
+		return err
+	}
+	// Data directories that become archive disks leave a new log disk empty, and no disk missing.
+	isReclassified := len(missing) == 0 && slices.ContainsFunc(config.ArchiveDirectories, hasContent)
+	if isReclassified || slices.ContainsFunc(config.Directories, hasContent) {
+		return daemon.Format(config, false)
 	}
 	store, err := config.OpenRegistry()
 	if err != nil {
@@ -50,13 +56,13 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 	if config.IsFormatUnchecked = errors.Is(err, errRegistryUnavailable); err != nil && !config.IsFormatUnchecked {
 		return err
 	}
-	return daemon.Format(config)
+	return daemon.Format(config, true)
 }
 
 // waitForFormatCheck returns once no data directory has a deferred check, or ctx ends.
 // Until the server answers, its chain cannot count its previous disks as lost.
 func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
-	if config.FormatEmpty || !slices.ContainsFunc(config.Directories, hasUncheckedMarker) {
+	if config.FormatEmpty || !slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker) {
 		return removeUncheckedMarkers(config)
 	}
 	store, err := config.OpenRegistry()
@@ -64,7 +70,7 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 		return err
 	}
 	defer store.Close()
-	for loggedMessage := ""; slices.ContainsFunc(config.Directories, hasUncheckedMarker); {
+	for loggedMessage := ""; slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker); {
 		err := checkServerIsReplaceable(ctx, config, store)
 		if err == nil {
 			return removeUncheckedMarkers(config)
@@ -91,7 +97,7 @@ func hasUncheckedMarker(directory string) bool {
 }
 
 func removeUncheckedMarkers(config daemon.Config) (err error) {
-	for _, directory := range config.Directories {
+	for _, directory := range config.ListDirectories() {
 		if hasUncheckedMarker(directory) {
 			err = errors.Join(err, os.Remove(filepath.Join(directory, storage.UncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
 		}

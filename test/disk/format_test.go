@@ -96,22 +96,7 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 			if difference := cmp.Diff(expected.Content, readContent(t, store)); difference != "" {
 				t.Errorf("content differs (-expected +actual):\n%s", difference)
 			}
-			for key, receipt := range expected.Receipts {
-				actual := appendKeyed(t, store, key)
-				actual.Copies = receipt.Copies
-				if actual != receipt {
-					t.Errorf("receipt of key %q = %+v, expected %+v", key, actual, receipt)
-				}
-			}
-			_, err := store.Write(t.Context(), expected.Reservation.File, expected.Reservation.Offset+1, []byte{1})
-			testutil.RequireNoError(t, err)
-			results, err := store.Verify(t.Context(), func(client.VerifyResult) {})
-			testutil.RequireNoError(t, err)
-			for _, result := range results {
-				if !result.Done || result.DamagedBytes > 0 {
-					t.Errorf("verification = %+v, expected no damage", result)
-				}
-			}
+			expectWritableAndIntact(t, store, expected)
 			// A rebuild or a repair would hide that a file is no longer understood.
 			status, err := store.Status(t.Context())
 			testutil.RequireNoError(t, err)
@@ -122,6 +107,26 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// expectWritableAndIntact repeats the keys of expected, writes into its reservation and verifies every replica.
+func expectWritableAndIntact(t *testing.T, store *client.Client, expected archiveDescription) {
+	for key, receipt := range expected.Receipts {
+		actual := appendKeyed(t, store, key)
+		actual.Copies = receipt.Copies
+		if actual != receipt {
+			t.Errorf("receipt of key %q = %+v, expected %+v", key, actual, receipt)
+		}
+	}
+	_, err := store.Write(t.Context(), expected.Reservation.File, expected.Reservation.Offset+1, []byte{1})
+	testutil.RequireNoError(t, err)
+	results, err := store.Verify(t.Context(), func(client.VerifyResult) {})
+	testutil.RequireNoError(t, err)
+	for _, result := range results {
+		if !result.Done || result.DamagedBytes > 0 {
+			t.Errorf("verification = %+v, expected no damage", result)
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ func (s *Session) CheckFormat(ctx context.Context, m *cluster.Map, name string) 
 		return nil
 	}
 	if risk := snapshot.describeLastCopyRisk(chain, name, snapshot.listCompleteCopies(chain)); risk != "" {
-		return refusef("no data directory of server %s has any data, and its disks may hold the last copy: %s. Mount them or, if they are destroyed, run --format-only with --format-empty", name, risk)
+		return refusef("no log disk of server %s has any data, and its previous disks may hold the last copy: %s. Mount them or, if they are destroyed, run --format-only with --format-empty", name, risk)
 	}
 	return nil
 }

@@ -2,20 +2,26 @@ package daemon
 
 import (
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Format formats the data directories that are empty or absent, without serving. Unless
-// config.FormatEmpty is set, it refuses to replace a disk that is not declared lost.
-func Format(config Config) error {
+// config.FormatEmpty is set, it refuses to replace a disk that is not declared lost. With
+// replacesLogDisks that applies only to archive disks: a server without a log disk cannot run to declare one lost.
+func Format(config Config, replacesLogDisks bool) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
 	if !config.FormatEmpty {
-		if err := checkNoDiskIsMissing(config); err != nil {
+		if err := checkNoDiskIsMissing(config, replacesLogDisks); err != nil {
 			return err
 		}
 	}
@@ -27,22 +33,32 @@ func Format(config Config) error {
 	return store.Close()
 }
 
-// checkNoDiskIsMissing fails if the disks that are present list one that belongs in an
-// empty data directory, which usually means that it is not mounted.
-func checkNoDiskIsMissing(config Config) error {
-	config.Logger = nil
-	store, err := openStore(config)
+// ListMissingDisks returns the disks that belong in an empty data directory according to those
+// that are present, which usually means that they are not mounted.
+func ListMissingDisks(config Config) ([]protocol.DiskStatus, error) {
+	disks, err := disk.Inspect(disk.Config{
+		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
+		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: slog.New(slog.DiscardHandler), ChecksumErrors: &atomic.Uint64{},
+	})
+	return slices.DeleteFunc(disks, func(found protocol.DiskStatus) bool {
+		isConfigured := slices.ContainsFunc(config.ListDirectories(), func(directory string) bool { return filepath.Clean(directory) == found.Path })
+		return found.State != protocol.DiskMissing || found.ID == "" || !isConfigured
+	}), err
+}
+
+// ListDirectories returns the directories of both classes of disk.
+func (c *Config) ListDirectories() []string {
+	return slices.Concat(c.Directories, c.ArchiveDirectories)
+}
+
+func checkNoDiskIsMissing(config Config, replacesLogDisks bool) error {
+	missing, err := ListMissingDisks(config)
 	if err != nil {
-		return nil // No disk is formatted yet, or formatting reports the same error.
-	}
-	disks := store.Health().Disks
-	if err := store.Close(); err != nil {
 		return err
 	}
-	for _, disk := range disks {
-		isConfigured := slices.ContainsFunc(config.Directories, func(directory string) bool { return filepath.Clean(directory) == disk.Path })
-		if disk.State == protocol.DiskMissing && disk.ID != "" && isConfigured {
-			return fmt.Errorf("disk %s is missing from data directory %q, and formatting would declare it lost: mount it, run `chainstore admin declare-lost disk` while the server runs, or add --format-empty", disk.ID, disk.Path)
+	for _, found := range missing {
+		if found.IsArchive || !replacesLogDisks {
+			return fmt.Errorf("disk %s is missing from data directory %q, and formatting would declare it lost: mount it, run `chainstore admin declare-lost disk` while the server runs, or add --format-empty", found.ID, found.Path)
 		}
 	}
 	return nil

@@ -15,12 +15,12 @@ func TestFormatRefusesToReplaceUnmountedDisk(t *testing.T) {
 	config := Config{ClusterID: "test", Name: "server-0", Address: "127.0.0.1:1", ReserveBytes: 1 << 20}
 	for count := range 2 {
 		config.Directories = directories[:count+1]
-		testutil.RequireNoError(t, Format(config))
+		testutil.RequireNoError(t, Format(config, false))
 	}
 
 	testutil.RequireNoError(t, os.Rename(directories[1], filepath.Join(root, "unmounted")))
 	config.Directories = directories
-	if err := Format(config); err == nil || !strings.Contains(err.Error(), directories[1]) {
+	if err := Format(config, false); err == nil || !strings.Contains(err.Error(), directories[1]) {
 		t.Fatalf("Format = %v, expected an error that names %s", err, directories[1])
 	}
 	if _, err := os.Stat(directories[1]); err == nil {
@@ -28,7 +28,7 @@ func TestFormatRefusesToReplaceUnmountedDisk(t *testing.T) {
 	}
 
 	config.FormatEmpty = true
-	testutil.RequireNoError(t, Format(config))
+	testutil.RequireNoError(t, Format(config, false))
 	config.FormatEmpty = false
-	testutil.RequireNoError(t, Format(config))
+	testutil.RequireNoError(t, Format(config, false))
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // identityNames are two copies, so that one damaged file does not cost a disk.
@@ -58,7 +59,16 @@ type CatalogLocation struct {
 // errUnreadable marks a directory that may become readable, as opposed to one that is refused.
 var errUnreadable = errors.New("directory is unreadable")
 
-func (s *Set) openDisks() error {
+// Inspect describes the disks that the directories of config hold or know of, and changes nothing.
+func Inspect(config Config) ([]protocol.DiskStatus, error) {
+	config.FormatEmpty = false
+	s := NewSet(config)
+	err := s.loadDisks()
+	return s.Health().Disks, errors.Join(err, s.Close())
+}
+
+// loadDisks locks the directories and merges their identities.
+func (s *Set) loadDisks() error {
 	var identities []*identity
 	for _, directory := range s.listDirectories() {
 		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
@@ -79,6 +89,13 @@ func (s *Set) openDisks() error {
 	// A catalog that some identity does not name may have missed a replaced segment.
 	if len(identities) > 0 && !slices.ContainsFunc(identities, func(found *identity) bool { return found.Catalog != identities[0].Catalog }) {
 		s.catalogLocation = identities[0].Catalog
+	}
+	return nil
+}
+
+func (s *Set) openDisks() error {
+	if err := s.loadDisks(); err != nil {
+		return err
 	}
 	if len(s.listDisks((*Disk).isUsableLogDisk)) == 0 {
 		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or pass --format-empty to format empty directories",

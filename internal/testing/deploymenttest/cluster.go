@@ -40,6 +40,10 @@ const (
 type Config struct {
 	// The defaults are 3 hosts, no spares, 1 disk per host and 1 registry node.
 	HostCount, SpareCount, DiskCount, RegistryCount int
+	// ArchiveDiskCount archive disks per host take packs of 1 MiB.
+	ArchiveDiskCount int
+	// IsReclassified makes archive disks of the log disks, and adds a new log disk.
+	IsReclassified bool
 }
 
 // Cluster is a running, secure deployment. Its methods fail the test on an error.
@@ -101,11 +105,20 @@ func (c *Cluster) JoinPath(elements ...string) string {
 func (c *Cluster) Init() {
 	c.t.Helper()
 	var file strings.Builder
-	fmt.Fprintf(&file, "name = 'test'\nspares = %d\n[server]\nreserve = '4MiB'\n[registry]\nport = %d\ndirectory = %q\nhosts = [%s]\n",
+	fmt.Fprintf(&file, "name = 'test'\nspares = %d\n[server]\nreserve = '4MiB'\npack-size = '1MiB'\n[registry]\nport = %d\ndirectory = %q\nhosts = [%s]\n",
 		c.Config.SpareCount, c.basePort, c.JoinPath("registry"), strings.Repeat("'h0',", c.Config.RegistryCount))
+	logDisks := []string{c.JoinPath(fmt.Sprintf("disk{1..%d}", c.Config.DiskCount))}
+	var archiveDisks []string
+	switch {
+	case c.Config.IsReclassified:
+		archiveDisks = logDisks
+		logDisks = []string{c.JoinPath("ssd")}
+	case c.Config.ArchiveDiskCount > 0:
+		archiveDisks = []string{c.JoinPath(fmt.Sprintf("archive{1..%d}", c.Config.ArchiveDiskCount))}
+	}
+	fmt.Fprintf(&file, "[defaults]\ndisks = %q\narchive-disks = %q\n", logDisks, archiveDisks)
 	for host := range c.Config.HostCount {
-		fmt.Fprintf(&file, "[[host]]\nname = 'h%d'\naddress = '127.0.0.1'\nport = %d\ndisks = [%q]\n",
-			host, c.basePort+firstServerOffset+2*host, c.JoinPath(fmt.Sprintf("disk{1..%d}", c.Config.DiskCount)))
+		fmt.Fprintf(&file, "[[host]]\nname = 'h%d'\naddress = '127.0.0.1'\nport = %d\n", host, c.basePort+firstServerOffset+2*host)
 	}
 	testutil.RequireNoError(c.t, os.WriteFile(c.JoinPath("cluster.toml"), []byte(file.String()), 0o600))
 	output, err := exec.Command(c.JoinPath("chainstore"), "init", c.JoinPath("cluster.toml"), "--deployment", string(c.Directory)).CombinedOutput()
