@@ -35,6 +35,8 @@ type Object struct {
 	SHA256 SHA256 `json:"sha256,omitzero"`
 	// Time is when the upload ended, by the uploader's clock.
 	Time time.Time `json:"time,omitzero"`
+	// ModificationTime is that of the source file. It is zero if the uploader gave none.
+	ModificationTime time.Time `json:"modification_time,omitzero"`
 }
 
 // IsDirectory reports whether o stands for the names below it in a Delimited
@@ -42,7 +44,11 @@ type Object struct {
 func (o Object) IsDirectory() bool { return strings.HasSuffix(o.Name, "/") }
 
 func newObject(name string, summary manifest.Summary) Object {
-	return Object{name, int64(summary.Size), summary.Checksum, summary.SHA256, time.Unix(0, summary.UnixNanos).UTC()}
+	object := Object{Name: name, Size: int64(summary.Size), Checksum: summary.Checksum, SHA256: summary.SHA256, Time: time.Unix(0, summary.UnixNanos).UTC()}
+	if summary.HasSourceTime {
+		object.ModificationTime = time.Unix(0, summary.SourceUnixNanos).UTC()
+	}
+	return object
 }
 
 func (o Object) describeContent() string {

@@ -57,6 +57,8 @@ func (u *upload) confirmBlobs(ctx context.Context, existing *ObjectReader) error
 		return err
 	case difference != nil || !isEqual:
 		return errOtherContent
+	case u.isReadOnly:
+		return b.reportLost()
 	}
 	return b.restoreLost(ctx)
 }
@@ -119,7 +121,7 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 	needsBytes := b.existing.SHA256.IsZero()
 	if !needsBytes {
 		err = b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
-		needsBytes = errors.Is(err, ErrDataLost)
+		needsBytes = errors.Is(err, ErrDataLost) && !b.isReadOnly
 	}
 	if needsBytes {
 		err = b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, blob.data))

@@ -20,6 +20,7 @@ func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 		// The manifest is lost, and the head may be able to restore it from the content.
 		switch comparison := u.compareInline(ctx); {
 		case comparison == nil:
+			u.reportCopies(&manifest.Manifest{})
 			return u.client.StatObject(ctx, u.name)
 		case errors.Is(comparison, errOtherContent):
 			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
@@ -46,6 +47,7 @@ func (u *upload) confirmExisting(ctx context.Context, existing *ObjectReader) (O
 	if err != nil {
 		return Object{}, err
 	}
+	u.reportCopies(existing.manifest)
 	return existing.Object, nil
 }
 
@@ -95,11 +97,11 @@ func (u *upload) compareInline(ctx context.Context) error {
 // StatObject or ListObjects. It downloads only an object that has no SHA256, and only
 // if the size and the checksum match.
 func (c *Client) MatchObject(ctx context.Context, object Object, r io.Reader) (bool, error) {
-	u := c.newUpload(object.Name, r)
-	defer u.close()
-	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
+	u, err := c.startUpload(ctx, object.Name, r, nil)
+	if err != nil {
 		return false, err
 	}
+	defer u.close()
 	return u.matchRemainder(ctx, object)
 }
 

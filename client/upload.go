@@ -46,17 +46,11 @@ func ExpectChecksum(expected Checksum) PutOption { return checksumOption{expecte
 // Content whose name already exists is only compared. The call then succeeds only if the
 // object is readable: it restores lost blocks from r if it can, and else fails with ErrDataLost.
 func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, options ...PutOption) (Object, error) {
-	if err := protocol.ValidateName(name); err != nil {
+	u, err := c.startUpload(ctx, name, r, options)
+	if err != nil {
 		return Object{}, err
-	}
-	u := c.newUpload(name, r)
-	for _, option := range options {
-		option.applyToUpload(u)
 	}
 	defer u.close()
-	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
-		return Object{}, err
-	}
 	if u.isExhausted {
 		// A full chain accepts only small manifests, but other chains may take the content.
 		object, err := u.commit(ctx, &manifest.Manifest{Inline: u.pending.Bytes})
@@ -84,6 +78,11 @@ type upload struct {
 	source           io.Reader
 	expectedChecksum *Checksum
 	bufferBytes      int
+	checkpoint       checkpoint
+	rateLimit        func(ctx context.Context, sizeBytes int) error
+	copyCount        *int
+	// isReadOnly forbids restoring the lost blobs of an existing object.
+	isReadOnly bool
 
 	// summary has the size and checksum of the bytes read from source so far.
 	summary     manifest.Summary
@@ -94,9 +93,20 @@ type upload struct {
 	hasher *contentHasher
 }
 
-// newUpload returns an upload, which the caller closes.
-func (c *Client) newUpload(name string, source io.Reader) *upload {
-	return &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, hasher: newContentHasher(c.runtime)}
+// startUpload returns an upload, which the caller closes. It is exhausted if the content fits into a manifest.
+func (c *Client) startUpload(ctx context.Context, name string, source io.Reader, options []PutOption) (*upload, error) {
+	if err := protocol.ValidateName(name); err != nil {
+		return nil, err
+	}
+	u := &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, hasher: newContentHasher(c.runtime)}
+	for _, option := range options {
+		option.applyToUpload(u)
+	}
+	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
+		u.close()
+		return nil, err
+	}
+	return u, nil
 }
 
 func (u *upload) close() { u.pending.Release() }
@@ -144,6 +154,7 @@ func (u *upload) computeMaxBlobBytes() int {
 // readBlob returns the next blob, which the caller releases, or nil at the end.
 func (u *upload) readBlob(ctx context.Context) (*buffer.Buffer, error) {
 	blobBytes := u.client.uploads.selectPieceBytes(minUploadDepth, minUploadBlobBytes, u.computeMaxBlobBytes())
+	blobBytes = u.checkpoint.selectBlobBytes(u.hasher.sizeBytes, blobBytes)
 	for !u.isExhausted && (u.pending == nil || len(u.pending.Bytes) < blobBytes) {
 		sizeBytes := blobBytes
 		if u.pending != nil {
@@ -174,39 +185,43 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 		defer blob.Release()
 		return u.appendBlob(ctx, blob, 0)
 	}}
+	if err := u.appendContent(ctx, builder.Add); err != nil {
+		return manifest.Node{}, err
+	}
+	return builder.Finish()
+}
+
+// appendContent stores the rest of the source, and passes its blobs to add in order.
+func (u *upload) appendContent(ctx context.Context, add func(manifest.BlobPointer) error) error {
+	if err := u.loadCheckpoint(ctx); err != nil {
+		return err
+	}
 	maxDepth := min(u.bufferBytes/u.computeMaxBlobBytes(), maxUploadDepth)
 	appends := newPipeline(ctx, u.client.runtime, maxDepth, func(stored storedBlob) error {
 		// A buffer that another task released would stay in that processor's private
 		// slot of the pool, which nearly doubles the memory of a long upload.
 		stored.blob.Release()
-		return builder.Add(stored.pointer)
+		return add(stored.pointer)
 	})
 	defer appends.close()
 	for blobIndex := 0; ; blobIndex++ {
 		blob, err := u.readBlob(ctx)
 		if err != nil {
-			return manifest.Node{}, err
+			return err
 		}
 		if blob == nil {
-			break
+			return appends.drain()
 		}
+		contentOffset := u.hasher.sizeBytes - uint64(len(blob.Bytes))
 		appends.depth = u.client.uploads.selectDepth(len(blob.Bytes), maxDepth)
 		err = appends.submit(func(ctx context.Context) (storedBlob, error) {
-			stored := storedBlob{blob: blob}
-			err := u.client.uploads.measure(len(blob.Bytes), func() (err error) {
-				stored.pointer, err = u.appendBlob(ctx, blob, blobIndex)
-				return err
-			})
-			return stored, err
+			pointer, err := u.storeContentBlob(ctx, blob, blobIndex, contentOffset)
+			return storedBlob{blob, pointer}, err
 		})
 		if err != nil {
-			return manifest.Node{}, err
+			return err
 		}
 	}
-	if err := appends.drain(); err != nil {
-		return manifest.Node{}, err
-	}
-	return builder.Finish()
 }
 
 // appendBlob ranks the chains anew for each blobIndex, so that a slow source spreads its
@@ -228,11 +243,15 @@ func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, erro
 	if err != nil {
 		return Object{}, err
 	}
+	if err := u.waitToSend(ctx, len(m.Inline)); err != nil {
+		return Object{}, err
+	}
 	m.Summary = summary
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
 	object := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
 	_, err = u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
 	if err == nil {
+		u.reportCopies(m)
 		return newObject(u.name, m.Summary), nil
 	}
 	if !errors.Is(err, ErrWritten) {

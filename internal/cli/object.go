@@ -26,17 +26,26 @@ type transferFlags struct {
 	clientFlags
 }
 
+// withPlainCopier calls run with a copier that prints its failures and warnings to messages.
+func (f *clientFlags) withPlainCopier(messages io.Writer, run func(*transfer.Copier) error) error {
+	return f.withClient(func(store *client.Client) error {
+		return run(&transfer.Copier{
+			Client:    store,
+			OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) },
+			OnWarning: func(err error) { fmt.Fprintln(messages, "warning:", err) },
+		})
+	})
+}
+
 // withCopier calls run, with a progress bar if stderr is a terminal.
 func (f *transferFlags) withCopier(env *environment, run func(*transfer.Copier) error) error {
-	return f.withClient(func(store *client.Client) error {
-		messages := env.stderr
-		copier := &transfer.Copier{Client: store, OnFailure: func(err error) { fmt.Fprintln(messages, formatError(err)) }}
-		if isTerminal(env.stderr) {
-			bar := startProgressBar(env.stderr)
-			defer bar.remove()
-			messages = bar
-			copier.Progress = bar
-		}
+	if !isTerminal(env.stderr) {
+		return f.withPlainCopier(env.stderr, run)
+	}
+	bar := startProgressBar(env.stderr)
+	defer bar.remove()
+	return f.withPlainCopier(bar, func(copier *transfer.Copier) error {
+		copier.Progress = bar
 		return run(copier)
 	})
 }
@@ -84,6 +93,7 @@ var errRecursiveStream = protocol.Errorf(protocol.InvalidArgument, "PATH is %q, 
 type putCommand struct {
 	Path string `arg:"" help:"Local file, - for stdin, or with -r a directory."`
 	Name string `arg:"" help:"Name of the object, or with -r of the tree."`
+	uploadFlags
 	transferFlags
 }
 
@@ -93,10 +103,16 @@ func (c *putCommand) Run(env *environment) error {
 		return errRecursiveStream
 	case c.Recursive:
 		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
+			if err := c.configureUploads(copier); err != nil {
+				return transfer.Summary{}, err
+			}
 			return copier.PutTree(env.ctx, c.Path, c.Name)
 		})
 	}
 	return c.copyFile(env, func(copier *transfer.Copier) (transfer.Result, error) {
+		if err := c.configureUploads(copier); err != nil {
+			return transfer.Result{}, err
+		}
 		if c.Path != standardStream {
 			return copier.PutFile(env.ctx, c.Path, c.Name)
 		}
@@ -140,6 +156,7 @@ func (c *getCommand) Run(env *environment) error {
 type listCommand struct {
 	NamePrefix string `arg:"" optional:"" help:"A directory, or the start of the names."`
 	Recursive  bool   `short:"r" help:"List the objects in subdirectories too."`
+	SHA256Sum  bool   `name:"sha256sum" help:"List everything below the directory NAME_PREFIX, for 'sha256sum --check' in a copy of it."`
 	clientFlags
 }
 
@@ -150,6 +167,9 @@ func (c *listCommand) Run(env *environment) error {
 		return protocol.Errorf(protocol.InvalidArgument, "name prefix %q starts with \"/\", which no name does", c.NamePrefix)
 	}
 	return c.withClient(func(store *client.Client) error {
+		if c.SHA256Sum {
+			return c.printChecksums(env, store)
+		}
 		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix), func(object client.Object) string {
 			if object.IsDirectory() {
 				return fmt.Sprintf("%35s  %s", "directory", object.Name)

@@ -25,6 +25,7 @@ type commands struct {
 
 	demoCommands
 	objectCommands
+	syncCommands
 	dataCommands
 	statusCommands
 	processCommands

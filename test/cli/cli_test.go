@@ -31,11 +31,12 @@ type shell struct {
 	*testing.T
 	cluster   *localcluster.Cluster
 	directory string
+	stateHome string
 }
 
 // newShell returns a shell for cluster, which is nil for commands that connect to none.
 func newShell(t *testing.T, cluster *localcluster.Cluster) *shell {
-	return &shell{t, cluster, t.TempDir()}
+	return &shell{t, cluster, t.TempDir(), t.TempDir()}
 }
 
 func startCluster(t *testing.T, chainCount int) *localcluster.Cluster {
@@ -61,7 +62,7 @@ func (s *shell) newCommand(arguments ...string) *command {
 	s.Cleanup(cancel)
 	c := &command{Cmd: exec.CommandContext(ctx, clustertest.BuildExecutable(s), arguments...), t: s.T}
 	c.Dir = s.directory
-	c.Env = []string{"TMPDIR=" + s.directory}
+	c.Env = []string{"TMPDIR=" + s.directory, "XDG_STATE_HOME=" + s.stateHome}
 	c.Stdout = &c.stdout
 	c.Stderr = &c.stderr
 	if s.cluster != nil {

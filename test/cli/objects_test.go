@@ -234,7 +234,7 @@ func testInterruptedStream(s *shell) {
 	checkEqual(s, "names", s.listNames("interrupted"), "")
 }
 
-func TestLargeGetIsCompleteOrLeavesNoFile(t *testing.T) {
+func TestLargeGetIsCompleteOrLeavesNoTarget(t *testing.T) {
 	s := newShell(t, startCluster(t, 1))
 	// The object is larger than what a download prefetches, and is written with direct I/O.
 	content := generateContent(1, 13*client.MaxBlobBytes+1)
@@ -256,5 +256,9 @@ func TestLargeGetIsCompleteOrLeavesNoFile(t *testing.T) {
 	})}
 	_, err = copier.GetFile(t.Context(), "large", s.resolvePath("target"))
 	checkContains(t, fmt.Sprint(err), "unavailable")
-	s.checkDirectoryIsEmpty()
+	for path := range s.readFiles(".") {
+		if !strings.HasSuffix(path, ".partial") {
+			t.Errorf("%q exists, expected at most a partial file", path)
+		}
+	}
 }

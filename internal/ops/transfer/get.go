@@ -1,11 +1,8 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -26,7 +23,7 @@ func (c *Copier) GetStream(ctx context.Context, name string, output io.Writer) (
 		return Result{}, err
 	}
 	c.setTotal(reader.Size)
-	return Result{Object: reader.Object}, c.writeObject(ctx, reader, output)
+	return Result{Object: reader.Object}, c.writeObject(ctx, reader, output, 0)
 }
 
 // GetFile copies the object name to target, or into it if it is a directory, a
@@ -131,45 +128,7 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, true)
 }
 
-// downloadFile creates target only once its content is verified and synced.
-func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, target string, mayReplace bool) error {
-	reader, err := c.Client.OpenObject(ctx, name)
-	if err != nil {
-		return err
-	}
-	if err := root.MkdirAll(path.Dir(target), 0o777); err != nil {
-		return err
-	}
-	temporaryPath := path.Join(path.Dir(target), fmt.Sprintf(".chainstore-%s.partial", rand.Text()))
-	file, err := root.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = root.Remove(temporaryPath) }() // It is gone after a rename.
-	if err = c.fillFile(ctx, reader, file); err == nil {
-		err = file.Sync()
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	// A link fails if target appeared meanwhile, whereas a rename would replace
-	// it. Some filesystems have no links.
-	if !mayReplace {
-		if err := root.Link(temporaryPath, target); err == nil || errors.Is(err, fs.ErrExist) {
-			return err
-		}
-	}
-	return root.Rename(temporaryPath, target)
-}
-
-func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, file *os.File) error {
-	if reader.Size < directThresholdBytes {
-		return c.writeObject(ctx, reader, file)
-	}
-	output := newDirectWriter(file, reader.Size)
-	return cmp.Or(c.writeObject(ctx, reader, output), output.Close())
-}
-
-func (c *Copier) writeObject(ctx context.Context, reader *client.ObjectReader, output io.Writer) error {
-	return reader.WriteRange(ctx, io.MultiWriter(output, progressWriter{ctx, c.Progress}), 0, reader.Size)
+// writeObject writes the object from offset to its end.
+func (c *Copier) writeObject(ctx context.Context, reader *client.ObjectReader, output io.Writer, offset int64) error {
+	return reader.WriteRange(ctx, io.MultiWriter(output, progressWriter{ctx, c.Progress}), offset, reader.Size-offset)
 }

@@ -5,20 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"syscall"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // PutStream stores everything that content returns as the object name.
-func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string) (Result, error) {
-	object, err := c.Client.PutObject(ctx, name, c.trackProgress(ctx, content))
-	return Result{Object: object}, err
+func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string, options ...client.PutOption) (result Result, err error) {
+	options = slices.Concat(options, c.Bandwidth.listPutOptions(), []client.PutOption{client.ReportCopies(&result.Copies)})
+	result.Object, err = c.Client.PutObject(ctx, name, c.trackProgress(ctx, content), options...)
+	return result, err
 }
 
 // PutFile stores the file at path as the object name. It follows a symbolic link
@@ -50,62 +52,29 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 	if err := protocol.ValidateName(name); err != nil {
 		return Summary{}, err
 	}
-	if info, err := os.Stat(directory); err != nil {
-		return Summary{}, err
-	} else if !info.IsDir() {
-		return Summary{}, protocol.Errorf(protocol.InvalidArgument, "%q is not a directory; omit -r to store one file", directory)
-	}
-	directory, err := filepath.EvalSymlinks(directory)
+	tree, err := OpenTree(directory)
 	if err != nil {
 		return Summary{}, err
+	}
+	if c.StateDirectory != "" && tree.Contains(c.StateDirectory) {
+		c.warnOnce(&c.checkpointWarning, fmt.Errorf("an interrupted file will start again, because the state directory %q is inside %q", c.StateDirectory, directory))
+		c.StateDirectory = ""
 	}
 	return c.runTasks(ctx, func(yield func(task, error) bool) {
-		// The callback turns each error into a task, so WalkDir returns none.
-		_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.IsDir() {
-				return nil
-			}
-			var sizeBytes int64
-			if err == nil {
-				sizeBytes, err = measureRegularFile(entry)
-			}
-			if !yield(task{sizeBytes, func(ctx context.Context) (result Result, _ error) {
+		for entry := range tree.Walk(".", nil) {
+			put := func(ctx context.Context) (result Result, err error) {
+				err = entry.Err
 				if err == nil {
-					result, err = c.putTreeFile(ctx, directory, path, name)
+					// The version at the time of reading counts, not the listed one.
+					result, err = c.PutEntry(ctx, tree, Entry{Path: entry.Path}, name+"/"+entry.Path)
 				}
-				return result, annotateError("put", path, err)
-			}}, nil) {
-				return fs.SkipAll
+				return result, annotateError("put", filepath.Join(directory, filepath.FromSlash(entry.Path)), err)
 			}
-			return nil
-		})
+			if !yield(task{entry.Version.SizeBytes, put}, nil) {
+				return
+			}
+		}
 	})
-}
-
-func measureRegularFile(entry fs.DirEntry) (sizeBytes int64, err error) {
-	switch info, err := entry.Info(); {
-	case err != nil:
-		return 0, err
-	case info.Mode().IsRegular():
-		return info.Size(), nil
-	case info.Mode().Type() == fs.ModeSymlink:
-		return 0, protocol.Errorf(protocol.InvalidArgument, "a symbolic link is not stored")
-	}
-	return 0, protocol.Errorf(protocol.InvalidArgument, "a pipe, socket or device is not stored")
-}
-
-func (c *Copier) putTreeFile(ctx context.Context, directory, path, treeName string) (Result, error) {
-	relativePath, err := filepath.Rel(directory, path)
-	if err != nil {
-		return Result{}, err
-	}
-	// The flags cover a file that became a link or a pipe after it was listed.
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return Result{}, err
-	}
-	defer file.Close()
-	return c.putRegularFile(ctx, file, treeName+"/"+filepath.ToSlash(relativePath))
 }
 
 func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string) (Result, error) {
@@ -114,16 +83,38 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 		return Result{}, err
 	}
 	defer content.Close()
+	return c.putContent(ctx, content, name)
+}
+
+// putContent resumes the upload of content, and keeps its checkpoint unless the name is bound.
+func (c *Copier) putContent(ctx context.Context, content *stableReader, name string) (Result, error) {
+	if c.StateDirectory == "" || content.sizeBytes <= int64(manifest.DefaultLayout.InlineBytes) {
+		return c.putOrCompare(ctx, content, name)
+	}
+	checkpoint, err := c.openCheckpoint(ctx, name, content.sizeBytes)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := c.putOrCompare(ctx, content, name, client.WithCheckpoint(checkpoint))
+	if err == nil || errors.Is(err, client.ErrWritten) {
+		checkpoint.remove()
+	} else if warning := checkpoint.close(); warning != nil {
+		c.warnOnce(&c.checkpointWarning, warning)
+	}
+	return result, err
+}
+
+func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name string, options ...client.PutOption) (Result, error) {
 	stored, err := c.Client.StatObject(ctx, name)
 	// An upload can restore a lost manifest.
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) {
-		return c.PutStream(ctx, content, name)
+		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(time.Unix(0, content.version.ModificationUnixNanos)))...)
 	}
 	if err != nil {
 		return Result{}, err
 	}
-	if content.version.sizeBytes != stored.Size {
-		return Result{}, protocol.Errorf(protocol.Written, "object %q exists with other bytes (size %d, the file has %d)", name, stored.Size, content.version.sizeBytes)
+	if content.sizeBytes != stored.Size {
+		return Result{}, protocol.Errorf(protocol.Written, "object %q exists with other bytes (size %d, the file has %d)", name, stored.Size, content.sizeBytes)
 	}
 	// The client compares the content of an existing name instead of uploading it.
 	result, err := c.PutStream(ctx, content, name)

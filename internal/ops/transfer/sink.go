@@ -11,6 +11,8 @@ import (
 const (
 	directWriteBytes = 4 << 20
 	directWriteDepth = 4
+	// directSyncBytes bounds what a power loss takes from an interrupted download.
+	directSyncBytes = 16 * directWriteBytes
 	// directThresholdBytes is the smallest file that bypasses the page cache. Only
 	// one such file is in flight, which bounds the memory of the write buffers.
 	directThresholdBytes = budgetBytes
@@ -73,6 +75,9 @@ func (w *directWriter) startWrite(length int) {
 	slot.result = result
 	go func() {
 		_, err := w.file.WriteAt(slot.block.Bytes[:length], offset)
+		if err == nil && (offset+directWriteBytes)%directSyncBytes == 0 {
+			err = w.file.Sync()
+		}
 		result <- err
 	}()
 }

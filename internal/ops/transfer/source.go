@@ -29,21 +29,15 @@ const (
 	minWatchedBytes = 16 << 20
 )
 
-// writerState says whether a process has a file open or mapped for writing.
-type writerState int
+// WriterState says whether a process has a file open or mapped for writing.
+type WriterState int
 
+// The writers of a file are unknown on a network filesystem, and to a user who does not own it.
 const (
-	writersUnknown writerState = iota
-	writersAbsent
-	writersPresent
+	WritersUnknown WriterState = iota
+	WritersAbsent
+	WritersPresent
 )
-
-// fileVersion changes with every write system call. A program can restore the
-// modification time but not the change time. A write through a memory mapping may change neither.
-type fileVersion struct {
-	sizeBytes                              int64
-	modificationUnixNanos, changeUnixNanos int64
-}
 
 // IsStoredFile reports whether file is a regular file whose size is that of its
 // content. Any other file, such as a pipe or a file in /proc, is a stream.
@@ -66,7 +60,7 @@ func NewStableReader(file *os.File) (io.ReadCloser, error) {
 // of io.EOF if the file has a writer, or unless all bytes came from one version of it.
 type stableReader struct {
 	file    *os.File
-	version fileVersion
+	version FileVersion
 	// sizeBytes counts from startOffset.
 	startOffset, sizeBytes, readBytes int64
 	// watch is nil if only a second read can exclude a write through a memory mapping.
@@ -93,11 +87,11 @@ func (r *stableReader) start() error {
 		return err
 	}
 	state := r.watchWriters(info.Size())
-	for deadline := time.Now().Add(closeTimeout); state == writersPresent && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(closeTimeout); state == WritersPresent && time.Now().Before(deadline); {
 		time.Sleep(closePollInterval)
 		state = r.watchWriters(info.Size())
 	}
-	if state == writersPresent {
+	if state == WritersPresent {
 		return newSourceOpenError()
 	}
 	r.startOffset, err = r.file.Seek(0, io.SeekCurrent)
@@ -108,27 +102,27 @@ func (r *stableReader) start() error {
 	if err != nil {
 		return err
 	}
-	r.sizeBytes = max(r.version.sizeBytes-r.startOffset, 0)
+	r.sizeBytes = max(r.version.SizeBytes-r.startOffset, 0)
 
 	// A second modification within one tick leaves the version unchanged, so
 	// reading starts after the tick of the last one.
 	minAge := timestampResolution
-	if state == writersUnknown {
+	if state == WritersUnknown {
 		minAge = quietPeriod
 	}
-	age := time.Since(time.Unix(0, r.version.changeUnixNanos))
+	age := time.Since(r.version.ChangeTime())
 	time.Sleep(minAge - max(age, 0))
 	return nil
 }
 
 // watchWriters probes for writers. If a large file has none, it leaves a watch for later ones.
-func (r *stableReader) watchWriters(sizeBytes int64) writerState {
+func (r *stableReader) watchWriters(sizeBytes int64) WriterState {
 	// The watch starts before the probe, so that each writer is seen by one of them.
 	if sizeBytes >= minWatchedBytes {
 		r.watch = startWriterWatch(r.file)
 	}
 	state := probeWriters(r.file)
-	if state != writersAbsent {
+	if state != WritersAbsent {
 		r.stopWatch()
 	}
 	return state
@@ -179,7 +173,7 @@ func (r *stableReader) checkUnchanged() error {
 	}
 	// The probe precedes the watch, so that a writer that closes the file now is seen by one of them.
 	switch {
-	case probeWriters(r.file) == writersPresent:
+	case probeWriters(r.file) == WritersPresent:
 		return newSourceOpenError()
 	case r.watch == nil:
 		return r.compareSecondRead()
@@ -208,7 +202,7 @@ func (r *stableReader) checkVersion() error {
 		return err
 	}
 	if version != r.version || r.readBytes != r.sizeBytes {
-		return fmt.Errorf("%w (%d bytes before, %d after); nothing was stored", ErrSourceChanged, r.version.sizeBytes, version.sizeBytes)
+		return fmt.Errorf("%w (%d bytes before, %d after); nothing was stored", ErrSourceChanged, r.version.SizeBytes, version.SizeBytes)
 	}
 	return nil
 }

@@ -102,8 +102,8 @@ func TestStableReaderWaitsForWriterToClose(t *testing.T) {
 	writer := openFile(t, path, os.O_WRONLY|os.O_APPEND)
 	reader := &stableReader{file: openFile(t, path, os.O_RDONLY)}
 	defer reader.Close()
-	if actual := reader.watchWriters(minWatchedBytes); actual != writersPresent {
-		t.Fatalf("state = %d, expected %d", actual, writersPresent)
+	if actual := reader.watchWriters(minWatchedBytes); actual != WritersPresent {
+		t.Fatalf("state = %d, expected %d", actual, WritersPresent)
 	}
 	_, err := writer.WriteString("A")
 	testutil.RequireNoError(t, errors.Join(err, writer.Close(), reader.start()))

@@ -5,26 +5,12 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"sync"
-	"syscall"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-)
-
-const (
-	// budgetBytes bounds the total size of the files in flight. A larger file runs
-	// alone: the client buffers no more than this for it, and uses every chain.
-	budgetBytes = 96 << 20
-	// minimumWeightBytes allows 256 files in flight, enough to fill group commits.
-	minimumWeightBytes = budgetBytes / 256
 )
 
 // Progress observes a transfer. It must be safe for concurrent use.
@@ -43,6 +29,19 @@ type Copier struct {
 	Progress  Progress
 	// OnFailure receives, one at a time, each failure that a tree transfer continues after.
 	OnFailure func(error)
+	// OnWarning receives the first occurrence of each problem that fails no transfer.
+	OnWarning func(error)
+	// StateDirectory holds the checkpoints of uploads. Without it, an interrupted file starts again.
+	StateDirectory string
+	Bandwidth      *BandwidthLimit
+
+	checkpointWarning, timeWarning sync.Once
+}
+
+func (c *Copier) warnOnce(once *sync.Once, warning error) {
+	if c.OnWarning != nil {
+		once.Do(func() { c.OnWarning(warning) })
+	}
 }
 
 // Result describes the transfer of one file.
@@ -50,6 +49,8 @@ type Result struct {
 	client.Object
 	// IsSkipped is true if the destination already had these bytes.
 	IsSkipped bool `json:"skipped"`
+	// Copies is the number of servers that hold an uploaded object.
+	Copies int `json:"copies,omitzero"`
 }
 
 // Summary describes the transfer of a tree.
@@ -66,38 +67,24 @@ type task struct {
 	run       func(context.Context) (Result, error)
 }
 
-// stoppingErrors would recur for the remaining files, many of them only after a timeout.
-var stoppingErrors = []error{
-	protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace,
-	protocol.Unauthenticated, protocol.PermissionDenied, syscall.ENOSPC,
-}
-
 // runTasks runs tasks in parallel, and stops at an error of the sequence or one of
 // stoppingErrors. It iterates over tasks twice if c.Progress is set.
 func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Summary, error) {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
+	group, ctx := NewGroup(ctx)
 	if c.Progress != nil {
 		go c.reportTotal(ctx, tasks)
 	}
 	var (
-		group        sync.WaitGroup
 		mutex        sync.Mutex
 		summary      Summary
 		firstFailure error
 	)
-	budget := semaphore.NewWeighted(budgetBytes)
 	for next, err := range tasks {
-		weight := min(max(next.sizeBytes, minimumWeightBytes), budgetBytes)
-		if err == nil {
-			err = budget.Acquire(ctx, weight)
-		}
 		if err != nil {
-			stop(err)
+			group.Stop(err)
 			break
 		}
-		group.Go(func() {
-			defer budget.Release(weight)
+		isStarted := group.Go(next.sizeBytes, func() {
 			result, err := next.run(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -107,8 +94,7 @@ func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Su
 			case err == nil:
 				summary.CopiedCount++
 				summary.CopiedBytes += result.Size
-			case ctx.Err() != nil || slices.ContainsFunc(stoppingErrors, func(target error) bool { return errors.Is(err, target) }):
-				stop(err)
+			case group.StopUnlessFileError(err):
 			default:
 				summary.FailedCount++
 				if firstFailure == nil {
@@ -119,9 +105,11 @@ func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Su
 				}
 			}
 		})
+		if !isStarted {
+			break
+		}
 	}
-	group.Wait()
-	if err := context.Cause(ctx); err != nil {
+	if err := group.Wait(); err != nil {
 		return summary, fmt.Errorf("%w; the transfer stopped, repeat it to resume", err)
 	}
 	if firstFailure != nil {

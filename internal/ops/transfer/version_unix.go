@@ -3,15 +3,43 @@
 package transfer
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-func readVersion(file *os.File) (fileVersion, error) {
+func newFileVersion(status *unix.Stat_t) FileVersion {
+	return FileVersion{status.Size, status.Mtim.Nano(), status.Ctim.Nano(), status.Ino}
+}
+
+func readVersion(file *os.File) (FileVersion, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
-		return fileVersion{}, &os.PathError{Op: "stat", Path: file.Name(), Err: err}
+		return FileVersion{}, &os.PathError{Op: "stat", Path: file.Name(), Err: err}
 	}
-	return fileVersion{status.Size, status.Mtim.Nano(), status.Ctim.Nano()}, nil
+	return newFileVersion(&status), nil
+}
+
+// readPathVersion follows no symbolic link. Any special file has the type fs.ModeIrregular.
+func readPathVersion(path string) (FileVersion, fs.FileMode, error) {
+	var status unix.Stat_t
+	err := unix.Lstat(path, &status)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Lstat(path, &status)
+	}
+	if err != nil {
+		return FileVersion{}, 0, &os.PathError{Op: "lstat", Path: path, Err: err}
+	}
+	fileType := fs.ModeIrregular
+	switch status.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		fileType = 0
+	case unix.S_IFDIR:
+		fileType = fs.ModeDir
+	case unix.S_IFLNK:
+		fileType = fs.ModeSymlink
+	}
+	return newFileVersion(&status), fileType, nil
 }

@@ -31,11 +31,11 @@ func isGeneratedByKernel(file *os.File) bool {
 // mapped for writing. It releases the lease at once: a held lease blocks a writer's
 // open for up to 45 s if this process is stopped, and fails a non-blocking open. The SIGIO
 // of an open between the two calls is ignored by the Go runtime.
-func probeWriters(file *os.File) writerState {
+func probeWriters(file *os.File) WriterState {
 	descriptor := file.Fd()
 	// An inherited read-write descriptor would count as a writer itself.
 	if flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0); err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY {
-		return writersUnknown
+		return WritersUnknown
 	}
 	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
 	if err == nil {
@@ -44,18 +44,18 @@ func probeWriters(file *os.File) writerState {
 	switch readFilesystemType(file) {
 	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
 		// Here EAGAIN also means that the server has granted no delegation or oplock.
-		return writersUnknown
+		return WritersUnknown
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsSuperMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
 		// Any other filesystem may have writers on other hosts.
 		if err == nil {
-			return writersAbsent
+			return WritersAbsent
 		}
 	}
 	if errors.Is(err, unix.EAGAIN) {
-		return writersPresent
+		return WritersPresent
 	}
 	// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
-	return writersUnknown
+	return WritersUnknown
 }
 
 // writerWatch detects a writer that opens and closes a file between two probes. Its

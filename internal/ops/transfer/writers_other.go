@@ -7,7 +7,7 @@ import "os"
 // Only Linux reports a file's writers. Elsewhere a stableReader waits for quietPeriod
 // and reads the file twice.
 
-func probeWriters(*os.File) writerState { return writersUnknown }
+func probeWriters(*os.File) WriterState { return WritersUnknown }
 
 func isGeneratedByKernel(*os.File) bool { return false }
 

@@ -1,0 +1,203 @@
+package client
+
+// This file lets an upload reuse the blobs of an earlier attempt (journal/sync.md).
+//
+// A checkpoint is a sequence of independent lines, each the hex form of:
+//
+//	version (1 byte, value 1), content offset (varint), key (16), tag (16),
+//	a manifest.Node with one pointer, checksum (8)
+//
+// The checksum also covers the cluster ID and the object's name. A line that fails it is ignored.
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const checkpointVersion = 1
+
+// WithCheckpoint makes an upload resumable. The upload reads storage to its end, and then
+// appends a line to it for each blob that it stores. Calls of Write may overlap. A file
+// opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
+//
+// The caller always passes the whole content. A recorded blob is not sent again if the
+// content has the same bytes at its offset, and the cluster can still read it. So a
+// checkpoint that is outdated, damaged or another upload's costs only time. The caller
+// deletes it once the object exists.
+func WithCheckpoint(storage io.ReadWriter) PutOption {
+	return uploadOption(func(u *upload) { u.checkpoint.storage = storage })
+}
+
+// StageObject stores the blobs of the object called name without creating it. A later
+// PutObject with the same checkpoint sends only the blobs whose content has changed.
+// It stores nothing if the content fits into a manifest, or if the object exists.
+func (c *Client) StageObject(ctx context.Context, name string, r io.Reader, checkpoint io.ReadWriter, options ...PutOption) error {
+	if checkpoint == nil {
+		return protocol.Errorf(ErrInvalidArgument, "checkpoint is nil, so nothing could find the blobs of object %q", name)
+	}
+	u, err := c.startUpload(ctx, name, r, append(slices.Clip(options), WithCheckpoint(checkpoint)))
+	if err != nil {
+		return err
+	}
+	defer u.close()
+	if u.isExhausted {
+		return nil
+	}
+	if _, err := c.OpenObject(ctx, name); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return u.appendContent(ctx, func(manifest.BlobPointer) error { return nil })
+}
+
+// checkpoint records the blobs of an upload. Without storage it records nothing.
+// After loadCheckpoint, it is safe for concurrent use.
+type checkpoint struct {
+	storage io.ReadWriter
+	// scope is the checksum of the cluster ID and the object's name.
+	scope Checksum
+	// blobs has the last line for each content offset, and offsets has its keys in order.
+	blobs   map[uint64]recordedBlob
+	offsets []uint64
+}
+
+// recordedBlob is one line of a checkpoint.
+type recordedBlob struct {
+	contentOffset uint64
+	// tag is the GMAC of the blob under the random key. Unlike the pointer's CRC it tells
+	// any two contents apart, at a fraction of the cost of a second SHA-256.
+	key, tag [aes.BlockSize]byte
+	pointer  manifest.BlobPointer
+}
+
+func (b *recordedBlob) computeTag(data []byte) [aes.BlockSize]byte {
+	block, _ := aes.NewCipher(b.key[:]) // The key has a valid size.
+	mac, _ := cipher.NewGCM(block)      // The block has the size that GCM needs.
+	return [aes.BlockSize]byte(mac.Seal(nil, make([]byte, mac.NonceSize()), nil, data))
+}
+
+func (u *upload) loadCheckpoint(ctx context.Context) error {
+	c := &u.checkpoint
+	if c.storage == nil {
+		return nil
+	}
+	clusterID, err := u.client.ClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	c.scope = checksum.Compute(codec.AppendString(codec.AppendString(nil, clusterID), u.name))
+	lines, err := io.ReadAll(c.storage)
+	if err != nil {
+		return fmt.Errorf("read the checkpoint of object %q: %w", u.name, err)
+	}
+	c.blobs = map[uint64]recordedBlob{}
+	for line := range bytes.FieldsSeq(lines) {
+		if blob, isValid := c.decodeLine(line); isValid {
+			c.blobs[blob.contentOffset] = blob
+		}
+	}
+	c.offsets = slices.Sorted(maps.Keys(c.blobs))
+	return nil
+}
+
+// encodeLine starts with a line break too, which ends a line that a crash has torn.
+func (c *checkpoint) encodeLine(blob recordedBlob) []byte {
+	encoded := slices.Concat(codec.AppendVarint([]byte{checkpointVersion}, blob.contentOffset), blob.key[:], blob.tag[:])
+	blob.pointer.Span = blob.pointer.Length
+	encoded = manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{blob.pointer}}.Append(encoded)
+	return fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))
+}
+
+func (c *checkpoint) decodeLine(line []byte) (blob recordedBlob, isValid bool) {
+	encoded, err := hex.AppendDecode(nil, line)
+	end := len(encoded) - 8
+	if err != nil || end < 0 || uint64(c.scope.Extend(encoded[:end])) != binary.LittleEndian.Uint64(encoded[end:]) {
+		return blob, false
+	}
+	decoder := codec.NewDecoder(encoded[:end])
+	version := decoder.ReadUint8()
+	blob.contentOffset = decoder.ReadVarint()
+	copy(blob.key[:], decoder.ReadBytes(aes.BlockSize))
+	copy(blob.tag[:], decoder.ReadBytes(aes.BlockSize))
+	node, err := manifest.DecodeNode(decoder.Remaining())
+	if version != checkpointVersion || decoder.Err() != nil || err != nil {
+		return blob, false
+	}
+	blob.pointer = node.Pointers[0]
+	return blob, true
+}
+
+// selectBlobBytes returns the size of the blob at contentOffset: that of the recorded one,
+// or else preferredBytes cut off where the next recorded one starts.
+func (c *checkpoint) selectBlobBytes(contentOffset uint64, preferredBytes int) int {
+	switch index, isRecorded := slices.BinarySearch(c.offsets, contentOffset); {
+	case isRecorded:
+		return int(c.blobs[contentOffset].pointer.Length)
+	case index < len(c.offsets):
+		return int(min(c.offsets[index]-contentOffset, uint64(preferredBytes)))
+	}
+	return preferredBytes
+}
+
+// storeContentBlob returns a stored blob with the bytes of blob. A new one is in the checkpoint by then.
+func (u *upload) storeContentBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int, contentOffset uint64) (manifest.BlobPointer, error) {
+	recorded, isRecorded := u.checkpoint.blobs[contentOffset]
+	if isRecorded && recorded.pointer.Length == uint64(len(blob.Bytes)) && recorded.computeTag(blob.Bytes) == recorded.tag {
+		if isReadable, err := u.isBlobReadable(ctx, recorded.pointer); isReadable || err != nil {
+			return recorded.pointer, err
+		}
+	}
+	var pointer manifest.BlobPointer
+	if err := u.waitToSend(ctx, len(blob.Bytes)); err != nil {
+		return pointer, err
+	}
+	err := u.client.uploads.measure(len(blob.Bytes), func() (err error) {
+		pointer, err = u.appendBlob(ctx, blob, blobIndex)
+		return err
+	})
+	if err != nil || u.checkpoint.storage == nil {
+		return pointer, err
+	}
+	recorded = recordedBlob{contentOffset: contentOffset, pointer: pointer}
+	binary.LittleEndian.PutUint64(recorded.key[:], u.client.runtime.Uint64())
+	binary.LittleEndian.PutUint64(recorded.key[8:], u.client.runtime.Uint64())
+	recorded.tag = recorded.computeTag(blob.Bytes)
+	if err := writeAll(u.checkpoint.storage, u.checkpoint.encodeLine(recorded)); err != nil {
+		return pointer, fmt.Errorf("write the checkpoint of object %q: %w", u.name, err)
+	}
+	return pointer, nil
+}
+
+// isBlobReadable has the blob's head read it. It is false if that head is too old to tell.
+func (u *upload) isBlobReadable(ctx context.Context, pointer manifest.BlobPointer) (bool, error) {
+	pointer.File.Prefix = manifest.FormatBlobPrefix(u.name)
+	request := newBlobComparison(protocol.Receipt{File: pointer.File.String(), Offset: pointer.Offset, Length: pointer.Length}, nil)
+	_, err := u.client.startOperation(ctx).callChain(pointer.File.Chain, request)
+	if errors.Is(err, ErrDataLost) || errors.Is(err, ErrUnwritten) || errors.Is(err, ErrInvalidArgument) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ClusterID identifies the cluster, for example in the path of a checkpoint.
+func (c *Client) ClusterID(ctx context.Context) (string, error) {
+	clusterMap, err := c.startOperation(ctx).waitForMap(0)
+	if err != nil {
+		return "", err
+	}
+	return clusterMap.ClusterID, nil
+}

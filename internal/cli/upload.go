@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"os/user"
+	"path/filepath"
+
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// uploadFlags are the flags that put and sync share.
+type uploadFlags struct {
+	BandwidthLimit *string `name:"bwlimit" placeholder:"RATE" help:"Upload limit as in rclone: 10M is 10 MiB/s, and '08:00,2M 18:00,off' a timetable."`
+	StateDirectory string  `name:"state-dir" env:"CHAINSTORE_STATE_DIR" placeholder:"PATH" help:"Where the progress of uploads is saved (default: chainstore in $$XDG_STATE_HOME or ~/.local/state)."`
+}
+
+func (f *uploadFlags) configureUploads(copier *transfer.Copier) (err error) {
+	copier.StateDirectory = cmp.Or(f.StateDirectory, findStateDirectory())
+	if f.BandwidthLimit == nil {
+		return nil
+	}
+	if copier.Bandwidth, err = transfer.ParseBandwidthLimit(*f.BandwidthLimit); err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "--bwlimit: %v", err)
+	}
+	return nil
+}
+
+// findStateDirectory returns "" for a user without a home directory.
+func findStateDirectory() string {
+	if base := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(base) {
+		return filepath.Join(base, "chainstore")
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		// A service may run without $HOME.
+		account, err := user.Current()
+		if err != nil || account.HomeDir == "" {
+			return ""
+		}
+		home = account.HomeDir
+	}
+	return filepath.Join(home, ".local", "state", "chainstore")
+}

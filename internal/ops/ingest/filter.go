@@ -1,0 +1,176 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/gobwas/glob"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// DefaultTemporaryPatterns match the names under which programs write a file before they rename it.
+var DefaultTemporaryPatterns = []string{
+	"*.{tmp,temp,part,partial,filepart,crdownload,swp,__lock}", "*.tmp.*", "{~$,.~,.nfs,.tmp,.fuse_hidden}*", "*~", "{tmp,*.tmp,*.temp,*.partial}/**",
+}
+
+var (
+	escapePattern = regexp.MustCompile(`\\[*?\\\[\]{},!-]`)
+	// unsupportedSyntax is rclone's syntax from regular expressions, which a glob would misread.
+	unsupportedSyntax = regexp.MustCompile(`\\|\{\{|\[\^|\[\[:`)
+)
+
+// FilterRules holds the values of rclone's filter flags. The rules apply in the order of the fields.
+type FilterRules struct {
+	Include, IncludeFrom, Exclude, ExcludeFrom, Filter, FilterFrom []string
+}
+
+// Filter selects files by the first rule that matches their path. The zero value selects all.
+type Filter struct {
+	rules []rule
+	// isForced, unless nil, selects a file whatever the rules say.
+	isForced func(path string) bool
+}
+
+type rule struct {
+	isInclude bool
+	matches   func(path string) bool
+	// matchesDirectory is nil unless the rule covers everything below the directories that it matches.
+	matchesDirectory func(path string) bool
+}
+
+// NewFilter reads the files that rules names. Any include pattern excludes the files that no rule matches.
+func NewFilter(rules FilterRules) (Filter, error) {
+	var filter Filter
+	for _, source := range []struct {
+		flag, sign   string
+		lines, paths []string
+	}{
+		{"--include", "+ ", rules.Include, rules.IncludeFrom},
+		{"--exclude", "- ", rules.Exclude, rules.ExcludeFrom},
+		{"--filter", "", rules.Filter, rules.FilterFrom},
+	} {
+		for _, line := range source.lines {
+			if err := filter.addRule(source.sign + line); err != nil {
+				return Filter{}, protocol.Errorf(protocol.InvalidArgument, "%s: %v", source.flag, err)
+			}
+		}
+		for _, path := range source.paths {
+			if err := filter.addFile(source.sign, path); err != nil {
+				return Filter{}, protocol.Errorf(protocol.InvalidArgument, "%s-from %q: %v", source.flag, path, err)
+			}
+		}
+	}
+	if len(rules.Include)+len(rules.IncludeFrom) > 0 {
+		return filter, filter.addRule("- **")
+	}
+	return filter, nil
+}
+
+func (f *Filter) addFile(sign, path string) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	text, _, err := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(encoded))
+	if err != nil {
+		return err
+	}
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' || line[0] == ';' {
+			continue
+		}
+		if err := f.addRule(sign + line); err != nil {
+			return fmt.Errorf("line %d: %w", index+1, err)
+		}
+	}
+	return nil
+}
+
+func (f *Filter) addRule(line string) error {
+	sign, pattern, _ := strings.Cut(line, " ")
+	switch {
+	case line == "!":
+		f.rules = nil
+		return nil
+	case sign != "+" && sign != "-":
+		return fmt.Errorf(`rule is %q, expected "+ PATTERN", "- PATTERN" or "!"`, line)
+	case strings.HasSuffix(pattern, "/") && sign == "+":
+		return nil // It permits listing a directory, and selects no file.
+	case strings.HasSuffix(pattern, "/"):
+		pattern += "**"
+	}
+	matches, err := compilePattern(pattern)
+	if err != nil {
+		return err
+	}
+	added := rule{isInclude: sign == "+", matches: matches}
+	if directory, isRecursive := strings.CutSuffix(pattern, "/**"); isRecursive {
+		added.matchesDirectory, _ = compilePattern(directory) // Without it, the directory is listed.
+	}
+	f.rules = append(f.rules, added)
+	return nil
+}
+
+// compilePattern matches the end of a path from a segment on, or with a leading slash all of it.
+func compilePattern(pattern string) (matches func(path string) bool, err error) {
+	body, isRooted := strings.CutPrefix(pattern, "/")
+	var compiled *glob.Pattern
+	switch {
+	case strings.ContainsAny(pattern, string(utf8.RuneError)+"\x00"):
+		err = errors.New("it is not UTF-8")
+	case body == "" || slices.ContainsFunc(strings.Split(body, "/"), func(segment string) bool { return segment == "." || segment == ".." }):
+		err = errors.New(`it is empty or has a "." or ".." segment; write /NAME for a file at the top`)
+	case unsupportedSyntax.MatchString(escapePattern.ReplaceAllString(body, "_")):
+		err = errors.New("separate directories with /, and use only * ** ? [a-z] [!a-z] {a,b}")
+	default:
+		compiled, err = glob.Compile(body, '/')
+	}
+	if err != nil {
+		return nil, fmt.Errorf("pattern %q is invalid: %w", pattern, err)
+	}
+	return func(path string) bool {
+		for hasMore := true; hasMore; {
+			if isMatch := compiled.Match(path); isMatch || isRooted {
+				return isMatch
+			}
+			_, path, hasMore = strings.Cut(path, "/")
+		}
+		return false
+	}, nil
+}
+
+// selects is true for a directory that could not be listed, since it may hold selected files.
+func (f Filter) selects(entry transfer.Entry) bool {
+	if entry.IsDirectory || f.isForced != nil && f.isForced(entry.Path) {
+		return true
+	}
+	for _, rule := range f.rules {
+		if rule.matches(entry.Path) {
+			return rule.isInclude
+		}
+	}
+	return true
+}
+
+// excludesDirectory is true only if no file below path can be selected.
+func (f Filter) excludesDirectory(path string) bool {
+	for _, rule := range f.rules {
+		if rule.isInclude || path == "." {
+			break
+		}
+		if rule.matchesDirectory != nil && rule.matchesDirectory(path) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,257 @@
+package ingest
+
+// This file binds the names of a run once its marker exists.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// markerGate opens once the marker exists, and the whole tree has had no writer and no change
+// for the settle time. Only observe is safe for concurrent use.
+type markerGate struct {
+	*syncer
+	pattern string
+	// candidate is the last path that matched pattern, or pattern itself.
+	candidate atomic.Pointer[string]
+
+	// files is the tree at the last check, and has not changed since quietStart.
+	files      fingerprintSet
+	quietStart time.Time
+	// isLive is true once the gate has seen the run in progress. It then ignores change
+	// times, which come from another clock on a network filesystem.
+	isLive        bool
+	nextCheckTime time.Time
+	// obstacle says why the gate is closed.
+	obstacle error
+}
+
+var errTreeNotSettled = errors.New("the marker exists, but the directory has changed within the settle time")
+
+func newMarkerGate(s *syncer) (*markerGate, error) {
+	g := &markerGate{syncer: s, pattern: path.Clean(filepath.ToSlash(s.config.Marker))}
+	matches, err := fs.Glob(os.DirFS(s.tree.Root), g.pattern)
+	if err != nil || !fs.ValidPath(g.pattern) || g.pattern == "." {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "--marker is %q, expected a path relative to %q, in which * ? [a-z] are wildcards", s.config.Marker, s.Directory)
+	}
+	g.candidate.Store(&append(matches, g.pattern)[0])
+	s.Filter.isForced = g.isMarker
+	return g, nil
+}
+
+func (g *markerGate) isMarker(entryPath string) bool {
+	isMatch, _ := path.Match(g.pattern, entryPath) // The pattern is valid.
+	return isMatch || entryPath == g.pattern
+}
+
+// isStoredLast also covers the markers of subdirectories, which a pipeline may wait for too.
+func (g *markerGate) isStoredLast(entryPath string) bool {
+	isMatch, _ := path.Match(path.Base(g.pattern), path.Base(entryPath))
+	return isMatch || g.isMarker(entryPath)
+}
+
+func (g *markerGate) observe(entry transfer.Entry) {
+	if entry.Err == nil && g.isMarker(entry.Path) {
+		g.candidate.Store(new(entry.Path))
+	}
+}
+
+func (g *markerGate) hasMarker() bool {
+	return !errors.Is(g.tree.Stat(*g.candidate.Load()).Err, fs.ErrNotExist)
+}
+
+// check returns the files of the tree if the gate is open, and else nil. It can be called often.
+func (g *markerGate) check(ctx context.Context) fingerprintSet {
+	start := time.Now()
+	if start.Before(g.nextCheckTime) {
+		return nil
+	}
+	files, lastChange, err := g.surveyTree(ctx)
+	if err != nil {
+		g.files = nil
+		g.isLive = true
+		g.close(err, time.Now().Add(scanPauseFactor/4*time.Since(start)))
+		return nil
+	}
+	if g.files == nil || !maps.Equal(files, g.files) {
+		g.isLive = g.isLive || g.files != nil
+		g.quietStart = time.Now()
+		if !g.isLive && lastChange.Before(g.quietStart) {
+			g.quietStart = lastChange
+		}
+	}
+	g.files = files
+	if openTime := g.quietStart.Add(g.config.SettleTime); start.Before(openTime) {
+		g.close(errTreeNotSettled, openTime)
+		return nil
+	}
+	return files
+}
+
+func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
+	if g.config.IsWatching && (g.obstacle == nil || g.obstacle.Error() != obstacle.Error()) {
+		g.config.OnNotice("waiting: " + obstacle.Error())
+	}
+	g.obstacle = obstacle
+	g.nextCheckTime = nextCheckTime
+}
+
+// surveyTree fails if the marker is missing, or a file has a writer or has vanished.
+// It leaves other errors to the pass that binds the names.
+func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, lastChange time.Time, err error) {
+	if !g.hasMarker() {
+		return nil, lastChange, fmt.Errorf("the marker %q does not exist yet", g.pattern)
+	}
+	files = fingerprintSet{}
+	group, _ := transfer.NewGroup(ctx)
+	for entry := range g.walk(".", nil, nil) {
+		files.add(entry)
+		if changeTime := entry.Version.ChangeTime(); changeTime.After(lastChange) {
+			lastChange = changeTime
+		}
+		isStarted := group.Go(0, func() {
+			err := entry.Err
+			if err == nil {
+				err = g.checkWriters(entry)
+			}
+			if isIncomplete(err) {
+				group.Stop(fmt.Errorf("the marker exists, but %q: %w", entry.Path, err))
+			}
+		})
+		if !isStarted {
+			break
+		}
+	}
+	return files, lastChange, group.Wait()
+}
+
+func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
+	for {
+		files := s.gate.check(ctx)
+		// A single pass gives a run that has just ended the rest of its settle time.
+		if files == nil && !s.config.IsWatching && errors.Is(s.gate.obstacle, errTreeNotSettled) {
+			if err := sleep(ctx, time.Until(s.gate.nextCheckTime)); err != nil {
+				return err
+			}
+			files = s.gate.check(ctx)
+		}
+		if files != nil {
+			err := s.bindNames(ctx, files)
+			if !errors.Is(err, errTreeChanged) {
+				return err
+			}
+			s.gate.files = nil
+			s.gate.isLive = true
+			s.gate.close(err, time.Now())
+		}
+		if err := s.follow(ctx); err != nil {
+			return err
+		}
+		if !s.config.IsWatching {
+			return cmp.Or(s.findProblem(StatusFailed), error(protocol.Errorf(protocol.Unwritten, "the run is not complete: %v", s.gate.obstacle)))
+		}
+	}
+}
+
+// bindNames reads every file again and stores it, the marker last. It fails with errTreeChanged
+// as soon as the tree differs from files. The marker is stored only if each other name holds its file's bytes.
+func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
+	for path := range maps.Clone(s.problems) {
+		s.forgetProblem(path)
+	}
+	var last []transfer.Entry
+	err := s.bindFiles(ctx, files, func(yield func(transfer.Entry) bool) {
+		for entry := range s.walk(".", nil, nil) {
+			if entry.Err == nil && s.gate.isStoredLast(entry.Path) {
+				last = append(last, entry)
+			} else if !yield(entry) {
+				return
+			}
+		}
+	})
+	if err == nil {
+		err = s.checkUnchanged(files)
+	}
+	if err == nil && !slices.ContainsFunc(last, func(entry transfer.Entry) bool { return s.gate.isMarker(entry.Path) }) {
+		err = protocol.Errorf(protocol.InvalidArgument, "%q is a directory, or lies in an excluded one", *s.gate.candidate.Load())
+	}
+	// The deepest come first, and the marker itself after all others.
+	rank := func(entry transfer.Entry) int {
+		if s.gate.isMarker(entry.Path) {
+			return 1
+		}
+		return -strings.Count(entry.Path, "/")
+	}
+	slices.SortFunc(last, func(a, b transfer.Entry) int { return cmp.Compare(rank(a), rank(b)) })
+	for index := 0; err == nil && index < len(last); index++ {
+		err = s.bindFiles(ctx, files, slices.Values(last[index:index+1]))
+	}
+	if err != nil {
+		return fmt.Errorf("the marker is not stored: %w", err)
+	}
+	_ = os.Remove(s.index.file.Name()) // An index that stays is harmless.
+	return nil
+}
+
+func (s *syncer) bindFiles(ctx context.Context, files fingerprintSet, entries iter.Seq[transfer.Entry]) error {
+	group, ctx := transfer.NewGroup(ctx)
+	for entry := range entries {
+		if !files.contains(entry) {
+			group.Stop(fmt.Errorf("%w: %q is new or modified", errTreeChanged, entry.Path))
+		}
+		if !group.Go(entry.Version.SizeBytes, func() { s.bindFile(ctx, group, entry) }) {
+			break
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if s.findProblem(StatusFailed) != nil {
+		return s.checkResults()
+	}
+	return nil
+}
+
+func (s *syncer) bindFile(ctx context.Context, group *transfer.Group, entry transfer.Entry) {
+	s.mutex.Lock()
+	isBound := s.bound.contains(entry)
+	s.mutex.Unlock()
+	if isBound {
+		return
+	}
+	var result FileResult
+	err := entry.Err
+	if err == nil {
+		result, err = s.storeFile(ctx, entry)
+	}
+	switch {
+	case isIncomplete(err):
+		group.Stop(fmt.Errorf("%w: %q: %w", errTreeChanged, entry.Path, err))
+	case group.StopUnlessFileError(err):
+	case err != nil:
+		s.report(newProblem(entry, StatusFailed, err))
+	case result.Status == StatusChanged:
+		s.report(newProblem(entry, StatusFailed, protocol.Errorf(protocol.Written,
+			"its name holds other bytes, and the present ones are in %q; to get a marker, sync to another NAME", result.Name)))
+	default:
+		s.mutex.Lock()
+		s.bound.add(entry)
+		s.mutex.Unlock()
+		s.report(result)
+	}
+}

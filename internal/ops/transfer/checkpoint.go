@@ -1,0 +1,167 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+// checkpointDelay is how long the upload of a file below budgetBytes keeps its checkpoint in
+// memory. On a fast link all of it is in flight at once, and it needs no sync of the local disk.
+const checkpointDelay = 250 * time.Millisecond
+
+// ErrCheckpoint reports that a later upload may have to send the same blobs again.
+var ErrCheckpoint = errors.New("cannot save the progress of an upload")
+
+// FormatStatePath returns the path of the file with the given kind of state about name in this cluster.
+func (c *Copier) FormatStatePath(ctx context.Context, kind, name string) (string, error) {
+	clusterID, err := c.Client.ClusterID(ctx)
+	digest := sha256.Sum256([]byte(clusterID + "\x00" + name))
+	return filepath.Join(c.StateDirectory, kind, fmt.Sprintf("%x", digest[:16])), err
+}
+
+// checkpointFile is the storage of client.WithCheckpoint. Read and Write hide the errors of
+// the disk, since an upload can end without a checkpoint. It is safe for concurrent writes.
+type checkpointFile struct {
+	*bytes.Reader
+	path  string
+	timer *time.Timer
+	// existed is true if an earlier attempt has left a file.
+	existed bool
+
+	// flushMutex is shared by flushes, so that their syncs overlap. It precedes mutex.
+	flushMutex sync.RWMutex
+	isClosed   bool
+
+	mutex     sync.Mutex
+	isDelayed bool
+	unwritten []byte
+	file      *os.File
+	err       error
+}
+
+// openCheckpoint returns the checkpoint of the object name. The caller ends with close or remove.
+func (c *Copier) openCheckpoint(ctx context.Context, name string, sizeBytes int64) (*checkpointFile, error) {
+	path, err := c.FormatStatePath(ctx, "uploads", name)
+	if err != nil {
+		return nil, err
+	}
+	lines, err := os.ReadFile(path) // An unreadable checkpoint is an empty one.
+	f := &checkpointFile{Reader: bytes.NewReader(lines), path: path, existed: !errors.Is(err, fs.ErrNotExist), isDelayed: sizeBytes < budgetBytes}
+	f.timer = time.AfterFunc(checkpointDelay, f.flush)
+	return f, nil
+}
+
+func (f *checkpointFile) Write(line []byte) (int, error) {
+	f.mutex.Lock()
+	f.unwritten = append(f.unwritten, line...)
+	isDelayed := f.isDelayed
+	f.mutex.Unlock()
+	if !isDelayed {
+		f.flush()
+	}
+	return len(line), nil
+}
+
+// flush makes the lines durable, and ends the delay.
+func (f *checkpointFile) flush() {
+	f.flushMutex.RLock()
+	defer f.flushMutex.RUnlock()
+	if f.isClosed {
+		return
+	}
+	if file := f.writeLines(); file != nil {
+		err := file.Sync()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.err = cmp.Or(f.err, err)
+	}
+}
+
+// writeLines returns the file if it needs a sync.
+func (f *checkpointFile) writeLines() *os.File {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isDelayed = false
+	lines := f.unwritten
+	f.unwritten = nil
+	if len(lines) == 0 || f.err != nil {
+		return nil
+	}
+	if f.file == nil {
+		f.file, f.err = OpenStateFile(f.path)
+	}
+	if f.err == nil {
+		_, f.err = f.file.Write(lines)
+	}
+	return f.file
+}
+
+// close returns an error if a line may not be durable.
+func (f *checkpointFile) close() error {
+	f.flush()
+	f.stopWriting()
+	if f.err != nil {
+		// The cause is not wrapped, so that a full state directory does not stop the other files.
+		return fmt.Errorf("%w: %s", ErrCheckpoint, f.err.Error())
+	}
+	return nil
+}
+
+func (f *checkpointFile) remove() {
+	f.stopWriting()
+	if f.existed || f.file != nil {
+		_ = os.Remove(f.path) // A checkpoint that stays is harmless.
+	}
+}
+
+func (f *checkpointFile) stopWriting() {
+	f.timer.Stop()
+	f.flushMutex.Lock()
+	defer f.flushMutex.Unlock()
+	f.isClosed = true
+	if f.file != nil {
+		f.file.Close()
+	}
+}
+
+// OpenStateFile opens path for reading and appending. It creates the file and its
+// directories durably, for their owner only.
+func OpenStateFile(path string) (*os.File, error) {
+	if err := createDirectoryDurably(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err == nil {
+		syncDirectory(filepath.Dir(path))
+	}
+	return file, err
+}
+
+func createDirectoryDurably(directory string) error {
+	parent := filepath.Dir(directory)
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+		return err
+	}
+	if err := createDirectoryDurably(parent); err != nil {
+		return err
+	}
+	defer syncDirectory(parent)
+	return os.MkdirAll(directory, 0o700)
+}
+
+// syncDirectory ignores errors, because not every filesystem can sync a directory.
+func syncDirectory(directory string) {
+	if file, err := os.Open(directory); err == nil {
+		_ = file.Sync()
+		file.Close()
+	}
+}

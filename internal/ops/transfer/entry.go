@@ -1,0 +1,73 @@
+package transfer
+
+// This file has the operations on one listed version of a file. Each fails with
+// ErrSourceChanged if the file has another version by then.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/rivenmoor/chainstore/client"
+)
+
+// readEntry calls read with the content of entry. A zero Version accepts any.
+func (t Tree) readEntry(entry Entry, read func(*stableReader) error) error {
+	file, err := openWithoutFollowing(t.LocalPath(entry.Path))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := newStableReader(file)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if entry.Version != (FileVersion{}) && entry.Version != content.version {
+		return fmt.Errorf("%w (it had %d bytes when it was listed, and has %d)", ErrSourceChanged, entry.Version.SizeBytes, content.version.SizeBytes)
+	}
+	return read(content)
+}
+
+// ComputeSHA256 returns the digest of entry.
+func (t Tree) ComputeSHA256(ctx context.Context, entry Entry) (client.SHA256, error) {
+	hash := sha256.New()
+	err := t.readEntry(entry, func(content *stableReader) error {
+		_, err := io.Copy(io.MultiWriter(hash, progressWriter{ctx: ctx}), content)
+		return err
+	})
+	return client.SHA256(hash.Sum(nil)), err
+}
+
+// PutEntry stores entry as the object name.
+func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
+	err = tree.readEntry(entry, func(content *stableReader) (err error) {
+		result, err = c.putContent(ctx, content, name)
+		return err
+	})
+	return result, err
+}
+
+// StageEntry stores the blobs of entry for a later PutEntry, and creates no object. It needs a StateDirectory.
+func (c *Copier) StageEntry(ctx context.Context, tree Tree, entry Entry, name string) error {
+	return tree.readEntry(entry, func(content *stableReader) error {
+		checkpoint, err := c.openCheckpoint(ctx, name, content.sizeBytes)
+		if err != nil {
+			return err
+		}
+		err = c.Client.StageObject(ctx, name, c.trackProgress(ctx, content), checkpoint, c.Bandwidth.listPutOptions()...)
+		return errors.Join(err, checkpoint.close())
+	})
+}
+
+// CompareEntry is client.CompareObject for entry.
+func (c *Copier) CompareEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
+	result.IsSkipped = true
+	err = tree.readEntry(entry, func(content *stableReader) (err error) {
+		result.Object, err = c.Client.CompareObject(ctx, name, c.trackProgress(ctx, content), client.ReportCopies(&result.Copies))
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,82 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// budgetBytes bounds the total size of the files in flight. A larger file runs
+	// alone: the client buffers no more than this for it, and uses every chain.
+	budgetBytes = 96 << 20
+	// minimumWeightBytes allows 256 files in flight, enough to fill group commits.
+	minimumWeightBytes = budgetBytes / 256
+)
+
+var (
+	// outageErrors end without any change on this host.
+	outageErrors = []error{protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace}
+	// stoppingErrors would recur for the remaining files, many of them only after a timeout.
+	stoppingErrors = append([]error{protocol.Unauthenticated, protocol.PermissionDenied, syscall.ENOSPC}, outageErrors...)
+)
+
+func matchesAny(err error, targets []error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
+
+// IsOutage reports whether err says that the cluster cannot take the request at present.
+func IsOutage(err error) bool { return matchesAny(err, outageErrors) }
+
+// Group runs the transfers of several files in parallel, within a fixed memory budget.
+type Group struct {
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	budget *semaphore.Weighted
+	tasks  sync.WaitGroup
+}
+
+// NewGroup returns a group, and the context for its tasks, which ends when the group stops.
+// The caller must end with Wait.
+func NewGroup(ctx context.Context) (*Group, context.Context) {
+	ctx, stop := context.WithCancelCause(ctx)
+	return &Group{ctx: ctx, stop: stop, budget: semaphore.NewWeighted(budgetBytes)}, ctx
+}
+
+// Go starts task once the budget has room for a file of sizeBytes. It returns false if the group has stopped.
+func (g *Group) Go(sizeBytes int64, task func()) bool {
+	weight := min(max(sizeBytes, minimumWeightBytes), budgetBytes)
+	if g.budget.Acquire(g.ctx, weight) != nil {
+		return false
+	}
+	g.tasks.Go(func() {
+		defer g.budget.Release(weight)
+		task()
+	})
+	return true
+}
+
+// Stop cancels the tasks. The first cause is the result of Wait.
+func (g *Group) Stop(cause error) { g.stop(cause) }
+
+// StopUnlessFileError stops the group and returns true, unless err is nil or concerns only one file.
+func (g *Group) StopUnlessFileError(err error) bool {
+	if err == nil || g.ctx.Err() == nil && !matchesAny(err, stoppingErrors) {
+		return false
+	}
+	g.stop(err)
+	return true
+}
+
+// Wait waits for the tasks, and returns the reason why the group has stopped, if it has.
+func (g *Group) Wait() error {
+	g.tasks.Wait()
+	defer g.stop(nil)
+	return context.Cause(g.ctx)
+}
