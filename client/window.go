@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
 )
@@ -26,6 +27,9 @@ type sendWindow struct {
 	estimate      throughput.Window
 	inFlightBytes int
 	waiters       waiterHeap
+	// slotCounts has the number of held or queued slots of each caller of a gateway. A caller's
+	// first write does not wait, so no other caller's backlog delays it.
+	slotCounts map[admission.Tag]int
 	// lastAdvance is the time of the last receipt, or of other progress of a write in flight.
 	lastAdvance time.Time
 	meanLatency time.Duration
@@ -35,6 +39,7 @@ type sendWindow struct {
 // value is neither.
 type windowSlot struct {
 	sizeBytes int
+	tag       admission.Tag
 	isHeld    bool
 	mark      throughput.Mark
 	waiter    *windowWaiter
@@ -59,8 +64,13 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	slot.sizeBytes = payloadBytes + writeOverheadBytes
+	isCallersFirst := false
+	if slot.waiter == nil {
+		slot.tag = admission.ExtractTag(o.ctx)
+		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
+	}
 	switch {
-	case slot.waiter == nil && len(w.waiters) == 0 && w.hasRoom():
+	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom()):
 		w.inFlightBytes += slot.sizeBytes
 	case slot.waiter == nil:
 		slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
@@ -93,6 +103,7 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 		w.meanLatency += (latency - w.meanLatency) / 4
 		w.lastAdvance = now
 	}
+	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
 	for len(w.waiters) > 0 && w.hasRoom() {
 		granted := w.waiters[0]
@@ -100,6 +111,22 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 		w.inFlightBytes += granted.sizeBytes
 		granted.signal.Notify()
 	}
+}
+
+// addSlotCount returns the new count of tag, which is always zero for the zero tag.
+func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
+	if tag == 0 {
+		return 0
+	}
+	if w.slotCounts == nil {
+		w.slotCounts = map[admission.Tag]int{}
+	}
+	count := w.slotCounts[tag] + delta
+	w.slotCounts[tag] = count
+	if count == 0 {
+		delete(w.slotCounts, tag)
+	}
+	return count
 }
 
 func (w *sendWindow) recordProgress(progressTime time.Time) {
