@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,10 @@ const (
 	queueFactor = 4
 	// The last 1/reserveDivisor of a pool is for the clients that hold less than that.
 	reserveDivisor = 16
+	// Acquire charges the first 1/unattributedDivisor of a pool to no client, which saves an
+	// idle server two map updates per reservation.
+	unattributedDivisor          = 8
+	unattributed        ClientID = math.MaxUint64
 )
 
 // WaitObserver is called when a wait starts, and again after the interval that it returns.
@@ -116,7 +121,7 @@ func (r *Reservation) ShrinkTo(sizeBytes int) {
 // Release returns everything. It may be repeated.
 func (r *Reservation) Release() { r.ShrinkTo(0) }
 
-// Merge moves other, which has the same pool and client unless r is empty, into r.
+// Merge moves other into r. Unless r is empty, both are from TryAcquire of one pool and client.
 func (r *Reservation) Merge(other Reservation) {
 	other.sizeBytes += r.sizeBytes
 	*r = other
@@ -143,8 +148,11 @@ func (p *Pool) TryAcquire(client ClientID, sizeBytes, ceilingBytes int) (Reserva
 func (p *Pool) Acquire(caller Caller, sizeBytes int, observe WaitObserver) (Reservation, error) {
 	reservation := Reservation{p, caller.ID, sizeBytes}
 	p.mutex.Lock()
+	if len(p.order) == 0 && p.usedBytes+sizeBytes <= p.config.LimitBytes/unattributedDivisor {
+		reservation.client = unattributed
+	}
 	if sizeBytes == 0 || len(p.order) == 0 && p.hasRoom(caller.ID, sizeBytes) {
-		p.addHeldBytes(caller.ID, sizeBytes)
+		p.addHeldBytes(reservation.client, sizeBytes)
 		p.mutex.Unlock()
 		return reservation, nil
 	}
@@ -216,6 +224,9 @@ func (p *Pool) hasRoom(client ClientID, sizeBytes int) bool {
 
 func (p *Pool) addHeldBytes(client ClientID, deltaBytes int) {
 	p.usedBytes += deltaBytes
+	if client == unattributed {
+		return
+	}
 	heldBytes := p.heldBytes[client] + deltaBytes
 	if heldBytes == 0 {
 		delete(p.heldBytes, client)

@@ -24,7 +24,8 @@ type Write struct {
 	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
-	// submission and sequence count from 1, in the order of Submit and of writeQueue.writes.
+	// submission and sequence count from 1, in the order of clientTurns.admit and of
+	// writeQueue.writes. submission is zero in a write that took no turn.
 	submission, sequence uint64
 }
 
@@ -49,7 +50,9 @@ type writeQueue struct {
 }
 
 func (q *writeQueue) push(write Write) {
-	if q.turns.admit(&write) {
+	// The first batch of a queue needs no turns, so a head that keeps up does not count them.
+	isFirstBatch := q.queuedBytes < targetBatchBytes && len(q.turns.deferred) == 0
+	if isFirstBatch || q.turns.admit(&write) {
 		q.enqueue(write)
 	}
 }

@@ -37,9 +37,9 @@ func formatNames(writes []Write) string {
 func TestClientsTakeTurnsInTheQueue(t *testing.T) {
 	for _, testCase := range []struct{ submitted, expected, expectedCanceled string }{
 		{"a1 b1 c1", "a1 b1 c1", ""},
-		{"a1 a2 a3 a4 b1", "a1 b1 a2 a3 a4", ""},
-		{"a1 a2 a3 b1 b2 b3", "a1 b1 a2 b2 a3 b3", ""},
-		{"A1 a2 A3 a4 b1", "b1 a2 a4", "A1 A3"},
+		{"a1 a2 a3 a4 b1", "a1 a2 b1 a3 a4", ""},
+		{"c1 a1 a2 a3 b1 b2 b3", "c1 a1 b1 a2 b2 a3 b3", ""},
+		{"c1 A1 a2 A3 a4 b1", "c1 b1 a2 a4", "A1 A3"},
 	} {
 		for _, isSwept := range []bool{false, true} {
 			queue := writeQueue{turns: newClientTurns(targetBatchBytes)}
@@ -69,7 +69,7 @@ func TestWaitForSubmittedCoversDeferredWrites(t *testing.T) {
 		r := &Replica{Config: Config{Runtime: platform.System{}}}
 		queue := &r.smallWrites
 		queue.turns = newClientTurns(targetBatchBytes)
-		const writeCount = 3
+		const writeCount = 4
 		for range writeCount {
 			queue.push(newNamedWrite("a"))
 		}

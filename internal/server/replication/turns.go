@@ -41,6 +41,9 @@ func (t *clientTurns) admit(write *Write) bool {
 
 // release records that write has left the queue, and calls enqueue for the writes whose turn has come.
 func (t *clientTurns) release(write *Write, enqueue func(Write)) {
+	if write.submission == 0 {
+		return
+	}
 	client := write.Client
 	queuedBytes := t.queuedBytes[client] - write.EstimateBytes()
 	if deferred := t.deferred[client]; deferred != nil {

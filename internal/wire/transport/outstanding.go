@@ -25,8 +25,8 @@ type outstandingRequests struct {
 
 	mutex   sync.Mutex
 	removed platform.Condition
-	// unanswered lacks a request whose call ID the client has reused.
-	unanswered                map[uint64]*Request
+	// unanswered is unordered. Each request knows its index.
+	unanswered                []*Request
 	count                     int
 	pendingBytes, windowBytes int
 }
@@ -47,10 +47,8 @@ func (o *outstandingRequests) add(request *Request, isUrgent bool, observe admis
 		o.mutex.Lock()
 	}
 	defer o.mutex.Unlock()
-	if o.unanswered == nil {
-		o.unanswered = map[uint64]*Request{}
-	}
-	o.unanswered[request.CallID] = request
+	request.unansweredIndex = len(o.unanswered)
+	o.unanswered = append(o.unanswered, request)
 	o.count++
 	return true
 }
@@ -69,8 +67,10 @@ func (o *outstandingRequests) waitUntilEmpty() {
 func (o *outstandingRequests) cancel(callID uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if request := o.unanswered[callID]; request != nil {
-		request.cancellation.Cancel()
+	for _, request := range o.unanswered {
+		if request.CallID == callID {
+			request.cancellation.Cancel()
+		}
 	}
 }
 
@@ -94,8 +94,13 @@ func (o *outstandingRequests) markAnswered(request *Request, sizeBytes int) (isL
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.chargeLocked(request, sizeBytes)
-	delete(o.unanswered, request.CallID)
-	return len(o.unanswered) == 0
+	lastIndex := len(o.unanswered) - 1
+	moved := o.unanswered[lastIndex]
+	moved.unansweredIndex = request.unansweredIndex
+	o.unanswered[moved.unansweredIndex] = moved
+	o.unanswered[lastIndex] = nil
+	o.unanswered = o.unanswered[:lastIndex]
+	return lastIndex == 0
 }
 
 func (o *outstandingRequests) remove(request *Request) {

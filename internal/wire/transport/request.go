@@ -21,7 +21,9 @@ type Request struct {
 	requestMemory, responseMemory admission.Reservation
 	// windowBytes is the request's part of its connection's window.
 	windowBytes int
-	reload      Reloader
+	// outstandingRequests.mutex guards unansweredIndex.
+	unansweredIndex int
+	reload          Reloader
 	// isSlow is true once the response holds only memory of admission.Controller.Slow.
 	isSlow bool
 }
