@@ -69,6 +69,8 @@ type mockChain struct {
 	load *protocol.Load
 	// While isHolding is true, writes wait in a queue from which they can be canceled.
 	isHolding bool
+	// isForgetful makes the chain keep no record, so that a long test stays fast.
+	isForgetful bool
 }
 
 type mockServer struct {
@@ -307,7 +309,9 @@ func (s *mockServer) serveWrite(write *protocol.WriteRequest, payload []byte) ([
 				}
 			}
 		}
-		chain.entries, chain.payloads = append(chain.entries, entry), append(chain.payloads, bytes.Clone(payload))
+		if !chain.isForgetful {
+			chain.entries, chain.payloads = append(chain.entries, entry), append(chain.payloads, bytes.Clone(payload))
+		}
 	}
 	if entry.Key == forwardKey {
 		return nil, &Error{Code: ErrNoSpace, NextChain: new(uint32(entry.Offset))}
