@@ -112,10 +112,7 @@ func (r *router) chooseChain(ranking []uint32, sizeBytes int, now time.Time, isE
 		if isExcluded(index) {
 			return placement.Condition{IsImpaired: true}
 		}
-		chain := r.topology.findChain(ranking[index])
-		condition := r.describeChain(chain, now)
-		condition.BacklogAge = chain.selectWindow(sizeBytes).getBacklogAge()
-		return condition
+		return r.describeChain(r.topology.findChain(ranking[index]), now)
 	})
 	for isExcluded(index) {
 		index++ // Every chain is impaired, and Choose returned 0.

@@ -15,10 +15,6 @@ const (
 	// least minWindowBytes. See journal/flow-control.md.
 	windowDelay    = 500 * time.Millisecond
 	minWindowBytes = 16 << 10
-	// The delay grows by 1/backlogDivisor of the backlog's age, up to maxWindowDelay. The
-	// clients that are furthest behind thus get the largest shares of a chain.
-	backlogDivisor = 4
-	maxWindowDelay = 3 * time.Second
 	// writeOverheadBytes is charged for the bookkeeping of each write.
 	writeOverheadBytes = 512
 )
@@ -102,10 +98,10 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 		w.inFlightBytes -= slot.sizeBytes
 	}
 	if latency > 0 {
-		w.lastAdvance = now
-		w.estimate.TargetDelay = min(windowDelay+w.computeBacklogAge()/backlogDivisor, maxWindowDelay)
+		w.estimate.TargetDelay = windowDelay
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += (latency - w.meanLatency) / 4
+		w.lastAdvance = now
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
@@ -131,21 +127,6 @@ func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
 		delete(w.slotCounts, tag)
 	}
 	return count
-}
-
-// computeBacklogAge returns how long the oldest queued write had waited at the last advance,
-// so it does not grow while the chain is paused. The caller holds mutex.
-func (w *sendWindow) computeBacklogAge() time.Duration {
-	if len(w.waiters) == 0 {
-		return 0
-	}
-	return max(0, w.lastAdvance.Sub(w.waiters[0].startTime))
-}
-
-func (w *sendWindow) getBacklogAge() time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.computeBacklogAge()
 }
 
 func (w *sendWindow) recordProgress(progressTime time.Time) {

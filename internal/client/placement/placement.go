@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -16,9 +15,6 @@ const (
 	LargeBlobBytes = 256 << 10
 	// spreadBytes in flight to a chain send the next large blob to another one.
 	spreadBytes = 8 << 20
-	// A backlog older than maxBacklogAge spreads over backlogChainCount chains of the ranking.
-	maxBacklogAge     = 250 * time.Millisecond
-	backlogChainCount = 3
 )
 
 // Rank returns the IDs of all chains in the order in which name prefers them, by
@@ -58,46 +54,23 @@ type Condition struct {
 	IsDegraded bool
 	// InFlightBytes counts the client's own appends.
 	InFlightBytes int
-	// BacklogAge is how long the client's oldest append of the blob's size class has waited to be sent.
-	BacklogAge time.Duration
 }
 
 // Choose returns the index in a ranking of chainCount chains that takes a blob of
 // sizeBytes. It calls describe only for the indexes that it considers.
 //
-// While the client has a backlog for its usual chain, it chooses the youngest backlog among
-// its first usable chains, so that no chain idles while another is behind.
-func Choose(chainCount, sizeBytes int, describe func(index int) Condition) int {
-	best, bestAge := chooseUsual(chainCount, sizeBytes, describe)
-	if bestAge <= maxBacklogAge {
-		return best
-	}
-	for index, usableCount := 0, 0; index < chainCount && usableCount < backlogChainCount; index++ {
-		condition := describe(index)
-		if condition.IsImpaired {
-			continue
-		}
-		usableCount++
-		if condition.BacklogAge < bestAge {
-			best = index
-			bestAge = condition.BacklogAge
-		}
-	}
-	return best
-}
-
-// chooseUsual returns the first chain that is neither impaired nor congested, with two exceptions.
-// A degraded one yields to the next if that has 3 members; the search ends there, or a rack
+// The first chain that is neither impaired nor congested is chosen, with two exceptions. A degraded
+// one yields to the next if that has 3 members; the search ends there, or a rack
 // failure would send all load to the few intact chains. A large blob skips chains
 // that this client already keeps busy. A congested chain is the last resort.
-func chooseUsual(chainCount, sizeBytes int, describe func(index int) Condition) (best int, backlogAge time.Duration) {
+func Choose(chainCount, sizeBytes int, describe func(index int) Condition) int {
+	best := 0
 	bestBytes := math.MaxInt
 	hasCongested := false
 	for index := 0; index < chainCount; index++ {
 		condition := describe(index)
 		if condition.IsCongested && !condition.IsImpaired && !hasCongested && bestBytes == math.MaxInt {
 			best = index
-			backlogAge = condition.BacklogAge
 			hasCongested = true
 		}
 		if condition.IsImpaired || condition.IsCongested {
@@ -110,13 +83,12 @@ func chooseUsual(chainCount, sizeBytes int, describe func(index int) Condition) 
 			}
 		}
 		if sizeBytes < LargeBlobBytes || condition.InFlightBytes < spreadBytes {
-			return index, condition.BacklogAge
+			return index
 		}
 		if condition.InFlightBytes < bestBytes {
 			best = index
 			bestBytes = condition.InFlightBytes
-			backlogAge = 0 // Large blobs already spread.
 		}
 	}
-	return best, backlogAge
+	return best
 }
