@@ -46,9 +46,9 @@ func TestBacklogOfAPauseDrainsEvenly(t *testing.T) {
 			platform.Sleep(m.process, time.Second)
 		}
 		copyCount := m.countWrites() - appendCount
-		t.Logf("max_latency=%v final_latency=%v copies=%d", maxLatency, finalLatency, copyCount)
-		if maxLatency > 80*time.Second || finalLatency > 100*time.Second || copyCount > appendCount/1000 {
-			t.Errorf("max_latency=%v final_latency=%v copies=%d, expected at most 8s, 1s and %d", maxLatency, finalLatency, copyCount, appendCount/1000)
+		t.Logf("max_latency=%v final_latency=%v", maxLatency, finalLatency)
+		if maxLatency > 13*time.Second || finalLatency > 3*time.Second || copyCount > 0 {
+			t.Errorf("max_latency=%v final_latency=%v copies=%d, expected at most 13s, 3s and 0", maxLatency, finalLatency, copyCount)
 		}
 	})
 }

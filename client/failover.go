@@ -5,8 +5,14 @@ import (
 	"time"
 )
 
-// movablePollDelay is the poll delay of an append that can move instead.
-const movablePollDelay = time.Second
+const (
+	// movablePollDelay is the poll delay of an append that can move instead.
+	movablePollDelay = time.Second
+	// An append that has waited for minMoveGain in a queue that advances moves to a queue that
+	// is younger by as much, among the first backlogChainCount usable chains of its ranking.
+	minMoveGain       = 500 * time.Millisecond
+	backlogChainCount = 2
+)
 
 // failover delivers an append to whichever chain of its ranking answers first. It leaves a
 // chain that refuses it, or whose head is silent or stalled while another chain is not.
@@ -78,7 +84,9 @@ func (f *failover) run() error {
 		}
 		active := &f.candidates[f.active]
 		wakeTime = earlierTime(wakeTime, active.send(now))
-		active.wait(wakeTime)
+		if !f.balanceBacklog(now) {
+			active.wait(wakeTime)
+		}
 	}
 }
 
@@ -114,10 +122,7 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	if suspected.isZero() {
 		return now.Add(maxWait)
 	}
-	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, f.operation.signal, func(rank int) bool {
-		index := f.findCandidate(rank)
-		return index == f.active || index >= 0 && (f.candidates[index].isDone || f.candidates[index].isInFlight())
-	})
+	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, f.operation.signal, f.isExcluded)
 	if rank < 0 {
 		return retryTime
 	}
@@ -132,11 +137,42 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 			return hedgeTime
 		}
 	}
+	f.activateRank(rank, now)
+	return now.Add(maxWait)
+}
+
+// balanceBacklog moves a queued append, so that no chain idles while another is behind.
+func (f *failover) balanceBacklog(now time.Time) (hasMoved bool) {
+	c := &f.candidates[f.active]
+	if !c.isQueued() || c.progress.current < minMoveGain {
+		return false
+	}
+	maxAge := now.Sub(f.operation.startTime) - minMoveGain
+	for rank, usableCount := 0, 0; rank < len(f.ranking) && usableCount < backlogChainCount; rank++ {
+		chain := f.router.topology.findChain(f.ranking[rank])
+		if f.router.isImpaired(chain, now) {
+			continue
+		}
+		usableCount++
+		if !f.isExcluded(rank) && chain.selectWindow(f.sizeBytes).measureBacklogAge(now) < maxAge {
+			f.activateRank(rank, now)
+			return true
+		}
+	}
+	return false
+}
+
+// isExcluded reports whether the append cannot move to the chain at rank.
+func (f *failover) isExcluded(rank int) bool {
+	index := f.findCandidate(rank)
+	return index == f.active || index >= 0 && (f.candidates[index].isDone || f.candidates[index].isInFlight())
+}
+
+func (f *failover) activateRank(rank int, now time.Time) {
 	if f.findCandidate(rank) < 0 {
 		f.addCandidate(now, func(other int) bool { return other != rank })
 	}
 	f.activate(f.findCandidate(rank))
-	return now.Add(maxWait)
 }
 
 func (f *failover) findCandidate(rank int) (index int) {

@@ -197,6 +197,12 @@ func (r *router) getTimer(serverRole role) placement.ProbeTimer {
 	return r.timers[serverRole]
 }
 
+func (r *router) isImpaired(chain *chainView, now time.Time) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.describeChain(chain, now).IsImpaired
+}
+
 // findAvoidanceStart returns when appends began to avoid chain, or zero if they do not.
 func (r *router) findAvoidanceStart(chain *chainView, now time.Time) time.Time {
 	r.mutex.Lock()

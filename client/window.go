@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A client has in flight to a chain what that chain acknowledges in windowDelay, and at
-	// least minWindowBytes. See journal/flow-control.md.
+	// A client has in flight to a chain what that chain acknowledges in windowDelay, plus
+	// minWindowBytes. The sum makes the clients of a saturated chain converge to equal rates.
+	// See journal/flow-control.md.
 	windowDelay    = 500 * time.Millisecond
 	minWindowBytes = 16 << 10
 	// writeOverheadBytes is charged for the bookkeeping of each write.
@@ -55,7 +56,7 @@ type windowWaiter struct {
 }
 
 func (w *sendWindow) hasRoom() bool {
-	return w.inFlightBytes < max(w.estimate.SizeBytes, minWindowBytes)
+	return w.inFlightBytes < w.estimate.SizeBytes+minWindowBytes
 }
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
@@ -127,6 +128,16 @@ func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
 		delete(w.slotCounts, tag)
 	}
 	return count
+}
+
+// measureBacklogAge returns the age of the oldest queued write, or zero.
+func (w *sendWindow) measureBacklogAge(now time.Time) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.waiters) == 0 {
+		return 0
+	}
+	return now.Sub(w.waiters[0].startTime)
 }
 
 func (w *sendWindow) recordProgress(progressTime time.Time) {
