@@ -40,4 +40,6 @@ type Config struct {
 	// ScrubBytesPerSecond paces background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
 	Sizes               replication.Sizes
+	// MemoryDivisor, unless zero, shrinks the memory pools of the clients, so that a test can fill them.
+	MemoryDivisor int
 }

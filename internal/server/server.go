@@ -28,6 +28,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -74,6 +75,7 @@ func New(config Config) (*Server, error) {
 		config: config, incarnation: max(config.Runtime.Uint64(), 1), tasks: platform.NewTaskGroup(config.Runtime),
 		registry: &stats.CountingRegistry{Registry: config.Registry}, transport: transport.NewServer(config.Runtime, config.Logger),
 	}
+	s.transport.Admission = admission.NewController(config.Runtime, max(config.MemoryDivisor, 1))
 	s.topology = topology.NewTracker(topology.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store,

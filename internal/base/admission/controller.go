@@ -56,8 +56,8 @@ type Controller struct {
 	streamCount  atomic.Int64
 }
 
-// NewController returns a controller whose pools total 816 MiB, divided by limitDivisor,
-// which is 1 except in tests.
+// NewController returns a controller whose pools total 816 MiB. Those of the clients are
+// divided by limitDivisor, which is 1 except in tests.
 func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 	c := &Controller{runtime: runtime, limitDivisor: limitDivisor}
 	addPool := func(name string, limitBytes int, stallTimeout, waitTimeout time.Duration) *Pool {
@@ -72,8 +72,9 @@ func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 		}
 	}
 	c.Requests = addClasses("requests", 64<<20, 96<<20)
-	c.Responses = addClasses("responses", 16<<20, 96<<20)
-	c.Peers = addClasses("peers", 8<<20, 56<<20)
+	// A page of a listing and a chunk of a log must fit, however small the blobs of a test are.
+	c.Responses = addClasses("responses", 16<<20, max(96<<20, limitDivisor*2<<20))
+	c.Peers = addClasses("peers", limitDivisor*8<<20, limitDivisor*56<<20)
 	c.Gateway = addClasses("http", 48<<20, 48<<20)
 	c.Slow = addPool("slow_transfers", slowLimitBytes, time.Second, 4*time.Second)
 	c.completion = addPool("slow_completions", 64<<20, time.Second, platform.NoTimeout)

@@ -3,9 +3,11 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 )
@@ -40,7 +42,7 @@ func drawOverloadProfile(s *scheduler.Scheduler) profile {
 	p.maxBlobBytes = min(p.maxBlobBytes, floodBlobBytes)
 	p.operationInterval = max(p.operationInterval, 150*time.Millisecond)
 	p.clientTimeout = pick(s, 4*time.Second, 30*time.Second)
-	p.memoryDivisor = pick(s, 64, 256, 256)
+	p.memoryDivisor = pick(s, 64, 200, 200)
 	p.serverBytesPerSecond = pick(s, 0, 1_250_000, 5_000_000)
 	p.clientBytesPerSecond = pick(s, 0, 125_000, 1_250_000)
 	p.clientLatency = pick(s, 0, 0, 50*time.Millisecond)
@@ -73,6 +75,7 @@ func (s *simulation) runFlood(issueRequest func(ctx context.Context, c *clientHo
 		c.host.BytesPerSecond = bytesPerSecond
 		clients = append(clients, c)
 	}
+	s.After(s.DrawDuration(0, time.Second), s.countMemoryPressure)
 	s.runConcurrently(requestCount+1, func(index int) {
 		switch {
 		case index < requestCount:
@@ -90,6 +93,42 @@ func (s *simulation) runFlood(issueRequest func(ctx context.Context, c *clientHo
 		c.client.Close()
 	}
 	s.hold()
+}
+
+func (s *simulation) countMemoryPressure() {
+	for pool := range s.listPools() {
+		if pool.WaitingBytes > 0 {
+			s.counters["memory: requests wait for "+pool.Name]++
+		}
+		if pool.RefusalCount > 0 {
+			s.counters["memory: requests refused by "+pool.Name]++
+		}
+	}
+}
+
+// checkMemoryReleased returns nil if no server holds memory for a request. Clients that lost power never close their connections.
+func (s *simulation) checkMemoryReleased() error {
+	for pool, m := range s.listPools() {
+		if pool.UsedBytes != 0 || pool.WaitingBytes != 0 {
+			return fmt.Errorf("%s has no clients, but a pool is in use: %+v", m.name, pool)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) listPools() iter.Seq2[admission.PoolStatus, *machine] {
+	return func(yield func(admission.PoolStatus, *machine) bool) {
+		for _, m := range s.machines {
+			if m.server == nil {
+				continue
+			}
+			for _, pool := range m.server.Admission().Status() {
+				if !yield(pool, m) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s *simulation) floodWithAppend(ctx context.Context, c *clientHost, sizeBytes uint64) {

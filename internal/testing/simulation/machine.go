@@ -162,7 +162,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
-		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, Sizes: s.profile.sizes,
+		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, Sizes: s.profile.sizes, MemoryDivisor: s.profile.memoryDivisor,
 	})
 	if err != nil {
 		return err

@@ -103,7 +103,10 @@ func (s *simulation) runPhases() error {
 		s.startWorker(ctx, c)
 	}
 	s.injectFaults()
-	return s.checkRecovery(stopWorkload)
+	if err := s.checkRecovery(stopWorkload); err != nil || s.profile.memoryDivisor == 0 {
+		return err
+	}
+	return s.waitUntil(convergenceTimeout, s.checkMemoryReleased)
 }
 
 func (s *simulation) startCluster() error {

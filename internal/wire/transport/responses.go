@@ -124,10 +124,6 @@ func (w *responseWriter) advanceFrames(writtenBytes int) {
 // writeBlocking writes data on another task, and meanwhile evicts the responses if the client is slow.
 func (w *responseWriter) writeBlocking(data []byte) error {
 	clear(w.flushBuffers)
-	if w.nonblocking == nil && len(data) < readBufferBytes {
-		// Such a stream takes this path for every write, and a small one rarely blocks.
-		return w.stream.WriteBuffers([][]byte{data})
-	}
 	var writeErr error
 	done := w.runtime.NewSignal()
 	w.runtime.Go(func() {
