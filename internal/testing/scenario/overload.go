@@ -12,14 +12,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const (
 	maxOverloadMemoryMebibytes = 1024
 	floodBlobBytes             = 1 << 20
 	// floodPause stays below the removal timeout.
-	floodPause = 3 * time.Second
+	floodPause   = 3 * time.Second
+	floodTimeout = client.DefaultTimeout
 )
 
 // overloadFunc overloads the only chain of t with clientCount clients.
@@ -71,39 +78,59 @@ func (t *Testbed) runClients(clientCount int, run func(index int, c *client.Clie
 }
 
 // floodHead sends more than the head can queue while the tail is paused. Nothing
-// commits then, so a refusal before the resumption did not wait for the queue.
+// commits then, so a refusal before the resumption did not wait for the queue. The clients
+// connect first and share one payload, so that their own work cannot prolong the pause.
 func floodHead(ctx context.Context, t *Testbed, clientCount int, report *Report) error {
 	members, epoch, err := t.ListMembers(ctx, 0)
 	if err != nil {
 		return err
 	}
-	var isPaused atomic.Bool
-	isPaused.Store(true)
-	var pause errgroup.Group
-	pause.Go(func() error {
-		defer isPaused.Store(false)
-		return holdFault(ctx, floodPause, func() (undoFunc, error) { return t.Pause(members[len(members)-1]) })
-	})
-	var accepted, refused, refusedDuringPause atomic.Uint64
-	payload := history.GeneratePayload(1, floodBlobBytes)
-	err = t.runClients(clientCount, func(_ int, c *client.Client) error {
-		_, err := c.Direct(t.FindAddress(members[0]), epoch).Append(ctx, "flood", payload)
-		switch {
-		case err == nil:
-			accepted.Add(1)
-		case !errors.Is(err, client.ErrOverloaded):
-			return fmt.Errorf("append to a full queue: %w", err)
-		case isPaused.Load():
-			refusedDuringPause.Add(1)
-			fallthrough
-		default:
-			refused.Add(1)
+	connections := make([]*transport.Client, clientCount)
+	for index := range connections {
+		connections[index] = transport.NewClient(platform.System{}, t.selectNetwork(OrdinaryClients), t.FindAddress(members[0]), t.ClientConfig().Token)
+		defer connections[index].Disconnect()
+		if err := connections[index].CallJSON(ctx, protocol.TypeTopology, protocol.TopologyRequest{}, nil, floodTimeout); err != nil {
+			return fmt.Errorf("connect client %d: %w", index, err)
 		}
-		return nil
+	}
+	payload := buffer.Copy(history.GeneratePayload(1, floodBlobBytes))
+	defer payload.Release()
+	blob := record.Record{Kind: record.KindAppend, Name: "flood", Length: floodBlobBytes, Checksum: client.ComputeChecksum(payload.Bytes)}
+	resume, err := t.Pause(members[len(members)-1])
+	if err != nil {
+		return err
+	}
+	var isResumed atomic.Bool
+	var accepted, refused, refusedDuringPause atomic.Uint64
+	var group errgroup.Group
+	group.Go(func() error {
+		defer isResumed.Store(true)
+		return errors.Join(platform.SleepContext(ctx, floodPause), resume())
 	})
+	for index, connection := range connections {
+		write := protocol.WriteRequest{Epoch: cluster.EpochID{Number: epoch}, Record: blob}
+		write.Request = record.RequestID{Writer: record.Digest{1}, Sequence: uint64(index + 1)}
+		group.Go(func() error {
+			receipt, err := connection.Call(ctx, protocol.TypeWrite, write.Append(nil), payload.Retain(), floodTimeout)
+			receipt.Release()
+			switch {
+			case err == nil:
+				accepted.Add(1)
+			case !errors.Is(err, client.ErrOverloaded):
+				return fmt.Errorf("append to a full queue: %w", err)
+			case !isResumed.Load():
+				refusedDuringPause.Add(1)
+				fallthrough
+			default:
+				refused.Add(1)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
 	report.add(newFigure("accepted", accepted.Load()).atLeast(1), newFigure("refused", refused.Load()),
 		newFigure("refused_during_pause", refusedDuringPause.Load()).atLeast(1))
-	return errors.Join(err, pause.Wait())
+	return err
 }
 
 // connectAtOnce makes all clients connect and append at the same moment, several times.
