@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -44,5 +45,26 @@ func TestScreenChecksSizeCredentialAndPermission(t *testing.T) {
 			servertest.ExpectError(t, err, testCase.expected)
 			closeServer(t, s)
 		})
+	}
+}
+
+func TestOnlyAServerMayNameAnotherClient(t *testing.T) {
+	const namedTag = 7
+	for _, testCase := range []struct {
+		principal access.Principal
+		callID    uint64
+		expected  admission.Tag
+	}{
+		{access.Principal{Role: access.RoleMember}, 1, 0},
+		{access.Principal{Role: access.RoleMember}, namedTag<<32 | 1, namedTag},
+		{access.Principal{Role: access.RoleAdmin, TokenID: "token"}, 1, admission.ComputeTag("token")},
+		{access.Principal{Role: access.RoleAdmin, TokenID: "token"}, namedTag<<32 | 1, admission.ComputeTag("token")},
+	} {
+		authenticate := func(platform.Conn, string) (access.Principal, error) { return testCase.principal, nil }
+		s := &session{server: &Server{config: Config{Authenticate: authenticate}}}
+		s.authenticate("")
+		if actual := s.Identify(transport.Header{CallID: testCase.callID}); actual != testCase.expected {
+			t.Errorf("%+v: Identify = %d", testCase, actual)
+		}
 	}
 }

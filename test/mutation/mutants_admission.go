@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 	{"admission", "An evicted response is reloaded from its start", testID{"internal/wire/transport", "TestStalledReadersHoldLittleAndResume"}, []edit{
 		{"wire/transport/responses.go", "return reload(offset,", "return reload(0,"},
 	}},
+	{"admission", "A token names another client", testID{"internal/server", "TestOnlyAServerMayNameAnotherClient"}, []edit{
+		{"server/session.go", "if s.principal.Role == access.RoleMember {", "if header.Tag() != 0 {"},
+	}},
 	{"admission", "Peers wait for the memory of clients", testID{"internal/wire/transport", "TestPeersHaveTheirOwnMemory"}, []edit{
 		{"wire/transport/request.go", "if r.isFromPeer() {", "if false {"},
 	}},

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -223,4 +224,19 @@ func TestRequestIsCanceledByFrameOrByClose(t *testing.T) {
 	}
 	conn.Close()
 	server.waitForPools(t, "the requests of a closed connection to be canceled", requests[0].Caller().IsCanceled)
+}
+
+func TestCanceledReadSendsNoPayload(t *testing.T) {
+	server := startContentServer(t)
+	conn := server.dial(t)
+	requestContent(conn, protocol.TypeSpace, 0, 1)
+	request := <-server.held
+	request.SetReloader(func(int, []byte) error { return nil })
+	request.Caller().Cancel()
+	request.Reply(nil, buffer.Copy(content))
+	header, body, err := conn.ReadFrame()
+	testutil.RequireNoError(t, err)
+	if actual := DecodeResponse(header, body); !errors.Is(actual, protocol.Overloaded) {
+		t.Errorf("error = %v, expected %v", actual, protocol.Overloaded)
+	}
 }

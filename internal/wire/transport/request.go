@@ -44,7 +44,7 @@ func (r *Request) ExpectResponse(sizeBytes int) { r.conn.outstanding.charge(r, s
 // Overloaded. It may be called once.
 func (r *Request) ReserveResponse(sizeBytes int) (err error) {
 	if r.cancellation.IsCanceled() {
-		return protocol.Errorf(protocol.Overloaded, "the request was canceled")
+		return newCanceledError()
 	}
 	r.ExpectResponse(sizeBytes)
 	r.responseMemory, err = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).Acquire(r.Caller(), sizeBytes, nil)
@@ -57,6 +57,10 @@ func (r *Request) selectPool(classes admission.Classes, sizeBytes int) *admissio
 		classes = r.conn.server.Admission.Peers
 	}
 	return classes.Select(sizeBytes)
+}
+
+func newCanceledError() *protocol.Error {
+	return protocol.Errorf(protocol.Overloaded, "the request was canceled")
 }
 
 func convertOverloadError(err error) error {
@@ -119,8 +123,16 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 	} else {
 		r.reload = nil
 	}
-	r.responseMemory.ShrinkTo(sizeBytes)
 	isLast := r.conn.outstanding.markAnswered(r, sizeBytes)
+	// A reload of a canceled request would fail, which closes the connection. No frame cancels it from here on.
+	if r.reload != nil && r.cancellation.IsCanceled() {
+		payload.Release()
+		payload, r.reload = nil, nil
+		responseType, prefix = protocol.TypeError, EncodeJSON(newCanceledError())
+		sizeBytes = len(prefix)
+		r.ExpectResponse(sizeBytes)
+	}
+	r.responseMemory.ShrinkTo(sizeBytes)
 	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.finish, request: r})
 }
 
