@@ -60,6 +60,8 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
 		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.Held)},
 		protocol.TypePatch:     {access.Replicate, record.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
+		protocol.TypeListPacks: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ListPacks)},
+		protocol.TypeFetchPack: {access.Replicate, smallRequestBytes, true, handleJSON(s.handlePackFetch)},
 	}
 }
 
@@ -192,6 +194,10 @@ func (s *Server) answerLookup(request protocol.LookupRequest) (protocol.LookupRe
 
 func (s *Server) handleFetch(_ *session, request *transport.Request, fetch protocol.FetchRequest) {
 	s.config.Runtime.Go(func() { s.repairer.ServeFetch(request, fetch) })
+}
+
+func (s *Server) handlePackFetch(_ *session, request *transport.Request, fetch protocol.PackFetchRequest) {
+	s.config.Runtime.Go(func() { s.repairer.ServePackFetch(request, fetch) })
 }
 
 // handleReplicate occupies the connection's reader until the stream ends.

@@ -339,8 +339,11 @@ func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error
 	})
 }
 
-// isWritingPack reports whether a job is creating or installing file. It needs the mutex.
+// isWritingPack reports whether a job or a transfer is creating or installing file. It needs the mutex.
 func (s *Store) isWritingPack(file segment.Segment) bool {
+	if slices.ContainsFunc(s.incomingPacks, func(incoming *incomingPack) bool { return incoming.file == file }) {
+		return true
+	}
 	a := s.archiver.Load()
 	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.target == file })
 }

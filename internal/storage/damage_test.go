@@ -359,7 +359,7 @@ func TestRestoreKeepsBytesThatItCannotRead(t *testing.T) {
 func TestRestoreKeepsItsNewFileIfTheIndexCannotBeWritten(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
 		expected, log := m.startWithLog()
-		m.disks.FlipBit(m.findFiles(`\.log$`)[0], 0)
+		m.disks.Truncate(m.findFiles(`\.log$`)[0], 0) // Smaller damage is repaired in place.
 		m.verifyLog(log)
 		m.setFault(failMatching(".idx", syscall.EIO, math.MaxInt, memoryfilesystem.OperationCreate))
 		if err := m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch(log.data)); err == nil {

@@ -94,7 +94,8 @@ func (s *Store) suspectBlocks(view extentView, blocks rangeset.Range) {
 	e.isIndexSuspect = true
 	view.Requester = diskqueue.Requester{Class: diskqueue.Repair}
 	s.tasks.Start(func() {
-		if isIntact, _ := s.verifyPack(view, func(uint64) rangeset.Range { return blocks }); isIntact {
+		selectBlocks := func(fileBytes uint64) rangeset.Range { return blocks.Intersect(selectWholeFile(fileBytes)) }
+		if damaged, err := s.verifyPack(view, selectBlocks); err == nil && len(damaged) == 0 {
 			// A cached descriptor may belong to a file that was replaced.
 			s.files.Invalidate(segment.FileKey{Segment: view.Segment})
 		}
@@ -104,13 +105,12 @@ func (s *Store) suspectBlocks(view extentView, blocks rangeset.Range) {
 
 func selectWholeFile(fileBytes uint64) rangeset.Range { return rangeset.Range{End: fileBytes} }
 
-// verifyPack reads the blocks that selectBlocks chooses from the device, and marks the batches
+// verifyPack reads the blocks that selectBlocks chooses from the device, and returns and marks the batches
 // that depend on an invalid one as Damaged. It fails only if the process lacks resources or is closing.
-func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) rangeset.Range) (isIntact bool, err error) {
+func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) rangeset.Range) (damaged rangeset.Set, err error) {
 	if !view.IsReadable {
-		return false, nil
+		return rangeset.Set{view.Range}, nil
 	}
-	var damaged rangeset.Set
 	err = view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
 		header, err := reader.ReadHeader()
 		if err != nil {
@@ -124,12 +124,12 @@ func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) 
 	})
 	if err != nil {
 		if !isDamage(err) || errors.Is(err, errClosed) {
-			return false, err
+			return nil, err
 		}
 		damaged = rangeset.Set{view.Range}
 	}
 	s.markRangesDamaged(view, damaged)
-	return len(damaged) == 0, nil
+	return damaged, nil
 }
 
 // findInvalidBlocks reads a range of whole blocks, and calls onRead with the size of each part. A

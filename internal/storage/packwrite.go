@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sort"
@@ -65,6 +66,10 @@ type packWriter struct {
 	target segment.Segment
 	// onProgress receives the size of each part that was written or read back.
 	onProgress func(sizeBytes uint64)
+	// existingPath, unless empty, is a file of target that an earlier attempt has left.
+	existingPath string
+	// isReadBackDeferred leaves the read-back to reclamation, so the caller must delete no other copy.
+	isReadBackDeferred bool
 
 	file filesystem.File
 	// writing is held while a chunk is written in the background, and guards err.
@@ -79,25 +84,24 @@ func (w *packWriter) write(produce func() error) error {
 	if err := w.store.disks.EnablePacks(d); err != nil {
 		return err
 	}
-	err := d.TrackWrite(w.class, 0, func() (err error) {
-		w.file, err = w.target.Create(filesystem.TemporarySuffix)
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	temporaryPath := w.target.Path() + filesystem.TemporarySuffix
-	err = errors.Join(produce(), w.waitForChunk())
+	err := w.openFile()
 	if err == nil {
-		err = d.TrackWrite(w.class, 0, w.file.Sync)
+		err = errors.Join(produce(), w.waitForChunk())
+		if err == nil {
+			err = d.TrackWrite(w.class, 0, w.file.Sync)
+		}
+		_ = w.file.Close() // A file that gets its name was synced.
 	}
-	_ = w.file.Close() // A file that is kept was synced.
-	if err == nil {
+	if errors.Is(err, errNoValidBlock) && w.err == nil {
+		return err
+	}
+	if err == nil && !w.isReadBackDeferred {
 		err = w.readBack(temporaryPath)
 	}
 	if err == nil {
 		err = d.TrackWrite(w.class, 0, func() error {
-			if err := d.FileSystem.Rename(temporaryPath, w.target.Path()); err != nil {
+			if err := d.FileSystem.Rename(cmp.Or(w.existingPath, temporaryPath), w.target.Path()); err != nil {
 				return err
 			}
 			return d.FileSystem.SyncDirectory(w.target.Directory())
@@ -109,6 +113,17 @@ func (w *packWriter) write(produce func() error) error {
 		return fmt.Errorf("write %s: %w", w.target.Path(), err)
 	}
 	return nil
+}
+
+func (w *packWriter) openFile() (err error) {
+	if w.existingPath != "" {
+		w.file, err = w.target.OpenForUpdate(w.class, w.existingPath)
+		return err
+	}
+	return w.target.Disk.TrackWrite(w.class, 0, func() (err error) {
+		w.file, err = w.target.Create(filesystem.TemporarySuffix)
+		return err
+	})
 }
 
 // writeChunk starts to write chunk once the previous one is written, and releases it.

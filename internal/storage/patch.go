@@ -35,6 +35,9 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	}
 	defer s.unlockExtent(e)
 	view.Requester.Class = diskqueue.Repair
+	if view.isPack && view.Segment.Disk.IsUsable() && s.patchPack(view, batchRange, position, data) == nil {
+		return nil
+	}
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
 	r.scanner.Patch = segment.Patch{Range: rangeset.Range{Start: position, End: position + uint64(len(data))}, Data: data}

@@ -201,7 +201,7 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	var err error
 	if view.isPack {
 		view.Requester.Class = diskqueue.Archive
-		if isIntact, _ := s.verifyPack(view, selectWholeFile); !isIntact {
+		if damaged, err := s.verifyPack(view, selectWholeFile); err != nil || len(damaged) > 0 {
 			return false
 		}
 	} else if _, err = s.verifyBatches(view, view.Range); err == nil {

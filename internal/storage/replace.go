@@ -76,7 +76,7 @@ func (s *Store) unlockExtents(extents []summarizedExtent) {
 	}
 }
 
-// replaceExtents substitutes added for removed, which are locked and cover the same visible range, atomically in
+// replaceExtents substitutes added for removed, which are locked and are all the extents in its range, atomically in
 // the catalog and then in RAM. After an error that may have happened, but is not durable.
 func (s *Store) replaceExtents(removed, added []summarizedExtent) (err error) {
 	handle := s.catalog.AcquireReady()
@@ -91,9 +91,9 @@ func (s *Store) replaceExtents(removed, added []summarizedExtent) (err error) {
 			err = errExtentsChanged
 			return
 		}
-		table = s.logs[removed[0].segment.Log]
+		table = s.ensureTable(added[0].segment.Log)
 		for _, e := range added {
-			key, value := encodeExtentRow(e.extent, table.RecordedWatermark)
+			key, value := encodeExtentRow(e.extent, max(e.summary.Watermark, table.RecordedWatermark))
 			addedKeys = append(addedKeys, key)
 			addedValues = append(addedValues, value)
 		}
@@ -140,7 +140,9 @@ func (s *Store) spliceExtents(table *logTable, removed, added []summarizedExtent
 	s.restoreCount++
 	first := len(table.extents) - len(table.listExtentsFrom(added[0].Start))
 	table.extents = slices.Delete(table.extents, first, first+len(removed))
-	table.Indexed = table.Indexed.Subtract(rangeset.Set{{Start: removed[0].Start, End: removed[len(removed)-1].End}})
+	for _, e := range removed {
+		table.Indexed = table.Indexed.Subtract(rangeset.Set{e.Range})
+	}
 	table.isDamageStale = true
 	for _, e := range added {
 		e.catalogGeneration = catalogGeneration
@@ -220,24 +222,10 @@ func (s *Store) writeIndexOfPart(view extentView, r rangeset.Range, committed Co
 // segments of its range. It deletes those only once that record is durable.
 func (s *Store) installPack(file segment.Segment) error {
 	id := file.PackID()
-	summary, err := readPackSummary(diskqueue.Archive, file)
-	if err != nil {
-		return err
-	}
-	removed, err := s.lockSegmentExtents(id.Log, id.Range)
-	if err != nil {
-		return err
-	}
-	added := newPackExtent(file)
-	err = s.replaceExtents(removed, []summarizedExtent{{added, summary}})
-	s.unlockExtents(removed)
+	added, removed, err := s.replaceWithPack(file)
 	if err != nil {
 		// If only the sync failed, the segments are now unused.
-		s.withMutex(func() {
-			for _, e := range removed {
-				s.requestReclamation(e.segment.Disk, id.Log)
-			}
-		})
+		s.withMutex(func() { s.requestReclamationOf(removed) })
 		return err
 	}
 	for _, e := range removed {
@@ -257,6 +245,41 @@ func (s *Store) installPack(file segment.Segment) error {
 		}
 	}
 	return nil
+}
+
+// replaceWithPack durably substitutes file for the extents and the gaps in its range, and deletes no file.
+func (s *Store) replaceWithPack(file segment.Segment) (added *extent, removed []summarizedExtent, err error) {
+	id := file.PackID()
+	summary, err := readPackSummary(diskqueue.Archive, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { s.unlockExtents(removed) }()
+	indexed := s.State(id.Log).Indexed.Intersect(rangeset.Set{id.Range})
+	for _, r := range indexed {
+		locked, err := s.lockSegmentExtents(id.Log, r)
+		if err != nil {
+			return nil, removed, err
+		}
+		removed = append(removed, locked...)
+	}
+	// Only a gap needs the lock that the live log's writes wait for.
+	if !indexed.Contains(id.Range) {
+		table := s.lockLog(id.Log)
+		defer table.writeLock.Release()
+		if s.State(id.Log).Indexed.Intersect(rangeset.Set{id.Range}).Length() != indexed.Length() {
+			return nil, removed, errExtentsChanged
+		}
+	}
+	added = newPackExtent(file)
+	return added, removed, s.replaceExtents(removed, []summarizedExtent{{added, summary}})
+}
+
+// requestReclamationOf needs the mutex.
+func (s *Store) requestReclamationOf(extents []summarizedExtent) {
+	for _, e := range extents {
+		s.requestReclamation(e.segment.Disk, e.segment.Log)
+	}
 }
 
 func newPackExtent(file segment.Segment) *extent {

@@ -23,8 +23,8 @@ import (
 // The consumer owns them.
 type Fetch = func(r rangeset.Range) iter.Seq[[]byte]
 
-// Restore replaces the segment of the extent that contains damaged.Start with a new
-// file, made of the valid local batches and fetched ones. It succeeds if that extent is
+// Restore repairs the extent that contains damaged.Start with fetched batches: in place if
+// that is safe, and otherwise in a new file that also has the valid local ones. It succeeds if that extent is
 // then no longer Damaged. Otherwise it keeps what it could repair, and writes nothing
 // if that is nothing.
 func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch Fetch) error {
@@ -61,7 +61,10 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 		remaining = attempt.damaged
 	}
 	if r.canRepairAny(remaining) {
-		if remaining, err = r.replaceFile(); err != nil {
+		if remaining, err = r.overwriteDamage(damage); err != nil {
+			remaining, err = r.replaceFile()
+		}
+		if err != nil {
 			return fmt.Errorf("restore range %v of log %v: %w", view.Range, log, err)
 		}
 	}
@@ -125,6 +128,8 @@ type restorer struct {
 	scanner *segment.Scanner
 	// fetched holds the latest batches from peers, so that canRepairAny costs no transfer.
 	fetched []segment.Span
+	// hasMerged is true once a batch was assembled from several damaged copies.
+	hasMerged bool
 	// builder indexes the new file. It is nil for a pack, and if the metadata of some batch is unavailable.
 	builder *index.Builder
 	// remaining holds the ranges that are damaged in the new file.
@@ -148,8 +153,9 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 			copies = append(copies, r.scanner.Peek(offset, int(min(local.Length(), batch.MaxBytes))))
 		}
 		copies = append(copies, data[:min(uint64(len(data)), local.Length())])
-		if spans := decodeCopies(copies, log, offset); len(spans) > 0 {
+		if spans, isMerged := decodeCopies(copies, log, offset); len(spans) > 0 {
 			r.fetched = spans
+			r.hasMerged = r.hasMerged || isMerged
 			return spans
 		}
 	}
@@ -166,7 +172,7 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 
 // decodeCopies returns the valid batches at the start of the last copy, or else the
 // first batch if it can be merged from all copies.
-func decodeCopies(copies [][]byte, log cluster.EpochID, offset uint64) (spans []segment.Span) {
+func decodeCopies(copies [][]byte, log cluster.EpochID, offset uint64) (spans []segment.Span, isMerged bool) {
 	for data := copies[len(copies)-1]; len(data) > 0; {
 		b, err := batch.Decode(data, log, offset)
 		if err != nil {
@@ -179,10 +185,10 @@ func decodeCopies(copies [][]byte, log cluster.EpochID, offset uint64) (spans []
 	if len(spans) == 0 {
 		// The garbage collector frees the merged batch.
 		if b, _, err := batch.Merge(copies, log, offset); err == nil {
-			spans = append(spans, segment.Span{Range: b.Range(), Batch: b, IsIntact: true})
+			return []segment.Span{{Range: b.Range(), Batch: b, IsIntact: true}}, true
 		}
 	}
-	return spans
+	return spans, false
 }
 
 func (r *restorer) canRepairAny(damage rangeset.Set) bool {

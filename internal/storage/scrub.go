@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -35,7 +36,7 @@ type ScrubRequest struct {
 	StepBytes uint64
 }
 
-// ScrubResult reports one step. CheckedBytes is zero if the disk has no more of the log.
+// ScrubResult reports one step. Next is zero if the disk has no more of the log.
 type ScrubResult struct {
 	Next                       protocol.DiskCursor
 	CheckedBytes, DamagedBytes uint64
@@ -55,6 +56,9 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 		return ScrubResult{}, nil
 	}
 	view.Requester.Class = diskqueue.Scrub
+	if view.isPack {
+		return s.scrubPack(view, request)
+	}
 	next, err := s.verifyExtent(view, rangeset.Range{Start: start, End: min(start+request.StepBytes, request.Length)})
 	if err != nil {
 		return ScrubResult{}, err
@@ -65,4 +69,36 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 		Next:         protocol.DiskCursor{LogPosition: protocol.LogPosition{Epoch: request.Log.Number, Offset: checked.End}},
 		CheckedBytes: checked.Length(), DamagedBytes: s.State(request.Log).Damaged.Intersect(rangeset.Set{checked}).Length(),
 	}, nil
+}
+
+// scrubPack reads a part of the file. It counts the same share of the log range as checked, and
+// the batches that depend on an invalid block as damaged.
+func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubResult, err error) {
+	result.Next.LogPosition = protocol.LogPosition{Epoch: request.Log.Number, Offset: view.Start}
+	var start uint64
+	if request.Cursor.Offset == view.Start {
+		start = request.Cursor.PackOffset
+	}
+	end := start + request.StepBytes/pack.BlockBytes*pack.BlockBytes
+	// If the header is unreadable, this step is the last one.
+	fileBytes := end
+	damaged, err := s.verifyPack(view, func(sizeBytes uint64) rangeset.Range {
+		fileBytes = sizeBytes
+		return rangeset.Range{Start: start, End: end}.Intersect(selectWholeFile(fileBytes))
+	})
+	if err != nil {
+		return ScrubResult{}, err
+	}
+	scaleOffset := func(fileOffset uint64) uint64 {
+		return uint64(float64(min(fileOffset, fileBytes)) / float64(fileBytes) * float64(view.Length()))
+	}
+	if end >= fileBytes || damaged.Contains(view.Range) {
+		end = fileBytes
+		result.Next.Offset = view.End
+	} else {
+		result.Next.PackOffset = end
+	}
+	result.CheckedBytes = scaleOffset(end) - scaleOffset(start)
+	result.DamagedBytes = damaged.Length()
+	return result, nil
 }

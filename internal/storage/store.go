@@ -132,6 +132,8 @@ type Store struct {
 	replacingCount int
 	// pendingReclamations holds the directories with files that reclamation should examine again soon.
 	pendingReclamations []logDirectory
+	// incomingPacks are being received from peers.
+	incomingPacks []*incomingPack
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// builders holds the indexes that the catalog lacks. It is copied on write.

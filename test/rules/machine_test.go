@@ -43,6 +43,9 @@ type machine struct {
 	// scrubBytesPerSecond applies to the next process.
 	scrubBytesPerSecond uint64
 
+	// configureStore, unless nil, changes the configuration of the next process.
+	configureStore func(*storage.Config)
+
 	isRegistryUnreachable bool
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
@@ -93,10 +96,14 @@ func (m *machine) runServer(sockets platform.Network, formatEmpty bool) error {
 	if err != nil {
 		return err
 	}
-	store, err := storage.Open(storage.Config{
+	config := storage.Config{
 		ClusterID: clusterID, ServerName: m.name, Directories: diskDirectories, FormatEmpty: formatEmpty, ReserveBytes: reserveBytes,
 		Runtime: m.process, FileSystem: m.fileSystem, Logger: logger, OpenCatalog: memorycatalog.NewOpener(m.process, m.disks),
-	})
+	}
+	if m.configureStore != nil {
+		m.configureStore(&config)
+	}
+	store, err := storage.Open(config)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -30,7 +31,17 @@ type Config struct {
 type Store interface {
 	LogReader
 	LogWriter
+	PackStore
 	DiskScrubber
+}
+
+// PackStore is the part of Store that serves and receives the files of packs.
+type PackStore interface {
+	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
+	ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error)
+	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
+	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
+	ReceivePack(id pack.ID, fetch storage.FetchPack) error
 }
 
 // DiskScrubber is the part of Store that verifies one disk at a time.

@@ -19,6 +19,8 @@ import (
 const (
 	holdingsTimeout = time.Second
 	fetchTimeout    = 3 * time.Second
+	// packTimeout covers a hard disk that serves others too, or reproduces a chunk of batches from a pack.
+	packTimeout = 30 * time.Second
 	// fillTimeout exceeds fetchTimeout, so that a hung source is not blamed on the target.
 	fillTimeout = 5 * time.Second
 )
@@ -29,10 +31,31 @@ type fillMode struct {
 	class diskqueue.Class
 	// pacer is nil for a copy that somebody waits for.
 	pacer *pacer
+	// peers are the sources in order of preference. If it is nil, all are equal.
+	peers []*topology.Peer
+	// readsPacks is true if a source has the range in a pack. avoidsPacks makes a source
+	// refuse a range that it has archived meanwhile, which is better copied as a file.
+	readsPacks, avoidsPacks bool
+}
+
+func (m fillMode) selectTimeout() time.Duration {
+	if m.readsPacks {
+		return packTimeout
+	}
+	return fetchTimeout
+}
+
+func (m fillMode) selectChunkBytes() uint64 {
+	if m.readsPacks {
+		return archivedChunkBytes
+	}
+	return m.pacer.selectChunkBytes()
 }
 
 func (m fillMode) newFetchRequest(log cluster.EpochID, r rangeset.Range) protocol.FetchRequest {
-	return protocol.FetchRequest{LogRange: protocol.LogRange{Log: log, Range: r}, Mode: protocol.FetchRaw, IsUrgent: m.class == diskqueue.Live}
+	return protocol.FetchRequest{
+		LogRange: protocol.LogRange{Log: log, Range: r}, Mode: protocol.FetchRaw, IsUrgent: m.class == diskqueue.Live, AvoidsPacks: m.avoidsPacks,
+	}
 }
 
 // Fill makes this server hold a range of whole batches, without pacing. It moves
@@ -71,7 +94,10 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 	if len(ranges.Subtract(r.Held(log))) == 0 {
 		return nil
 	}
-	sourceCount, peers := 0, r.listSources()
+	sourceCount, peers := 0, mode.peers
+	if peers == nil {
+		peers = r.listSources()
+	}
 	for _, peer := range peers {
 		missing := ranges.Subtract(r.Store.State(log).Indexed)
 		var available rangeset.Set
@@ -109,8 +135,8 @@ func (r *Repairer) listSources() []*topology.Peer {
 
 // fetchUnverified returns the copies that peer has of a prefix of request.Range. The caller owns them.
 // A peer whose recovery found a batch damaged has not indexed it, but has its intact blocks in a file.
-func fetchUnverified(peer *topology.Peer, request protocol.FetchRequest) [][]byte {
-	body, err := peer.Fetch(request, fetchTimeout)
+func fetchUnverified(peer *topology.Peer, request protocol.FetchRequest, timeout time.Duration) [][]byte {
+	body, err := peer.Fetch(request, timeout)
 	if err == nil {
 		return [][]byte{body.Bytes}
 	}
@@ -119,19 +145,19 @@ func fetchUnverified(peer *topology.Peer, request protocol.FetchRequest) [][]byt
 	}
 	request.Mode = protocol.FetchCopies
 	request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
-	body, err = peer.Fetch(request, fetchTimeout)
+	body, err = peer.Fetch(request, timeout)
 	if err != nil {
 		return nil
 	}
 	return slices.Collect(slices.Chunk(body.Bytes, int(request.Range.Length())))
 }
 
-// restoreRange tries once to rewrite each damaged segment in a range.
+// restoreRange tries once to rewrite each damaged segment and pack in a range.
 func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, mode fillMode) {
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
 			for _, peer := range peers {
-				for _, data := range fetchUnverified(peer, mode.newFetchRequest(target.Log, part)) {
+				for _, data := range fetchUnverified(peer, mode.newFetchRequest(target.Log, part), mode.selectTimeout()) {
 					r.repairedBytes.Add(uint64(len(data)))
 					mode.pacer.waitAfter(uint64(len(data)))
 					if !yield(data) {
@@ -145,6 +171,10 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer
 		damaged := r.Store.State(target.Log).Damaged.Intersect(rangeset.Set{}.Add(target.Range))
 		if len(damaged) == 0 {
 			return
+		}
+		if id, isPack := r.Store.FindPack(target.Log, damaged[0].Start); isPack && !r.copyPack(id, peers) {
+			target.Range.Start = id.End
+			continue
 		}
 		if err := r.Store.Restore(mode.class, target.Log, damaged[0], fetchCopies); err != nil {
 			r.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)

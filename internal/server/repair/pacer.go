@@ -2,6 +2,7 @@ package repair
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -30,11 +31,16 @@ const (
 )
 
 // pacer adapts the speed of background repair to the latency of live appends.
-// One task copies; measureSpeed is safe for concurrent use. A nil pacer does not limit.
+// It is safe for concurrent use. A nil pacer does not limit.
 type pacer struct {
 	runtime platform.Runtime
 	epochs  Epochs
 
+	// chunkBytes follows rate.
+	chunkBytes atomic.Uint64
+
+	// turn guards the fields below, and is held during the sleep, so that concurrent copies share the rate.
+	turn                   platform.Lock
 	rate                   float64
 	baseline               time.Duration
 	baselineAt, adjustedAt time.Time
@@ -52,7 +58,11 @@ func (p *pacer) selectChunkBytes() uint64 {
 	if p == nil {
 		return maximumChunkBytes / 2
 	}
-	return min(max(uint64(p.rate*chunkDuration.Seconds()), minimumChunkBytes), maximumChunkBytes) / batch.Alignment * batch.Alignment
+	return max(p.chunkBytes.Load(), minimumChunkBytes)
+}
+
+func computeChunkBytes(rate float64) uint64 {
+	return min(max(uint64(rate*chunkDuration.Seconds()), minimumChunkBytes), maximumChunkBytes) / batch.Alignment * batch.Alignment
 }
 
 // waitAfter accounts for a copied chunk and sleeps as long as the rate requires.
@@ -61,6 +71,8 @@ func (p *pacer) waitAfter(sizeBytes uint64) {
 		return
 	}
 	p.recordSpeed(sizeBytes)
+	p.turn.Acquire(p.runtime)
+	defer p.turn.Release()
 	now := p.runtime.Now()
 	p.sampledBytes += sizeBytes
 	if p.rate == 0 {
@@ -86,6 +98,7 @@ func (p *pacer) waitAfter(sizeBytes uint64) {
 		}
 		p.rate = min(max(p.rate, minimumRate), maximumRate)
 	}
+	p.chunkBytes.Store(computeChunkBytes(p.rate))
 	now = p.runtime.Now()
 	if now.Sub(p.nextChunkAt).Abs() > 2*chunkDuration {
 		p.nextChunkAt = now

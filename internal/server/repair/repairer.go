@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -108,15 +107,10 @@ func (r *Repairer) Run() {
 	epochChanged := r.Epochs.Subscribe()
 	defer r.Epochs.Unsubscribe(epochChanged)
 	for delay := checkInterval; !r.Runtime.IsStopped(); {
-		view := r.Epochs.View()
-		deficit := r.FindDeficit(view)
-		if r.repairDeficit(view, deficit) {
+		if r.FindDeficit(r.Epochs.View()).MissingBytes > 0 && r.repairDeficit() {
 			delay = checkInterval
 		} else {
 			delay = min(2*delay, maximumRetryDelay)
-		}
-		if deficit.MissingBytes > 0 {
-			r.MeasureDeficit(r.Epochs.View())
 		}
 		if epochChanged.Wait(r.Runtime.Context(), delay) {
 			r.Runtime.Sleep(checkInterval / 10)
@@ -124,20 +118,20 @@ func (r *Repairer) Run() {
 	}
 }
 
-func (r *Repairer) repairDeficit(view *epoch.View, deficit *Deficit) (hasProgress bool) {
-	for _, missing := range deficit.Missing {
-		log := view.History.Find(missing.Epoch).ID()
-		err := r.fillRanges(log, missing.Ranges, fillMode{diskqueue.Repair, r.pacer})
-		if missing.Ranges.Subtract(r.Held(log)).Length() < missing.Ranges.Length() {
-			hasProgress = true
-			if missing.Epoch < r.Epochs.View().History.Length() {
-				r.Store.CloseSegments(log)
-			}
+func (r *Repairer) repairDeficit() (hasProgress bool) {
+	hasProgress, err := r.runPass(r.pacer, func() (logs []missingLog) {
+		view := r.Epochs.View()
+		for _, missing := range r.MeasureDeficit(view).Missing {
+			logs = append(logs, r.newMissingLog(view, view.History.Find(missing.Epoch).ID(), missing.Ranges))
 		}
-		if err != nil {
-			r.Logger.Warn("repair failed", "epoch", missing.Epoch, "error", err)
-			break
-		}
+		return logs
+	})
+	if err != nil {
+		r.Logger.Warn("repair failed", "error", err)
 	}
 	return hasProgress
+}
+
+func (r *Repairer) newMissingLog(view *epoch.View, log cluster.EpochID, ranges rangeset.Set) missingLog {
+	return missingLog{id: log, ranges: ranges, visibleLength: view.History.VisibleLength(log, r.findWatermark(view))}
 }

@@ -35,7 +35,7 @@ func (r *Repairer) checkDisk(diskID string, cursor protocol.DiskCursor, stepByte
 		result, err := r.Store.Scrub(storage.ScrubRequest{
 			DiskID: diskID, Log: log, Cursor: cursor, Length: view.History.VisibleLength(log, watermark), StepBytes: stepBytes,
 		})
-		if err != nil || result.CheckedBytes > 0 {
+		if err != nil || result.Next != (protocol.DiskCursor{}) {
 			return result, err
 		}
 		cursor = protocol.DiskCursor{}

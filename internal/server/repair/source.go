@@ -38,6 +38,8 @@ func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchR
 	switch {
 	case fetch.Range.IsEmpty():
 		err = protocol.Errorf(protocol.InvalidArgument, "range %v is empty", fetch.Range)
+	case fetch.AvoidsPacks && len(r.Store.ListPacks(fetch.Log, rangeset.Set{fetch.Range}).Packs) > 0:
+		err = protocol.Errorf(protocol.Unavailable, "range %v of log %v is in a pack", fetch.Range, fetch.Log)
 	case fetch.Mode == protocol.FetchBlocks:
 		data, err = r.readBlocks(reader, fetch.LogRange)
 	case fetch.Mode == protocol.FetchCopies:

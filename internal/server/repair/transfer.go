@@ -18,6 +18,9 @@ import (
 // network and the local writes overlap.
 const fetchDepth = 4
 
+// archivedChunkBytes of batches take a hard disk about a second to reproduce from a pack.
+const archivedChunkBytes = 1 << 20
+
 // errSourceFailed marks the failures after which another peer is tried.
 var errSourceFailed = errors.New("source failed")
 
@@ -87,7 +90,7 @@ func (t *transfer) startFetches() {
 		return
 	}
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
-		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.mode.pacer.selectChunkBytes(), gaps[0].End)}
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.mode.selectChunkBytes(), gaps[0].End)}
 		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
 		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, t.Runtime.NewSignal()), chunk.Length()})
 		t.unrequested.Start = chunk.End
@@ -97,7 +100,7 @@ func (t *transfer) startFetches() {
 func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
 	fetch := t.fetches[0]
 	t.fetches = t.fetches[1:]
-	fetch.call.Wait(context.Background(), fetchTimeout)
+	fetch.call.Wait(context.Background(), t.mode.selectTimeout())
 	chunk, err := fetch.call.Finish()
 	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
 		defer chunk.Release()

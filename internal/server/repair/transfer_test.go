@@ -144,7 +144,7 @@ func (m *target) kill() {
 }
 
 func (m *target) repairLog() {
-	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), fillMode{diskqueue.Repair, m.pacer}))
+	testutil.RequireNoError(m.t, m.fillRanges(testLog, m.source.listHoldings(), fillMode{class: diskqueue.Repair, pacer: m.pacer}))
 }
 
 // expectRepair repairs the log, which must fetch each offset of expected once and no other.
@@ -180,7 +180,7 @@ func TestKillCostsOnlyTheUnfinishedBatchAndTheChunksInFlight(t *testing.T) {
 				if countedBytes > held.Length() {
 					t.Errorf("repaired_bytes = %d before the kill, expected at most the %d that are held after it", countedBytes, held.Length())
 				}
-				chunkBytes := (&pacer{rate: initialRate}).selectChunkBytes()
+				chunkBytes := computeChunkBytes(initialRate)
 				if actual, limit := sentBytes-held.Length(), largePayloadBytes+fetchDepth*chunkBytes; actual > limit {
 					t.Errorf("the kill discarded %d fetched bytes, expected at most %d", actual, limit)
 				}

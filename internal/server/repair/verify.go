@@ -100,10 +100,13 @@ func (r *Repairer) repairNextRange(response *protocol.VerifyResponse) error {
 		target.Range.End = min(next, target.Range.End)
 	}
 	damaged := r.Held(target.Log).Gaps(target.Range)
-	err := r.fillRanges(target.Log, damaged, fillMode{class: diskqueue.Repair})
+	listMissing := func() []missingLog {
+		return []missingLog{r.newMissingLog(r.Epochs.View(), target.Log, damaged.Subtract(r.Held(target.Log)))}
+	}
+	_, err := r.runPass(nil, listMissing)
 	if err == nil && len(damaged.Subtract(r.Held(target.Log))) > 0 {
 		r.Runtime.Sleep(reconnectionDelay)
-		err = r.fillRanges(target.Log, damaged, fillMode{class: diskqueue.Repair})
+		_, err = r.runPass(nil, listMissing)
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,108 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// A source whose response memory is in use is asked again, overloadAttemptCount times in all.
+	overloadAttemptCount = 5
+	overloadDelay        = 100 * time.Millisecond
+)
+
+// ListPacks answers a peer. It does no I/O.
+func (r *Repairer) ListPacks(request protocol.PackListRequest) protocol.PackListResponse {
+	return r.Store.ListPacks(request.Log, request.Ranges[:min(len(request.Ranges), protocol.MaxListedPacks)])
+}
+
+// ServePackFetch answers a peer's request for blocks of a pack. It blocks.
+func (r *Repairer) ServePackFetch(request *transport.Request, fetch protocol.PackFetchRequest) {
+	blocks := fetch.Blocks
+	if blocks.IsEmpty() || blocks.Length() > protocol.MaxPackFetchBytes || (blocks.Start|blocks.End)%pack.BlockBytes != 0 {
+		request.Fail(protocol.Errorf(protocol.InvalidArgument, "blocks %v are empty, exceed %d bytes or are not aligned to %d",
+			blocks, protocol.MaxPackFetchBytes, pack.BlockBytes))
+		return
+	}
+	err := request.ReserveResponse(int(blocks.Length()))
+	var data *buffer.Buffer
+	if err == nil {
+		requester := diskqueue.NewReader(request.Caller(), blocks.Length())
+		requester.Class = diskqueue.Repair
+		data, err = r.Store.ReadPack(requester, pack.ID{Log: fetch.Pack.Log, Range: fetch.Pack.Range}, blocks)
+	}
+	if err != nil {
+		request.Fail(err)
+		return
+	}
+	request.Reply(nil, data)
+}
+
+// packFetcher supplies the blocks of one pack. It is safe for concurrent use.
+type packFetcher struct {
+	*Repairer
+	id    pack.ID
+	peers []*topology.Peer
+	// firstIndex is that of the peer to ask first. It moves past a peer that fails.
+	firstIndex atomic.Int64
+	// hasServed is set once a peer has supplied blocks, and isInterrupted once the connection to one has failed.
+	hasServed, isInterrupted atomic.Bool
+}
+
+// copyPack makes this server hold a pack that peers have, and returns whether its
+// batches must be fetched instead. That takes a hard disk 100 times as long, so an
+// interrupted copy is left to the next attempt, which resumes it.
+func (r *Repairer) copyPack(id pack.ID, peers []*topology.Peer) (needsBatches bool) {
+	fetcher := &packFetcher{Repairer: r, id: id, peers: peers}
+	err := r.Store.ReceivePack(id, fetcher.fetchCopies)
+	if err == nil {
+		return false
+	}
+	r.Logger.Warn("copying a pack failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+	return !fetcher.hasServed.Load() || !fetcher.isInterrupted.Load()
+}
+
+func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer] {
+	return func(yield func(*buffer.Buffer) bool) {
+		firstIndex := int(f.firstIndex.Load())
+		for index := firstIndex; index < firstIndex+len(f.peers) && !f.Runtime.IsStopped(); index++ {
+			body, err := f.fetchBlocks(f.peers[index%len(f.peers)], blocks)
+			if err != nil {
+				f.firstIndex.Store(int64(index + 1))
+				if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code == protocol.Overloaded {
+					f.isInterrupted.Store(true)
+				}
+				continue
+			}
+			f.hasServed.Store(true)
+			f.repairedBytes.Add(uint64(len(body.Bytes)))
+			f.pacer.recordSpeed(uint64(len(body.Bytes)))
+			if !yield(body) {
+				return
+			}
+		}
+	}
+}
+
+func (f *packFetcher) fetchBlocks(peer *topology.Peer, blocks rangeset.Range) (body *buffer.Buffer, err error) {
+	request := transport.EncodeJSON(protocol.PackFetchRequest{Pack: protocol.LogRange{Log: f.id.Log, Range: f.id.Range}, Blocks: blocks})
+	for range overloadAttemptCount {
+		body, err = peer.Bulk.Call(context.Background(), protocol.TypeFetchPack, request, nil, packTimeout)
+		if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code != protocol.Overloaded {
+			break
+		}
+		f.Runtime.Sleep(overloadDelay)
+	}
+	return body, err
+}

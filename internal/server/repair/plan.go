@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// maxPlannedJobs is several times the number that run at once, so that some have an idle source disk.
+	maxPlannedJobs = 64
+	// A hard disk reads a pack's file about packSpeedup times as fast as it reproduces its batches.
+	packSpeedup = 128
+)
+
+// job is one transfer: a pack's file, or batches of one log.
+type job struct {
+	log    cluster.EpochID
+	ranges rangeset.Set
+	// sources have the ranges in a pack.
+	sources []packSource
+	// isPack is true if ranges is the pack of sources, and is copied as a file.
+	isPack bool
+	// selected is the element of sources that a running job with isPack reads first.
+	selected packSource
+}
+
+type packSource struct {
+	peer   *topology.Peer
+	diskID string
+}
+
+// packOffer is a pack that peers have.
+type packOffer struct {
+	rangeset.Range
+	sources []packSource
+}
+
+// planJobs returns the next jobs for missing, oldest log first.
+func (p *pass) planJobs(missing []missingLog) (jobs []*job) {
+	for _, log := range missing {
+		if len(jobs) >= maxPlannedJobs {
+			break
+		}
+		jobs = append(jobs, p.planLog(log)...)
+	}
+	return jobs
+}
+
+func (p *pass) planLog(log missingLog) (jobs []*job) {
+	var runningRanges rangeset.Set
+	for _, running := range p.running {
+		if running.log == log.id {
+			runningRanges = runningRanges.Union(running.ranges)
+		}
+	}
+	pending := log.ranges.Subtract(runningRanges).Subtract(p.attemptedPacks[log.id])
+	// A range whose batches were refused may be in a pack by now, so it is listed once more.
+	if len(pending.Subtract(p.listedAgain[log.id])) == 0 {
+		return nil
+	}
+	offers, listedEnd := p.listOffers(log.id, pending)
+	pending = pending.Intersect(rangeset.Set{{End: listedEnd}})
+	refused := pending.Intersect(p.attemptedRanges[log.id])
+	for _, offer := range offers {
+		offered := rangeset.Set{offer.Range}
+		needed := pending.Intersect(offered)
+		pending = pending.Subtract(offered)
+		id := pack.ID{Log: log.id, Range: offer.Range}
+		obstacles, isAcceptable := p.Store.CheckPack(id)
+		_, isLocal := p.Store.FindPack(log.id, offer.Start)
+		isWorthwhile := isAcceptable && offer.End <= log.visibleLength && (isLocal || needed.Length()*packSpeedup >= offer.Length())
+		switch {
+		case len(needed) == 0, isWorthwhile && len(runningRanges.Intersect(offered)) > 0:
+		case isWorthwhile && len(obstacles) == 0:
+			jobs = append(jobs, &job{log: log.id, ranges: offered, sources: offer.sources, isPack: true})
+			refused = refused.Subtract(offered)
+		case isWorthwhile && len(needed.Intersect(obstacles)) > 0:
+			jobs = append(jobs, p.planBatches(log.id, needed.Intersect(obstacles), offer.sources)...)
+		default:
+			jobs = append(jobs, p.planBatches(log.id, needed, offer.sources)...)
+		}
+	}
+	p.listedAgain[log.id] = p.listedAgain[log.id].Union(refused)
+	return append(jobs, p.planBatches(log.id, pending, nil)...)
+}
+
+// planBatches returns a job for each damaged extent, and one for the gaps, whose writes cannot overlap.
+func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, sources []packSource) (jobs []*job) {
+	ranges = ranges.Subtract(p.attemptedRanges[log])
+	indexed := p.Store.State(log).Indexed
+	if gaps := ranges.Subtract(indexed); len(gaps) > 0 {
+		jobs = append(jobs, &job{log: log, ranges: gaps, sources: sources})
+	}
+	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < maxPlannedJobs; {
+		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Store.FindExtentEnd(log, damaged[0].Start)}}
+		jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), sources: sources})
+		damaged = damaged.Subtract(extent)
+	}
+	return jobs
+}
+
+// listOffers returns the peers' packs that overlap ranges. The list is complete below listedEnd.
+func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []packOffer, listedEnd uint64) {
+	ranges = ranges[:min(len(ranges), protocol.MaxListedPacks)]
+	listedEnd = ranges[len(ranges)-1].End
+	for _, peer := range p.listSources() {
+		if p.hasNoPacks[peer] {
+			continue
+		}
+		var response protocol.PackListResponse
+		err := peer.Control.CallJSON(context.Background(), protocol.TypeListPacks, protocol.PackListRequest{Log: log, Ranges: ranges}, &response, holdingsTimeout)
+		// A server of the first release refuses the request.
+		p.hasNoPacks[peer] = err != nil || !response.HasPacks
+		for _, location := range response.Packs {
+			index := slices.IndexFunc(offers, func(offer packOffer) bool { return offer.Range == location.Range })
+			if index < 0 {
+				index = len(offers)
+				offers = append(offers, packOffer{Range: location.Range})
+			}
+			offers[index].sources = append(offers[index].sources, packSource{peer, location.DiskID})
+		}
+		if count := len(response.Packs); count >= protocol.MaxListedPacks {
+			listedEnd = min(listedEnd, response.Packs[count-1].Range.End)
+		}
+	}
+	// Where the peers' boundaries differ, a pack that this server can take comes first.
+	slices.SortStableFunc(offers, func(a, b packOffer) int { return p.rankOffer(log, a) - p.rankOffer(log, b) })
+	return offers, listedEnd
+}
+
+func (p *pass) rankOffer(log cluster.EpochID, offer packOffer) int {
+	if _, isAcceptable := p.Store.CheckPack(pack.ID{Log: log, Range: offer.Range}); isAcceptable {
+		return 0
+	}
+	return 1
+}

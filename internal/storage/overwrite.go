@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+var errNeedsNewFile = errors.New("the damage cannot be repaired in place")
+
+// overwriteDamage replaces the wrong blocks of the damaged batches in the segment itself, and
+// returns the ranges that no peer supplied. After an error the extent is as Damaged as before.
+//
+// A torn write can destroy a whole block, so a block is written only if it is wrong and another
+// file has its whole batch. Read errors, truncation and a lost index call for a new file.
+func (r *restorer) overwriteDamage(damage rangeset.Set) (remaining rangeset.Set, err error) {
+	s := r.store
+	e := r.view.extent
+	var isEligible bool
+	s.withMutex(func() { isEligible = e.segment.Disk.IsUsable() && !e.needsRestoredIndex })
+	if !isEligible || r.view.Segment.IsPack() || r.scanner.Err != nil {
+		return nil, errNeedsNewFile
+	}
+	// Unsynced blocks read as intact after a restart, so the catalog records the damage first.
+	if err := s.publishExtent(e, nil); err != nil {
+		return nil, err
+	}
+	file, err := r.view.Segment.OpenForUpdate(r.view.Requester.Class, r.view.Segment.Path())
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	repaired, err := r.overwriteBatches(file, damage)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.view.Segment.Disk.TrackWrite(r.view.Requester.Class, 0, file.Sync); err != nil {
+		return nil, err
+	}
+	if !r.readsBackIntact(repaired) {
+		return nil, errNeedsNewFile
+	}
+	s.logger.Info("repaired a segment in place", "path", r.view.Segment.Path(), "ranges", repaired)
+	return s.clearDamage(e, repaired), nil
+}
+
+// overwriteBatches returns the ranges of the batches that it wrote to.
+func (r *restorer) overwriteBatches(file filesystem.File, damage rangeset.Set) (written rangeset.Set, err error) {
+	for _, damaged := range damage {
+		for offset := damaged.Start; offset < damaged.End; {
+			for _, found := range r.obtainSpans(offset) {
+				offset = found.End
+				if !found.IsIntact {
+					continue
+				}
+				if err := r.overwriteBatch(file, found.Batch); err != nil {
+					return nil, err
+				}
+				written = written.Add(found.Range)
+			}
+		}
+	}
+	return written, nil
+}
+
+func (r *restorer) overwriteBatch(file filesystem.File, valid *batch.Batch) error {
+	// valid may share the scanner's buffer, which Peek replaces.
+	correct := buffer.Copy(valid.Bytes)
+	defer correct.Release()
+	stored := r.scanner.Peek(valid.Offset, len(correct.Bytes))
+	if r.hasMerged || r.scanner.Err != nil || len(stored) != len(correct.Bytes) {
+		return errNeedsNewFile
+	}
+	fileOffset := valid.Offset - r.view.Segment.Start
+	wrong := findDifferentBlocks(stored, correct.Bytes, fileOffset)
+	if len(wrong) == 0 {
+		return errNeedsNewFile // The device or the page cache returned other bytes before.
+	}
+	return overwriteRanges(r.view.Segment.Disk, r.view.Requester.Class, file, correct, fileOffset, wrong)
+}
+
+// overwriteRanges writes the selected ranges of file from data, which starts at fileOffset.
+func overwriteRanges(d *disk.Disk, class diskqueue.Class, file filesystem.File, data *buffer.Buffer, fileOffset uint64, selected rangeset.Set) error {
+	for _, r := range selected {
+		write := func() error {
+			return file.WriteBuffers([][]byte{data.Bytes[r.Start-fileOffset : r.End-fileOffset]}, int64(r.Start))
+		}
+		if err := d.TrackWrite(class, r.Length(), write); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findDifferentBlocks compares two versions of the bytes at fileOffset, and returns file ranges.
+func findDifferentBlocks(first, second []byte, fileOffset uint64) (different rangeset.Set) {
+	for start := uint64(0); start < uint64(len(first)); start += batch.Alignment {
+		end := start + batch.Alignment
+		if !bytes.Equal(first[start:end], second[start:end]) {
+			different = different.Add(rangeset.Range{Start: fileOffset + start, End: fileOffset + end})
+		}
+	}
+	return different
+}
+
+func (r *restorer) readsBackIntact(ranges rangeset.Set) bool {
+	scanner := segment.NewScanner(r.view.Slice)
+	defer scanner.Close()
+	for _, written := range ranges {
+		for found := range scanner.ScanRange(written) {
+			if !found.IsIntact {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// clearDamage makes repaired held again in the file of e, which is locked. It returns what is still damaged.
+func (s *Store) clearDamage(e *extent, repaired rangeset.Set) (remaining rangeset.Set) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.restoreCount++
+	e.restoreNumber = s.restoreCount
+	e.damaged = e.damaged.Subtract(repaired)
+	s.logs[e.segment.Log].isDamageStale = true
+	s.scheduleMaintenance(e)
+	return e.damaged
+}

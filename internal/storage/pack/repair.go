@@ -1,0 +1,77 @@
+package pack
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+)
+
+// DecodeHeader decodes the first block of the pack's file.
+func (id ID) DecodeHeader(block []byte) (Header, error) {
+	return Reader{ID: id, File: bytes.NewReader(block)}.ReadHeader()
+}
+
+// ListBlocks returns the file ranges that hold the records of the batches in logRange, a
+// part of the pack's range.
+func (r Reader) ListBlocks(header Header, logRange rangeset.Range) (blocks rangeset.Set, err error) {
+	batches, err := r.readTable(header, logRange)
+	if err != nil {
+		return nil, err
+	}
+	var parts []rangeset.Range
+	for _, b := range batches {
+		for position := range b.records {
+			parts = append(parts, b.records[position].indexPositions(), b.records[position].payloadPositions())
+		}
+	}
+	slices.SortFunc(parts, func(a, b rangeset.Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, positions := range parts {
+		if !positions.IsEmpty() {
+			blocks = blocks.Add(LocateBlocks(positions))
+		}
+	}
+	return blocks, nil
+}
+
+// LocatePayload returns the positions of logRange, which lies in one payload.
+func (r Reader) LocatePayload(header Header, logRange rangeset.Range) (positions rangeset.Range, err error) {
+	if logRange.IsEmpty() || !r.ID.Contains(logRange) {
+		return positions, fmt.Errorf("log range %v is empty or outside %v", logRange, r.ID)
+	}
+	batches, err := r.readTable(header, logRange)
+	if err != nil {
+		return positions, err
+	}
+	for _, read := range appendRecordReads(nil, &batches[0], nil, logBuffer{logRange, make([]byte, logRange.Length())}) {
+		if uint64(len(read.payload)) == logRange.Length() {
+			return rangeset.Range{Start: read.payloadStart, End: read.payloadStart + logRange.Length()}, nil
+		}
+	}
+	return positions, fmt.Errorf("log range %v is not inside one payload of %v", logRange, r.ID)
+}
+
+// PatchBlocks puts data, the known content at position, into the invalid ones of blocks, which start with
+// the block of position. It returns the file ranges that changed. A block that also has other content
+// keeps its checksum, so it becomes valid only if that content and the checksum are intact.
+func (id ID) PatchBlocks(blocks, data []byte, position uint64) (changed rangeset.Set) {
+	fileOffset := position / blockContentBytes * BlockBytes
+	for skippedBytes := position % blockContentBytes; len(data) > 0; skippedBytes = 0 {
+		block := blocks[:BlockBytes]
+		part := data[:min(uint64(len(data)), blockContentBytes-skippedBytes)]
+		isCovered := len(part) == blockContentBytes
+		if len(id.FindInvalidBlocks(block, fileOffset)) > 0 && (isCovered || !bytes.HasPrefix(block[skippedBytes:], part)) {
+			copy(block[skippedBytes:], part)
+			if isCovered {
+				id.encodeBlocks(block, part, fileOffset)
+			}
+			changed = changed.Add(rangeset.Range{Start: fileOffset, End: fileOffset + BlockBytes})
+		}
+		data = data[len(part):]
+		blocks = blocks[BlockBytes:]
+		fileOffset += BlockBytes
+	}
+	return changed
+}

@@ -1,0 +1,367 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+const (
+	// receiveDepth chunks of receiveChunkBytes are fetched while another one is written.
+	receiveChunkBytes = 4 << 20
+	receiveDepth      = 2
+	// A power loss costs a transfer at most receiveSyncBytes.
+	receiveSyncBytes = 256 << 20
+	// indexWaitTimeout bounds the wait for the index of a segment that a pack replaces.
+	indexWaitTimeout = 10 * time.Second
+	// incomingPollInterval is how soon a waiting transfer notices that the disk of an earlier one has failed.
+	incomingPollInterval = time.Second
+)
+
+// errNoValidBlock interrupts a transfer. Its file stays for the next attempt.
+var errNoValidBlock = errors.New("no peer supplied a valid block")
+
+// FetchPack yields, one peer at a time, unverified copies of a range of whole blocks of a pack's file.
+// The consumer releases them. It is called concurrently, and may be after ReceivePack has abandoned a hung disk.
+type FetchPack = func(blocks rangeset.Range) iter.Seq[*buffer.Buffer]
+
+// incomingPack is a call of ReceivePack. Store.mutex guards file, whose Disk is nil until one is chosen.
+type incomingPack struct {
+	id   pack.ID
+	file segment.Segment
+}
+
+// CheckPack reports whether ReceivePack can take the pack id, once the segments in obstacles are
+// restored. A pack replaces only whole extents, whose catalog rows must be known. It does no I/O.
+func (s *Store) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.logs[id.Log].listExtentsIn(id.Range) {
+		if e.isPack {
+			return nil, e.Range == id.Range
+		}
+		if !e.segment.Disk.IsUsable() || e.needsRestoredIndex || len(e.damaged) > 0 && !id.Contains(e.Range) {
+			obstacles = obstacles.Add(e.Range)
+		}
+	}
+	return obstacles, len(s.disks.ListArchive(id.Length())) > 0
+}
+
+// ReceivePack makes the store hold the pack id, whose batches are committed. If it has that pack, it fetches
+// only the invalid blocks. Otherwise it copies the file to an archive disk, continuing an earlier attempt.
+// The files that had a part of the range stay until reclamation has read the new one back.
+func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
+	incoming := s.beginIncoming(id)
+	if incoming == nil {
+		return nil
+	}
+	if view, _ := s.viewExtent(id.Log, id.Start); view.isPack && view.Range == id.Range && view.Segment.Disk.IsUsable() {
+		err := s.runIncoming(incoming, view.Segment, func() error { return s.overwritePackDamage(view.extent, fetch) })
+		if err == nil || errors.Is(err, errNoValidBlock) {
+			return err
+		}
+		s.logger.Warn("repairing a pack in place failed", "path", view.Segment.Path(), "error", err)
+		if incoming = s.beginIncoming(id); incoming == nil {
+			return nil
+		}
+	}
+	writer, header, err := s.prepareReception(id, fetch)
+	if err != nil {
+		s.endIncoming(incoming)
+		return err
+	}
+	return s.runIncoming(incoming, writer.target, func() error {
+		if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
+			return err
+		}
+		return s.installReceivedPack(writer.target)
+	})
+}
+
+// beginIncoming waits for other transfers of the range, and returns nil if that is then held.
+func (s *Store) beginIncoming(id pack.ID) *incomingPack {
+	incoming := &incomingPack{id: id}
+	isConflicting := func(other *incomingPack) bool {
+		return other.id.Log == id.Log && other.id.Overlaps(id.Range) && (other.file.Disk == nil || other.file.Disk.IsUsable())
+	}
+	tryBegin := func() bool {
+		if slices.ContainsFunc(s.incomingPacks, isConflicting) {
+			return false
+		}
+		s.incomingPacks = append(s.incomingPacks, incoming)
+		return true
+	}
+	for !s.waitUntil(incomingPollInterval, tryBegin) {
+	}
+	if state := s.State(id.Log); state.Indexed.Subtract(state.Damaged).Contains(id.Range) {
+		s.endIncoming(incoming)
+		return nil
+	}
+	return incoming
+}
+
+func (s *Store) endIncoming(incoming *incomingPack) {
+	s.update(func() {
+		s.incomingPacks = slices.DeleteFunc(s.incomingPacks, func(other *incomingPack) bool { return other == incoming })
+	})
+}
+
+// runIncoming runs work on file and then ends incoming. It stops waiting if the disk hangs.
+func (s *Store) runIncoming(incoming *incomingPack, file segment.Segment, work func() error) error {
+	s.withMutex(func() { incoming.file = file })
+	return s.disks.RunOnDisks([]*disk.Disk{file.Disk}, func(*disk.Disk) error {
+		defer s.endIncoming(incoming)
+		return work()
+	})[0]
+}
+
+// fetchValidBlocks returns a range of a pack's file, with each block from the first peer whose copy is
+// valid. A block's checksum covers the log, the pack's range and its own offset. The caller releases data.
+func fetchValidBlocks(id pack.ID, blocks rangeset.Range, fetch FetchPack) (data *buffer.Buffer, invalid rangeset.Set) {
+	invalid = rangeset.Set{blocks}
+	for copied := range fetch(blocks) {
+		if uint64(len(copied.Bytes)) != blocks.Length() {
+			copied.Release()
+			continue
+		}
+		if data == nil {
+			data = copied
+		} else {
+			for _, r := range invalid {
+				copy(data.Bytes[r.Start-blocks.Start:r.End-blocks.Start], copied.Bytes[r.Start-blocks.Start:])
+			}
+			copied.Release()
+		}
+		if invalid = id.FindInvalidBlocks(data.Bytes, blocks.Start); len(invalid) == 0 {
+			break
+		}
+	}
+	return data, invalid
+}
+
+func newNoValidBlockError(id pack.ID, invalid rangeset.Set) error {
+	return fmt.Errorf("%w for range %v of the file of %v", errNoValidBlock, invalid[0], id)
+}
+
+// prepareReception fetches the header, and chooses the file.
+func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWriter, header pack.Header, err error) {
+	block, invalid := fetchValidBlocks(id, rangeset.Range{End: pack.BlockBytes}, fetch)
+	defer block.Release()
+	if len(invalid) > 0 {
+		return nil, header, newNoValidBlockError(id, invalid)
+	}
+	if header, err = id.DecodeHeader(block.Bytes); err != nil {
+		return nil, header, err
+	}
+	writer = &packWriter{store: s, class: diskqueue.Repair, onProgress: func(uint64) {}, isReadBackDeferred: true}
+	leftovers := s.listPackFiles(id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var generation uint64
+	extents := s.logs[id.Log].listExtentsIn(id.Range)
+	for _, e := range extents {
+		generation = max(generation, e.segment.Generation()+1)
+	}
+	for _, leftover := range leftovers {
+		isUsed := slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == leftover.Segment })
+		if !isUsed && !s.isWritingPack(leftover.Segment) {
+			writer.target = leftover.Segment
+			writer.existingPath = leftover.path
+			break
+		}
+	}
+	if writer.existingPath == "" {
+		selected := s.selectReceivingDisk(header.FileBytes())
+		if selected == nil {
+			return nil, header, ErrNoSpace
+		}
+		writer.target = segment.NewPack(s.runtime, selected, id, generation)
+	}
+	// From here on, the choices of other transfers and reclamation take the file into account.
+	for _, incoming := range s.incomingPacks {
+		if incoming.id == id && incoming.file.Disk == nil {
+			incoming.file = writer.target
+		}
+	}
+	return writer, header, nil
+}
+
+// selectReceivingDisk draws one of the disks on which the fewest packs are being written. It needs the mutex.
+func (s *Store) selectReceivingDisk(sizeBytes uint64) *disk.Disk {
+	if !s.disks.HasArchive() {
+		return s.selectPackDisk(sizeBytes)
+	}
+	// The archiver needs a disk for a part of the time only, so sharing with it costs less.
+	loads := map[*disk.Disk]int{}
+	for _, incoming := range s.incomingPacks {
+		loads[incoming.file.Disk] += 2
+	}
+	if a := s.archiver.Load(); a != nil {
+		for _, job := range a.jobs {
+			loads[job.disk]++
+		}
+	}
+	candidates := s.disks.ListArchive(sizeBytes)
+	if len(candidates) == 0 {
+		return nil
+	}
+	lowest := loads[slices.MinFunc(candidates, func(a, b *disk.Disk) int { return loads[a] - loads[b] })]
+	return s.disks.SelectAmong(slices.DeleteFunc(candidates, func(d *disk.Disk) bool { return loads[d] > lowest }))
+}
+
+// packFile is a file of a pack, complete or not.
+type packFile struct {
+	segment.Segment
+	path string
+}
+
+// listPackFiles returns the files of the pack id that it finds on the usable disks.
+func (s *Store) listPackFiles(id pack.ID) (files []packFile) {
+	disks := s.disks.ListUsable()
+	found := map[*disk.Disk][]string{}
+	s.disks.RunOnDisks(disks, func(d *disk.Disk) error {
+		names, err := d.Bind(diskqueue.Repair).List(segment.Segment{Disk: d, Log: id.Log}.Directory())
+		s.withMutex(func() { found[d] = names })
+		return err
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range disks {
+		for _, name := range found[d] {
+			finalName := strings.TrimSuffix(name, filesystem.TemporarySuffix)
+			if g, indexed, isValid := segment.ParseFileName(d, id.Log, finalName); isValid && indexed.IsEmpty() && g.PackID() == id {
+				files = append(files, packFile{g, g.Path() + name[len(finalName):]})
+			}
+		}
+	}
+	return files
+}
+
+// receive writes the blocks from the first invalid one of w.file on.
+func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
+	s, id := w.store, w.target.PackID()
+	start, err := w.measureValidPrefix(header)
+	if err != nil {
+		return err
+	}
+	// Store.mutex guards writtenEnd and err.
+	writtenEnd := start
+	chunkCount := (header.FileBytes() - start + receiveChunkBytes - 1) / receiveChunkBytes
+	platform.RunParallel(s.runtime, int(chunkCount), receiveDepth, func(number int) {
+		chunkStart := start + uint64(number)*receiveChunkBytes
+		blocks := rangeset.Range{Start: chunkStart, End: min(chunkStart+receiveChunkBytes, header.FileBytes())}
+		hasFailed := func() bool { return err != nil }
+		if s.waitUntil(0, hasFailed) {
+			return
+		}
+		data, invalid := fetchValidBlocks(id, blocks, fetch)
+		s.waitUntil(platform.NoTimeout, func() bool { return writtenEnd == blocks.Start || hasFailed() })
+		var chunkErr error
+		switch {
+		case s.waitUntil(0, hasFailed):
+			data.Release()
+		case len(invalid) > 0:
+			data.Release()
+			chunkErr = newNoValidBlockError(id, invalid)
+		default:
+			chunkErr = w.writeAndSyncChunk(data, blocks)
+		}
+		s.update(func() {
+			writtenEnd = blocks.End
+			err = cmp.Or(err, chunkErr)
+		})
+	})
+	return err
+}
+
+// writeAndSyncChunk syncs only if blocks reaches a multiple of receiveSyncBytes.
+func (w *packWriter) writeAndSyncChunk(data *buffer.Buffer, blocks rangeset.Range) error {
+	if err := w.writeChunk(data, blocks.Start); err != nil || blocks.Start/receiveSyncBytes == blocks.End/receiveSyncBytes {
+		return err
+	}
+	if err := w.waitForChunk(); err != nil {
+		return err
+	}
+	return w.target.Disk.TrackWrite(w.class, 0, w.file.Sync)
+}
+
+// measureValidPrefix reads what an earlier attempt has left on the device.
+func (w *packWriter) measureValidPrefix(header pack.Header) (sizeBytes uint64, err error) {
+	if w.existingPath == "" {
+		return 0, nil
+	}
+	file, err := w.target.Disk.Bind(w.class).Open(w.existingPath, filesystem.Direct)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	reader := pack.Reader{ID: w.target.PackID(), File: file}
+	for sizeBytes < header.FileBytes() {
+		blocks := rangeset.Range{Start: sizeBytes, End: min(sizeBytes+packChunkBytes, header.FileBytes())}
+		invalid, err := w.store.findInvalidBlocks(reader, blocks, w.onProgress)
+		if err != nil {
+			return 0, err
+		}
+		if len(invalid) > 0 {
+			return invalid[0].Start, nil
+		}
+		sizeBytes = blocks.End
+	}
+	return sizeBytes, nil
+}
+
+// installReceivedPack makes the catalog name file, and leaves the files that it replaces to reclamation.
+func (s *Store) installReceivedPack(file segment.Segment) error {
+	id := file.PackID()
+	defer s.withMutex(func() { s.requestReclamation(file.Disk, id.Log) }) // The file may end up unused.
+	if view, _ := s.viewExtent(id.Log, id.Start); view.isPack && view.Range == id.Range {
+		return s.switchPack(view.extent, file)
+	}
+	s.waitUntil(indexWaitTimeout, func() bool {
+		extents := s.logs[id.Log].listExtentsIn(id.Range)
+		s.closeWriters(func(writer *segmentWriter) bool {
+			return writer.extent.isOpen && !writer.isClosing && slices.Contains(extents, writer.extent)
+		})
+		return !slices.ContainsFunc(extents, func(e *extent) bool { return e.builder != nil })
+	})
+	var committed CommittedLength
+	if a := s.archiver.Load(); a != nil {
+		committed = a.findCommitted(id.Log)
+	}
+	if err := cmp.Or(s.splitExtent(id.Log, id.Start, committed), s.splitExtent(id.Log, id.End, committed)); err != nil {
+		return err
+	}
+	_, removed, err := s.replaceWithPack(file)
+	s.withMutex(func() { s.requestReclamationOf(removed) })
+	if err == nil {
+		s.logger.Info("received a pack", "log", id.Log, "range", id.Range, "path", file.Path())
+	}
+	return err
+}
+
+// switchPack replaces the file of e with an identical one, so the catalog's other rows stay.
+func (s *Store) switchPack(e *extent, file segment.Segment) error {
+	view, isCurrent := s.lockExtent(e)
+	if !isCurrent {
+		return errExtentsChanged
+	}
+	defer s.unlockExtent(e)
+	// switchSegment deletes a whole file at once.
+	s.withMutex(func() { e.isWholeFile = false })
+	s.switchSegment(view, file, nil, nil)
+	s.withMutex(func() { s.requestReclamation(view.Segment.Disk, file.Log) })
+	return nil
+}
