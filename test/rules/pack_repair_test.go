@@ -195,11 +195,11 @@ func TestPeersPackOfAnotherRangeIsNotAccepted(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
-		// Every block of one pack of each peer is valid, but in another pack.
+		// After the header, every block of one pack of each peer is valid, but in another pack.
 		for index, m := range []*machine{s.a, s.b} {
 			source, _ := m.findPayload(formatMarker(6))
 			target, _ := m.findPayload(formatMarker(14 + 8*index))
-			m.disks.Overwrite(target, 0, m.disks.Content(source))
+			m.disks.Overwrite(target, pack.BlockBytes, m.disks.Content(source)[pack.BlockBytes:100_000])
 		}
 		s.c.start()
 		s.waitUntilComplete(s.c)
