@@ -119,7 +119,7 @@ func (r *Repairer) Run() {
 }
 
 func (r *Repairer) repairDeficit() (hasProgress bool) {
-	hasProgress, err := r.runPass(nil, func() (logs []missingLog) {
+	hasProgress, err := r.runPass(r.pacer, func() (logs []missingLog) {
 		view := r.Epochs.View()
 		for _, missing := range r.MeasureDeficit(view).Missing {
 			logs = append(logs, r.newMissingLog(view, view.History.Find(missing.Epoch).ID(), missing.Ranges))
