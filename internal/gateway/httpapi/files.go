@@ -39,7 +39,7 @@ func (h *handler) appendBlob(x *exchange) error {
 		return err
 	}
 	defer blob.Release()
-	return x.sendReceipt(h.Client.Append(x.ctx, x.name, blob.Bytes, options...))
+	return x.sendReceipt(h.selectClient(int64(len(blob.Bytes))).Append(x.ctx, x.name, blob.Bytes, options...))
 }
 
 func (h *handler) reserveRange(x *exchange) error {
@@ -75,7 +75,7 @@ func (h *handler) writeFile(x *exchange) error {
 		return err
 	}
 	defer blob.Release()
-	return x.sendReceipt(h.Client.Write(x.ctx, x.name, offset, blob.Bytes))
+	return x.sendReceipt(h.selectClient(int64(len(blob.Bytes))).Write(x.ctx, x.name, offset, blob.Bytes))
 }
 
 // sendReceipt answers with the result of a write.
@@ -127,7 +127,7 @@ func (h *handler) readFile(x *exchange) error {
 		return nil
 	}
 	return x.sendContent(size, parts, func(destination io.Writer, part byteRange, windowBytes int) error {
-		return h.Client.ReadTo(x.ctx, destination, x.name, part.offset, part.length, client.BufferBytes(windowBytes))
+		return h.selectClient(part.length).ReadTo(x.ctx, destination, x.name, part.offset, part.length, client.BufferBytes(windowBytes))
 	})
 }
 

@@ -28,10 +28,16 @@ func (h *handler) getObject(x *exchange) error {
 	if err != nil {
 		return h.handleLookupError(x, err)
 	}
-	// The caller gets the SHA-256 in Repr-Digest. Hashing here would cost more than serving.
-	reader = reader.WithoutSHA256Check()
+	owner := h.Client
 	return x.sendObject(reader.Object, func(destination io.Writer, part byteRange, windowBytes int) error {
-		return reader.WriteRange(x.ctx, destination, part.offset, part.length, client.BufferBytes(windowBytes))
+		if owner == h.Client && h.selectClient(part.length) != owner {
+			owner = h.BulkClient
+			if reader, err = owner.OpenObject(x.ctx, x.name); err != nil {
+				return err
+			}
+		}
+		// The caller gets the SHA-256 in Repr-Digest. Hashing here would cost more than serving.
+		return reader.WithoutSHA256Check().WriteRange(x.ctx, destination, part.offset, part.length, client.BufferBytes(windowBytes))
 	})
 }
 
@@ -125,7 +131,7 @@ func (h *handler) putObject(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	object, err := h.Client.PutObject(x.ctx, x.name, body, client.BufferBytes(windowBytes))
+	object, err := h.selectClient(streamBytes).PutObject(x.ctx, x.name, body, client.BufferBytes(windowBytes))
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,8 @@ const (
 // Config holds the dependencies of the HTTP interface.
 type Config struct {
 	// Client acts for every caller, so it must be allowed to read and write every name.
-	Client *client.Client
+	// BulkClient does the same for large transfers, on connections that no small request shares.
+	Client, BulkClient *client.Client
 	// Admission is that of the local server.
 	Admission *admission.Controller
 	// Status returns the status of the local server.
@@ -101,6 +102,14 @@ func newHandler(config Config) *handler {
 	)
 	h.metricsHandler = promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 16})
 	return h
+}
+
+// selectClient returns the client for a transfer of sizeBytes.
+func (h *handler) selectClient(sizeBytes int64) *client.Client {
+	if sizeBytes > admission.SmallBytes {
+		return h.BulkClient
+	}
+	return h.Client
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

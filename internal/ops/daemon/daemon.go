@@ -183,7 +183,12 @@ func openStore(config Config) (*storage.Store, error) {
 // listenHTTP binds the HTTP address and returns the function that serves it.
 func listenHTTP(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (serve func() error, err error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
-	store, err := client.New(platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network))
+	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
+	store, err := client.New(clientConfig)
+	if err != nil {
+		return nil, err
+	}
+	bulkStore, err := client.New(clientConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +197,7 @@ func listenHTTP(config Config, storageServer *server.Server, registryClient *etc
 		return nil, err
 	}
 	httpConfig := httpapi.Config{
-		Client: store, Admission: storageServer.Admission(), Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum,
+		Client: store, BulkClient: bulkStore, Admission: storageServer.Admission(), Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum,
 		ClusterMap: storageServer.ClusterMap, Logger: config.Logger,
 	}
 	if config.Credentials != nil {
