@@ -126,7 +126,7 @@ func checkArchivedRead(store *storage.Store, expected *model, b *batch.Batch, is
 			continue
 		}
 		actual := make([]byte, entry.Length)
-		count := store.ReadArchived(diskqueue.Requester{}, entry.Name, entry.Offset, actual, expected.visibleLength)
+		count, _ := store.ReadArchived(diskqueue.Requester{}, entry.Name, entry.Offset, actual, expected.visibleLength)
 		isVisible := b.Range().End <= expected.visibleLength(b.Log)
 		if !bytes.Equal(actual[:count], b.Payload(entry)[:count]) || isArchived && count < len(actual) || !isVisible && count > 0 {
 			return fmt.Errorf("ReadArchived of record %d of batch %v returned %d of %d bytes, or other bytes", position, b.Range(), count, len(actual))

@@ -26,9 +26,10 @@ var errRunMoved = errors.New("the extent of the run was replaced")
 // ReadArchived fills a prefix of destination with verified, visible bytes of the file name from
 // offset on, and returns its length. It reads packs only, with one request per run and no
 // index. The caller gets the rest, and the reason why it is missing, from Lookup and ReadPayloads.
-func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int) {
+// An error says that the next bytes are in a pack that could not be read.
+func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int, err error) {
 	if !s.hasPacks.Load() {
-		return 0
+		return 0, nil
 	}
 	requested := rangeset.Range{Start: offset, End: offset + uint64(len(destination))}
 	for _, run := range s.findPackedRuns(name, requested, visibleLength) {
@@ -37,12 +38,12 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 		if requester.Class == diskqueue.Scan {
 			readAheadEnd = run.LocatePayload(run.Range.End)
 		}
-		if s.readPackContent(requester, run, destination[count:part.End-offset], run.LocatePayload(part.Start), readAheadEnd) != nil {
-			break
+		if err := s.readPackContent(requester, run, destination[count:part.End-offset], run.LocatePayload(part.Start), readAheadEnd); err != nil {
+			return count, err
 		}
 		count = int(part.End - offset)
 	}
-	return count
+	return count, nil
 }
 
 // findPackedRuns leaves a failure of the catalog to the lookup that follows.

@@ -34,7 +34,7 @@ type Epochs interface {
 type Finder interface {
 	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
-	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int)
+	ReadArchived(requester diskqueue.Requester, view *epoch.View, name string, offset uint64, destination []byte) (count int, err error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead) error
 }

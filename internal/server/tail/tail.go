@@ -102,7 +102,10 @@ func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayR
 		}
 		// Visible bytes never change, so a part can be read again without a confirmation.
 		readPart := func(offset int, data []byte) error {
-			count := t.Finder.ReadArchived(requester, view, read.Name, read.Offset+uint64(offset), data)
+			count, err := t.Finder.ReadArchived(requester, view, read.Name, read.Offset+uint64(offset), data)
+			if err != nil {
+				return err
+			}
 			data = data[count:]
 			part := protocol.ReadRequest{Name: read.Name, Offset: read.Offset + uint64(offset+count), Length: uint64(len(data))}
 			return t.visitChunks(requester, view, file, &part, func(chunks []record.Entry) error { return t.readChunks(requester, chunks, part.Offset, data) })

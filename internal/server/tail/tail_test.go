@@ -53,8 +53,8 @@ func (f *fixture) Find(_ *epoch.View, search lookup.Search) (entries []record.En
 	return entries, f.findError
 }
 
-func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) int {
-	return 0
+func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) (int, error) {
+	return 0, nil
 }
 
 func (f *fixture) ReadPayloads(_ diskqueue.Requester, reads []storage.PayloadRead) error {

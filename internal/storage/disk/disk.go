@@ -67,10 +67,14 @@ func (d *Disk) isReadable() bool { return d.isPresent() && !d.isLost && !d.isHun
 func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.ReserveBytes }
 
 func (s *Set) newDisk(known knownDisk) *Disk {
-	return &Disk{
+	d := &Disk{
 		ID: known.ID, Path: known.Path, IsArchive: s.isArchivePath(known.Path), FileSystem: s.config.FileSystem, Queue: diskqueue.New(s.runtime), set: s,
 		wakeup: s.runtime.NewSignal(), isLost: known.IsLost,
 	}
+	if d.IsArchive {
+		d.Queue.MarkArchive()
+	}
+	return d
 }
 
 // IsUsable reports whether d is present, not lost and not failed. Only then does its content count as held.

@@ -66,13 +66,8 @@ func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*shared
 	if isCached {
 		return shared, nil
 	}
-	var file filesystem.File
 	d := key.Segment.Disk
-	open := func() (err error) {
-		file, err = d.FileSystem.Open(key.Path(), 0)
-		return err
-	}
-	err := d.Queue.Run(requester, 0, open)
+	file, err := d.Queue.Open(requester, d.FileSystem, key.Path())
 	if err != nil {
 		return nil, err
 	}
