@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -130,7 +131,10 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	var sizeBytes uint64
 	selectLimit := func() uint64 { return uint64(c.downloads.selectPieceBytes(catDepth, minPieceBytes, maxPieceBytes)) }
 	limitBytes := selectLimit()
+	// A backlog of several batches is spread over the members. New blobs are visible at the tail first.
+	isSpread := false
 	submitBatch := func() error {
+		isSpread := isSpread
 		records := batch
 		batchBytes := int(sizeBytes)
 		batch = nil
@@ -139,7 +143,7 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 		batches.depth = c.downloads.selectDepth(batchBytes, catDepth)
 		return batches.submit(func(ctx context.Context) (blobs []Blob, err error) {
 			err = c.downloads.measure(batchBytes, func() error {
-				blobs, err = c.readBatch(ctx, records)
+				blobs, err = c.readBatch(ctx, records, isSpread)
 				return err
 			})
 			return blobs, err
@@ -147,6 +151,7 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	}
 	err := advance(ctx, func(r ordering.Record) (err error) {
 		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > limitBytes {
+			isSpread = true
 			err = submitBatch()
 		}
 		batch = append(batch, r)
@@ -165,7 +170,7 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 }
 
 // readBatch returns the verified blobs of records, with one request per contiguous run.
-func (c *Client) readBatch(ctx context.Context, records []ordering.Record) ([]Blob, error) {
+func (c *Client) readBatch(ctx context.Context, records []ordering.Record, isSpread bool) ([]Blob, error) {
 	runs := groupContiguous(records)
 	blobs := make([]Blob, len(records))
 	return blobs, runParallel(ctx, c.runtime, len(runs), catBatchConcurrency, func(ctx context.Context, runIndex int) error {
@@ -177,7 +182,13 @@ func (c *Client) readBatch(ctx context.Context, records []ordering.Record) ([]Bl
 			return err
 		}
 		// The blobs share this buffer, which is left to the garbage collector.
-		piece, err := c.readPiece(ctx, whole)
+		var piece *buffer.Buffer
+		if isSpread {
+			// A file's runs in packs are shorter than a stripe, and on different disks already.
+			piece, err = c.readStripe(ctx, whole, 0)
+		} else {
+			piece, err = c.readPiece(ctx, whole)
+		}
 		if err != nil {
 			return err
 		}

@@ -79,8 +79,12 @@ type exchange struct {
 }
 
 func (o *operation) newExchange(chain *chainView, r request) exchange {
+	requestType, _, _ := r.describe()
+	return o.newRoleExchange(chain, selectRole(requestType), r)
+}
+
+func (o *operation) newRoleExchange(chain *chainView, serverRole role, r request) exchange {
 	requestType, _, sizeBytes := r.describe()
-	serverRole := selectRole(requestType)
 	timer := o.client.router.getTimer(serverRole)
 	e := exchange{
 		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],

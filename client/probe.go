@@ -15,12 +15,15 @@ import (
 // waits behind them. So a connection that stays quiet after a probe has a server that is
 // paused, dead or cut off. See journal/flow-control.md.
 
-// role selects the head or the tail of a chain.
+// role selects a member of a chain.
 type role int
 
 const (
 	roleHead role = iota
 	roleTail
+	// The first two members also serve stripes of long reads.
+	roleFirstReader
+	roleSecondReader
 	roleCount
 )
 

@@ -69,11 +69,12 @@ type router struct {
 
 // chainLoad is the router's state for one chain. router.mutex guards it.
 type chainLoad struct {
-	inFlightBytes     int
-	avoidance         avoidance
-	nextRecoveryProbe time.Time
-	congestion        placement.ChainCongestion
-	probes            [roleCount]probeState
+	inFlightBytes      int
+	avoidance          avoidance
+	nextRecoveryProbe  time.Time
+	congestion         placement.ChainCongestion
+	probes             [roleCount]probeState
+	readerFailureTimes [roleCount]time.Time
 }
 
 // avoidance keeps appends away from a chain while it stays in epoch. The zero value is none.

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -14,8 +15,10 @@ const (
 	// A long read is split into pieces that grow from minPieceBytes to maxPieceBytes.
 	minPieceBytes = 128 << 10
 	maxPieceBytes = 4 << 20
-	// maxReadDepth bounds the pieces that one long read has in flight.
-	maxReadDepth = 12
+	// maxReadDepth bounds the pieces that one long read has in flight. They span over four stripes.
+	maxReadDepth = 20
+	// A read stays with the tail for its first unspreadBytes, since most end there.
+	unspreadBytes = 8 << 20
 )
 
 // TransferOption changes one ReadTo, WriteRange or PutObject.
@@ -41,7 +44,8 @@ type readStream struct {
 	// pieceBytes is the size of the next piece, and doubles up to pieceLimit if the throughput allows.
 	pieceBytes, pieceLimit uint64
 	// depthLimit grows with each piece that is delivered.
-	depthLimit int
+	depthLimit     int
+	submittedBytes uint64
 }
 
 // newReadStream returns a stream of totalBytes. deliver must not change a piece.
@@ -63,14 +67,21 @@ func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options [
 
 func (s *readStream) submitRange(r fileRange) error {
 	for start := uint64(0); start < r.length; {
-		piece := r.slice(start, s.pieceBytes)
+		offset := r.offset + start
+		piece := r.slice(start, min(s.pieceBytes, protocol.FindStripeEnd(offset)-offset))
 		start += piece.length
+		s.submittedBytes += piece.length
+		isSpread := s.submittedBytes > unspreadBytes
 		pacer := s.client.downloads
 		s.pieceBytes = min(2*s.pieceBytes, uint64(pacer.selectPieceBytes(maxReadDepth, minPieceBytes, int(s.pieceLimit))))
 		s.depth = pacer.selectDepth(int(s.pieceBytes), s.depthLimit)
 		err := s.submit(func(ctx context.Context) (data *buffer.Buffer, err error) {
 			err = pacer.measure(int(piece.length), func() error {
-				data, err = s.client.readPiece(ctx, piece)
+				if isSpread {
+					data, err = s.client.readStripe(ctx, piece, offset/protocol.StripeBytes)
+				} else {
+					data, err = s.client.readPiece(ctx, piece)
+				}
 				return err
 			})
 			return data, err

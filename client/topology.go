@@ -67,6 +67,9 @@ func selectMember(projection *cluster.Projection, serverRole role) cluster.Membe
 	if serverRole == roleHead {
 		return projection.Head()
 	}
+	if index := int(serverRole - roleFirstReader); index >= 0 && index < len(projection.Members) {
+		return projection.Members[index]
+	}
 	return projection.Tail()
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // packChunkBytes is the unit in which packs are written and verified. It gives a hard disk
@@ -36,7 +37,7 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 		part := run.Range.Intersect(requested)
 		var readAheadEnd uint64
 		if requester.Class == diskqueue.Scan {
-			readAheadEnd = run.LocatePayload(run.Range.End)
+			readAheadEnd = run.LocatePayload(min(run.Range.End, protocol.FindStripeEnd(part.End-1)))
 		}
 		if err := s.readPackContent(requester, run, destination[count:part.End-offset], run.LocatePayload(part.Start), readAheadEnd); err != nil {
 			return count, err
