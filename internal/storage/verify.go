@@ -93,7 +93,21 @@ func (s *Store) verifyExtent(view extentView, r rangeset.Range) (next uint64, er
 			}
 		}
 	}
+	if view.Segment.Disk.IsArchive && view.IsReadable && view.Requester.Class == diskqueue.Live {
+		return s.verifyUnlessHung(view, r)
+	}
 	return s.verifyBatches(view, r)
+}
+
+// verifyUnlessHung is verifyBatches for a repeated write or an epoch change, which must not hang with an archive disk.
+func (s *Store) verifyUnlessHung(view extentView, r rangeset.Range) (uint64, error) {
+	view.Requester.Class = diskqueue.SmallRead
+	var next uint64
+	var err error
+	if refusal := view.Segment.Disk.Queue.RunUnlessHung(func() { next, err = s.verifyBatches(view, r) }); refusal != nil {
+		return r.Start, refusal
+	}
+	return next, err
 }
 
 // verifyBatches marks the invalid batches that start in r as Damaged, and returns the end of the last one.

@@ -28,6 +28,12 @@ var _ = registerMutants([]mutant{
 	{"R18", "A refused read marks its batch as damaged", nameScript("TestR18ReadsOfAHungDiskGoToAPeer"), []edit{
 		{"server/lookup/payload.go", "!diskqueue.IsRefusal(readError) && ", ""},
 	}},
+	{"R18", "A request cannot leave a hung archive disk", nameScript("TestR18HungArchiveDiskFailsNoReadAndNoAppend"), []edit{
+		{"storage/diskqueue/detach.go", "q.isArchive.Store(true)", "q.isArchive.Store(false)"},
+	}},
+	{"R18", "A repeated write hangs with an archive disk", nameScript("TestR18HungArchiveDiskFailsNoReadAndNoAppend"), []edit{
+		{"storage/verify.go", "return s.verifyUnlessHung(view, r)", "return s.verifyBatches(view, r)"},
+	}},
 	{"R18", "The reads of a closed connection keep running", nameScript("TestR18ReadsOfAClosedConnectionAreDropped"), []edit{
 		{"storage/diskqueue/queue.go", "return Requester{SmallRead, caller}", "return Requester{Class: SmallRead}"},
 	}},

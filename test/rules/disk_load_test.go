@@ -2,30 +2,37 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/timeddisk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// hardDisks maps a machine to its devices, in the order of diskDirectories.
+// hardDisks maps a machine to its devices.
 type hardDisks map[*machine][]*timeddisk.Disk
 
-// restartOnHardDisks puts each data directory on its own seek-limited device.
+// addHardDisks puts each directory on its own seek-limited device, for the next process of m.
+func (s *script) addHardDisks(m *machine, directories []string, isCacheDisabled bool) (devices []*timeddisk.Disk) {
+	for _, directory := range directories {
+		device := timeddisk.New(s.scheduler, m.fileSystem, directory, timeddisk.HardDisk)
+		device.IsCacheDisabled = isCacheDisabled
+		m.fileSystem = device
+		devices = append(devices, device)
+	}
+	return devices
+}
+
 func (s *script) restartOnHardDisks(isCacheDisabled bool) hardDisks {
 	devices := hardDisks{}
 	for _, m := range s.machines {
-		for _, directory := range diskDirectories {
-			device := timeddisk.New(s.scheduler, m.fileSystem, directory, timeddisk.HardDisk)
-			device.IsCacheDisabled = isCacheDisabled
-			m.fileSystem = device
-			devices[m] = append(devices[m], device)
-		}
+		devices[m] = s.addHardDisks(m, diskDirectories, isCacheDisabled)
 	}
 	s.restartAll()
 	s.sleep(time.Second)
@@ -161,5 +168,77 @@ func TestR18ReadsOfAClosedConnectionAreDropped(t *testing.T) {
 			s.Fatalf("the device got %d requests after the connection closed, expected at most 4", device.RequestCount)
 		}
 		s.expectHealthyDisks(tail)
+	})
+}
+
+// archiveLogs restarts every server with archive disks, and waits until the earlier epochs are
+// packed. It returns the device of each server that holds the first pack.
+func (s *script) archiveLogs(isCacheDisabled bool) map[*machine]*timeddisk.Disk {
+	devices := hardDisks{}
+	s.killAll()
+	for _, m := range s.machines {
+		devices[m] = s.addHardDisks(m, archiveDirectories, isCacheDisabled)
+		m.configureStore = func(config *storage.Config) { config.ArchiveDirectories = archiveDirectories }
+		m.startWithFormat()
+	}
+	s.waitForMembers(s.machines...)
+	s.waitUntil("no segment is left", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+			return slices.ContainsFunc(m.disks.ListFiles(dataDirectory), func(path string) bool { return strings.HasSuffix(path, ".log") })
+		})
+	})
+	s.sleep(time.Second)
+	holders := map[*machine]*timeddisk.Disk{}
+	for _, m := range s.machines {
+		holdsPack := func(directory string) bool { return slices.ContainsFunc(m.disks.ListFiles(directory), isLogPath) }
+		holders[m] = devices[m][slices.IndexFunc(archiveDirectories, holdsPack)]
+	}
+	return holders
+}
+
+func TestR18HungArchiveDiskFailsNoReadAndNoAppend(t *testing.T) {
+	for _, isCacheDisabled := range []bool{false, true} {
+		runScriptPerMember(t, func(s *script, member *machine) {
+			keyed := s.newKeyedAppend("key", "archived")
+			receipt := s.sendWrite(keyed).expectReceipt()
+			devices := s.archiveLogs(isCacheDisabled)
+			epoch := s.readLatestProjection().Epoch
+			devices[member].IsHung = true
+			s.sendRead(receipt).expectData("archived")
+			// The head finds the key in the pack's index, and every member must confirm its copy.
+			// That takes the failure of the disk and a new copy, so a client repeats the write.
+			s.waitUntil("the repeated write has its receipt", func() bool {
+				s.appendBlob("live")
+				body, err := s.sendWrite(keyed.asRetry()).waitForResponse()
+				if errors.Is(err, protocol.Unavailable) {
+					return false
+				}
+				s.requireNoError(err)
+				var repeated protocol.Receipt
+				s.requireNoError(repeated.Decode(body))
+				expectEqual(s, "receipt", repeated, receipt)
+				return true
+			})
+			s.sendRead(receipt).expectData("archived")
+			s.sleep(observationDuration)
+			expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
+		})
+	}
+}
+
+func TestReadOfAHungPackCostsAPeerOneSeek(t *testing.T) {
+	runScript(t, func(s *script) {
+		const blobCount = 20
+		whole := s.appendBlob("x")
+		for range blobCount - 1 {
+			whole.Length += s.appendBlob("x").Length
+		}
+		devices := s.archiveLogs(true)
+		for _, m := range s.machines {
+			devices[m].RequestCount = 0
+		}
+		devices[s.findTail()].IsHung = true
+		s.sendRead(whole).expectData(strings.Repeat("x", blobCount))
+		expectEqual(s, "requests to the peers' disks", devices[s.a].RequestCount+devices[s.b].RequestCount+devices[s.c].RequestCount-devices[s.findTail()].RequestCount, 1)
 	})
 }

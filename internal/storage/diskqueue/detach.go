@@ -1,6 +1,8 @@
 package diskqueue
 
 import (
+	"context"
+
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -104,4 +106,23 @@ func (q *Queue) readTurn(o *operation, file filesystem.File, destination []byte,
 	}
 	defer private.Release()
 	return copy(destination, target[:count]), err
+}
+
+// RunUnlessHung calls work on its own task, and returns ErrStalled if the disk hangs before
+// that returns. work schedules its own operations, in a class other than Live.
+func (q *Queue) RunUnlessHung(work func()) error {
+	if q.Status().IsHung {
+		return ErrStalled
+	}
+	done := q.runtime.NewSignal()
+	q.runtime.Go(func() {
+		work()
+		done.Notify()
+	})
+	for !done.Wait(context.Background(), pollInterval) {
+		if q.Status().IsHung {
+			return ErrStalled
+		}
+	}
+	return nil
 }
