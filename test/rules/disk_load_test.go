@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/timeddisk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -175,18 +174,11 @@ func TestR18ReadsOfAClosedConnectionAreDropped(t *testing.T) {
 // packed. It returns the device of each server that holds the first pack.
 func (s *script) archiveLogs(isCacheDisabled bool) map[*machine]*timeddisk.Disk {
 	devices := hardDisks{}
-	s.killAll()
 	for _, m := range s.machines {
 		devices[m] = s.addHardDisks(m, archiveDirectories, isCacheDisabled)
-		m.configureStore = func(config *storage.Config) { config.ArchiveDirectories = archiveDirectories }
-		m.startWithFormat()
 	}
-	s.waitForMembers(s.machines...)
-	s.waitUntil("no segment is left", func() bool {
-		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
-			return slices.ContainsFunc(m.disks.ListFiles(dataDirectory), func(path string) bool { return strings.HasSuffix(path, ".log") })
-		})
-	})
+	s.addArchiveDisks(testPackBytes, s.machines...)
+	s.archiveEverything()
 	s.sleep(time.Second)
 	holders := map[*machine]*timeddisk.Disk{}
 	for _, m := range s.machines {
