@@ -23,7 +23,7 @@ const commandTimeout = 2 * time.Minute
 // exitCodes is the table in docs/cli.md.
 var exitCodes = map[string]int{
 	"error": 1, "invalid argument": 2, "not found": 3, "unwritten": 4, "written": 5, "too large": 6,
-	"unauthenticated": 8, "wrong epoch": 10, "unavailable": 11, "interrupted": 130,
+	"unauthenticated": 8, "wrong epoch": 10, "unavailable": 11, "data lost": 14, "interrupted": 130,
 }
 
 // shell runs commands in its own working directory.
