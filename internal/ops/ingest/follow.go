@@ -224,7 +224,7 @@ func (f *follower) finish(entry transfer.Entry, file *pendingFile, err error) {
 	case file.isOpen:
 		file.dueTime = time.Now().Add(time.Second)
 	case isIncomplete(err):
-		file.version = entry.Version
+		file.version = f.tree.Stat(entry.Path).Version
 		f.postponeLocked(entry.Path, file, time.Now())
 	case errors.Is(err, transfer.ErrCheckpoint):
 		// Each retry would store the blobs again. The pass after the marker needs no checkpoint.

@@ -1,0 +1,37 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P1", "A resumed upload reuses a blob by its checksum", testID{"client", "TestResumedUploadSendsOnlyChangedBlobs"}, []edit{
+		{"../client/checkpoint.go", "recorded.computeTag(blob.Bytes) == recorded.tag", "checksum.Compute(blob.Bytes) == recorded.pointer.Checksum"},
+	}},
+	{"P1", "A resumed upload reuses a lost blob", testID{"test/cli", "TestResumption/lost_blob"}, []edit{
+		{"../client/checkpoint.go", "isReadable || err != nil {", "isReadable || true {"},
+	}},
+	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get$"}, []edit{
+		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
+	}},
+	{"P1", "compare accepts a lost blob", testID{"test/cli", "TestResumption/lost_blob"}, []edit{
+		{"../client/match.go", "if b.lostCount == 0 {", "if true {"},
+	}},
+	{"P1", "compare misses a change during its pass", testID{"test/cli", "TestSync/compare_sees_a_change"}, []edit{
+		{"ops/ingest/compare.go", "err = r.checkUnchanged(compared)", "_ = r.checkUnchanged(compared)"},
+	}},
+	{"P1", "compare accepts an empty directory", testID{"test/cli", "TestSync/compare_refuses"}, []edit{
+		{"ops/ingest/ingest.go", "if len(r.summary.Counts) == 0 {", "if false {"},
+	}},
+	{"P1", "A directory that cannot be listed is empty", testID{"test/cli", "TestSync/vanished_directory"}, []edit{
+		{"ops/transfer/walk.go", "yield(Entry{Path: directory, Err: err, IsDirectory: true})", "_ = err"},
+	}},
+	{"P1", "sync stores a file before it has settled", testID{"test/cli", "TestSync/unsettled_file_waits"}, []edit{
+		{"ops/ingest/follow.go", "Add(settleTime - max(", "Add(0*settleTime - max("},
+	}},
+	{"P1", "Names are bound while a file is open", testID{"test/cli", "TestSync/open_file_delays_every_name"}, []edit{
+		{"ops/ingest/marker.go", "err = g.checkWriters(entry)", "_ = g.checkWriters(entry)"},
+	}},
+	{"P1", "The marker is stored before a late file", testID{"test/cli", "TestSync/late_change_delays_the_marker"}, []edit{
+		{"ops/ingest/marker.go", "err = s.checkUnchanged(files)", "_ = s.checkUnchanged(files)"},
+	}},
+	{"P1", "The marker is stored after a failure", testID{"test/cli", "TestSync/failure_withholds_the_marker"}, []edit{
+		{"ops/ingest/marker.go", "if s.findProblem(StatusFailed) != nil {", "if false {"},
+	}},
+})
