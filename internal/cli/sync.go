@@ -85,7 +85,7 @@ type syncCommand struct {
 	Watch     bool           `help:"Keep running, also through outages. With --marker, exit once the marker is stored."`
 	Marker    *string        `placeholder:"FILE_NAME" help:"The file that ends a run, relative to DIRECTORY; * ? [a-z] are wildcards. No name is stored before it exists, and it is stored last."`
 	Settle    *time.Duration `placeholder:"DURATION" help:"How long a file must be closed and unchanged (default: 30s, with --marker 10s)."`
-	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; '' for none)."`
+	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; empty for none)."`
 	DryRun    bool           `short:"n" help:"List what is left to store, and store nothing."`
 	uploadFlags
 	clientFlags

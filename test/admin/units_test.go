@@ -20,7 +20,7 @@ func TestSystemdAcceptsUnits(t *testing.T) {
 		t.Skip("systemd-analyze is not installed")
 	}
 	directory := t.TempDir()
-	for template, instance := range map[string]string{"chainstore-server@": "store-a01.example.org-s0", "chainstore-registry@": "registry-0"} {
+	for template, instance := range map[string]string{"chainstore-server@": "store-a01.example.org-s0", "chainstore-registry@": "registry-0", "chainstore-sync@": "run-42"} {
 		unit, err := os.ReadFile(filepath.Join("../../deploy", template+".service"))
 		testutil.RequireNoError(t, err)
 		// The check requires that the executable exists.

@@ -105,6 +105,7 @@ func (t testID) runWithFlags(goFlags ...string) string {
 	return string(output)
 }
 
+// hasResult also finds the indented result of a subtest.
 func (t testID) hasResult(output, result string) bool {
-	return strings.Contains(output, "\n--- "+result+": "+t.name+" (")
+	return strings.Contains(output, "--- "+result+": "+t.name+" (")
 }

@@ -7,7 +7,7 @@ var _ = registerMutants([]mutant{
 	{"P1", "A resumed upload reuses a lost blob", testID{"test/cli", "TestResumption/lost_blob"}, []edit{
 		{"../client/checkpoint.go", "isReadable || err != nil {", "isReadable || true {"},
 	}},
-	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get$"}, []edit{
+	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get"}, []edit{
 		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
 	}},
 	{"P1", "compare accepts a lost blob", testID{"test/cli", "TestResumption/lost_blob"}, []edit{
