@@ -85,6 +85,7 @@ func New(config Config) (*Server, error) {
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites,
+		IngestLimit: func() *uint64 { return s.manager.IngestLimit() },
 	})
 	if err != nil {
 		return nil, err

@@ -309,6 +309,28 @@ func TestSegmentsStayUntilTheCatalogIsSynced(t *testing.T) {
 	})
 }
 
+func TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation(t *testing.T) {
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.writeUnarchived()
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationRemove && strings.HasSuffix(path, ".log") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		m.sealLog()
+		waitForBackgroundTasks()
+		m.kill()
+		m.clearFault()
+		m.disks.FlipBit(m.findFiles(`\.pack$`)[0], 5*pack.BlockBytes)
+		m.start()
+		time.Sleep(15 * time.Second)
+		m.check(m.Restore(diskqueue.Repair, m.log.id, m.log.batches[0].Range(), newFetch()))
+		m.verifyLog(m.log)
+		m.check(m.expected.compare(m.Store))
+	})
+}
+
 func TestArchivingFailsTheDurabilityCheckWithoutEachSync(t *testing.T) {
 	for _, pattern := range []string{`\.pack\.tmp$`, `archive0/logs/[^/]+$`} {
 		runArchiveMachine(t, 1, func(m *archiveMachine) {
@@ -510,6 +532,19 @@ func TestStoreIsFullWhenItsArchiveIs(t *testing.T) {
 			waitForBackgroundTasks()
 			if health, expected := m.Health(), number == 1; health.IsFull != expected || (health.IngestLimit == nil) != expected {
 				t.Errorf("health with %d full archive disks = %+v, expected IsFull=%t", number+1, health, expected)
+			}
+		}
+	})
+}
+
+func TestStoreIsFullWhileOtherFilesFillItsLogDisk(t *testing.T) {
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.start()
+		for _, capacityBytes := range []uint64{m.disks.UsedBytes("/data/disk0") + reserveBytes, 0} {
+			m.disks.SetCapacity("/data/disk0", capacityBytes)
+			time.Sleep(15 * time.Second)
+			if actual, expected := m.Health().IsFull, capacityBytes > 0; actual != expected {
+				t.Errorf("capacity_bytes=%d: IsFull = %t, expected %t", capacityBytes, actual, expected)
 			}
 		}
 	})

@@ -45,6 +45,8 @@ type archiver struct {
 	jobs       []*archiveJob
 	isPlanning bool
 	retryTimes map[logOffset]time.Time
+	// progressTime is the latest time at which a job succeeded or the log disks had space.
+	progressTime time.Time
 	// recentDisks took the latest jobs, in that order.
 	recentDisks []*disk.Disk
 }
@@ -81,11 +83,14 @@ func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLengt
 	if !s.disks.HasArchive() {
 		return
 	}
-	a := &archiver{Store: s, findCommitted: findCommitted, retryTimes: map[logOffset]time.Time{}}
+	a := &archiver{Store: s, findCommitted: findCommitted, retryTimes: map[logOffset]time.Time{}, progressTime: s.runtime.Now()}
 	s.archiver.Store(a)
 	s.tasks.Start(s.runPendingReclamations)
 	s.tasks.Start(func() {
 		for !s.tasks.IsStopped() {
+			if headroomBytes, _ := s.disks.MeasureLogSpace(); headroomBytes > 0 {
+				s.withMutex(func() { a.progressTime = s.runtime.Now() })
+			}
 			if !a.startNextJob() {
 				s.tasks.Sleep(archiverInterval)
 			}
@@ -142,6 +147,7 @@ func (a *archiver) listActiveJobs() []*archiveJob {
 // startNextJob reports whether there was work.
 func (a *archiver) startNextJob() bool {
 	if !a.catalog.IsReady() {
+		a.withMutex(func() { a.isPlanning = false })
 		return false
 	}
 	logs := a.listUnarchivedLogs()
@@ -334,6 +340,8 @@ func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error
 			a.jobs = slices.DeleteFunc(a.jobs, func(other *archiveJob) bool { return other == job })
 			if err != nil {
 				a.requestReclamation(job.disk, job.log)
+			} else {
+				a.progressTime = a.runtime.Now()
 			}
 		})
 	})

@@ -16,6 +16,8 @@ const (
 	// minSpaceHorizon exceeds the age of a limit when the head applies it.
 	minSpaceHorizon = 2 * time.Second
 	maxSpaceHorizon = time.Minute
+	// A log disk that stays full for fullLogTimeout without a job holds something that the archiver cannot move.
+	fullLogTimeout = 5 * time.Second
 	// assumedJobRate is the speed of a job, in bytes per second, before it has shown its own.
 	assumedJobRate = 150e6
 )
@@ -31,12 +33,14 @@ func (s *Store) applyArchiveSpace(health *Health) {
 	if a == nil || len(s.disks.ListArchive(0)) == 0 {
 		return
 	}
-	health.IsFull = !s.hasArchiveSpace()
+	jobs := a.listActiveJobs()
+	isStuck := health.IsFull && len(jobs) == 0 && !a.isPlanning && s.runtime.Now().Sub(a.progressTime).Abs() > fullLogTimeout
+	health.IsFull = isStuck || !s.hasArchiveSpace()
 	if health.IsFull {
 		return
 	}
 	horizon := minSpaceHorizon
-	if jobs := a.listActiveJobs(); len(jobs) > 0 {
+	if len(jobs) > 0 {
 		remaining := maxSpaceHorizon
 		for _, job := range jobs {
 			remaining = min(remaining, job.estimateRemainingTime(s.runtime.Now()))

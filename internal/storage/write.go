@@ -206,7 +206,7 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 	e := writer.extent
 	isNew := writer.file == nil
 	if isNew {
-		if writer.file, err = e.segment.Create(""); err != nil {
+		if writer.file, err = s.createSegment(e.segment); err != nil {
 			return err
 		}
 	}
@@ -217,6 +217,14 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 		return err
 	}
 	return e.segment.Disk.FileSystem.SyncDirectory(e.segment.Directory())
+}
+
+func (s *Store) createSegment(g segment.Segment) (filesystem.File, error) {
+	// A hard disk that takes the live log has no time left for the archiver to read it.
+	if s.disks.HasArchive() && g.Disk.Queue.Status().IsSeekLimited {
+		return g.CreateCached()
+	}
+	return g.Create("")
 }
 
 // CloseSegments closes the open segments of log, and indexes them in the background.

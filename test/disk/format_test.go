@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -26,7 +27,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
-var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-2.zip")
+var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-3.zip")
 
 // content is everything that a client can read from a cluster.
 type content struct {
@@ -89,24 +90,45 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 		t.Fatal("testdata has no archive")
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			directory, expected := extractArchive(t, path)
-			processes := clustertest.Start(t, localcluster.Config{Directory: directory})
-			store := newClient(t, processes)
-			if difference := cmp.Diff(expected.Content, readContent(t, store)); difference != "" {
-				t.Errorf("content differs (-expected +actual):\n%s", difference)
-			}
-			expectWritableAndIntact(t, store, expected)
-			// A rebuild or a repair would hide that a file is no longer understood.
-			status, err := store.Status(t.Context())
-			testutil.RequireNoError(t, err)
-			for _, server := range status.Servers {
-				output, err := os.ReadFile(processes.LogPath(server.Name))
-				if err != nil || bytes.Contains(output, []byte("rebuilding")) || server.Counters.RepairedBytes > 0 {
-					t.Errorf("%s rebuilt a file or repaired %d bytes: %v", server.Name, server.Counters.RepairedBytes, err)
-				}
-			}
+		t.Run(filepath.Base(path), func(t *testing.T) { checkArchive(t, path, 0) })
+		t.Run(filepath.Base(path)+" in packs", func(t *testing.T) { checkArchive(t, path, 2) })
+	}
+}
+
+// waitUntilPacked waits until every server has moved all committed batches into packs.
+func waitUntilPacked(t *testing.T, store *client.Client) {
+	t.Helper()
+	testutil.WaitUntilTrue(t, "every server has packed its committed batches", func() bool {
+		status, err := store.Status(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Servers, func(server client.ServerStatus) bool {
+			return server.UnarchivedBytes == nil || *server.UnarchivedBytes > 0
 		})
+	})
+}
+
+// checkArchive gives the servers at least archiveDiskCount archive disks, and reads once they have packed everything.
+func checkArchive(t *testing.T, path string, archiveDiskCount int) {
+	directory, expected := extractArchive(t, path)
+	processes := clustertest.Start(t, localcluster.Config{Directory: directory, ArchiveDisks: archiveDiskCount})
+	store := newClient(t, processes)
+	if archiveDiskCount > 0 {
+		waitUntilPacked(t, store)
+		if len(listFiles(t, directory, "server-0/archive-*/logs/*/*.pack")) == 0 {
+			t.Error("server-0 has no pack")
+		}
+	}
+	if difference := cmp.Diff(expected.Content, readContent(t, store)); difference != "" {
+		t.Errorf("content differs (-expected +actual):\n%s", difference)
+	}
+	expectWritableAndIntact(t, store, expected)
+	// A rebuild or a repair would hide that a file is no longer understood.
+	status, err := store.Status(t.Context())
+	testutil.RequireNoError(t, err)
+	for _, server := range status.Servers {
+		output, err := os.ReadFile(processes.LogPath(server.Name))
+		if err != nil || bytes.Contains(output, []byte("rebuilding")) || server.Counters.RepairedBytes > 0 {
+			t.Errorf("%s rebuilt a file or repaired %d bytes: %v", server.Name, server.Counters.RepairedBytes, err)
+		}
 	}
 }
 
@@ -138,7 +160,8 @@ func extractArchive(t *testing.T, path string) (directory string, description ar
 	testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
 	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(encoded, &description)))
-	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": 2, "disks": 1, "registry_nodes": 1}`, description.ClusterID)
+	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": 2, "disks": 1, "archive_disks": %d, "registry_nodes": 1}`,
+		description.ClusterID, len(listFiles(t, directory, "server-0/archive-*")))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
 
 	// A stored map has the ports of the original cluster, so it is only decoded.
@@ -149,23 +172,28 @@ func extractArchive(t *testing.T, path string) (directory string, description ar
 		})
 		testutil.RequireNoError(t, err)
 		_, err = cluster.DecodeMap(store.LoadClusterMap())
-		testutil.RequireNoError(t, errors.Join(err, store.Close(), os.Remove(filepath.Join(disk, "cluster-map"))))
+		testutil.RequireNoError(t, errors.Join(err, store.Close()))
+	}
+	for _, path := range listFiles(t, directory, "server-*/*/cluster-map") {
+		testutil.RequireNoError(t, os.Remove(path))
 	}
 	return directory, description
 }
 
 // TestWriteArchive stores every record kind in several epochs, and kills the servers
-// while the last segments are open.
+// while the last segments are open. The earlier epochs are in packs.
 func TestWriteArchive(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("set -write-archive to add an archive")
 	}
-	processes := clustertest.Start(t, localcluster.Config{Chains: 2, RegistryNodes: 1})
+	processes := clustertest.Start(t, localcluster.Config{Chains: 2, ArchiveDisks: 1, RegistryNodes: 1})
 	store := newClient(t, processes)
 	ctx := t.Context()
 	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
-	// In the second round chain 0 is full, so it stores redirects for its keys.
-	for round, arguments := range [][]string{nil, {"--reserve", "1PB"}, nil} {
+	// In the second round chain 0 is full, so it stores redirects for its keys. This reserve leaves it able to join.
+	space, err := filesystem.OS{}.MeasureSpace(processes.Directory())
+	testutil.RequireNoError(t, err)
+	for round, arguments := range [][]string{nil, {"--reserve", fmt.Sprint(space.AvailableBytes)}, nil} {
 		testutil.RequireNoError(t, errors.Join(processes.Restart("server-0", arguments...), processes.Restart("server-3")))
 		testutil.RequireNoError(t, processes.WaitUntilHealthy(ctx))
 		var redirectCount int
@@ -206,7 +234,7 @@ func TestWriteArchive(t *testing.T) {
 }
 
 func writeArchive(t *testing.T, directory string, description archiveDescription) {
-	for _, pattern := range []string{"logs", "registry-*", "*.json", "*lock*", "server-*/disk-0/ballast"} {
+	for _, pattern := range []string{"logs", "registry-*", "*.json", "*lock*", "server-*/*/ballast", "server-*/*/reserve-*"} {
 		for _, path := range listFiles(t, directory, pattern) {
 			testutil.RequireNoError(t, os.RemoveAll(path))
 		}

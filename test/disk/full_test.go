@@ -35,7 +35,7 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 	f := &fixture{t: t}
 	config.Directory = t.TempDir()
 	config.RegistryNodes = 1
-	config.ServerArguments = []string{"--segment-size", "2MiB"}
+	config.ServerArguments = append(config.ServerArguments, "--segment-size", "2MiB")
 	for number := range smallServerCount * config.Disks {
 		f.mounts = append(f.mounts, filepath.Join(config.Directory, fmt.Sprintf("server-%d/disk-%d", number/config.Disks, number%config.Disks)))
 		mountFileSystem(t, kind, f.mounts[number])

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -56,6 +57,15 @@ func (c *Config) Validate() error {
 	}
 	if c.Credentials != nil && c.Credentials.ClusterID() != c.ClusterID {
 		return fmt.Errorf("--credentials belong to cluster %q, not %q", c.Credentials.ClusterID(), c.ClusterID)
+	}
+	const minPackBytes = 64 << 10
+	if c.PackBytes != 0 && c.PackBytes < minPackBytes {
+		return fmt.Errorf("--pack-size is %d bytes, expected at least 64KiB", c.PackBytes)
+	}
+	for _, directory := range c.ArchiveDirectories {
+		if slices.Contains(c.Directories, directory) {
+			return fmt.Errorf("%q is both a --data-dir and an --archive-dir, expected one of them", directory)
+		}
 	}
 	if c.ProfileAddress != "" && security.CheckListenAddress(c.ProfileAddress, false, false) != nil {
 		return fmt.Errorf("--pprof is %q, expected a loopback HOST:PORT", c.ProfileAddress)

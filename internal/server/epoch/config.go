@@ -28,6 +28,8 @@ type Config struct {
 	Topology Topology
 	// LogWrites times the writes of every replica.
 	LogWrites *stats.DiskTimer
+	// IngestLimit is that of replication.Config.
+	IngestLimit func() *uint64
 }
 
 // Store holds the projections and the logs.

@@ -241,7 +241,7 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 
 func (t *Tracker) startReplica(projection *cluster.Projection) *replication.Replica {
 	return replication.Start(replication.Config{
-		Projection: projection, Index: projection.FindMember(t.Name), Sizes: t.Sizes,
+		Projection: projection, Index: projection.FindMember(t.Name), Sizes: t.Sizes, IngestLimit: t.IngestLimit,
 		Runtime: t.Runtime, Network: t.Network, Logger: t.Logger,
 		WriteBatches: func(batches []*batch.Batch) error {
 			return t.LogWrites.Measure(t.Runtime, func() error { return t.Store.Write(batches) })

@@ -62,6 +62,8 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
+	heartbeat.IngestLimit = health.IngestLimit
+	m.ownIngestLimit.Store(health.IngestLimit)
 	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
 	} else if health.IsFull {

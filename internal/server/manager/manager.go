@@ -29,9 +29,10 @@ const (
 type Manager struct {
 	Config
 	// tickSignal makes Run decide at once.
-	tickSignal    platform.Signal
-	probes        stats.DiskTimer
-	ownSpaceLevel atomic.Uint32
+	tickSignal     platform.Signal
+	probes         stats.DiskTimer
+	ownSpaceLevel  atomic.Uint32
+	ownIngestLimit atomic.Pointer[uint64]
 	// certificate is nil without TLS.
 	certificate atomic.Pointer[certificateState]
 	// At most one task of each kind runs.
@@ -61,6 +62,19 @@ func (m *Manager) SpaceLevel() protocol.SpaceLevel {
 		}
 	}
 	return level
+}
+
+// IngestLimit returns the lowest limit of a member in bytes per second, or nil if none has one.
+func (m *Manager) IngestLimit() *uint64 {
+	limit := m.ownIngestLimit.Load()
+	projection := m.Epochs.View().Projection
+	for _, peer := range m.Topology.Snapshot().Peers {
+		peerLimit := peer.LastHeartbeat().IngestLimit
+		if peerLimit != nil && (limit == nil || *peerLimit < *limit) && projection.FindMember(peer.Name) >= 0 {
+			limit = peerLimit
+		}
+	}
+	return limit
 }
 
 // Run watches the chain until Runtime stops.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"errors"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -149,6 +150,19 @@ func TestSpaceLevelIsThatOfTheFullestMember(t *testing.T) {
 			c.RecordHeartbeat(&protocol.Heartbeat{Space: protocol.SpaceExhausted})
 			if actual := newFixture(t, strings.Fields(members), c, b).manager.SpaceLevel(); actual != expected {
 				t.Errorf("space level = %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
+
+func TestIngestLimitIsThatOfTheSlowestMember(t *testing.T) {
+	for members, expected := range map[string]*uint64{"a": nil, "a b": new(uint64(5)), "a c b": new(uint64(0))} {
+		servertest.RunCase(t, members, func(t *testing.T) {
+			b, c := servertest.NewPeer(t, "b", nil), servertest.NewPeer(t, "c", nil)
+			b.RecordHeartbeat(&protocol.Heartbeat{IngestLimit: new(uint64(5))})
+			c.RecordHeartbeat(&protocol.Heartbeat{IngestLimit: new(uint64(0))})
+			if actual := newFixture(t, strings.Fields(members), c, b).manager.IngestLimit(); !reflect.DeepEqual(actual, expected) {
+				t.Errorf("limit = %v, expected %v", actual, expected)
 			}
 		})
 	}

@@ -69,6 +69,7 @@ type builder struct {
 	// highest watermark in a batch header.
 	recordsEnd, loggedWatermark       uint64
 	lastSmallBatchTime, lastSweepTime time.Time
+	throttle                          throttle
 }
 
 // builderStep is what the builder does next.
@@ -105,6 +106,7 @@ func (r *Replica) runBuilder() {
 // planStep takes writes from the queues. A stalled chain gets no batch beyond pipelineDepth,
 // because a write can be canceled, and moved without a second copy, only while it is queued.
 func (b *builder) planStep(now time.Time) builderStep {
+	throttleDelay := b.throttle.computeDelay(now, b.findIngestLimit())
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writers.advance(now)
@@ -121,7 +123,10 @@ func (b *builder) planStep(now time.Time) builderStep {
 		b.sweepQueues(now, &step.canceled)
 		step.timeout = sweepInterval
 	}
-	if !isStalled || len(b.window) < pipelineDepth {
+	if throttleDelay > 0 {
+		b.sweepQueues(now, &step.canceled)
+		step.timeout = throttleDelay
+	} else if !isStalled || len(b.window) < pipelineDepth {
 		b.takeBatches(now, &step)
 	}
 	if len(step.canceled) > 0 {
@@ -161,6 +166,7 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	header := batch.Header{Chain: b.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.Watermark(), UnixNanos: b.Runtime.Now().UnixNano()}
 	built, storage := batch.Build(header, b.items)
 	clear(b.items)
+	b.throttle.debtBytes += float64(len(built.Bytes))
 	b.offset, b.loggedWatermark = built.Range().End, header.Watermark
 	for index := range writes {
 		b.recordsEnd, writes[index].Payload = b.offset, nil

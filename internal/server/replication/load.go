@@ -102,9 +102,10 @@ func (r *Replica) isStalled(now time.Time) bool {
 // MeasureLoad describes the head's queue to a client.
 func (r *Replica) MeasureLoad() protocol.Load {
 	now := r.Runtime.Now()
+	limit := r.findIngestLimit()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	load := protocol.Load{IsStalled: r.isStalled(now)}
+	load := protocol.Load{IsStalled: r.isStalled(now) || limit != nil && *limit == 0}
 	if len(r.window) > 0 {
 		load.QueueDelay = max(0, now.Sub(r.window[0].acceptedAt))
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	Sizes
 	// WriteBatches returns once batches are synced and indexed.
 	WriteBatches func(batches []*batch.Batch) error
+	// IngestLimit returns the bytes per second that the head may log, or nil for no limit. It must not block, and may be nil.
+	IngestLimit func() *uint64
 	// OnFailure must seal the replica. It is called when the log cannot continue.
 	OnFailure func(err error)
 	// OnDisconnect is called when a link to a neighbor breaks. It must not block.

@@ -122,12 +122,19 @@ func (g Segment) openRaw(class diskqueue.Class, flags filesystem.Flags) (filesys
 	})
 }
 
-// Create creates the file Path()+suffix and its directory.
+// Create creates the file Path()+suffix, for direct writes, and its directory.
 func (g Segment) Create(suffix string) (filesystem.File, error) {
+	return g.create(suffix, filesystem.Direct)
+}
+
+// CreateCached is Create for a file whose content stays in the page cache.
+func (g Segment) CreateCached() (filesystem.File, error) { return g.create("", 0) }
+
+func (g Segment) create(suffix string, flags filesystem.Flags) (filesystem.File, error) {
 	if err := g.Disk.MakeDirectory(LogsDirectory, formatLogName(g.Log)); err != nil {
 		return nil, err
 	}
-	return g.Disk.FileSystem.Open(g.Path()+suffix, filesystem.Create|filesystem.Direct)
+	return g.Disk.FileSystem.Open(g.Path()+suffix, filesystem.Create|flags)
 }
 
 // MeasureForRecovery returns the log offset at which a file ends. A file that will be

@@ -1,0 +1,44 @@
+package replication
+
+import "time"
+
+const (
+	// throttleBurst is the time whose unused allowance a head may spend at once.
+	throttleBurst = 100 * time.Millisecond
+	// A throttled head reads the limit again within maxThrottleDelay.
+	minThrottleDelay = time.Millisecond
+	maxThrottleDelay = 20 * time.Millisecond
+)
+
+// throttle is a token bucket whose rate can change at any time, and can be zero.
+type throttle struct {
+	// debtBytes were logged beyond the allowance. It is negative for an unused allowance.
+	debtBytes  float64
+	updateTime time.Time
+}
+
+// computeDelay returns 0 if a batch may be built under limit, in bytes per second. A nil limit allows any.
+func (t *throttle) computeDelay(now time.Time, limit *uint64) time.Duration {
+	elapsed := min(now.Sub(t.updateTime).Abs(), time.Minute)
+	t.updateTime = now
+	switch {
+	case limit == nil:
+		t.debtBytes = 0
+		return 0
+	case *limit == 0:
+		return maxThrottleDelay
+	}
+	rate := float64(*limit)
+	t.debtBytes = max(t.debtBytes-rate*elapsed.Seconds(), -rate*throttleBurst.Seconds())
+	if t.debtBytes <= 0 {
+		return 0
+	}
+	return max(minThrottleDelay, time.Duration(min(t.debtBytes/rate, maxThrottleDelay.Seconds())*float64(time.Second)))
+}
+
+func (r *Replica) findIngestLimit() *uint64 {
+	if r.IngestLimit == nil {
+		return nil
+	}
+	return r.IngestLimit()
+}

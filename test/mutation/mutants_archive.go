@@ -1,0 +1,43 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"R17", "A pack is not synced", testID{"internal/storage", "TestSealedLogIsArchivedAndSurvivesPowerLoss"}, []edit{
+		{"storage/packwrite.go", "err = d.TrackWrite(w.class, 0, w.file.Sync)", "err = nil"},
+	}},
+	{"R17", "A pack's name is not synced", testID{"internal/storage", "TestSealedLogIsArchivedAndSurvivesPowerLoss"}, []edit{
+		{"storage/packwrite.go", "return d.FileSystem.SyncDirectory(w.target.Directory())", "return nil"},
+	}},
+	{"R17", "A pack is not read back", testID{"internal/storage", "TestPackThatReadsBackWrongIsNotRecorded"}, []edit{
+		{"storage/packwrite.go", "err = w.readBack(temporaryPath)", "err = nil"},
+	}},
+	{"R17", "A pack takes a payload that was not verified", testID{"internal/storage/pack", "TestEncodeRejectsADamagedPayload"}, []edit{
+		{"storage/pack/encoder.go", "checksum.Compute(block.Destination) != block.expected", "checksum.Compute(block.Destination) != block.expected && false"},
+	}},
+	{"R17", "Segments are deleted before the catalog is synced", testID{"internal/storage", "TestSegmentsStayUntilTheCatalogIsSynced"}, []edit{
+		{"storage/replace.go", "return handle.Sync()", "return nil"},
+	}},
+	{"R17", "A file that another extent uses is deleted with its packed part", testID{"internal/storage", "TestReclassifiedDiskGetsThePacksOfAnyOtherServer"}, []edit{
+		{"storage/replace.go", "if e.isWholeFile {", "if true {"},
+	}},
+	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
+		{"storage/reclaim.go", "if isIntact, _ := s.verifyPack(view, selectWholeFile); !isIntact {", "if false {"},
+	}},
+	{"R17", "A pack takes uncommitted batches", testID{"internal/storage", "TestPackHoldsOnlyCommittedBatches"}, []edit{
+		{"storage/archiver.go", "range log.listCommitted().Subtract(taken)", "range log.ranges.Subtract(taken)"},
+	}},
+	{"R17", "A pack that the catalog does not name is no copy", testID{"internal/storage", "TestPackThatTheCatalogDoesNotNameCountsAsACopy"}, []edit{
+		{"storage/unused.go", "isValid && indexed.IsEmpty()", "isValid && !g.IsPack() && indexed.IsEmpty()"},
+	}},
+	{"R17", "The first pack precedes the identity's new version", testID{"internal/storage", "TestIdentityHasVersion2BeforeTheFirstPack"}, []edit{
+		{"storage/packwrite.go", "err := w.store.disks.EnablePacks(d); err != nil", "err := error(nil); err != nil"},
+	}},
+	{"R1", "A read of a pack ignores the visible length", testID{"internal/storage", "TestArchivedReadStopsAtTheVisibleLength"}, []edit{
+		{"storage/index/packed.go", "run.PackEnd == 0 || run.LastBatchEnd > length", "run.PackEnd == 0"},
+	}},
+	{"R8", "A read of a pack ignores invalid blocks", testID{"internal/storage", "TestDamagedOrLostPackIsRestoredFromLogRanges"}, []edit{
+		{"storage/pack/reader.go", "if len(invalid) > 0 {", "if false {"},
+	}},
+	{"R18", "An epoch change waits for an archive disk", testID{"internal/storage", "TestHungArchiveDiskDelaysNeitherArchivingNorAnEpochChange"}, []edit{
+		{"storage/metadata/metadata.go", "case d.IsArchive:", "case false:"},
+	}},
+})
