@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -116,15 +118,23 @@ func (f *failover) isRefused(now time.Time) bool {
 func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	c := &f.candidates[f.active]
 	suspected := c.suspicion
+	isSearching := !c.isQueued() || c.window.claimSearch(&c.slot)
 	if suspected.isZero() && c.isQueued() {
 		suspected.since = f.router.findAvoidanceStart(c.chain, now)
 	}
 	if suspected.isZero() {
 		return now.Add(maxWait)
 	}
-	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, f.operation.signal, f.isExcluded)
-	if rank < 0 {
+	var watcher platform.Signal
+	if isSearching {
+		watcher = f.operation.signal
+	}
+	rank, retryTime := f.router.findAlternative(f.ranking, suspected.since, now, watcher, f.isExcluded)
+	switch {
+	case rank < 0 && isSearching:
 		return retryTime
+	case rank < 0:
+		return now.Add(maxWait)
 	}
 	f.router.avoidChain(c.chain, causeStall, now)
 	if c.isInFlight() {

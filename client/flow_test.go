@@ -125,6 +125,45 @@ func TestPauseOfEveryServerCausesNoCopy(t *testing.T) {
 	})
 }
 
+// wakeCounter counts the waits on its signals.
+type wakeCounter struct {
+	platform.Runtime
+	waitCount int
+}
+
+type countedSignal struct {
+	platform.Signal
+	counter *wakeCounter
+}
+
+func (r *wakeCounter) NewSignal() platform.Signal { return countedSignal{r.Runtime.NewSignal(), r} }
+
+func (s countedSignal) Wait(ctx context.Context, timeout time.Duration) bool {
+	s.counter.waitCount++
+	return s.Signal.Wait(ctx, timeout)
+}
+
+func TestBacklogDoesNotPollDuringAPause(t *testing.T) {
+	const appendCount, pauseDuration = 1000, 4 * time.Second
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 3, func(m *mockCluster, _ *Client) {
+		counter := &wakeCounter{Runtime: m.process}
+		c, err := New(platform.Inject(Config{Endpoints: listAddresses(listServers(m.clusterMap))}, counter, m.sockets))
+		m.requireSuccess(err)
+		m.limitWriteRate(m.rankChains()[0], 100*time.Millisecond)
+		m.warmUp(c)
+		m.chains[m.rankChains()[0]].intercept = nil
+		m.setPaused(true)
+		m.scheduler.After(pauseDuration, func() {
+			if limit := appendCount * int(2+pauseDuration/maxWait); counter.waitCount > limit {
+				t.Errorf("%d appends waited %d times during the pause, expected at most %d", appendCount, counter.waitCount, limit)
+			}
+			m.setPaused(false)
+		})
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) { m.appendText(c, "camera", blob) })
+	})
+}
+
 func TestAppendThatAStalledHeadHandsBackMovesAtOnce(t *testing.T) {
 	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {
 		ranking := m.rankChains()

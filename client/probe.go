@@ -76,8 +76,9 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string,
 	return now.Add(interval)
 }
 
+// addWatcher ignores nil.
 func (s *probeState) addWatcher(watcher platform.Signal) {
-	if count := len(s.watchers); s.pending.Call != nil && (count == 0 || s.watchers[count-1] != watcher) {
+	if count := len(s.watchers); watcher != nil && s.pending.Call != nil && (count == 0 || s.watchers[count-1] != watcher) {
 		s.watchers = append(s.watchers, watcher)
 	}
 }
@@ -111,7 +112,7 @@ func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform
 		quietTime := now.Sub(laterTime(call.sendTime, call.MeasureActivity().LastSign)).Abs()
 		isSilent := quietTime >= timeout
 		if isSilent && !wasSilent {
-			chain.notifyWindowWaiters()
+			chain.forEachWindow((*sendWindow).notifySearcher)
 		}
 		wasSilent = isSilent
 		wakeTime := now.Add(timeout - quietTime)
@@ -172,7 +173,7 @@ func (r *router) applyHeadProbe(chain *chainView, now time.Time) {
 		state.stallTime = time.Time{}
 	} else if state.stallTime.IsZero() {
 		state.stallTime = now
-		chain.notifyWindowWaiters()
+		chain.forEachWindow((*sendWindow).notifySearcher)
 	}
 	switch {
 	case state.hasFailed:

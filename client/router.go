@@ -239,7 +239,7 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 		epoch: chain.projection.Load().ID().Number, startTime: now, endTime: now.Add(addJitter(r.topology.runtime, rule.duration)),
 		minInterval: rule.duration, needsProbe: rule.needsProbe,
 	}
-	chain.notifyWindowWaiters()
+	chain.forEachWindow((*sendWindow).notifyWaiters)
 }
 
 // findAlternative returns the index in ranking of a chain that does better than one that has

@@ -58,9 +58,9 @@ func (c *chainView) selectWindow(sizeBytes int) *sendWindow {
 	return &c.smallWindow
 }
 
-func (c *chainView) notifyWindowWaiters() {
-	c.smallWindow.notifyWaiters()
-	c.largeWindow.notifyWaiters()
+func (c *chainView) forEachWindow(visit func(*sendWindow)) {
+	visit(&c.smallWindow)
+	visit(&c.largeWindow)
 }
 
 func selectMember(projection *cluster.Projection, serverRole role) cluster.Member {

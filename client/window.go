@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"container/heap"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ type sendWindow struct {
 	estimate      throughput.Window
 	inFlightBytes int
 	waiters       waiterHeap
+	// searcher is the one waiter that looks for another chain on behalf of all, or nil.
+	searcher *windowWaiter
 	// slotCounts has the number of held or queued slots of each caller of a gateway. A caller's
 	// first write does not wait, so no other caller's backlog delays it.
 	slotCounts map[admission.Tag]int
@@ -80,6 +83,9 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	case slot.waiter.index >= 0:
 		return false
 	}
+	if w.searcher == slot.waiter {
+		w.searcher = nil
+	}
 	slot.waiter = nil
 	slot.isHeld = true
 	slot.mark = w.estimate.Start(now)
@@ -93,6 +99,9 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.searcher == slot.waiter {
+		w.searcher = nil
+	}
 	if slot.waiter != nil && slot.waiter.index >= 0 {
 		heap.Remove(&w.waiters, slot.waiter.index)
 	} else {
@@ -150,6 +159,24 @@ func (w *sendWindow) getProgress() (lastAdvance time.Time, meanLatency time.Dura
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.lastAdvance, w.meanLatency
+}
+
+// claimSearch reports whether the queued slot is the searcher, which it becomes if there is none.
+func (w *sendWindow) claimSearch(slot *windowSlot) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.searcher = cmp.Or(w.searcher, slot.waiter)
+	return w.searcher == slot.waiter
+}
+
+// notifySearcher reports a new suspicion. Waking every waiter of a large backlog could
+// starve the process of CPU, and so cause further suspicions.
+func (w *sendWindow) notifySearcher() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.searcher != nil {
+		w.searcher.signal.Notify()
+	}
 }
 
 // notifyWaiters lets the queued writes reconsider their chain.

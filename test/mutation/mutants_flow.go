@@ -8,6 +8,6 @@ var _ = registerMutants([]mutant{
 		{"../client/exchange.go", "encode(projection.ID(), e.isAmbiguous)", "encode(projection.ID(), false)"},
 	}},
 	{"R1", "A write that is reported as canceled stays in its batch", testID{"test/rules", "TestResumedHeadDropsCanceledWrite"}, []edit{
-		{"server/replication/queue.go", "\t\treturn isCanceled\n", "\t\treturn false\n"},
+		{"server/replication/queue.go", "\t\treturn isRemoved\n", "\t\treturn false\n"},
 	}},
 })
