@@ -108,6 +108,7 @@ Each replacement was checked by someone who did not write it.
 | Interrupted repair, 1.023 against a limit of 1.02 | The counter included the unverified part of the batch that a kill interrupts. It now counts a batch once it is stored or discarded, and a deterministic test bounds the cost of a kill at the source ([repair.md](repair.md)). The limit and the cost are unchanged |
 | A lost chain over HTTP | It assumed which chain held the end of the object, and now looks that up |
 | Damage to every catalog file | It flipped a byte in the empty table of an interrupted compaction, and panicked |
+| The simulation's check of the copy before a seal | It blamed a seal for covering a corrupt batch on the only member left, which the rule requires. The faults now spare the last other member |
 | A chain fills up | A pinned append that was refused for space may have the code `unavailable`, if an earlier attempt crossed an epoch change |
 
 ### Expectations that changed with the behaviour after b6cd9d4

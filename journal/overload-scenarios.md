@@ -1,0 +1,91 @@
+# Scenarios for overload, pauses and slow links
+
+## Problem
+
+The first measurements of overload were scripts that needed `tc`, a network namespace and an idle machine, and checked no history.
+A change of the flow control needed a run of about a minute that means the same on a busy machine.
+
+## Design
+
+Each scenario makes the capacity small, lets one limit set it, and measures it in the run with a closed loop of pinned appends.
+
+| Limit | Mechanism | Capacity, 4 KiB appends/s |
+| --- | --- | --- |
+| Links | The fault proxy: 10 Mbit/s from the clients to each server of 6 chains | 1,745 to 1,807 |
+| CPU | A cgroup: 1 ms in every 10 ms for each server of 3 chains | 11,300 to 12,200 |
+| Disks | A cgroup: 4 MB/s to each server's loop device, 3 chains | 2,757 to 2,797 |
+
+These ranges held at load averages of 70 to 240 on 32 cores. Copies without a receipt are the stored blobs minus the receipts.
+A surge counts as a fault until its last append has returned, since a backlog in the clients is still offered load.
+`overloaded` is no longer exempt from P5 after that.
+
+The proxy's links are a model. Connections take turns, as with fair queueing, and no packet is lost. Its sockets have an MSS of
+1,448 bytes and a 32 KiB receive buffer; with loopback's defaults a sender would see megabytes of false progress.
+
+## Wrong guesses
+
+- **Four appends in flight per client saturate any limit.** Under the CPU limit they gave 5,400/s, and the cluster then took "150%"
+  without a backlog. Deep queues make larger batches: 48 in flight give 11,700/s. Without a backlog a server is less efficient, so
+  90% of that figure already needs queues.
+- **A download is a slow reader.** Its read-ahead starts at 384 KiB, so 200 stalled downloads harmed nobody. The neighbors now ask for 4 MiB at once.
+- **The proxies are neutral.** The first runs on limited links had about 30 epoch changes, and their repetitions none. The likely cause is that reconnecting
+  clients took the harness's descriptors, which breaks the servers' links. A run now fails if that happens.
+- **A backlog drains at the link's rate.** During a pause the link fills the servers' socket buffers, so with many connections the
+  drain can be many times the spare capacity.
+
+## Baseline
+
+One run each, on the commit "Add scenarios for overload, slow links and noisy neighbors", before the flow control and the admission
+were replaced. The machine was busy, and the CPU rows also starved the load generator.
+
+| `pause-all` | Failed | Slowest, s | Drain, of spare | Copies without a receipt | Peak MiB | P5 |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| `links-2s` | 0 | 7.7 | 0.74 | 7.3% | 90 | broken |
+| `links-4s` | 0 | 23.0 | 0.20 | 11% | 128 | broken |
+| `cpu-2s` | 8,611 | 30.6 | grows | 28% | 448 | broken |
+| `cpu-4s` | 242,760 | 44.7 | grows | 54% | 457 | broken |
+| `disks-2s` | 470 | 30.4 | grows | 67% | 424 | broken |
+| `disks-4s` | 3,700 | 30.4 | grows | 45% | 424 | broken |
+
+| `surge` | Goodput, of capacity | Normal latency after, s | Failed | Copies without a receipt | Peak MiB |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `links-100` | 0.98 | 0 | 0 | 0.28% | 85 |
+| `links-150` | 1.01 | 1 | 0 | 0.56% | 106 |
+| `links-300` | 0.80 | over 8 | 52,976 | 47% | 145 |
+| `links-300-full` | 0.74 | over 8 | 41,758 | 87% | 144 |
+| `cpu-100` | 0.49 | over 8 | 961,830 | 165% | 472 |
+| `cpu-150` | 0.20 | over 8 | 1,403,779 | 252% | 478 |
+| `cpu-300-full` | 0.69 | over 8 | 1,845,584 | 185% | 501 |
+| `disks-100` | 0.96 | 0 | 0 | 2.4% | 135 |
+| `disks-150` | 0.63 | over 8 | 12,174 | 76% | 339 |
+| `disks-300` | 0.42 | over 8 | 178,224 | 313% | 448 |
+| `disks-300-full` | 0.75 | over 8 | 78,374 | 129% | 447 |
+
+`duplicates` gave 0.15% without faults, and 58% for the backlog of 20,000 clients, with 649 MiB.
+
+| `slow-link`: of curl's rate (bytes sent per byte) | `append` | `put` | `get` | `cat` | HTTP, the slowest |
+| --- | --- | --- | --- | --- | --- |
+| `1mbit` | fails | fails | fails | fails | 1.00 |
+| `8mbit-100ms` | fails (3.5) | fails | fails | fails | 0.99 |
+| `25mbit` | 0.50 (1.9) | fails | 0.95 (1.05) | 1.00 | 0.96 |
+| `100mbit` | 0.51 (1.7) | 0.51 (2.0) | 0.99 | 0.99 | 0.83 |
+| `100mbit-100ms` | 0.58 (1.8) | 0.50 (2.0) | 0.97 | 0.96 | 0.94 |
+
+| `neighbors` | Append p99, times normal | Read p99, times normal | Large transfer, of its fair share |
+| --- | ---: | ---: | ---: |
+| `stalled-readers` | 1.8 | 2.7 | 1.05 |
+| `slow-readers` | 1.0 | 735 | 0.04 |
+| `slow-writers` | 0.7 | 0.7 | 0.51 |
+| `bulk-readers` | 2.5 | 3.4 | 1.11 |
+| `bulk-writers` | A small append failed after 30 s | | |
+| `bulk-http-writers` | 227 | 1.2 | 1.19 |
+
+The other six cases met their targets. In `pause-flapping reads`, p99.9 was 1,998 ms.
+
+## What the overload seeds of the simulation found
+
+| Finding | Fix |
+| --- | --- |
+| On a 10 Mbit/s link between servers, the copy before an epoch change restarted forever: a 4 MiB chunk had 3 s | A fetch times out only when no bytes arrive |
+| A batch with a different damaged block on each member was never merged, if one member had indexed it and two had not | A restore also fetches the copies that a peer has not indexed |
+| A small blocked write kept a stalled client's responses in their pool. Only simulated connections took that path | The path was removed |
