@@ -87,7 +87,12 @@ func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
 		if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
 			return err
 		}
-		return s.installReceivedPack(writer.target)
+		// A batch that is stored in the range meanwhile must not cost the transfer.
+		for attemptCount := 1; ; attemptCount++ {
+			if err := s.installReceivedPack(writer.target); !errors.Is(err, errExtentsChanged) || attemptCount == disk.AttemptCount {
+				return err
+			}
+		}
 	})
 }
 

@@ -120,6 +120,10 @@ func (s *Store) appendAdoptablePacks(packs []segment.Segment, log cluster.EpochI
 
 // adoptPack adds the extent of file. If its summary is damaged, the scan that follows adopts its batches.
 func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
+	// A killed process may have left blocks of a transfer or a repair unsynced.
+	if _, err := file.MeasureForRecovery(true); err != nil {
+		return
+	}
 	summary, err := readPackSummary(diskqueue.Live, file)
 	if err != nil {
 		s.checksumErrors.Add(1)

@@ -44,7 +44,8 @@ func (s *Store) lockSegmentExtents(log cluster.EpochID, r rangeset.Range) (locke
 	for offset := r.Start; offset < r.End && err == nil; {
 		view, viewErr := s.viewExtent(log, offset)
 		isCurrent := false
-		if viewErr == nil && !view.isPack && view.Start == offset && view.End <= r.End {
+		// An extent without an index may be open, and its lock would wait for a close that nobody requests.
+		if viewErr == nil && !view.isPack && !view.hasBuilder && view.Start == offset && view.End <= r.End {
 			view, isCurrent = s.lockExtent(view.extent)
 		}
 		if !isCurrent {
@@ -54,14 +55,11 @@ func (s *Store) lockSegmentExtents(log cluster.EpochID, r rangeset.Range) (locke
 		view.Requester.Class = diskqueue.Archive
 		var summary *index.Summary
 		summary, err = readSummary(view)
-		if isDamage(err) && !view.hasBuilder {
+		if isDamage(err) {
 			s.suspectIndex(view)
 		}
 		locked = append(locked, summarizedExtent{view.extent, summary})
 		offset = view.End
-	}
-	if err == nil && locked[len(locked)-1].End != r.End {
-		err = errExtentsChanged // The last one was open, and has grown.
 	}
 	if err != nil {
 		s.unlockExtents(locked)
