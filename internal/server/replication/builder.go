@@ -41,14 +41,14 @@ const (
 func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	uncommittedBytes := r.received - r.progress.Watermark
 	switch {
-	case len(queue.writes) == 0 || uncommittedBytes >= windowBytes:
+	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
 	case queue == &r.largeWrites:
 		return r.hasRoomForLargeBatch(int(uncommittedBytes))
 	case len(r.window)-r.largeBatchCount >= pipelineDepth:
 		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || len(queue.writes) >= r.writers.computeBatchThreshold()
+	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || queue.countWrites() >= r.writers.computeBatchThreshold()
 }
 
 func (r *Replica) hasRoomForLargeBatch(uncommittedBytes int) bool {
@@ -110,7 +110,7 @@ func (b *builder) planStep(now time.Time) builderStep {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writers.advance(now)
-	if len(b.smallWrites.writes)+len(b.largeWrites.writes) == 0 {
+	if b.smallWrites.countWrites()+b.largeWrites.countWrites() == 0 {
 		return builderStep{timeout: platform.NoTimeout, isIdle: len(b.window) == 0}
 	}
 	if delay := b.pauses.computeRemainingDelay(now); delay > 0 {
@@ -145,12 +145,14 @@ func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
 
 func (b *builder) takeBatches(now time.Time, step *builderStep) {
 	remainingInterval := batchInterval - now.Sub(b.lastSmallBatchTime).Abs()
-	if b.isReady(&b.smallWrites, remainingInterval <= 0) {
+	// Small writes that wait for the pipeline must not end up behind another large batch.
+	isLargeReady := b.isReady(&b.largeWrites, true)
+	if isLargeReady || b.isReady(&b.smallWrites, remainingInterval <= 0) {
 		step.small = b.smallWrites.takeBatch(&step.canceled)
 	} else if b.isReady(&b.smallWrites, true) {
 		step.timeout = remainingInterval
 	}
-	if b.isReady(&b.largeWrites, true) {
+	if isLargeReady {
 		step.large = b.largeWrites.takeBatch(&step.canceled)
 	}
 }

@@ -109,8 +109,8 @@ func (r *Replica) MeasureLoad() protocol.Load {
 	if len(r.window) > 0 {
 		load.QueueDelay = max(0, now.Sub(r.window[0].acceptedAt))
 	}
-	if len(r.smallWrites.writes) > 0 {
-		load.QueueDelay += max(0, now.Sub(r.smallWrites.writes[0].ArrivalTime))
+	if next := r.smallWrites.peekNext(); next != nil {
+		load.QueueDelay += max(0, now.Sub(next.ArrivalTime))
 	}
 	return load
 }

@@ -24,9 +24,10 @@ type Write struct {
 	Client admission.ClientID
 	// ArrivalTime is when the head had received the request.
 	ArrivalTime time.Time
-	// submission and sequence count from 1, in the order of clientTurns.admit and of
-	// writeQueue.writes. submission is zero in a write that took no turn.
+	// submission and sequence count from 1, in the order of backlog.push and of writeQueue.writes.
 	submission, sequence uint64
+	// startTime is the virtual time of backlog.
+	startTime int64
 }
 
 // Waiter observes one write. Its methods must not block.
@@ -39,72 +40,86 @@ type Waiter interface {
 	Complete(entry *record.Entry, err error)
 }
 
-// writeQueue is committed in order, except for the writes that are canceled. Clients take
-// turns in it, as described at clientTurns. Replica.mutex guards it.
+// writeQueue holds writes until they enter a batch. Replica.mutex guards it.
 type writeQueue struct {
-	writes      []Write
+	// writes begins the next batch, and is committed in order, except for the writes that are
+	// canceled. A head that keeps up does not use backlog.
+	writes  []Write
+	backlog backlog
+	// queuedBytes covers both.
 	queuedBytes int
-	turns       clientTurns
 	// These are the sequences of the last write that reached each stage.
 	lastQueued, lastBatched, lastCommitted uint64
 }
 
-func (q *writeQueue) push(write Write) {
-	// The first batch of a queue needs no turns, so a head that keeps up does not count them.
-	isFirstBatch := q.queuedBytes < targetBatchBytes && len(q.turns.deferred) == 0
-	if isFirstBatch || q.turns.admit(&write) {
-		q.enqueue(write)
+func (q *writeQueue) countWrites() int { return len(q.writes) + len(q.backlog.writes) }
+
+// peekNext returns the write that enters a batch next, or nil.
+func (q *writeQueue) peekNext() *Write {
+	switch {
+	case len(q.writes) > 0:
+		return &q.writes[0]
+	case len(q.backlog.writes) > 0:
+		return &q.backlog.writes[0]
 	}
+	return nil
+}
+
+func (q *writeQueue) push(write Write) {
+	if q.queuedBytes < targetBatchBytes && len(q.backlog.writes) == 0 {
+		q.enqueue(write)
+	} else {
+		q.backlog.push(write)
+	}
+	q.queuedBytes += write.EstimateBytes()
 }
 
 func (q *writeQueue) enqueue(write Write) {
 	q.lastQueued++
 	write.sequence = q.lastQueued
 	q.writes = append(q.writes, write)
-	q.queuedBytes += write.EstimateBytes()
 }
 
-// releaseWrites accounts for writes that have left q.writes, and queues their clients' next ones.
-func (q *writeQueue) releaseWrites(writes []Write) {
+func sumBytes(writes []Write) (sizeBytes int) {
 	for index := range writes {
-		q.queuedBytes -= writes[index].EstimateBytes()
-		q.turns.release(&writes[index], q.enqueue)
+		sizeBytes += writes[index].EstimateBytes()
 	}
-}
-
-// takeAll removes every write.
-func (q *writeQueue) takeAll() []Write {
-	writes := q.writes
-	q.writes = nil
-	return append(writes, q.turns.takeDeferred(func(Write) bool { return true })...)
+	return sizeBytes
 }
 
 // takeBatch removes the writes of one batch, and appends the canceled ones among them to
 // canceled instead.
 func (q *writeQueue) takeBatch(canceled *[]Write) []Write {
-	count := 0
-	for sizeBytes := 0; count < len(q.writes) && sizeBytes < targetBatchBytes; count++ {
-		sizeBytes += q.writes[count].EstimateBytes()
+	sizeBytes := sumBytes(q.writes)
+	for sizeBytes < targetBatchBytes && len(q.backlog.writes) > 0 {
+		write := q.backlog.pop()
+		sizeBytes += write.EstimateBytes()
+		q.enqueue(write)
 	}
-	writes := q.writes[:count:count]
-	q.writes = q.writes[count:]
-	if len(q.writes) == 0 {
-		q.writes = make([]Write, 0, count)
-	}
-	q.releaseWrites(writes)
-	writes = removeWrites(writes, isCanceled, canceled)
+	q.queuedBytes -= sizeBytes
+	writes := removeWrites(q.writes, isCanceled, canceled)
+	q.writes = make([]Write, 0, len(writes))
 	if len(writes) > 0 {
 		q.lastBatched = writes[len(writes)-1].sequence
 	}
 	return writes
 }
 
+// takeMatching moves the writes that isMatch accepts to taken.
+func (q *writeQueue) takeMatching(isMatch func(Write) bool, taken *[]Write) {
+	start := len(*taken)
+	q.writes = removeWrites(q.writes, isMatch, taken)
+	q.backlog.remove(isMatch, taken)
+	q.queuedBytes -= sumBytes((*taken)[start:])
+}
+
 // takeCanceled moves every canceled write to canceled.
-func (q *writeQueue) takeCanceled(canceled *[]Write) {
-	*canceled = append(*canceled, q.turns.takeDeferred(isCanceled)...)
-	start := len(*canceled)
-	q.writes = removeWrites(q.writes, isCanceled, canceled)
-	q.releaseWrites((*canceled)[start:])
+func (q *writeQueue) takeCanceled(canceled *[]Write) { q.takeMatching(isCanceled, canceled) }
+
+// takeAll removes every write.
+func (q *writeQueue) takeAll() (writes []Write) {
+	q.takeMatching(func(Write) bool { return true }, &writes)
+	return writes
 }
 
 func isCanceled(write Write) bool { return write.Waiter.IsCanceled() }
@@ -144,7 +159,7 @@ func (r *Replica) Submit(write Write) error {
 	queue.push(write)
 	r.writers.addWriter(&write.Record.Request.Writer)
 	// The first write starts the builder's timers.
-	if len(queue.writes) == 1 || r.isReady(queue, false) {
+	if queue.countWrites() == 1 || r.isReady(queue, false) {
 		r.builderSignal.Notify()
 	}
 	return nil
@@ -155,10 +170,10 @@ func (r *Replica) Submit(write Write) error {
 func (r *Replica) WaitForSubmitted() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A deferred write gets its sequence only when its turn comes.
-	lastSmall, lastLarge := r.smallWrites.turns.lastSubmission, r.largeWrites.turns.lastSubmission
+	// A write gets its sequence only when it leaves the backlog.
+	lastSmall, lastLarge := r.smallWrites.backlog.lastSubmission, r.largeWrites.backlog.lastSubmission
 	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
-		return r.IsSealed() || !r.smallWrites.turns.hasDeferredThrough(lastSmall) && !r.largeWrites.turns.hasDeferredThrough(lastLarge)
+		return r.IsSealed() || !r.smallWrites.backlog.holdsThrough(lastSmall) && !r.largeWrites.backlog.holdsThrough(lastLarge)
 	})
 	lastSmall, lastLarge = r.smallWrites.lastQueued, r.largeWrites.lastQueued
 	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {

@@ -42,7 +42,7 @@ func TestClientsTakeTurnsInTheQueue(t *testing.T) {
 		{"c1 A1 a2 A3 a4 b1", "c1 b1 a2 a4", "A1 A3"},
 	} {
 		for _, isSwept := range []bool{false, true} {
-			queue := writeQueue{turns: newClientTurns(targetBatchBytes)}
+			var queue writeQueue
 			for name := range strings.FieldsSeq(testCase.submitted) {
 				queue.push(newNamedWrite(name))
 			}
@@ -50,25 +50,69 @@ func TestClientsTakeTurnsInTheQueue(t *testing.T) {
 			if isSwept {
 				queue.takeCanceled(&canceled)
 			}
-			for len(queue.writes) > 0 {
+			for queue.countWrites() > 0 {
 				batched = append(batched, queue.takeBatch(&canceled)...)
 			}
 			if actual := formatNames(batched); actual != testCase.expected || len(canceled) != len(strings.Fields(testCase.expectedCanceled)) {
 				t.Errorf("%+v, swept=%t: batched %q and canceled %q", testCase, isSwept, actual, formatNames(canceled))
 			}
-			if queue.queuedBytes != 0 || len(queue.turns.queuedBytes)+len(queue.turns.deferred) != 0 {
+			if queue.queuedBytes != 0 {
 				t.Errorf("%+v, swept=%t: queue = %+v, expected it empty", testCase, isSwept, queue)
 			}
 		}
 	}
 }
 
-// A retry that missed its deferred first attempt would store the blob twice.
-func TestWaitForSubmittedCoversDeferredWrites(t *testing.T) {
+// Each client sends its next write only after a later batch, as a receipt takes that long.
+func TestClientWithSmallerWritesGetsEqualBytes(t *testing.T) {
+	queue := writeQueue{backlog: backlog{creditBytes: record.MaxBlobBytes}}
+	payload := make([]byte, record.MaxBlobBytes)
+	sizes := []int{1 << 20, 1 << 20, 1 << 20, len(payload), len(payload), len(payload)}
+	for index, sizeBytes := range sizes {
+		write := newNamedWrite("aaabcd"[index:])
+		write.Payload = payload[:sizeBytes]
+		queue.push(write)
+	}
+	servedBytes := map[admission.ClientID]int{}
+	var inFlight []Write
+	for range 1000 {
+		batched := queue.takeBatch(nil)
+		servedBytes[batched[0].Client] += len(batched[0].Payload)
+		for _, write := range inFlight {
+			queue.push(write)
+		}
+		inFlight = batched
+	}
+	if actual := float64(servedBytes['a']) / float64(servedBytes['b']); actual < 0.9 || actual > 1.1 {
+		t.Errorf("served bytes = %v, expected equal ones", servedBytes)
+	}
+}
+
+func TestNewClientsStarveNoOther(t *testing.T) {
+	queue := writeQueue{backlog: backlog{creditBytes: 4 * targetBatchBytes}}
+	const writeCount = 20
+	for range writeCount {
+		queue.push(newNamedWrite("a"))
+	}
+	servedCount := 0
+	for index := range 50 * writeCount {
+		write := newNamedWrite("new")
+		write.Client = admission.NewConnectionID(uint64(index + 1))
+		queue.push(write)
+		if queue.takeBatch(nil)[0].Client == 'a' {
+			servedCount++
+		}
+	}
+	if clientCount := len(queue.backlog.finishTimes); servedCount != writeCount || clientCount > 20*writeCount {
+		t.Errorf("%d writes were served and %d clients are remembered, expected %d and few", servedCount, clientCount, writeCount)
+	}
+}
+
+// A retry that missed its first attempt in the backlog would store the blob twice.
+func TestWaitForSubmittedCoversTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Replica{Config: Config{Runtime: platform.System{}}}
 		queue := &r.smallWrites
-		queue.turns = newClientTurns(targetBatchBytes)
 		const writeCount = 4
 		for range writeCount {
 			queue.push(newNamedWrite("a"))

@@ -129,8 +129,8 @@ func Start(config Config) *Replica {
 	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
 	r.commitRate.TargetDelay = largeWindowDelay
-	r.smallWrites.turns = newClientTurns(2 * targetBatchBytes)
-	r.largeWrites.turns = newClientTurns(record.MaxBlobBytes)
+	r.smallWrites.backlog.creditBytes = targetBatchBytes
+	r.largeWrites.backlog.creditBytes = record.MaxBlobBytes
 	if !r.Projection.IsWritable() {
 		return r
 	}

@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"container/heap"
+	"maps"
+
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+)
+
+// backlog orders the writes that wait for a batch so that clients get equal bytes, by
+// start-time fair queuing. Virtual time counts the bytes that a busy client has been served.
+// Each client's writes keep their order.
+type backlog struct {
+	// creditBytes is how far behind the virtual time a client may start. A client with little
+	// in flight is absent at times, and catches up with it.
+	creditBytes int64
+
+	writes      writeHeap
+	virtualTime int64
+	// finishTimes has the virtual time at which each client's last write ends. It is pruned at pruneLength.
+	finishTimes map[admission.ClientID]int64
+	pruneLength int
+
+	lastSubmission uint64
+	// firstSubmission is the lowest in writes, or zero if that is not known.
+	firstSubmission uint64
+}
+
+func (b *backlog) push(write Write) {
+	const minPruneLength = 64
+	earliest := b.virtualTime - b.creditBytes
+	if b.finishTimes == nil {
+		b.finishTimes = map[admission.ClientID]int64{}
+	}
+	if len(b.finishTimes) >= b.pruneLength {
+		// The virtual time can pass a queued write, which the client's next one must still follow.
+		bound := earliest
+		if len(b.writes) > 0 {
+			bound = min(bound, b.writes[0].startTime)
+		}
+		maps.DeleteFunc(b.finishTimes, func(_ admission.ClientID, finishTime int64) bool { return finishTime <= bound })
+		b.pruneLength = max(2*len(b.finishTimes), minPruneLength)
+	}
+	write.startTime = earliest
+	if finishTime, isKnown := b.finishTimes[write.Client]; isKnown {
+		write.startTime = max(earliest, finishTime)
+	}
+	b.finishTimes[write.Client] = write.startTime + int64(write.EstimateBytes())
+	b.lastSubmission++
+	write.submission = b.lastSubmission
+	b.writes = append(b.writes, write)
+	heap.Fix(&b.writes, len(b.writes)-1)
+}
+
+// pop always advances the virtual time, so that a stream of new clients starves no other.
+func (b *backlog) pop() Write {
+	write := b.writes[0]
+	b.virtualTime = max(b.virtualTime+int64(write.EstimateBytes()/len(b.writes))+1, write.startTime)
+	heap.Pop(&b.writes)
+	if write.submission == b.firstSubmission {
+		b.firstSubmission = 0
+	}
+	return write
+}
+
+// remove moves the writes that isMatch accepts to removed.
+func (b *backlog) remove(isMatch func(Write) bool, removed *[]Write) {
+	b.writes = removeWrites(b.writes, isMatch, removed)
+	heap.Init(&b.writes)
+	b.firstSubmission = 0
+}
+
+// holdsThrough reports whether a write up to submission is in the backlog.
+func (b *backlog) holdsThrough(submission uint64) bool {
+	if len(b.writes) > 0 && b.firstSubmission == 0 {
+		b.firstSubmission = b.lastSubmission
+		for index := range b.writes {
+			b.firstSubmission = min(b.firstSubmission, b.writes[index].submission)
+		}
+	}
+	return len(b.writes) > 0 && b.firstSubmission <= submission
+}
+
+// writeHeap implements heap.Interface without boxing a Write: Pop returns nil, and Push is not used.
+type writeHeap []Write
+
+func (h writeHeap) Len() int      { return len(h) }
+func (h writeHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *writeHeap) Push(any)     { panic("replication: append to a writeHeap and call heap.Fix") }
+
+func (h writeHeap) Less(i, j int) bool {
+	if h[i].startTime != h[j].startTime {
+		return h[i].startTime < h[j].startTime
+	}
+	return h[i].submission < h[j].submission
+}
+
+func (h *writeHeap) Pop() any {
+	last := len(*h) - 1
+	(*h)[last] = Write{}
+	*h = (*h)[:last]
+	return nil
+}
