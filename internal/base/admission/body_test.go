@@ -131,7 +131,7 @@ func TestReceive(t *testing.T) {
 
 // The bodies total twice the memory, which is exhausted while all are half received.
 func TestSlowBodiesFinishAndDelayNoFastBody(t *testing.T) {
-	const limitDivisor, slowCount, sizeBytes = 8, 80, 1 << 20
+	const limitDivisor, slowCount, sizeBytes = 8, 48, 1 << 20
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController(platform.System{}, limitDivisor)
 		var slowBodies sync.WaitGroup

@@ -11,13 +11,10 @@ const (
 	// SmallBytes is the largest size of the small class: a 64 KiB block and its framing.
 	SmallBytes = 68 << 10
 
-	// The uses of Controller.Slow stop at different ceilings. Read-ahead is only an
-	// optimization, and a body that is not refused at its start can continue in the
-	// completion pool.
-	readAheadCeilingBytes = 96 << 20
-	chunkCeilingBytes     = 192 << 20
-	prefixCeilingBytes    = 256 << 20
-	slowLimitBytes        = 320 << 20
+	// Bodies leave the rest of Controller.Slow to responses. A body that is not refused at
+	// its start can continue in the completion pool, so its later chunks stop earlier.
+	chunkCeilingBytes  = 80 << 20
+	prefixCeilingBytes = 104 << 20
 )
 
 // Classes has a pool per size class, so that neither class waits for the other.
@@ -35,7 +32,7 @@ func (c Classes) Select(sizeBytes int) *Pool {
 //
 // A task that holds memory of a pool waits only for pools in later rows, or with a timeout:
 //
-//	Slow
+//	Streams, Slow
 //	completion
 //	Gateway, Requests, Responses, Peers
 type Controller struct {
@@ -44,6 +41,8 @@ type Controller struct {
 	Peers Classes
 	// Gateway is for HTTP requests. It is separate because each causes further requests.
 	Gateway Classes
+	// Streams is for the buffers of large HTTP transfers, which are held at the caller's speed.
+	Streams *Pool
 	// Slow is for the memory that is held until a client sends or reads.
 	Slow *Pool
 	// completion holds slow bodies in full once Slow is exhausted. Those can always finish,
@@ -56,7 +55,7 @@ type Controller struct {
 	streamCount  atomic.Int64
 }
 
-// NewController returns a controller whose pools total 816 MiB. Those of the clients are
+// NewController returns a controller whose pools total 896 MiB. Those of the clients are
 // divided by limitDivisor, which is 1 except in tests.
 func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 	c := &Controller{runtime: runtime, limitDivisor: limitDivisor}
@@ -75,8 +74,9 @@ func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 	// A page of a listing and a chunk of a log must fit, however small the blobs of a test are.
 	c.Responses = addClasses("responses", 16<<20, max(96<<20, limitDivisor*2<<20))
 	c.Peers = addClasses("peers", limitDivisor*8<<20, limitDivisor*56<<20)
-	c.Gateway = addClasses("http", 48<<20, 48<<20)
-	c.Slow = addPool("slow_transfers", slowLimitBytes, time.Second, 4*time.Second)
+	c.Gateway = addClasses("http", 32<<20, 48<<20)
+	c.Streams = addPool("http_streams", 288<<20, time.Second, 4*time.Second)
+	c.Slow = addPool("slow_transfers", 128<<20, time.Second, 4*time.Second)
 	c.completion = addPool("slow_completions", 64<<20, time.Second, platform.NoTimeout)
 	return c
 }

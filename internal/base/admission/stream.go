@@ -4,9 +4,10 @@ import "sync/atomic"
 
 const (
 	// The Nth concurrent stream buffers maxStreamBytes/N, or MinStreamBytes if that is more or
-	// memory is short. So a lone stream runs at full speed, and over 200 fit in Controller.Slow.
-	MinStreamBytes = 1 << 20
-	maxStreamBytes = 48 << 20
+	// memory is short. So a lone stream runs at full speed, and over 200 fit in Controller.Streams.
+	MinStreamBytes        = 1 << 20
+	maxStreamBytes        = 48 << 20
+	readAheadCeilingBytes = 72 << 20
 )
 
 // Stream is the buffer of a gateway's transfer of any length. The zero value holds nothing.
@@ -22,13 +23,13 @@ func (c *Controller) AcquireStream(caller Caller, transferBytes int64) (Stream, 
 	shareBytes := min(maxStreamBytes/c.streamCount.Add(1), transferBytes)
 	for ; shareBytes > MinStreamBytes; shareBytes /= 2 {
 		var isReserved bool
-		stream.Reservation, isReserved = c.tryAcquireSlow(caller.ID, int(shareBytes), readAheadCeilingBytes)
+		stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(shareBytes), readAheadCeilingBytes/c.limitDivisor)
 		if isReserved {
 			return stream, nil
 		}
 	}
 	var err error
-	stream.Reservation, err = c.Slow.Acquire(caller, int(min(transferBytes, MinStreamBytes)), nil)
+	stream.Reservation, err = c.Streams.Acquire(caller, int(min(transferBytes, MinStreamBytes)), nil)
 	if err != nil {
 		stream.Release()
 	}

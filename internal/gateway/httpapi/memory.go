@@ -46,7 +46,7 @@ func (l *memoryLease) growTo(sizeBytes int) (err error) {
 	pool := l.controller.Gateway.Small
 	if sizeBytes > admission.SmallBytes {
 		// The memory is held until the caller has read the response.
-		pool = l.controller.Slow
+		pool = l.controller.Streams
 	}
 	l.request.Release()
 	l.request, err = pool.Acquire(l.caller, sizeBytes, nil)
