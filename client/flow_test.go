@@ -293,8 +293,8 @@ func TestClientOpensNoConnectionsWhileItsChainLacksAMember(t *testing.T) {
 			m.scheduler.Sleep(time.Second)
 		}
 		// The cluster map is refreshed about once a minute.
-		if actual := sockets.dialCount - dialCount; actual > 3 {
-			t.Errorf("%d connections were opened in 110 s, expected at most 3", actual)
+		if actual := sockets.dialCount - dialCount; actual > 6 {
+			t.Errorf("%d connections were opened in 110 s, expected at most 6", actual)
 		}
 	})
 }

@@ -1,5 +1,7 @@
 # Keeping 9,000 clients stable
 
+Probes have since replaced the stall timeout: see [flow-control.md](flow-control.md).
+
 All figures are from one 32-core machine that other jobs shared (load average in parentheses), with 20 chains on tmpfs,
 4 KiB appends, 9,000 clients in one process and a limit of 20,000 descriptors. They show stability, not peak speed.
 

@@ -1,5 +1,7 @@
 # The stall timeout
 
+Probes have since replaced the stall timeout: see [flow-control.md](flow-control.md).
+
 ## Problem
 
 While a head is paused, an append takes the stall timeout, and that had a fixed minimum of 100 ms. journal/trade-offs.md showed 27 ms with

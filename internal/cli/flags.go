@@ -15,7 +15,7 @@ import (
 // clientFlags are the flags of every command that connects to a cluster.
 type clientFlags struct {
 	Endpoints []string      `env:"CHAINSTORE_ENDPOINTS" default:"127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104" placeholder:"HOST:PORT" help:"Addresses of some servers, not their HTTP ports (default: those of 'chainstore dev')."`
-	Timeout   time.Duration `env:"CHAINSTORE_TIMEOUT" default:"30s" help:"Timeout of each operation, retries included; not of a whole transfer."`
+	Timeout   time.Duration `env:"CHAINSTORE_TIMEOUT" default:"30s" help:"How long a request may make no progress, retries included."`
 	JSON      bool          `name:"json" help:"Print JSON."`
 	CAFile    string        `name:"ca-file" env:"CHAINSTORE_CA_FILE" placeholder:"PATH" help:"Certificate of the cluster's authority; enables TLS."`
 	TokenFile string        `env:"CHAINSTORE_TOKEN_FILE" placeholder:"PATH" help:"File that contains the access token."`

@@ -31,7 +31,7 @@ type WriteRequest struct {
 	// Epoch with a zero Checksum is compared by number only, for diagnosis. The
 	// same holds in ReadRequest and ListRequest.
 	Epoch cluster.EpochID
-	// IsRetry must be set if this request ID was sent to this chain before.
+	// IsRetry must be set if an earlier attempt with this request ID may be stored on this chain.
 	IsRetry bool
 	// Hop counts the forwards that a keyed append has followed. At hop 0 the chain must
 	// own the key's slot.

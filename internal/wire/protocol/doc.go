@@ -19,6 +19,15 @@
 // carries only batches and durable offsets downstream, and watermarks upstream. Package
 // batch specifies a batch.
 //
+// # Flow control
+//
+// A server answers TypeTopology at once, with its Load. While such a probe waits behind a
+// large body or a full queue, the server sends notices: empty replies with call ID 0. So a
+// connection that stays quiet after a probe has a server that is paused, dead or cut off.
+//
+// TypeCancel, or the end of the connection, cancels a request, which is still answered. A
+// canceled write that is in no batch gets overloaded, and never becomes visible.
+//
 // # Bodies
 //
 // A body is JSON unless it is listed below. Unknown JSON fields are ignored. An error is
@@ -46,8 +55,8 @@
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
 //	replicate      epoch
 //
-// A client must set the retry flag whenever it has sent that request ID to that chain
-// before. For the append role, a manifest has no metadata, and one extent with epoch 0
+// A client must set the retry flag whenever an earlier attempt with that request ID may have
+// been stored on that chain. For the append role, a manifest has no metadata, and one extent with epoch 0
 // replaces inline content.
 //
 // # Keyed appends
