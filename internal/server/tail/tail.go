@@ -209,6 +209,8 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 				return err
 			}
 			search.FromEpoch = file.Epoch.Number
+			// It reads one index from each pack, and clients list many parts at once.
+			search.Requester.Class = diskqueue.Scan
 		} else if required := view.Projection.MapVersion; list.MapVersion < required {
 			refusal := protocol.AsError(view.NewWrongEpochError("the listing names cluster map version %d, but version %d added a chain", list.MapVersion, required))
 			refusal.MapVersion = required

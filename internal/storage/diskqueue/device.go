@@ -17,8 +17,9 @@ const (
 	liveWindowTime = 10 * time.Millisecond
 	maxWindow      = 1024 * seekCost
 	// A turn transfers at least turnBytes, which gets 83% of a hard disk's sequential rate,
-	// or liveTurnBytes while the disk has a live log.
-	turnBytes     = 8 << 20
+	// or liveTurnBytes while the disk has a live log. The excess over 8 MiB is for a pack's
+	// checksums, so that two requests of 4 MiB are one turn.
+	turnBytes     = 8<<20 + 256<<10
 	liveTurnBytes = 1 << 20
 
 	// These are times per seekCost: of a hard disk, the least of a seek-limited device,

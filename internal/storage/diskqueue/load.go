@@ -21,6 +21,29 @@ type load struct {
 	hasFailed bool
 }
 
+// sharedLoad is a load in the device, and the operations that wait for it.
+type sharedLoad struct {
+	file    filesystem.CachedFile
+	ranges  rangeset.Set
+	members []*operation
+}
+
+// contains is false if s or l is nil.
+func (s *sharedLoad) contains(l *load) bool {
+	return s != nil && l != nil && s.file == l.file && !slices.ContainsFunc(l.ranges, func(r rangeset.Range) bool { return !s.ranges.Contains(r) })
+}
+
+// continuesLatestLoad reports whether o follows the only operation in the device without a seek.
+// It then starts at once, so that the device does not idle between them. It needs the mutex.
+func (q *Queue) continuesLatestLoad(o *operation, now time.Time) bool {
+	latest := q.latestLoad
+	if latest == nil || o.load == nil || o.load.file != latest.file || q.activeCount > 1 || q.hasLiveLog(now) {
+		return false
+	}
+	end, next := latest.ranges[len(latest.ranges)-1].End, o.load.ranges[0]
+	return len(o.load.ranges) == 1 && next.Start <= end && end < next.End
+}
+
 // loadInTurns loads ranges, which are sorted and disjoint.
 func (q *Queue) loadInTurns(requester Requester, file filesystem.CachedFile, ranges []rangeset.Range, readAheadEnd uint64) (isLoaded bool, err error) {
 	for isContinuation := false; len(ranges) > 0; isContinuation = true {
@@ -50,15 +73,16 @@ func (q *Queue) startLoad(first *operation, now time.Time) {
 	}
 	merged := &operation{Requester: first.Requester, cost: computeCost(ranges)}
 	q.start(merged, now)
+	shared := &sharedLoad{file, ranges, members}
+	q.latestLoad = shared
 	q.runtime.Go(func() {
 		defer q.complete(merged)
 		// Another load may have brought the ranges in while these waited.
-		if !slices.ContainsFunc(required, func(r rangeset.Range) bool { return !file.IsCached(r) }) {
-			q.finishLoads(members, nil, nil)
+		if !slices.ContainsFunc(required, func(r rangeset.Range) bool { return !file.IsCached(r) }) && q.skipLoad(shared, required) {
 			return
 		}
 		q.recordRead(merged, file, rangeset.Range{Start: ranges[0].Start, End: last.End})
-		q.finishLoads(members, ranges, file.Load(ranges))
+		q.finishLoad(shared, file.Load(ranges))
 	})
 }
 
@@ -94,22 +118,39 @@ func (q *Queue) listWaitingLoads(file filesystem.CachedFile) (operations []*oper
 	return operations
 }
 
-// finishLoads ends the wait of members, and of the waiting loads that loaded contains.
-func (q *Queue) finishLoads(members []*operation, loaded rangeset.Set, err error) {
+// skipLoad ends shared without its read-ahead, unless a member needs more than the cached ranges.
+func (q *Queue) skipLoad(shared *sharedLoad, cached rangeset.Set) (isSkipped bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, member := range members {
+	reduced := &sharedLoad{file: shared.file, ranges: cached}
+	if slices.ContainsFunc(shared.members, func(member *operation) bool { return !reduced.contains(member.load) }) {
+		return false
+	}
+	q.releaseMembers(shared, nil)
+	return true
+}
+
+// finishLoad ends the wait of the members of shared, and of the waiting loads that it contains.
+func (q *Queue) finishLoad(shared *sharedLoad, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, o := range q.listWaitingLoads(shared.file) {
+		if shared.contains(o.load) {
+			q.waiting.remove(o)
+			shared.members = append(shared.members, o)
+		}
+	}
+	q.releaseMembers(shared, err)
+}
+
+// releaseMembers needs the mutex.
+func (q *Queue) releaseMembers(shared *sharedLoad, err error) {
+	if q.latestLoad == shared {
+		q.latestLoad = nil
+	}
+	for _, member := range shared.members {
 		member.load.hasFailed = err != nil
 		member.markReady()
-	}
-	if err != nil {
-		return
-	}
-	for _, o := range q.listWaitingLoads(members[0].load.file) {
-		if !slices.ContainsFunc(o.load.ranges, func(r rangeset.Range) bool { return !loaded.Contains(r) }) {
-			q.waiting.remove(o)
-			o.markReady()
-		}
 	}
 }
 

@@ -130,6 +130,8 @@ type Queue struct {
 	liveEndTime time.Time
 	// While pauseCount is positive, no operation starts beside one of class Live.
 	pauseCount int
+	// latestLoad is nil once it has ended.
+	latestLoad *sharedLoad
 	// lastRead is where the latest read ended.
 	lastRead  filePosition
 	busyTimes [ClassCount]time.Duration
@@ -297,7 +299,13 @@ func (q *Queue) dispatch(now time.Time) {
 			o.signal.Notify()
 			continue
 		}
-		if !q.hasRoomFor(o, now) {
+		if q.latestLoad.contains(o.load) {
+			q.waiting.remove(o)
+			o.startTime = now
+			q.latestLoad.members = append(q.latestLoad.members, o)
+			continue
+		}
+		if !q.hasRoomFor(o, now) && !q.continuesLatestLoad(o, now) {
 			return
 		}
 		q.waiting.take(o)

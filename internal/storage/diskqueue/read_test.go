@@ -82,6 +82,22 @@ func TestAdjacentReadsOfSeveralClientsAreOneRequest(t *testing.T) {
 	})
 }
 
+func TestSequentialLoadsOverlapInTheDevice(t *testing.T) {
+	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
+		const pieceCount, pieceBytes = 12, 4 * mebibyte
+		file, requester := f.openFile("/pack", 0), newRequester(diskqueue.Scan)
+		f.runParallel(pieceCount, func(index int) {
+			f.scheduler.Sleep(time.Duration(index) * time.Millisecond)
+			start := uint64(index) * pieceBytes
+			_, err := f.queue.Load(requester, file, []rangeset.Range{{Start: start, End: start + pieceBytes}}, pieceCount*pieceBytes)
+			f.expectNoError(err)
+		})
+		if f.disk.MaxDepth != 2 || f.disk.RequestCount != pieceCount/2 {
+			t.Errorf("device counters = %+v, expected %d requests at depth 2", f.disk.Counters, pieceCount/2)
+		}
+	})
+}
+
 func TestReadAheadFillsATurnAndStopsAtItsEnd(t *testing.T) {
 	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
 		const runBytes = 20 * mebibyte
