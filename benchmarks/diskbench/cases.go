@@ -64,7 +64,32 @@ func (t *testbed) prepareDataSet() (*dataSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return data, t.restartServers()
+	return data, t.restartAndSettle()
+}
+
+// restartAndSettle also waits until the servers have stopped verifying the packs whose
+// segments the restart left behind.
+func (t *testbed) restartAndSettle() error {
+	// With its delays disabled, a busy emulator transfers far more than the scrubbers read.
+	const interval, maxScrubbedBytes = 500 * time.Millisecond, 120 << 20
+	if err := t.restartServers(); err != nil {
+		return err
+	}
+	previousBytes := int64(-maxScrubbedBytes)
+	return t.waitUntil(setupTimeout, func() error {
+		time.Sleep(interval)
+		states, err := t.disks.setTiming(false)
+		var readBytes int64
+		for _, state := range states {
+			readBytes += state.Counters.ReadBytes
+		}
+		recentBytes := readBytes - previousBytes
+		previousBytes = readBytes
+		if err == nil && recentBytes >= maxScrubbedBytes {
+			return fmt.Errorf("the servers read %d bytes in %v", recentBytes, interval)
+		}
+		return err
+	})
 }
 
 func runIngest(t *testbed) error {
@@ -117,18 +142,26 @@ func runCat(t *testbed, readerCounts ...int) error {
 			return err
 		}
 	}
-	return nil
+	return t.report("cat-command", getDuration(), t.newCatCommandLoad(data))
 }
 
 func runGet(t *testbed) error {
-	get, err := t.writeObject(getDataSize())
+	newGetLoad, err := t.writeObject(getDataSize())
 	if err != nil {
 		return err
 	}
-	if err := t.restartServers(); err != nil {
+	if err := t.restartAndSettle(); err != nil {
 		return err
 	}
-	return t.report("get", getDuration(), get)
+	for _, step := range []struct {
+		name     string
+		download downloader
+	}{{"get", downloadWithClient}, {"get-command", t.downloadWithCommand}, {"get-http", t.downloadWithHTTP}} {
+		if err := t.report(step.name, getDuration(), newGetLoad(step.download)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func runRandomReads(t *testbed) error {
@@ -172,11 +205,11 @@ func runBeside(t *testbed, rate int) error {
 		"cat": t.repeatLoad(t.newCatLoad(data, 1)), "readers-16": t.repeatLoad(t.newCatLoad(data, 16)), "readers-256": t.repeatLoad(t.newCatLoad(data, 256)),
 	}
 	if slices.Contains(names, "get") {
-		get, err := t.writeObject(getDataSize() / 2)
+		newGetLoad, err := t.writeObject(getDataSize() / 2)
 		if err != nil {
 			return err
 		}
-		loads["get"] = t.repeatLoad(get)
+		loads["get"] = t.repeatLoad(newGetLoad(downloadWithClient))
 	}
 	var baselineMilliseconds float64
 	for _, name := range append([]string{"alone"}, names...) {

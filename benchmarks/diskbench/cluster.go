@@ -48,6 +48,7 @@ type testbed struct {
 type server struct {
 	Name               string   `json:"name"`
 	Kind               string   `json:"kind"`
+	HTTPAddress        string   `json:"http_address"`
 	PID                int      `json:"pid"`
 	DataDirectories    []string `json:"data_directories"`
 	ArchiveDirectories []string `json:"archive_directories"`

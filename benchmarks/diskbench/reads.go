@@ -49,8 +49,9 @@ type blobLocation struct {
 // dataSet records the checksum of every blob. It is read-only once written.
 type dataSet struct {
 	// checksums has one map per prefix, in descending order of popularity.
-	checksums  []map[blobLocation]uint32
-	smallBlobs []blobLocation
+	checksums   []map[blobLocation]uint32
+	prefixBytes []int64
+	smallBlobs  []blobLocation
 	// smallChecksums is parallel to smallBlobs.
 	smallChecksums []uint32
 }
@@ -61,7 +62,7 @@ func formatPrefix(rank int) string { return fmt.Sprint("diskbench/", rank) }
 // popularity that follows a Zipf law with exponent 0.5.
 func (t *testbed) writeDataSet(sizeBytes int64) (*dataSet, error) {
 	log.Printf("%s: writing %d MB", t.caseName, sizeBytes/1e6)
-	data := &dataSet{}
+	data := &dataSet{prefixBytes: make([]int64, *prefixCount)}
 	var writers []*client.Client
 	var cumulativeWeights []float64
 	totalWeight := 0.0
@@ -93,6 +94,7 @@ func (t *testbed) writeDataSet(sizeBytes int64) (*dataSet, error) {
 				location, checksum := blobLocation{receipt.File, receipt.Offset}, crc32.Checksum(payload, castagnoliTable)
 				mutex.Lock()
 				data.checksums[rank][location] = checksum
+				data.prefixBytes[rank] += int64(len(payload))
 				if len(payload) == smallBlobBytes {
 					data.smallBlobs, data.smallChecksums = append(data.smallBlobs, location), append(data.smallChecksums, checksum)
 				}
@@ -242,8 +244,8 @@ func (h *chunkHasher) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// writeObject stores an object of about sizeBytes, and returns the load that reads it.
-func (t *testbed) writeObject(sizeBytes int64) (load, error) {
+// writeObject stores an object of about sizeBytes, and returns the constructor of a load that reads it.
+func (t *testbed) writeObject(sizeBytes int64) (func(downloader) load, error) {
 	log.Printf("%s: writing an object of %d MB", t.caseName, sizeBytes/1e6)
 	writer, err := t.openClient()
 	if err != nil {
@@ -254,19 +256,17 @@ func (t *testbed) writeObject(sizeBytes int64) (load, error) {
 	hasher := &chunkHasher{onChunk: func(_ int, checksum uint32) { expected = append(expected, checksum) }}
 	sizeBytes -= sizeBytes % objectChunkBytes
 	_, err = writer.PutObject(context.Background(), objectName, io.TeeReader(io.LimitReader(newRandomStream(1), sizeBytes), hasher))
-	return func(ctx context.Context) (figures, error) {
-		return t.runReaders(ctx, 1, 1, func(reader *client.Client, _ int, tally *readTally) error {
-			object, err := reader.OpenObject(ctx, objectName)
-			if err != nil {
-				return err
-			}
-			return object.WriteRange(ctx, &chunkHasher{onChunk: func(index int, checksum uint32) {
-				tally.readBytes.Add(objectChunkBytes)
-				if checksum != expected[index] {
-					tally.mismatchCount.Add(1)
-				}
-			}}, 0, sizeBytes)
-		})
+	return func(download downloader) load {
+		return func(ctx context.Context) (figures, error) {
+			return t.runReaders(ctx, 1, 1, func(reader *client.Client, _ int, tally *readTally) error {
+				return download(ctx, reader, &chunkHasher{onChunk: func(index int, checksum uint32) {
+					tally.readBytes.Add(objectChunkBytes)
+					if checksum != expected[index] {
+						tally.mismatchCount.Add(1)
+					}
+				}})
+			})
+		}
 	}, err
 }
 
