@@ -58,6 +58,7 @@ type Server struct {
 	epochs    *epoch.Tracker
 	finder    *lookup.Finder
 	repairer  *repair.Repairer
+	fills     fillGroup
 	manager   *manager.Manager
 	head      *head.Head
 	tail      *tail.Tail
@@ -159,7 +160,9 @@ func (s *Server) Close() error {
 func (s *Server) ClusterMap() *cluster.Map { return s.topology.Snapshot().Map }
 
 func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
-	return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
+	return s.fills.share(s.config.Runtime, fillKey{view.Projection.ID(), target}, func() error {
+		return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
+	})
 }
 
 func (s *Server) patchMembers(view *epoch.View, location record.Location, payload []byte) error {

@@ -227,6 +227,15 @@ func (s *Store) createSegment(g segment.Segment) (filesystem.File, error) {
 	return g.Create("")
 }
 
+// HasSeekLimitedWriter reports whether log has an open segment on a disk that is as slow to seek as a hard disk.
+func (s *Store) HasSeekLimitedWriter(log cluster.EpochID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.writers, func(writer *segmentWriter) bool {
+		return writer.extent.segment.Log == log && writer.extent.segment.Disk.Queue.Status().IsSeekLimited
+	})
+}
+
 // CloseSegments closes the open segments of log, and indexes them in the background.
 func (s *Store) CloseSegments(log cluster.EpochID) {
 	s.withMutex(func() {

@@ -67,6 +67,7 @@ type LogReader interface {
 type LogWriter interface {
 	WriteInBackground(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
+	HasSeekLimitedWriter(log cluster.EpochID) bool
 	CloseSegments(log cluster.EpochID)
 	Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
 	FindExtentEnd(log cluster.EpochID, offset uint64) uint64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -21,6 +22,13 @@ const fetchDepth = 4
 // archivedChunkBytes of batches take a hard disk about a second to reproduce from a pack.
 const archivedChunkBytes = 1 << 20
 
+const (
+	// hardDiskChunkBytes take a hard disk about as long to write as the sync that follows each chunk.
+	hardDiskChunkBytes = 4 << 20
+	// Any disk counts as a hard disk until its queue has measured it, which takes less than calibrationDuration.
+	calibrationDuration = 500 * time.Millisecond
+)
+
 // errSourceFailed marks the failures after which another peer is tried.
 var errSourceFailed = errors.New("source failed")
 
@@ -37,6 +45,8 @@ type transfer struct {
 	// partial is nil, or holds the first partialBytes of the first unwritten batch.
 	partial      *buffer.Buffer
 	partialBytes int
+	// minimumChunkBytes is set once writes have shown that the disk is a hard disk.
+	minimumChunkBytes uint64
 }
 
 type pendingFetch struct {
@@ -66,6 +76,7 @@ func (r *Repairer) copyRange(peer *topology.Peer, target protocol.LogRange, mode
 // run copies until the end of the range, or until a batch that is stored already.
 func (t *transfer) run() error {
 	defer t.abandonFetches()
+	startTime := t.Runtime.Now()
 	for t.startFetches(); len(t.fetches) > 0; t.startFetches() {
 		chunk, err := t.receiveChunk()
 		if err != nil {
@@ -79,6 +90,9 @@ func (t *transfer) run() error {
 		if err != nil {
 			return err
 		}
+		if t.Runtime.Now().Sub(startTime) > calibrationDuration && !t.mode.readsPacks && t.Store.HasSeekLimitedWriter(t.unwritten.Log) {
+			t.minimumChunkBytes = hardDiskChunkBytes
+		}
 		t.mode.pacer.waitAfter(uint64(sizeBytes))
 	}
 	return nil
@@ -90,7 +104,7 @@ func (t *transfer) startFetches() {
 		return
 	}
 	for len(t.fetches) < fetchDepth && t.unrequested.Start < gaps[0].End {
-		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+t.mode.selectChunkBytes(), gaps[0].End)}
+		chunk := rangeset.Range{Start: t.unrequested.Start, End: min(t.unrequested.Start+max(t.mode.selectChunkBytes(), t.minimumChunkBytes), gaps[0].End)}
 		request := t.mode.newFetchRequest(t.unwritten.Log, chunk)
 		t.fetches = append(t.fetches, pendingFetch{t.peer.Bulk.Start(protocol.TypeFetch, transport.EncodeJSON(request), nil, t.Runtime.NewSignal()), chunk.Length()})
 		t.unrequested.Start = chunk.End
