@@ -201,7 +201,8 @@ func runBeside(t *testbed, rate int) error {
 		return err
 	}
 	loads := map[string]load{
-		"alone": runNoLoad, "repair": t.runRecovery, "verify": t.repeatLoad(t.runVerify), "random-reads": t.newRandomReadLoad(data),
+		"alone": runNoLoad, "repair": t.runRecovery, "admitted-repair": t.waitForRecovery,
+		"verify": t.repeatLoad(t.runVerify), "random-reads": t.newRandomReadLoad(data),
 		"cat": t.repeatLoad(t.newCatLoad(data, 1)), "readers-16": t.repeatLoad(t.newCatLoad(data, 16)), "readers-256": t.repeatLoad(t.newCatLoad(data, 256)),
 	}
 	if slices.Contains(names, "get") {
@@ -217,8 +218,11 @@ func runBeside(t *testbed, rate int) error {
 			return fmt.Errorf("-beside has the unknown load %q", name)
 		}
 		err := t.restartServers()
-		if err == nil && name == "repair" {
+		if err == nil && strings.HasSuffix(name, "repair") {
 			err = t.createBacklog()
+		}
+		if err == nil && name == "admitted-repair" {
+			err = t.admitFailedServer()
 		}
 		if err != nil {
 			return err
@@ -248,23 +252,52 @@ func (t *testbed) createBacklog() error {
 	return err
 }
 
+// admitFailedServer starts the stopped server, and waits for the epoch change that admits it.
+// Timing stays enabled, so that most of its backlog remains.
+func (t *testbed) admitFailedServer() error {
+	if _, err := t.disks.setTiming(true); err != nil {
+		return err
+	}
+	if err := t.startServer(t.getFailedServer()); err != nil {
+		return err
+	}
+	return t.waitUntil(setupTimeout, func() error {
+		status, err := t.fetchStatus()
+		if err == nil && len(status.Chains[0].Members) < serverCount {
+			return errors.New("the server is not a member yet")
+		}
+		return err
+	})
+}
+
 // runRecovery starts the stopped server, and waits until the chain is complete.
 func (t *testbed) runRecovery(ctx context.Context) (figures, error) {
-	node, start := t.getFailedServer(), time.Now()
-	if err := t.startServer(node); err != nil {
+	if err := t.startServer(t.getFailedServer()); err != nil {
 		return nil, err
 	}
+	return t.measureRecovery(ctx, 0), nil
+}
+
+// waitForRecovery is runRecovery for a server that is already repairing.
+func (t *testbed) waitForRecovery(ctx context.Context) (figures, error) {
+	status, err := t.fetchStatus()
+	return t.measureRecovery(ctx, status.getCounters(t.getFailedServer().Name).RepairedBytes), err
+}
+
+func (t *testbed) measureRecovery(ctx context.Context, initialBytes int64) figures {
+	node := t.getFailedServer()
+	start := time.Now()
 	var repairedBytes int64
 	isComplete := false
 	for !isComplete && sleep(ctx, pollInterval) {
 		// A failed request omits one sample.
 		if status, err := t.fetchStatus(); err == nil {
-			repairedBytes = max(repairedBytes, status.getCounters(node.Name).RepairedBytes)
+			repairedBytes = max(repairedBytes, status.getCounters(node.Name).RepairedBytes-initialBytes)
 			isComplete = status.isComplete()
 		}
 	}
 	seconds := time.Since(start).Seconds()
-	return figures{"is_complete": isComplete, "repair_s": seconds, "repaired_bytes": repairedBytes, "repair_mb_per_s": float64(repairedBytes) / 1e6 / seconds}, nil
+	return figures{"is_complete": isComplete, "repair_s": seconds, "repaired_bytes": repairedBytes, "repair_mb_per_s": float64(repairedBytes) / 1e6 / seconds}
 }
 
 func runRepair(t *testbed) error {

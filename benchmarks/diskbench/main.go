@@ -45,7 +45,7 @@ var (
 	logSizeFlag  = defineSizeFlag("log-size", "size of a fast log disk (default: 12GiB times -scale)")
 	prefixCount  = flag.Int("prefixes", 450, "number of prefixes")
 	noArchive    = flag.Bool("no-archive", false, "use the hard disks as data directories, as for a binary without archive disks")
-	besideLoads  = flag.String("beside", "cat,readers-16,readers-256,get,random-reads,verify,repair", "loads of the beside cases")
+	besideLoads  = flag.String("beside", "cat,readers-16,readers-256,get,random-reads,verify,repair", "loads of the beside cases; admitted-repair is repair without the epoch change that admits the server")
 	serverFlags  = flag.String("server-flags", "", "further server flags, separated by spaces")
 	hookCommand  = flag.String("hook", "", "shell command to start with each timed interval; server I serves pprof on 127.0.0.1:606I")
 	logDirectory = flag.String("log-dir", "", "directory in which to keep the servers' logs")
