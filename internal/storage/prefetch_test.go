@@ -42,11 +42,11 @@ func (f observedFile) ReadAt(destination []byte, offset int64) (int, error) {
 func (observedFile) IsCached(rangeset.Range) bool  { return false }
 func (observedFile) ReadCached([]byte, int64) bool { return false }
 
-func (f observedFile) Load(ranges []rangeset.Range) error {
+func (f observedFile) StartLoad(ranges []rangeset.Range) (wait func() error) {
 	f.observer.mutex.Lock()
 	defer f.observer.mutex.Unlock()
 	f.observer.prefetches = append(f.observer.prefetches, ranges...)
-	return nil
+	return func() error { return nil }
 }
 
 // startObserved starts a process that has one log of over 2 MiB in one open segment.

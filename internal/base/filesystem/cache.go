@@ -10,7 +10,7 @@ type CachedFile interface {
 	IsCached(r rangeset.Range) bool
 	// ReadCached fills destination from offset and returns true if IsCached would.
 	ReadCached(destination []byte, offset int64) bool
-	// Load reads ranges, which are not empty, into the page cache. It submits all of them
-	// to the device before it waits. When it returns, a few may still be in the device.
-	Load(ranges []rangeset.Range) error
+	// StartLoad submits device reads that bring ranges, which are not empty, into the page cache.
+	// When wait returns, a few of them may still be in the device.
+	StartLoad(ranges []rangeset.Range) (wait func() error)
 }

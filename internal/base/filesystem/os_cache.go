@@ -69,8 +69,8 @@ func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
 	return err == nil && count == len(suffix)
 }
 
-// Load implements CachedFile.
-func (f bufferedFile) Load(ranges []rangeset.Range) error {
+// StartLoad implements CachedFile.
+func (f bufferedFile) StartLoad(ranges []rangeset.Range) (wait func() error) {
 	var steps []rangeset.Range
 	for _, r := range ranges {
 		for start := r.Start; start < r.End; start += loadStepBytes {
@@ -78,8 +78,12 @@ func (f bufferedFile) Load(ranges []rangeset.Range) error {
 		}
 	}
 	if err := f.submitReads(steps); err != nil {
-		return err
+		return func() error { return err }
 	}
+	return func() error { return f.waitForReads(steps) }
+}
+
+func (f bufferedFile) waitForReads(steps []rangeset.Range) error {
 	var lastByte [1]byte
 	for group := range slices.Chunk(steps, awaitInterval) {
 		if _, err := f.osFile.ReadAt(lastByte[:], int64(group[len(group)-1].End-1)); err != nil {

@@ -68,7 +68,7 @@ func TestLoadCachesOnlyItsRanges(t *testing.T) {
 	cached, loaded := file.(CachedFile), []rangeset.Range{{Start: 100, End: 9000}, {Start: 1 << 20, End: 3 << 20}}
 	other := rangeset.Range{Start: 500_000, End: 500_001}
 	wasCached := cached.IsCached(other) // On tmpfs everything is.
-	if err := cached.Load(loaded); err != nil {
+	if err := cached.StartLoad(loaded)(); err != nil {
 		t.Fatal(err)
 	}
 	for _, r := range loaded {
@@ -88,7 +88,7 @@ func TestLoadCachesOnlyItsRanges(t *testing.T) {
 func TestRangeBeyondTheEndOfTheFileIsNeitherLoadedNorCached(t *testing.T) {
 	file, _ := openUncachedFile(t, 8192)
 	cached, r := file.(CachedFile), rangeset.Range{Start: 8000, End: 8193}
-	if err := cached.Load([]rangeset.Range{r}); !errors.Is(err, io.EOF) || cached.IsCached(r) {
+	if err := cached.StartLoad([]rangeset.Range{r})(); !errors.Is(err, io.EOF) || cached.IsCached(r) {
 		t.Errorf("err=%v is_cached=%t, expected EOF and false", err, cached.IsCached(r))
 	}
 }

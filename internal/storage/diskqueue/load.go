@@ -26,6 +26,8 @@ type sharedLoad struct {
 	file    filesystem.CachedFile
 	ranges  rangeset.Set
 	members []*operation
+	// isSubmitted is true once the device has all its requests.
+	isSubmitted bool
 }
 
 // contains is false if s or l is nil.
@@ -34,10 +36,11 @@ func (s *sharedLoad) contains(l *load) bool {
 }
 
 // continuesLatestLoad reports whether o follows the only operation in the device without a seek.
-// It then starts at once, so that the device does not idle between them. It needs the mutex.
+// It then starts early, so that the device does not idle between them, but not so early that their
+// requests interleave. It needs the mutex.
 func (q *Queue) continuesLatestLoad(o *operation, now time.Time) bool {
 	latest := q.latestLoad
-	if latest == nil || o.load == nil || o.load.file != latest.file || q.activeCount > 1 || q.hasLiveLog(now) {
+	if latest == nil || !latest.isSubmitted || o.load == nil || o.load.file != latest.file || q.activeCount > 1 || q.hasLiveLog(now) {
 		return false
 	}
 	end, next := latest.ranges[len(latest.ranges)-1].End, o.load.ranges[0]
@@ -73,7 +76,7 @@ func (q *Queue) startLoad(first *operation, now time.Time) {
 	}
 	merged := &operation{Requester: first.Requester, cost: computeCost(ranges)}
 	q.start(merged, now)
-	shared := &sharedLoad{file, ranges, members}
+	shared := &sharedLoad{file: file, ranges: ranges, members: members}
 	q.latestLoad = shared
 	q.runtime.Go(func() {
 		defer q.complete(merged)
@@ -82,7 +85,9 @@ func (q *Queue) startLoad(first *operation, now time.Time) {
 			return
 		}
 		q.recordRead(merged, file, rangeset.Range{Start: ranges[0].Start, End: last.End})
-		q.finishLoad(shared, file.Load(ranges))
+		wait := file.StartLoad(ranges)
+		q.markSubmitted(shared)
+		q.finishLoad(shared, wait())
 	})
 }
 
@@ -116,6 +121,13 @@ func (q *Queue) listWaitingLoads(file filesystem.CachedFile) (operations []*oper
 		}
 	}
 	return operations
+}
+
+func (q *Queue) markSubmitted(shared *sharedLoad) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	shared.isSubmitted = true
+	q.dispatch(q.runtime.Now())
 }
 
 // skipLoad ends shared without its read-ahead, unless a member needs more than the cached ranges.

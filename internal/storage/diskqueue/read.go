@@ -127,7 +127,7 @@ func (q *Queue) Load(requester Requester, file filesystem.File, ranges []rangese
 		var turn []rangeset.Range
 		turn, small = splitTurn(small, q.makePlan().turnCost)
 		o := &operation{Requester: requester, cost: computeCost(turn), measuredCost: computeCost(turn), isContinuation: isContinuation}
-		if err := q.runDetachable(o, func() error { return cached.Load(turn) }, func() {}); IsRefusal(err) {
+		if err := q.runDetachable(o, func() error { return cached.StartLoad(turn)() }, func() {}); IsRefusal(err) {
 			return false, err
 		} else if err != nil {
 			return false, nil

@@ -74,10 +74,11 @@ func New(s *scheduler.Scheduler, fileSystem filesystem.FileSystem, directory str
 // DropCache empties the page cache.
 func (d *Disk) DropCache() { clear(d.cached) }
 
-// transfer submits one request per range, and waits for all.
-func (d *Disk) transfer(path string, ranges ...rangeset.Range) {
+func (d *Disk) transfer(path string, r rangeset.Range) { d.submit(path, r)() }
+
+// submit starts one request per range, and returns a function that waits for all.
+func (d *Disk) submit(path string, ranges ...rangeset.Range) (wait func()) {
 	d.depth += len(ranges)
-	defer func() { d.depth -= len(ranges) }()
 	d.MaxDepth = max(d.MaxDepth, d.depth)
 	now := d.scheduler.Now()
 	endTime := now
@@ -94,9 +95,12 @@ func (d *Disk) transfer(path string, ranges ...rangeset.Range) {
 		d.idleTimes[channel] = max(d.idleTimes[channel], now) + serviceTime
 		endTime = max(endTime, d.idleTimes[channel])
 	}
-	d.scheduler.Sleep(endTime - now)
-	for d.IsHung {
-		d.scheduler.Sleep(hangPollInterval)
+	return func() {
+		defer func() { d.depth -= len(ranges) }()
+		d.scheduler.Sleep(endTime - d.scheduler.Now())
+		for d.IsHung {
+			d.scheduler.Sleep(hangPollInterval)
+		}
 	}
 }
 
@@ -157,21 +161,25 @@ func (f cachedFile) ReadCached(destination []byte, offset int64) bool {
 	return err == nil
 }
 
-func (f cachedFile) Load(ranges []rangeset.Range) error {
+func (f cachedFile) StartLoad(ranges []rangeset.Range) (wait func() error) {
 	var missing []rangeset.Range
 	for _, r := range ranges {
 		missing = append(missing, f.disk.cached[f.path].Gaps(r)...)
 	}
-	if len(missing) > 0 {
-		f.disk.transfer(f.path, missing...)
+	if len(missing) == 0 {
+		return func() error { return nil }
 	}
-	for _, r := range missing {
-		f.disk.cached[f.path] = f.disk.cached[f.path].Add(r)
+	waitForDevice := f.disk.submit(f.path, missing...)
+	return func() error {
+		waitForDevice()
+		for _, r := range missing {
+			f.disk.cached[f.path] = f.disk.cached[f.path].Add(r)
+		}
+		return nil
 	}
-	return nil
 }
 
 func (f cachedFile) ReadAt(destination []byte, offset int64) (int, error) {
-	_ = f.Load([]rangeset.Range{makeRange(offset, len(destination))}) // It never fails.
+	_ = f.StartLoad([]rangeset.Range{makeRange(offset, len(destination))})() // It never fails.
 	return f.File.ReadAt(destination, offset)
 }
