@@ -31,13 +31,13 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},
 	}},
 	{"R4", "A forwarded key is stored once the chain has space", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
-		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil || !w.IsForward"},
+		{"server/head/conflicts.go", "original != nil || err != nil || w.NamesFile()", "original != nil || err != nil || !w.IsForward"},
 	}},
 	{"R4", "A forward applies to every hop", nameScript("TestR4ChainDecidesOncePerHopWhetherItStoresAKey"), []edit{
 		{"format/record/record.go", "codec.AppendVarint(key[:], hop)", "key[:]"},
 	}},
 	{"R4", "A stored key is forwarded", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"server/head/conflicts.go", "original != nil || w.NamesFile()", "original != nil && !w.IsForward || w.NamesFile()"},
+		{"server/head/conflicts.go", "original != nil || err != nil || w.NamesFile()", "original != nil && !w.IsForward || err != nil || w.NamesFile()"},
 	}},
 	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
 		{"server/head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},

@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"server/head/conflicts.go", `h.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &record.Entry{}"},
+		{"server/head/conflicts.go", `h.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &record.Entry{}, nil"},
 	}},
 	{"R8", "A listing may name a stale map", nameScript("TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt"), []edit{
 		{"server/tail/tail.go", "list.MapVersion < required", "false && list.MapVersion < required"},

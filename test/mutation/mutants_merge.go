@@ -38,6 +38,6 @@ var _ = registerMutants([]mutant{
 		{"server/manager/report.go", "!indexed.Contains(recent)", "false && !indexed.Contains(recent)"},
 	}},
 	{"R14", "A restore ignores the copies that peers have not indexed", nameScript("TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed"), []edit{
-		{"server/repair/fill.go", "; !hasAnswered {", "; !hasAnswered || true {"},
+		{"server/repair/fill.go", "err == nil || isRefusal", "err == nil && !isRefusal"},
 	}},
 })

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -32,6 +33,9 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if original == nil && err == nil {
 		return h.submitWrite(w)
 	}
+	// Nothing is admitted, so competing attempts need not wait while the members read the original.
+	h.claims.release(w.claim)
+	w.claim = nil
 	// The answer comes from the index instead of a commit, so like a read it needs
 	// a confirmation that the epoch is current.
 	if err := h.Epochs.Confirm(w.view); err != nil {
@@ -83,7 +87,10 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 	if err := w.view.Replica.WaitForSubmitted(); err != nil {
 		return nil, err
 	}
-	original := h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	original, err := h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	if err != nil {
+		return nil, err
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if original == nil && h.attempts.isAcknowledged(w.Record.Request) {
@@ -100,13 +107,13 @@ func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
 	if w.NamesFile() {
 		prefix, _ = record.SplitFileName(w.Name)
 	}
-	original := h.findRequest(w, w.Key, func(entry record.Entry) bool { return isInPrefix(entry, prefix) })
-	if original != nil || w.NamesFile() {
-		return original, nil
+	original, err := h.findRequest(w, w.Key, func(entry record.Entry) bool { return isInPrefix(entry, prefix) })
+	if original != nil || err != nil || w.NamesFile() {
+		return original, err
 	}
 	return h.findRequest(w, record.ComputeForwardKey(w.Key, w.Hop), func(entry record.Entry) bool {
 		return entry.Kind == record.KindRedirect && entry.Name == prefix
-	}), nil
+	})
 }
 
 func isInPrefix(entry record.Entry, prefix string) bool {
@@ -115,22 +122,26 @@ func isInPrefix(entry record.Entry, prefix string) bool {
 }
 
 // findRequest returns the first visible record that matches and has key, or w's request ID
-// if key is zero. It returns nil if there is none, or if that is unprovable.
-func (h *Head) findRequest(w *Write, key record.Digest, matches func(record.Entry) bool) *record.Entry {
+// if key is zero. It returns nil if there is none, or if that is unprovable. It fails if the
+// local index was only too slow to answer, since a later attempt can find the record there.
+func (h *Head) findRequest(w *Write, key record.Digest, matches func(record.Entry) bool) (*record.Entry, error) {
 	isOriginal := func(entry record.Entry) bool { return entry.Key == key && matches(entry) }
 	entries, err := h.Finder.Find(w.view, lookup.Search{
 		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
 		FromEpoch:    1,
 		IsSufficient: func(entries []record.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
 	})
+	if diskqueue.IsRefusal(err) {
+		return nil, err
+	}
 	if err != nil {
 		// Ingest goes on without proof, at the price of a possible second copy.
 		h.Logger.Debug("deduplication miss is unproven", "error", err)
 	}
 	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
-		return &entries[index]
+		return &entries[index], nil
 	}
-	return nil
+	return nil, nil
 }
 
 // findOriginalWrite returns the visible record of an earlier attempt of a write,

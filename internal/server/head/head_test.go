@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -112,6 +113,10 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 
 		{"retry without an original", func(f *fixture) { f.write.IsRetry = true }, submitted},
 		{"retry whose miss is unproven", func(f *fixture) { f.write.IsRetry, f.findError = true, protocol.Unavailable }, submitted},
+		{"retry while the index is on a stalled disk", func(f *fixture) {
+			f.write.IsRetry = true
+			f.findError = errors.Join(protocol.Errorf(protocol.Unavailable, ""), diskqueue.ErrStalled)
+		}, protocol.Unavailable},
 		{"retry with an original", func(f *fixture) { asRetry(f) }, deduplicated},
 		{"retry with an original in another prefix", func(f *fixture) { asRetry(f).Name = "other/" + f.file }, submitted},
 		{"retry with another length", func(f *fixture) { asRetry(f).Length++ }, protocol.InvalidArgument},

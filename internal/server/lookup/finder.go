@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,8 +45,8 @@ type Search struct {
 func HasEntry(entries []record.Entry) bool { return len(entries) > 0 }
 
 // Find returns entries that are sufficient or proven to be complete, as of a
-// time during the call. Otherwise it returns Unavailable or DataLost. view must
-// have a replica.
+// time during the call. Otherwise it returns Unavailable or DataLost, which also wraps the
+// refusal of a local disk's queue. view must have a replica.
 func (f *Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
 	err = repeatAfterLoss(func() (err error) {
 		entries, err = f.findOnce(view, search)
@@ -78,11 +79,15 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	}
 	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return seal.Epoch < search.FromEpoch })
 	var responses []protocol.LookupResponse
-	for response := range f.queryServers(search.Requester, view.History, request) {
+	local, localError := f.Answer(search.Requester, view.History, request)
+	for response := range f.queryServers(local, localError, request) {
 		if isSufficient(response.Entries) || len(provisional) == 0 && len(response.Gaps) == 0 {
 			return response.Entries, nil
 		}
 		responses = append(responses, response)
+	}
+	if diskqueue.IsRefusal(localError) {
+		return nil, fmt.Errorf("%w: %w", protocol.Errorf(protocol.Unavailable, "the local index did not answer in time, and no peer did instead"), localError)
 	}
 	if len(provisional) > 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
@@ -115,10 +120,10 @@ func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
 	return nil
 }
 
-// queryServers yields the local response, then those of the peers as they arrive.
-func (f *Finder) queryServers(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
+// queryServers yields local unless it failed with localError, then the responses of the peers as they arrive.
+func (f *Finder) queryServers(local protocol.LookupResponse, localError error, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
 	return func(yield func(protocol.LookupResponse) bool) {
-		if response, err := f.Answer(requester, history, request); err == nil && !yield(response) {
+		if localError == nil && !yield(local) {
 			return
 		}
 		var calls []*transport.Call

@@ -22,9 +22,9 @@ const logBytes = 8192
 // fakeServer is the Store and the Topology of a server that may lack part of the log of epoch 1.
 type fakeServer struct {
 	Store
-	snapshot                    *topology.Snapshot
-	missing                     rangeset.Range
-	hasEntry, lacksDisk, isDown bool
+	snapshot                               *topology.Snapshot
+	missing                                rangeset.Range
+	hasEntry, lacksDisk, isDown, isStalled bool
 }
 
 func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
@@ -35,6 +35,9 @@ func (s *fakeServer) State(cluster.EpochID) storage.LogState {
 }
 
 func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
+	if s.isStalled {
+		return nil, diskqueue.ErrStalled
+	}
 	if !s.hasEntry {
 		return nil, nil
 	}
@@ -80,6 +83,8 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 		{name: "provisional seal before the first epoch searched", isProvisional: true, fromEpoch: 2},
 		{name: "gap before the first epoch searched", local: incomplete, peer: incomplete, fromEpoch: 2},
 		{name: "gap while the peer is down", local: incomplete, peer: fakeServer{isDown: true}, expectedError: protocol.Unavailable},
+		{name: "stalled disk", local: fakeServer{isStalled: true}, peer: fakeServer{hasEntry: true}, expectedCount: 1},
+		{name: "stalled disk while the peer is down", local: fakeServer{isStalled: true}, peer: fakeServer{isDown: true}, expectedError: diskqueue.ErrStalled},
 		{name: "different gaps", local: incomplete, peer: fakeServer{missing: secondHalf}, expectedError: protocol.Unavailable},
 		{name: "common gap", local: incomplete, peer: incomplete, expectedError: protocol.DataLost},
 		{name: "common gap while a disk is missing", local: incomplete, peer: fakeServer{missing: firstHalf, lacksDisk: true}, expectedError: protocol.Unavailable},

@@ -133,36 +133,46 @@ func (r *Repairer) listSources() []*topology.Peer {
 	return slices.Concat(peers[first:], peers[:first])
 }
 
-// fetchUnverified returns the copies that peer has of a prefix of request.Range. The caller owns them.
-// A peer whose recovery found a batch damaged has not indexed it, but has its intact blocks in a file.
-func fetchUnverified(peer *topology.Peer, request protocol.FetchRequest, timeout time.Duration) [][]byte {
-	body, err := peer.Fetch(request, timeout)
-	if err == nil {
-		return [][]byte{body.Bytes}
+// fetchUnverified yields the copies that peers have of a prefix of request.Range. The consumer owns them.
+// The copies that their catalogs name come first. A batch that recovery found damaged is in no such
+// copy, nor are the batches that an incomplete restore of a pack has collected, so their other files follow.
+func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, timeout time.Duration) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var answering []*topology.Peer
+		for _, peer := range peers {
+			body, err := peer.Fetch(request, timeout)
+			if err == nil && !yield(body.Bytes) {
+				return
+			}
+			if _, isRefusal := errors.AsType[*protocol.Error](err); err == nil || isRefusal {
+				answering = append(answering, peer)
+			}
+		}
+		request.Mode = protocol.FetchCopies
+		request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
+		for _, peer := range answering {
+			body, err := peer.Fetch(request, timeout)
+			if err != nil {
+				continue
+			}
+			for data := range slices.Chunk(body.Bytes, int(request.Range.Length())) {
+				if !yield(data) {
+					return
+				}
+			}
+		}
 	}
-	if _, hasAnswered := errors.AsType[*protocol.Error](err); !hasAnswered {
-		return nil
-	}
-	request.Mode = protocol.FetchCopies
-	request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
-	body, err = peer.Fetch(request, timeout)
-	if err != nil {
-		return nil
-	}
-	return slices.Collect(slices.Chunk(body.Bytes, int(request.Range.Length())))
 }
 
 // restoreRange tries once to rewrite each damaged segment and pack in a range.
 func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, mode fillMode) {
 	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
-			for _, peer := range peers {
-				for _, data := range fetchUnverified(peer, mode.newFetchRequest(target.Log, part), mode.selectTimeout()) {
-					r.repairedBytes.Add(uint64(len(data)))
-					mode.pacer.waitAfter(uint64(len(data)))
-					if !yield(data) {
-						return
-					}
+			for data := range fetchUnverified(peers, mode.newFetchRequest(target.Log, part), mode.selectTimeout()) {
+				r.repairedBytes.Add(uint64(len(data)))
+				mode.pacer.waitAfter(uint64(len(data)))
+				if !yield(data) {
+					return
 				}
 			}
 		}
