@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// See journal/flow-control.md.
 	windowDelay    = 500 * time.Millisecond
 	minWindowBytes = 16 << 10
+	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
+	minLargeWindowBytes = 4 << 20
 	// writeOverheadBytes is charged for the bookkeeping of each write.
 	writeOverheadBytes = 512
 )
@@ -58,8 +61,13 @@ type windowWaiter struct {
 	index int
 }
 
-func (w *sendWindow) hasRoom() bool {
-	return w.inFlightBytes < w.estimate.SizeBytes+minWindowBytes
+// hasRoom reports whether a write of sizeBytes may start. It may overshoot the window.
+func (w *sendWindow) hasRoom(sizeBytes int) bool {
+	minBytes := minWindowBytes
+	if sizeBytes-writeOverheadBytes >= placement.LargeBlobBytes {
+		minBytes = minLargeWindowBytes
+	}
+	return w.inFlightBytes < w.estimate.SizeBytes+minBytes
 }
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
@@ -74,7 +82,7 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
 	}
 	switch {
-	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom()):
+	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom(slot.sizeBytes)):
 		w.inFlightBytes += slot.sizeBytes
 	case slot.waiter == nil:
 		slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
@@ -115,7 +123,7 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
-	for len(w.waiters) > 0 && w.hasRoom() {
+	for len(w.waiters) > 0 && w.hasRoom(w.waiters[0].sizeBytes) {
 		granted := w.waiters[0]
 		heap.Pop(&w.waiters)
 		w.inFlightBytes += granted.sizeBytes
