@@ -59,7 +59,8 @@ func (s *Store) overwritePackDamage(e *extent, fetch FetchPack) error {
 
 // repairDamage also clears the damage of batches whose blocks are all valid by now.
 func (o *packOverwriter) repairDamage(fetch FetchPack) error {
-	s, e := o.store, o.view.extent
+	s := o.store
+	e := o.view.extent
 	var damage rangeset.Set
 	s.withMutex(func() { damage = e.damaged })
 	if _, err := o.repairBlocks(rangeset.Set{{End: pack.BlockBytes}}, fetch); err != nil {

@@ -257,7 +257,8 @@ func (s *Store) listPackFiles(id pack.ID) (files []packFile) {
 
 // receive writes the blocks from the first invalid one of w.file on.
 func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
-	s, id := w.store, w.target.PackID()
+	s := w.store
+	id := w.target.PackID()
 	start, err := w.measureValidPrefix(header)
 	if err != nil {
 		return err

@@ -48,12 +48,11 @@ func newNumberedPayload(number int) string {
 }
 
 // appendNumbered appends the payloads from first to last.
-func (s *script) appendNumbered(first, last int) (receipts []protocol.Receipt) {
+func (s *script) appendNumbered(first, last int) {
 	for number := first; number <= last; number++ {
-		receipts = append(receipts, s.sendWrite(s.newAppend(newNumberedPayload(number))).expectReceipt())
+		s.sendWrite(s.newAppend(newNumberedPayload(number))).expectReceipt()
 	}
 	s.sleep(settleDuration)
-	return receipts
 }
 
 // archiveEverything seals the log, and waits until the servers with archive disks have packed it.

@@ -124,7 +124,9 @@ func (p *pacer) measureBaseline() {
 // measurable, so the rate is held at initialRate.
 func (p *pacer) sampleLatency() time.Duration {
 	previous := p.sampled
-	p.sampled, p.sampledBytes, p.adjustedAt = replication.Progress{}, 0, p.runtime.Now()
+	p.sampled = replication.Progress{}
+	p.sampledBytes = 0
+	p.adjustedAt = p.runtime.Now()
 	if replica := p.epochs.View().Replica; replica != nil {
 		p.sampled = replica.Progress()
 	} else {
@@ -142,7 +144,9 @@ func (p *pacer) recordSpeed(sizeBytes uint64) {
 	now := p.runtime.Now()
 	p.speedBytes += sizeBytes
 	if elapsed := now.Sub(p.speedSince); elapsed >= speedInterval {
-		p.speed, p.speedSince, p.speedBytes = float64(p.speedBytes)/elapsed.Seconds(), now, 0
+		p.speed = float64(p.speedBytes) / elapsed.Seconds()
+		p.speedSince = now
+		p.speedBytes = 0
 	}
 }
 

@@ -71,7 +71,8 @@ func (r *Repairer) findWatermark(view *epoch.View) uint64 {
 // MeasureDeficit compares the store with view's history.
 func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.Runtime.Now()}
-	watermark, chain := r.findWatermark(view), r.Topology.Snapshot().Chain
+	watermark := r.findWatermark(view)
+	chain := r.Topology.Snapshot().Chain
 	for number := uint64(1); number <= view.History.Length() && chain != nil; number++ {
 		log := view.History.Find(number).ID()
 		length := view.History.VisibleLength(log, watermark)

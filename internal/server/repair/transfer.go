@@ -146,12 +146,14 @@ func (t *transfer) writeChunk(data []byte) error {
 	decodeBatch := func(encoded []byte) {
 		var decoded *batch.Batch
 		if decoded, corruption = batch.Decode(encoded, t.unwritten.Log, t.unwritten.Range.Start); corruption == nil {
-			batches, t.unwritten.Range.Start = append(batches, decoded), decoded.Range().End
+			batches = append(batches, decoded)
+			t.unwritten.Range.Start = decoded.Range().End
 		}
 	}
 	if joined := t.partial; joined != nil {
 		count := copy(joined.Bytes[t.partialBytes:], data)
-		data, t.partialBytes = data[count:], t.partialBytes+count
+		data = data[count:]
+		t.partialBytes += count
 		if t.partialBytes == len(joined.Bytes) {
 			t.partial, t.partialBytes = nil, 0
 			defer joined.Release()
@@ -167,7 +169,8 @@ func (t *transfer) writeChunk(data []byte) error {
 			corruption = fmt.Errorf("batch of %d bytes exceeds the range %v", length, t.unwritten.Range)
 		case length > len(data):
 			t.partial = buffer.Get(length)
-			t.partialBytes, data = copy(t.partial.Bytes, data), nil
+			t.partialBytes = copy(t.partial.Bytes, data)
+			data = nil
 		default:
 			decodeBatch(data[:length])
 			data = data[length:]
