@@ -44,7 +44,7 @@ func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
 	case queue == &r.largeWrites:
-		return r.hasRoomForLargeBatch(int(uncommittedBytes))
+		return r.fitsLargeBatchInGroup() || r.hasRoomForLargeBatch(int(uncommittedBytes))
 	case len(r.window)-r.largeBatchCount >= pipelineDepth:
 		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}

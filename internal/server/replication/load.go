@@ -95,7 +95,7 @@ func (r *Replica) isStalled(now time.Time) bool {
 		return false
 	}
 	r.pauses.computeRemainingDelay(now)
-	timeout := r.stalls.computeTimeout() + time.Duration(min(r.received-r.progress.Watermark, groupBytes+uint64(len(r.window[0].Bytes))))*stallTimePerByte
+	timeout := r.stalls.computeTimeout() + time.Duration(min(r.received-r.progress.Watermark, r.groups.limitBytes()+uint64(len(r.window[0].Bytes))))*stallTimePerByte
 	return min(now.Sub(r.progress.PendingSince), now.Sub(r.pauses.resumeTime).Abs()) > timeout
 }
 

@@ -28,9 +28,6 @@ import (
 )
 
 const (
-	// groupBytes ends a group of batches that share one sync, so that a busy disk
-	// still shows progress.
-	groupBytes        = 4 << 20
 	defaultFileBytes  = 1 << 30
 	defaultPieceBytes = 256 << 10
 )
@@ -116,6 +113,7 @@ type Replica struct {
 	writers                           writerCounter
 	// largeBatchCount counts the batches of window that came from largeWrites.
 	largeBatchCount int
+	groups          groupSizer
 	commitRate      throughput.Window
 	// smallLatency is the mean commit latency of small batches with no large one ahead.
 	smallLatency       time.Duration
@@ -231,7 +229,7 @@ func (r *Replica) runWriter() {
 		r.mutex.Lock()
 		for _, pending := range r.window {
 			// A batch that would overfill the group starts the next, so that it does not delay those before it.
-			if pending.Offset == r.progress.Durable || pending.Offset > r.progress.Durable && pending.Range().End <= r.progress.Durable+groupBytes {
+			if pending.Offset == r.progress.Durable || pending.Offset > r.progress.Durable && pending.Range().End <= r.progress.Durable+r.groups.limitBytes() {
 				batches, storage = append(batches, pending.Batch), append(storage, pending.storage.Retain())
 			}
 		}
@@ -242,8 +240,11 @@ func (r *Replica) runWriter() {
 			continue
 		}
 
+		start := r.Runtime.Now()
 		err := r.WriteBatches(batches)
+		duration := r.Runtime.Now().Sub(start).Abs()
 		r.mutex.Lock()
+		r.groups.recordWrite(duration)
 		if err == nil {
 			r.progress.Durable = batches[len(batches)-1].Range().End
 		}
