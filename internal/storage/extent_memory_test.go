@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+func measureHeapBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties the pools of buffers.
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// A server's default memory limit is 400 MiB.
+func TestExtentsOfAFullServerNeedUnder64MiB(t *testing.T) {
+	const packCount, packsPerLog = 1_500_000_000_000_000 / defaultPackBytes, 100
+	store, err := Open(Config{Directories: []string{"/disk"}, FormatEmpty: true, Runtime: platform.System{}, FileSystem: memoryfilesystem.New(), ReserveBytes: 1 << 10})
+	testutil.RequireNoError(t, err)
+	defer store.Close()
+	d := store.disks.ListUsable()[0]
+	initialBytes := measureHeapBytes()
+	for number := range uint64(packCount) {
+		start := number % packsPerLog * defaultPackBytes
+		file := segment.Segment{Disk: d, Log: cluster.EpochID{Number: number / packsPerLog}, Start: start, PackEnd: start + defaultPackBytes}
+		store.withMutex(func() { store.insertExtent(newPackExtent(file), 0) })
+	}
+	actual := measureHeapBytes() - initialBytes
+	t.Logf("%d bytes", actual)
+	if actual > 64<<20 {
+		t.Errorf("heap bytes = %d, expected at most 64 MiB", actual)
+	}
+}
