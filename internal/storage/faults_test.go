@@ -55,6 +55,15 @@ func TestCombinedFaultsWithPacks(t *testing.T) {
 	})
 }
 
+// In the first seed a disk returns during a report, and in the second an invalid block has an intact run.
+func TestRegressionSeedsWithPacks(t *testing.T) {
+	for _, seed := range []uint64{1539, 6457} {
+		if err := newFaultRun(seed).addArchive().run(); err != nil {
+			t.Errorf("seed=%d: %v", seed, err)
+		}
+	}
+}
+
 // A regression seed. TestVerifyFromRepeatsAfterARebuildReplacesAnExtent constructs its case
 // without depending on the schedule.
 func TestReportVerifiesACopyThatARebuildAdopts(t *testing.T) {

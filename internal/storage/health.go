@@ -55,8 +55,23 @@ func (s *Store) applyDiskChange(d *disk.Disk) {
 	for _, table := range s.logs {
 		table.isDamageStale = true
 	}
-	if !d.IsUsable() {
+	if d.IsUsable() {
+		s.renewExtents(d)
+	} else {
 		s.closeWriters(func(writer *segmentWriter) bool { return writer.extent.segment.Disk == d })
 		s.catalog.FailOnDisk(d)
+	}
+}
+
+// renewExtents treats the files of a disk that has returned as replaced, because a verification
+// in progress has passed over them while they were unreadable. It needs the mutex.
+func (s *Store) renewExtents(d *disk.Disk) {
+	s.restoreCount++
+	for _, table := range s.logs {
+		for _, e := range table.extents {
+			if e.segment.Disk == d {
+				e.restoreNumber = s.restoreCount
+			}
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -96,6 +97,9 @@ func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, e
 		err = s.readIndexedRun(requester, run, data)
 	} else {
 		err = s.readPackContent(requester, run, data, run.Offset, 0)
+		if errors.Is(err, pack.ErrCorrupt) && checksum.Compute(data) == run.Checksum {
+			err = nil // The damage is elsewhere in a block of the run.
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)

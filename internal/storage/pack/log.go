@@ -136,7 +136,7 @@ func (r Reader) reproduceBatches(batches []tableBatch, output logBuffer) error {
 	}
 	var metadata []byte
 	for position, b := range batches {
-		if entries[position] == nil {
+		if entries[position] == nil || !b.matchesLocations(entries[position]) {
 			continue
 		}
 		metadata = batch.EncodeMetadata(metadata, b.Header, int(b.lengthBytes), entries[position])
@@ -146,6 +146,20 @@ func (r Reader) reproduceBatches(batches []tableBatch, output logBuffer) error {
 		}
 	}
 	return nil
+}
+
+// matchesLocations checks the fields of entries that the metadata's checksum does not cover, so
+// that any damage to an index shows in a batch.
+func (b *tableBatch) matchesLocations(entries []record.Entry) bool {
+	payloadOffset := b.Offset + b.metadataBytes
+	for position := range entries {
+		entry := &entries[position]
+		if entry.Location.Batch != b.logRange() || entry.Location.Position != payloadOffset || entry.UnixNanos != b.UnixNanos {
+			return false
+		}
+		payloadOffset += entry.PayloadBytes()
+	}
+	return true
 }
 
 // appendRecordReads plans the reads for the part of b in output. entries is nil if that has none of the metadata.
