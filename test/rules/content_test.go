@@ -74,8 +74,14 @@ func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 
 func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
 	for name, selectDamage := range map[string]func(serverIndex int) (offset int, replacement string){
-		"the same byte":     func(int) (int, string) { return record.BlockBytes + 100, "!" },
-		"different sectors": func(index int) (int, string) { return record.BlockBytes + 8192*index, strings.Repeat("\x00", 4096) },
+		"the same byte": func(int) (int, string) { return record.BlockBytes + 100, "!" },
+		// A read can splice copies whose damage has similar sizes, but not these.
+		"different sectors": func(index int) (int, string) {
+			if index == 0 {
+				return record.BlockBytes, strings.Repeat("\x00", 10*4096)
+			}
+			return record.BlockBytes + 11*4096, strings.Repeat("\x00", 4096)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -92,6 +98,21 @@ func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR14ReadMergesCopiesWithDifferentLostSectors(t *testing.T) {
+	runScript(t, func(s *script) {
+		w, expected := s.storeKeyed("merged")
+		for index, m := range s.machines {
+			m.overwritePayload(w.payload, record.BlockBytes+8192*index, strings.Repeat("\x00", 4096))
+		}
+		s.sendRead(expected).expectData(w.payload)
+		expectEqual(s, "receipt", s.sendWrite(w).expectReceipt(), expected)
+		for _, m := range s.machines {
+			m.verifyReplica()
+		}
+		s.expectPayloadOnEveryServer(w.payload)
+	})
 }
 
 func TestR4CollidingBytesDoNotReplaceALostBlock(t *testing.T) {

@@ -25,6 +25,9 @@ func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
 			for _, path := range m.listFiles(dataDirectory, ".pack") {
 				m.disks.Truncate(path, 0)
 			}
+			for _, path := range m.listFiles(dataDirectory, ".log") {
+				m.disks.Delete(path)
+			}
 			for path, content := range leftovers[m] {
 				m.disks.Restore(path, content)
 				if offset := bytes.Index(m.disks.Content(path), []byte(formatMarker(index+1))); offset >= 0 {
@@ -40,5 +43,17 @@ func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
 			s.waitUntilComplete(m)
 			s.expectIntact(m, 2)
 		}
+	})
+}
+
+func TestP1ReadMergesABlockThatIsDamagedInEveryPack(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		receipt := s.sendWrite(s.newAppend(newNumberedPayload(1))).expectReceipt()
+		s.archiveEverything()
+		for index, m := range s.machines {
+			m.disks.FlipBit(m.listFiles(dataDirectory, ".pack")[0], int64(index+1)*numberedPayloadBytes/4)
+		}
+		s.sendRead(receipt).expectData(newNumberedPayload(1))
 	})
 }

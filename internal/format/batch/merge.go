@@ -27,6 +27,12 @@ func Merge(copies [][]byte, log cluster.EpochID, offset uint64) (b *Batch, stora
 	return b, storage, nil
 }
 
+// MergeBlock returns the block of a payload that has the checksum expected, from copies of
+// lengthBytes that may each be damaged. It returns nil unless Merge could supply that block.
+func MergeBlock(copies [][]byte, lengthBytes int, expected checksum.Sum) []byte {
+	return region{end: lengthBytes, expected: expected}.findValidCandidate(copies)
+}
+
 // region is the part [start, end) of a batch that one checksum covers.
 type region struct {
 	start, end int

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -103,7 +104,7 @@ func convertRefusal(err error) error {
 }
 
 // searchCopies fills block, which starts at payloadOffset, from any file of any server.
-// It returns DataLost only if every server has proven that it has no valid copy.
+// It returns DataLost only if every server has proven that it has no valid copy, and theirs cannot be merged.
 func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, block []byte) error {
 	damaged := rangeset.Range{Start: payloadOffset, End: payloadOffset + uint64(len(block))}
 	target := storage.LocatePayload(&entry.Location, damaged)
@@ -135,6 +136,11 @@ func (f *Finder) searchCopies(requester diskqueue.Requester, entry *record.Entry
 			return nil
 		}
 		isProven = isProven && err == nil
+	}
+	// Repair merges such copies, so the block is not lost.
+	if merged := batch.MergeBlock(damagedCopies, len(block), entry.BlockChecksum(payloadOffset/record.BlockBytes)); merged != nil {
+		copy(block, merged)
+		return nil
 	}
 	if isProven {
 		cause := protocol.Errorf(protocol.DataLost, "bytes %v of the blob at offset %d of %q are missing or damaged on every server", damaged, entry.Offset, entry.Name)
