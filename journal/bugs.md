@@ -6,6 +6,12 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 
 | Bug | Fix | Found by |
 | --- | --- | --- |
+| A key was stored twice, with other bytes, when a pause made the head's lookup in a pack time out and its peers were paused too (R4) | A lookup that a disk's queue refused is `unavailable`, not an unproven miss | Simulation, 2 of 100 overload seeds |
+| A pack transfer resumed in a file that had its final name. After a kill, recovery adopted the unsynced blocks as a durable copy (R17) | Recovery syncs a pack before it adopts it | Simulation, 1 of 400 seeds with faults at the steps of a pack |
+| `data_lost` for a block with a different flipped bit on each server, until repair merged the copies (P1) | The read merges them too | The same seeds, 1 of 80 |
+| With every pack destroyed, two servers each had half of the batches in other files, and neither could fetch the other half | A restore asks the peers for all their files | The same seeds, 1 of 600 |
+| `verify` missed damage in a pack's summary, which no batch's bytes depend on | It verifies the pack's blocks | Simulation, 8 of 400 seeds |
+| The archiver took the end of a segment that it was evicting for a pack boundary, so members had different packs | An eviction only delays its window | Simulation, 2 of 100 seeds |
 | Listings gave a file's smallest size over several indexes (P3) | Merge order | Recorded workloads on real processes; the simulation |
 | After a transient read error, a restore replaced the last copy with zeros (P1) | It is abandoned if any local byte was unreadable | Simulation |
 | A restore ignored an intact file that the catalog did not name (P1) | Such files are a last source | Simulation |
@@ -52,6 +58,10 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 
 | Bug | Fix | Found by |
 | --- | --- | --- |
+| A received pack waited forever for a segment that a concurrent fill had opened in its range, so the member never finished repair | It never waits for an open segment | Simulation, 1 of 400 seeds |
+| A head's lookup inside a hung archive disk held its claim, so the write and all its retries failed (R18) | The read runs on its own task, and a peer answers | Simulation, seeds with only background faults |
+| Repeats of one key confirmed their original one at a time, each with many seeks in a pack, for over 15 s (P5) | The claim ends once the original is found | Simulation with hard disks, 2 of 500 seeds |
+| A segment with damage beyond its final seal was never archived, and one with a torn end stayed on the log disk for 6 hours | Only committed bytes count; the last pack of a log starts reclamation | Simulation, 5 of 400 seeds |
 | Healthy heads were evicted for a hung disk: a write that began after the clock was read was measured as the uptime | A start in the future counts as zero | The status page under load; a soak |
 | 9,000 clients collapsed to 2,000 appends/s | [client-overload.md](client-overload.md) | `bench` |
 | After a restart of 1,000 servers, waiting appends resent their payloads so often that no chain formed (P5) | A circuit breaker and a shared poll rate; [scale.md](scale.md) | 111 machines with fast load machines |

@@ -28,15 +28,23 @@ type batchKey struct {
 // storedBatch is an intact, synced batch.
 type storedBatch struct {
 	batchKey
-	log       cluster.EpochID
-	checksum  checksum.Sum
-	path      string
+	log      cluster.EpochID
+	checksum checksum.Sum
+	path     string
+	// fileRange is empty for a batch in a pack.
 	fileRange rangeset.Range
+}
+
+func (b storedBatch) isPacked() bool { return b.fileRange.IsEmpty() }
+
+// holdsBatches reports whether path is a segment or a pack.
+func holdsBatches(path string) bool {
+	return strings.HasSuffix(path, segmentSuffix) || strings.HasSuffix(path, packSuffix)
 }
 
 func (b storedBatch) getID() batchID { return batchID{b.log, b.logRange} }
 
-// parseSegmentPath returns a segment's log and the log offset at which it starts.
+// parseSegmentPath returns the log of a segment or a pack, and the log offset at which it starts.
 func parseSegmentPath(path string) (log cluster.EpochID, start uint64) {
 	name := filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
 	if _, err := fmt.Sscanf(name, "%d-%x/%x-", &log.Number, &log.Checksum, &start); err != nil {
@@ -63,10 +71,14 @@ func scanBatches(disks *memoryfilesystem.FileSystem) []storedBatch { return scan
 // scanPath returns the batches at or under root that would survive a power loss.
 func scanPath(disks *memoryfilesystem.FileSystem, root string) (batches []storedBatch) {
 	disks.VisitDurable(root, func(path string, data []byte) {
-		if !strings.HasSuffix(path, segmentSuffix) {
-			return
+		switch classifyFile(path) {
+		case "segment":
+			visitBatches(path, data, 0, func(stored storedBatch, _ *batch.Batch) { batches = append(batches, stored) })
+		case "pack":
+			for _, b := range decodePack(path, data).batches {
+				batches = append(batches, b.storedBatch)
+			}
 		}
-		visitBatches(path, data, 0, func(stored storedBatch, _ *batch.Batch) { batches = append(batches, stored) })
 	})
 	return batches
 }
@@ -90,11 +102,15 @@ func visitBatches(path string, data []byte, fileOffset uint64, visit func(stored
 func holdsBatch(m *machine, id batchID) (isHeld bool) {
 	for _, directory := range m.directories {
 		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
-			if isHeld || !strings.HasSuffix(path, segmentSuffix) {
+			if isHeld || !holdsBatches(path) {
 				return
 			}
 			_, start := parseSegmentPath(path)
-			if start <= id.logRange.Start && id.logRange.End <= start+uint64(len(data)) {
+			switch {
+			case start > id.logRange.Start:
+			case classifyFile(path) == "pack":
+				isHeld = slices.ContainsFunc(decodePack(path, data).batches, func(b packedBatch) bool { return b.getID() == id })
+			case id.logRange.End <= start+uint64(len(data)):
 				_, err := batch.Decode(data[id.logRange.Start-start:], id.log, id.logRange.Start)
 				isHeld = err == nil
 			}
@@ -163,6 +179,7 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		if slices.Contains(remaining, b) {
 			continue
 		}
+		target.forgetInitialBatch(b)
 		// A copy can be durable without a successful sync, through a power loss or a backup.
 		target.ledger.addCopy(b, s.Now())
 		target.ledger.removalEpochs[b.getID()] = uint64(len(projections))
@@ -193,6 +210,11 @@ func (s *simulation) isLastWitness(target *machine, chain *cluster.Chain) bool {
 		}
 	}
 	return false
+}
+
+// forgetInitialBatch follows damage to b. A repair in place may make that copy intact again before the server uses it.
+func (m *machine) forgetInitialBatch(b storedBatch) {
+	m.initialBatches = slices.DeleteFunc(m.initialBatches, func(initial storedBatch) bool { return initial == b })
 }
 
 // admitDamage is admitLoss for the batches of target that isDamaged selects.

@@ -21,7 +21,7 @@ var (
 		memoryfilesystem.OperationAllocate, memoryfilesystem.OperationMeasureSpace,
 	}
 	// fileClasses are the results of classifyFile, in the proportion in which faults hit them.
-	fileClasses = []string{"segment", "segment", "segment", "index", "catalog", "projection"}
+	fileClasses = []string{"segment", "segment", "segment", "pack", "pack", "index", "catalog", "projection"}
 )
 
 var fullDiskFault = fault{name: "full disk", probability: 0.15, areas: areaDevice, inject: (*simulation).fillDisks}
@@ -115,17 +115,27 @@ func (s *simulation) damageLastBatches(m *machine) {
 	}
 }
 
-// damageBatch damages the header of b, or any byte of it.
+// damageBatch damages the header of b, or any byte that it depends on.
 func (s *simulation) damageBatch(m *machine, b storedBatch) {
-	offset := b.fileRange.Start + s.Random.Uint64N(pick(s.Scheduler, batch.HeaderBytes, b.fileRange.Length()))
-	if content := m.disks.Content(b.path); offset < uint64(len(content)) {
+	content := m.disks.Content(b.path)
+	fileRange := b.fileRange
+	if b.isPacked() {
+		packed := decodePack(b.path, content).batches
+		index := slices.IndexFunc(packed, func(other packedBatch) bool { return other.storedBatch == b })
+		if index < 0 {
+			return
+		}
+		fileRange = pick(s.Scheduler, packed[index].dependencies...)
+	}
+	offset := fileRange.Start + s.Random.Uint64N(pick(s.Scheduler, batch.HeaderBytes, fileRange.Length()))
+	if offset < uint64(len(content)) {
 		s.damageContent(m, b.path, content, offset)
 	}
 }
 
-// degradeDisk applies fault to one disk of target, or to all.
+// degradeDisk applies fault to its directory, by default to one disk of target or to all.
 func (s *simulation) degradeDisk(target *machine, fault diskFault) {
-	fault.directory = pick(s.Scheduler, "/", pick(s.Scheduler, target.directories...))
+	fault.directory = cmp.Or(fault.directory, pick(s.Scheduler, "/", pick(s.Scheduler, target.directories...)))
 	s.tracef("%s has disk fault %+v", target.name, fault)
 	target.diskFault = fault
 	s.recordPeriod(&target.storageFaults, s.hold)
@@ -159,8 +169,10 @@ func isUnder(directories []string) func(storedBatch) bool {
 }
 
 // emptyDisks replaces disks of a stopped server with new ones.
-func (s *simulation) emptyDisks(m *machine) {
-	if directories := s.pickDirectories(m); s.admitDamage(m, isUnder(directories)) {
+func (s *simulation) emptyDisks(m *machine) { s.emptyDirectories(m, s.pickDirectories(m)) }
+
+func (s *simulation) emptyDirectories(m *machine, directories []string) {
+	if s.admitDamage(m, isUnder(directories)) {
 		s.recordLoss(m, "empty disk", directories)
 		for _, directory := range directories {
 			m.disks.Delete(directory)
@@ -184,11 +196,12 @@ func (s *simulation) takeBackup(m *machine) {
 }
 
 // restoreBackup returns disks of a stopped server to an earlier state.
-func (s *simulation) restoreBackup(m *machine) {
+func (s *simulation) restoreBackup(m *machine) { s.restoreDirectories(m, s.pickDirectories(m)) }
+
+func (s *simulation) restoreDirectories(m *machine, directories []string) {
 	if m.backup == nil {
 		return
 	}
-	directories := s.pickDirectories(m)
 	backup := memoryfilesystem.New()
 	backup.Restore("/", *m.backup)
 	isRestored := isUnder(directories)
@@ -203,10 +216,9 @@ func (s *simulation) restoreBackup(m *machine) {
 }
 
 // unmountDirectory restarts target without one of its disks, which returns while it runs or at another restart.
-func (s *simulation) unmountDirectory(target *machine) {
+func (s *simulation) unmountDirectory(target *machine, directory string) {
 	s.claimServers([]*machine{target}, func([]*machine) {
 		s.stopServer(target, true)
-		directory := pick(s.Scheduler, target.directories...)
 		if target.needsFormat || !s.admitDamage(target, isUnder([]string{directory})) {
 			return
 		}
@@ -237,6 +249,10 @@ func classifyFile(path string) string {
 	switch {
 	case strings.HasSuffix(path, segmentSuffix):
 		return "segment"
+	case strings.HasSuffix(path, packSuffix):
+		return "pack"
+	case strings.Contains(path, packSuffix+"."):
+		return "temporary pack"
 	case strings.HasSuffix(path, ".idx"):
 		return "index"
 	case strings.Contains(path, "/catalog-"):
@@ -264,7 +280,7 @@ func (s *simulation) damageContent(m *machine, path string, content []byte, offs
 	blockStart := offset / batch.Alignment * batch.Alignment
 	admit := func(kind string, start, end uint64) bool {
 		damaged := rangeset.Range{Start: start, End: end}
-		if class == "segment" && !s.admitSegmentDamage(m, path, damaged) {
+		if class == "segment" && !s.admitSegmentDamage(m, path, damaged) || class == "pack" && !s.admitPackDamage(m, path, damaged) {
 			return false
 		}
 		s.recordLoss(m, kind+" "+class, []any{path, damaged})

@@ -19,7 +19,9 @@ var mapFaults = []*fault{
 	{name: "drained server", probability: 0.1, areas: areaMembership, isAllowed: allowsReplacement, inject: (*simulation).drainServer},
 	{name: "replaced server", probability: 0.12, areas: areaMembership, isAllowed: allowsReplacement, inject: func(s *simulation, target *machine) { s.replaceServer(target, false) }},
 	{name: "destroyed server", probability: 0.2, areas: areaMembership, isAllowed: isLossy, inject: func(s *simulation, target *machine) { s.replaceServer(target, true) }},
-	{name: "disk declared lost", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).loseDisk},
+	{name: "disk declared lost", probability: 0.1, areas: areaStorage, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
+		s.loseDisk(target, pick(s.Scheduler, target.directories...))
+	}},
 }
 
 // changeMap commits edit as an operator would: through a client, until the latest map satisfies isDone.
@@ -75,18 +77,19 @@ func (s *simulation) drainServer(target *machine) {
 	})
 }
 
-// loseDisk restarts target without one of two healthy disks, and declares that disk lost.
-func (s *simulation) loseDisk(target *machine) {
+// loseDisk restarts target without a healthy disk that is not its only log disk, and declares that disk lost.
+func (s *simulation) loseDisk(target *machine, directory string) {
 	s.claimMapEntry(target, func() {
 		s.claimServers([]*machine{target}, func([]*machine) {
 			if target.server == nil || target.needsFormat {
 				return
 			}
 			disks := target.server.Status().Disks
-			lost := pick(s.Scheduler, disks...)
-			if len(disks) < 2 || hasMissingDisk(disks) || len(s.findChain(target).FindServer(target.name).LostDisks) > 0 {
+			index := slices.IndexFunc(disks, func(disk protocol.DiskStatus) bool { return disk.Path == directory })
+			if index < 0 || slices.Equal(target.listLogDirectories(), []string{directory}) || hasMissingDisk(disks) || len(s.findChain(target).FindServer(target.name).LostDisks) > 0 {
 				return
 			}
+			lost := disks[index]
 			s.stopServer(target, true)
 			if !s.admitDamage(target, isUnder([]string{lost.Path})) {
 				return
@@ -111,6 +114,11 @@ func (s *simulation) loseDisk(target *machine) {
 				func(current *cluster.Map) bool {
 					return len(current.FindChain(target.name).FindServer(target.name).LostDisks) > 0
 				})
+			// Lost packs need an archive disk to return to, so the fault lasts until the server has one.
+			if slices.Equal(target.archiveDirectories, []string{directory}) {
+				s.stopServer(target, false)
+				target.needsFormat = true
+			}
 		})
 	})
 }

@@ -36,7 +36,7 @@ func (s *simulation) damageEveryCopy(target *machine) {
 			m.ledger.damagedRanges[b.path] = m.ledger.damagedRanges[b.path].Add(damaged)
 			m.disks.FlipBit(b.path, int64(offset))
 			s.injection.lossEpochs[s.findChain(m).ID] = b.epoch
-			s.injection.unmergedBatches[s.findChain(m).ID] = b.getID()
+			s.injection.unmergedBatches[s.findChain(m).ID] = []batchID{b.getID()}
 		}
 		s.runConcurrently(len(group), func(index int) {
 			s.hold()
@@ -69,7 +69,7 @@ func (s *simulation) findLastCopies(group []*machine) []storedBatch {
 	var copies []storedBatch
 	for _, stored := range logs {
 		stored = slices.DeleteFunc(stored, func(b storedBatch) bool { return b.logRange.End != end })
-		if len(stored) != 1 {
+		if len(stored) != 1 || stored[0].isPacked() {
 			return nil
 		}
 		copies = append(copies, stored[0])
@@ -79,10 +79,59 @@ func (s *simulation) findLastCopies(group []*machine) []storedBatch {
 
 // hasUnmergedBatch reports whether a batch of chain exists only as damaged copies, all of which a merge may need.
 func (s *simulation) hasUnmergedBatch(chain *cluster.Chain) bool {
-	id, exists := s.injection.unmergedBatches[chain.ID]
-	if exists && slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool { return holdsBatch(s.findMachine(server.Name), id) }) {
-		delete(s.injection.unmergedBatches, chain.ID)
-		return false
+	s.injection.unmergedBatches[chain.ID] = slices.DeleteFunc(s.injection.unmergedBatches[chain.ID], func(id batchID) bool {
+		return slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool { return holdsBatch(s.findMachine(server.Name), id) })
+	})
+	return len(s.injection.unmergedBatches[chain.ID]) > 0
+}
+
+// damageEveryPack flips a bit in a different block of one pack on each server of a chain. Every
+// block is then intact on two of them, although a batch may depend on all three.
+func (s *simulation) damageEveryPack(target *machine) {
+	chain := s.findChain(target)
+	group := s.pickGroup(target, maxMachineCount)
+	targetPaths := target.listPacks()
+	if chain == nil || len(chain.Servers) != cluster.ReplicaCount || len(group) != cluster.ReplicaCount || len(targetPaths) == 0 || s.hasUnmergedBatch(chain) {
+		return
 	}
-	return exists
+	paths := findIntactPacks(group, parsePackStart(pick(s.Scheduler, targetPaths...)))
+	if paths == nil {
+		return
+	}
+	content := target.disks.Content(paths[0])
+	blockNumbers := s.Random.Perm(len(content) / packBlockBytes)
+	if len(blockNumbers) < len(group) {
+		return
+	}
+	for index, m := range group {
+		offset := blockNumbers[index]*packBlockBytes + s.Random.IntN(packBlockBytes)
+		s.recordLoss(m, "bit flip in every copy of a pack", []any{paths[index], offset})
+		for _, b := range decodePack(paths[index], content).batches {
+			m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
+			m.forgetInitialBatch(b.storedBatch)
+			m.lostDuplicates[b.batchKey] = true
+			s.injection.unmergedBatches[chain.ID] = append(s.injection.unmergedBatches[chain.ID], b.getID())
+		}
+		m.disks.FlipBit(paths[index], int64(offset))
+	}
+	s.injection.lossEpochs[chain.ID] = s.registry.findLatestProjection(chain.ID).Epoch
+	if s.DrawBool(0.5) {
+		newOutage(0, nil)(s, target)
+	}
+}
+
+// findIntactPacks returns each machine's path of the pack at start, or nil unless all stay and have a whole copy.
+func findIntactPacks(group []*machine, start packStart) (paths []string) {
+	for _, m := range group {
+		candidates := slices.DeleteFunc(m.listPacks(), func(path string) bool { return parsePackStart(path) != start })
+		if m.isLeaving || m.isClaimed || len(candidates) != 1 {
+			return nil
+		}
+		logRange := decodePack(candidates[0], m.disks.Content(candidates[0])).logRange
+		if logRange.IsEmpty() || !collectRanges(scanPath(m.disks, candidates[0]))[start.log.Number].Contains(logRange) {
+			return nil
+		}
+		paths = append(paths, candidates[0])
+	}
+	return paths
 }

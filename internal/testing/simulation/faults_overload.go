@@ -37,6 +37,7 @@ var overloadFaults = []*fault{
 func drawOverloadProfile(s *scheduler.Scheduler) profile {
 	p := drawProfile(s)
 	p.isBenign = false
+	p.hasOnlyBackgroundFaults = false
 	p.chainCount = pick(s, 1, 2, 3)
 	p.segmentBytes = 256 << 10
 	p.maxBlobBytes = min(p.maxBlobBytes, floodBlobBytes)

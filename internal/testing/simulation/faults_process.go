@@ -17,7 +17,9 @@ var processFaults = []*fault{
 	{name: "restart with an old disk", probability: 0.45, areas: areaStorage, isAllowed: isLossy, inject: newOutage(0, (*simulation).restoreBackup)},
 	{name: "old disks behind an absent member", probability: 0.25, areas: areaStorage, isAllowed: isLossy, inject: (*simulation).rewindMajority},
 	{name: "restart with damaged files", probability: 0.4, areas: areaStorage, isAllowed: isLossy, inject: newOutage(0, (*simulation).damageFiles)},
-	{name: "restart without a directory", probability: 0.25, areas: areaStorage | areaDevice, isAllowed: isLossy, inject: (*simulation).unmountDirectory},
+	{name: "restart without a directory", probability: 0.25, areas: areaStorage | areaDevice, isAllowed: isLossy, inject: func(s *simulation, target *machine) {
+		s.unmountDirectory(target, pick(s.Scheduler, target.directories...))
+	}},
 	{name: "crash loop", probability: 0.1, areas: areaDevice, inject: (*simulation).loopCrashes},
 	{name: "pause", probability: 0.35, areas: areaMembership, inject: func(s *simulation, target *machine) { s.pauseServer(target, s.hold) }},
 	{name: "failure of a proposer", probability: 0.35, areas: areaMembership, inject: (*simulation).failProposer},

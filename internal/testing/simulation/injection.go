@@ -34,6 +34,7 @@ const (
 	areaStorage area = 1 << iota
 	areaDevice
 	areaMembership
+	areaArchive
 )
 
 // computeProbability returns the chance that a seed with focus, which may be empty, enables f.
@@ -50,7 +51,7 @@ func (f *fault) computeProbability(focus area) float64 {
 func drawFaults(s *scheduler.Scheduler, p *profile) []*fault {
 	var enabled []*fault
 	for len(enabled) == 0 {
-		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, mapFaults) {
+		for _, f := range slices.Concat(processFaults, networkFaults, diskFaults, mapFaults, archiveFaults) {
 			if (f.isAllowed == nil || f.isAllowed(p)) && s.DrawBool(f.computeProbability(p.focus)) {
 				enabled = append(enabled, f)
 			}
@@ -97,8 +98,8 @@ type injectionState struct {
 	waiters    []*eventWaiter
 	// lossEpochs holds, by chain, the latest epoch at the time of the last loss of data.
 	lossEpochs map[uint32]uint64
-	// unmergedBatches holds, by chain, the batch that a fault has damaged on every member.
-	unmergedBatches map[uint32]batchID
+	// unmergedBatches holds, by chain, the batches that a fault has damaged on every member.
+	unmergedBatches map[uint32][]batchID
 	// networkFaults are the partitions, resets and delays between any hosts.
 	networkFaults faultPeriods
 	// changingServers are the subjects of the map changes in progress.
@@ -124,7 +125,7 @@ func (s *simulation) injectFaults() {
 		s.monitor.initialEpochCount = s.countEpochs()
 	}
 	s.injection.lossEpochs = map[uint32]uint64{}
-	s.injection.unmergedBatches = map[uint32]batchID{}
+	s.injection.unmergedBatches = map[uint32][]batchID{}
 	endFaults := s.recorder.StartFault("fault phase", false)
 	s.injection.end = s.Now() + s.profile.faultDuration
 	s.runConcurrently(s.profile.injectorCount, func(int) {

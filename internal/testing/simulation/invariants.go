@@ -24,6 +24,7 @@ type monitor struct {
 	streamLogs map[*network.Conn]cluster.EpochID
 	// watermarks holds the highest one that was sent for each log.
 	watermarks map[cluster.EpochID]uint64
+	packs      map[packStart]packDigest
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }
@@ -32,7 +33,7 @@ func newMonitor() monitor {
 	return monitor{
 		writes: frameDecoder{}, arrivals: frameDecoder{},
 		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
-		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{},
+		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{}, packs: map[packStart]packDigest{},
 	}
 }
 

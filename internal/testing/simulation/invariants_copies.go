@@ -85,12 +85,12 @@ func (s *simulation) checkIndexCoverage(m *machine) {
 	}
 }
 
-// checkRemoval verifies that m keeps a copy of each committed batch in the segment that its
+// checkRemoval verifies that m keeps a copy of each committed batch in the segment or pack that its
 // server is about to delete, and returns the error that the deletion must fail with, if any.
 func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 	log, _ := parseSegmentPath(path)
 	stored := scanLog(m, log)
-	s.counters["storage: segment removal checked"]++
+	s.counters["storage: "+classifyFile(path)+" removal checked"]++
 	for _, b := range stored {
 		isOtherCopy := func(other storedBatch) bool { return other.batchKey == b.batchKey && other.path != path }
 		switch {
@@ -100,7 +100,7 @@ func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 			s.counters["storage: removal raced with damage"]++
 			injected = syscall.EIO
 		case s.isCommitted(b):
-			s.failf("P1: %s deletes %s, which has its only copy of the committed batch %v", m.name, path, b.logRange)
+			s.failf("P1, R17: %s deletes %s, which has its only copy of the committed batch %v", m.name, path, b.logRange)
 		}
 	}
 	return injected

@@ -18,7 +18,8 @@ import (
 
 // recordIndex holds every record that a server has written to a segment.
 type recordIndex struct {
-	batches map[batchID]bool
+	// batches holds the checksum of each batch.
+	batches map[batchID]checksum.Sum
 	// byIdentity holds the appends, reservations, redirects and forwards.
 	byIdentity map[recordIdentity][]loggedRecord
 	// byReceipt holds the batches of the records that a receipt can describe.
@@ -34,7 +35,7 @@ type recordIndex struct {
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
-		batches: map[batchID]bool{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Descriptor][]batchID{},
+		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Descriptor][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
 		hiddenKeys: map[record.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
 	}
@@ -70,10 +71,10 @@ func (s *simulation) observeWriteRequest(write *protocol.WriteRequest) {
 // observeBatch checks the records of b when the first server writes it.
 func (s *simulation) observeBatch(b *batch.Batch) {
 	id := batchID{b.Log, b.Range()}
-	if s.records.batches[id] {
+	if _, exists := s.records.batches[id]; exists {
 		return
 	}
-	s.records.batches[id] = true
+	s.records.batches[id] = checksum.Compute(b.Bytes)
 	for _, entry := range b.Entries {
 		receipt := history.Descriptor{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)

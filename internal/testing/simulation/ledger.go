@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +31,8 @@ type ledger struct {
 	copies map[batchID][]syncedCopy
 	// damagedRanges holds, by segment path, the file ranges that a fault corrupted.
 	damagedRanges map[string]rangeset.Set
+	// damagedBatches are those of which a fault corrupted a copy in a pack.
+	damagedBatches map[batchID]bool
 	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
 	removalEpochs map[batchID]uint64
 }
@@ -41,11 +44,18 @@ type syncedCopy struct {
 }
 
 func newLedger() ledger {
-	return ledger{copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, removalEpochs: map[batchID]uint64{}}
+	return ledger{
+		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
+	}
 }
 
 func (l *ledger) addCopy(b storedBatch, syncTime time.Duration) {
 	l.copies[b.getID()] = append(l.copies[b.getID()], syncedCopy{b.path, b.fileRange, syncTime})
+}
+
+func (l *ledger) addDamagedPackCopy(b storedBatch, time time.Duration) {
+	l.addCopy(b, time)
+	l.damagedBatches[b.getID()] = true
 }
 
 // isLost reports whether a fault destroyed a synced copy of id without the knowledge of the process
@@ -54,7 +64,7 @@ func (l *ledger) isLost(id batchID, epoch uint64) bool {
 	if removalEpoch, isRemoved := l.removalEpochs[id]; isRemoved && removalEpoch >= epoch {
 		return true
 	}
-	return slices.ContainsFunc(l.copies[id], func(c syncedCopy) bool {
+	return l.damagedBatches[id] || slices.ContainsFunc(l.copies[id], func(c syncedCopy) bool {
 		return slices.ContainsFunc(l.damagedRanges[c.path], c.fileRange.Overlaps)
 	})
 }
@@ -79,7 +89,7 @@ func (m *machine) hasIndexedCopy(id batchID, time time.Duration) bool {
 	return syncTime+indexingTimeout < time && !m.pauses.overlaps(syncTime, syncTime+indexingTimeout)
 }
 
-// observedDisks is the filesystem of one server process. It reports the writes to segments.
+// observedDisks is the filesystem of one server process. It reports the writes to segments, and new packs.
 type observedDisks struct {
 	filesystem.FileSystem
 	simulation *simulation
@@ -90,11 +100,31 @@ type observedDisks struct {
 
 func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
 	file, err := d.FileSystem.Open(path, flags)
+	if err == nil && classifyFile(path) == "temporary pack" {
+		return temporaryPack{file}, nil
+	}
 	segmentPath := strings.TrimSuffix(path, ".tmp")
 	if err != nil || flags&filesystem.Create == 0 || classifyFile(segmentPath) != "segment" {
 		return file, err
 	}
 	return &observedSegment{File: file, disks: d, path: segmentPath}, nil
+}
+
+func (d *observedDisks) Rename(oldPath, newPath string) error {
+	if classifyFile(oldPath) == "temporary pack" {
+		d.simulation.observeNewPack(d.machine, oldPath)
+	}
+	return d.FileSystem.Rename(oldPath, newPath)
+}
+
+// temporaryPack is a pack that has no final name yet.
+type temporaryPack struct{ filesystem.File }
+
+func (p temporaryPack) Sync() error {
+	if err := p.File.Sync(); !errors.Is(err, errWriteLost) {
+		return err
+	}
+	return nil
 }
 
 // observedSegment is a segment that is open for writing.

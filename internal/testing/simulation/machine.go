@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -18,22 +19,27 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/testing/timeddisk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
-	serverPort   = ":7100"
-	reserveBytes = 256 << 10
+	serverPort = ":7100"
+	// archivePrefix starts the path of each directory that was formatted as an archive disk.
+	archivePrefix = "/archive-"
+	reserveBytes  = 256 << 10
 	// restartDelay is how long a machine's service manager waits after the server exits.
 	restartDelay = 500 * time.Millisecond
 )
 
 // machine is a host with disks and at most one server process.
 type machine struct {
-	name        string
-	host        *network.Host
-	disks       *memoryfilesystem.FileSystem
-	directories []string
+	name  string
+	host  *network.Host
+	disks *memoryfilesystem.FileSystem
+	// directories are those of all disks, and archiveDirectories a subset.
+	directories, archiveDirectories []string
+	progress                        archiveProgress
 
 	// process is nil while the server is down, and server is nil until it has started.
 	process *scheduler.Process
@@ -61,6 +67,8 @@ type machine struct {
 	// A segment leaves both once it is opened for reading, which precedes every other deletion.
 	newestSegments map[string]string
 	failedSegments map[string]bool
+	// corruptedPacks holds, by temporary path, the batches of the packs that corruptPack has damaged.
+	corruptedPacks map[string][]packedBatch
 	// backup is an earlier state of the disks, or nil.
 	backup *memoryfilesystem.Snapshot
 
@@ -77,6 +85,8 @@ type diskFault struct {
 	// failingOperations fail with errorProbability.
 	failingOperations []memoryfilesystem.Operation
 	errorProbability  float64
+	// corruptsPacks makes the sync of a new pack succeed although the device lacks it or has a flipped bit.
+	corruptsPacks bool
 }
 
 func formatServerName(index int) string { return fmt.Sprintf("server-%d", index) }
@@ -89,10 +99,14 @@ func (s *simulation) addServers(count int) []cluster.Server {
 		m := &machine{
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
 			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
+			corruptedPacks: map[string][]packedBatch{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
 		}
 		m.host.BytesPerSecond = s.profile.serverBytesPerSecond
 		for disk := range s.profile.diskCount {
 			m.directories = append(m.directories, fmt.Sprintf("/disk-%d", disk))
+		}
+		if !s.profile.hasUpgrade {
+			m.addArchiveDirectories(s.profile.archiveDiskCount)
 		}
 		m.disks.Hook = func(operation memoryfilesystem.Operation, path string) error {
 			return s.interceptOperation(m, operation, path)
@@ -102,6 +116,31 @@ func (s *simulation) addServers(count int) []cluster.Server {
 		servers[index] = cluster.Server{Name: name, Address: m.host.Address, State: cluster.ServerActive}
 	}
 	return servers
+}
+
+func (m *machine) addArchiveDirectories(count int) {
+	for disk := range count {
+		m.archiveDirectories = append(m.archiveDirectories, fmt.Sprint(archivePrefix, disk))
+	}
+	m.directories = append(m.directories, m.archiveDirectories...)
+}
+
+func (m *machine) listLogDirectories() []string {
+	return slices.DeleteFunc(slices.Clone(m.directories), func(directory string) bool { return slices.Contains(m.archiveDirectories, directory) })
+}
+
+// createFileSystem returns the disks of m as its next process sees them.
+func (s *simulation) createFileSystem(m *machine) filesystem.FileSystem {
+	var fileSystem filesystem.FileSystem = m.disks
+	for _, directory := range m.directories {
+		isArchive := slices.Contains(m.archiveDirectories, directory)
+		if isArchive && s.profile.hasSeekLimitedArchive || !isArchive && s.profile.hasSeekLimitedLog {
+			device := timeddisk.New(s.Scheduler, fileSystem, directory, timeddisk.HardDisk)
+			device.IsCacheDisabled = s.profile.isPageCacheDisabled
+			fileSystem = device
+		}
+	}
+	return &observedDisks{fileSystem, s, m, map[string]bool{}}
 }
 
 // findChain returns the chain of m in the latest map, or nil.
@@ -122,7 +161,10 @@ func (s *simulation) startServer(m *machine) {
 	s.tracef("%s starts", m.name)
 	process := s.NewProcess(m.name)
 	m.process = process
-	m.initialBatches = scanBatches(m.disks)
+	stored := scanBatches(m.disks)
+	s.checkRetention(m, stored)
+	m.initialBatches = stored
+	m.progress.nextStep = ""
 	m.replicatedLogs = map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
 	sockets := m.host.Attach(process)
@@ -149,8 +191,9 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 		return err
 	}
 	store, err := storage.Open(storage.Config{
-		ClusterID: clusterID, ServerName: m.name, Directories: m.directories, FormatEmpty: m.needsFormat,
-		Runtime: m.process, FileSystem: &observedDisks{m.disks, s, m, map[string]bool{}}, Logger: logger,
+		ClusterID: clusterID, ServerName: m.name, FormatEmpty: m.needsFormat,
+		Directories: m.listLogDirectories(), ArchiveDirectories: m.archiveDirectories, PackBytes: s.profile.packBytes,
+		Runtime: m.process, FileSystem: s.createFileSystem(m), Logger: logger,
 		OpenCatalog:  memorycatalog.NewOpener(m.process, m.disks),
 		SegmentBytes: s.profile.segmentBytes, ReserveBytes: reserveBytes, CacheBytes: s.profile.cacheBytes,
 	})
@@ -199,6 +242,8 @@ func (s *simulation) cutPower(m *machine) {
 
 // interceptOperation is the hook of the disks of m.
 func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.Operation, path string) error {
+	s.ExitIfKilled()
+	s.observeStep(m, operation, path)
 	err := s.simulateDisk(m, operation, path)
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
@@ -210,16 +255,32 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 		}
 	case operation == memoryfilesystem.OperationSyncDirectory && err != nil:
 		m.failedSegments[m.newestSegments[path]] = true
-	case operation == memoryfilesystem.OperationRemove && err == nil && classifyFile(path) == "segment" && !m.failedSegments[path]:
+	case operation == memoryfilesystem.OperationRemove && err == nil && holdsBatches(path) && !m.failedSegments[path]:
 		return s.checkRemoval(m, path)
+	case operation == memoryfilesystem.OperationSync && err == nil && m.diskFault.corruptsPacks && classifyFile(path) == "temporary pack":
+		return s.corruptPack(m, path)
 	}
 	return err
+}
+
+// errWriteLost fails a sync in the filesystem, but is not reported to the server.
+var errWriteLost = errors.New("the device dropped the write")
+
+// corruptPack silently damages a pack that is being synced. That excuses no deletion of another copy.
+func (s *simulation) corruptPack(m *machine, path string) error {
+	m.corruptedPacks[path] = append(m.corruptedPacks[path], decodePack(path, m.disks.Content(path)).batches...)
+	s.counters["disk error: pack corrupted before its verification"]++
+	s.tracef("%s disk corrupts %s", m.name, path)
+	if s.DrawBool(0.5) {
+		return errWriteLost
+	}
+	m.disks.FlipBit(path, s.Random.Int64N(1+int64(m.disks.UsedBytes(path))))
+	return nil
 }
 
 // simulateDisk gives a filesystem operation its latency and its injected error.
 func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operation, path string) error {
 	const hangPollInterval = 50 * time.Millisecond
-	s.ExitIfKilled()
 	latency := s.DrawDuration(0, s.profile.maxDiskLatency)
 	switch operation {
 	case memoryfilesystem.OperationSync:

@@ -19,6 +19,13 @@ type profile struct {
 	cacheBytes                         int
 	scrubBytesPerSecond                uint64
 
+	archiveDiskCount int
+	packBytes        uint64
+	// hasUpgrade starts the servers without their archive disks, which a fault adds.
+	hasUpgrade bool
+	// A seek-limited disk is a hard disk in addition to its random latency.
+	hasSeekLimitedArchive, hasSeekLimitedLog, isPageCacheDisabled bool
+
 	maxBlobBytes                     uint64
 	operationInterval, clientTimeout time.Duration
 
@@ -38,8 +45,9 @@ type profile struct {
 	focus area
 	// triggerProbability is the chance that a fault waits for a protocol event.
 	triggerProbability float64
-	// isBenign limits the faults to short pauses, which must change no epoch.
-	isBenign bool
+	// isBenign limits the faults to ones that must change no epoch: short pauses, or backgroundFaults
+	// if hasOnlyBackgroundFaults is set too.
+	isBenign, hasOnlyBackgroundFaults bool
 	// isLossy allows faults that destroy synced data. It excludes a rollback of the
 	// registry, and automatic replacement, which trusts unverified replicas.
 	isLossy bool
@@ -57,6 +65,12 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		sizes:               replication.Sizes{FileBytes: pick[uint64](s, 0, 16*kibibyte), PieceBytes: pick(s, 0, 3*kibibyte, 32*kibibyte)},
 		cacheBytes:          pick(s, 4*kibibyte, 1024*kibibyte),
 		scrubBytesPerSecond: pick[uint64](s, 0, 256*kibibyte),
+
+		archiveDiskCount:      pick(s, 0, 1, 2, 2, 3),
+		packBytes:             pick[uint64](s, 16, 16, 48, 256) * kibibyte,
+		hasSeekLimitedArchive: s.DrawBool(0.6),
+		hasSeekLimitedLog:     s.DrawBool(0.1),
+		isPageCacheDisabled:   s.DrawBool(0.5),
 
 		maxBlobBytes:      pick[uint64](s, 2, 2, 16, 256) * kibibyte,
 		operationInterval: pick(s, 150*time.Millisecond, 400*time.Millisecond),
@@ -81,7 +95,15 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		p.injectorCount = 1
 		return p
 	}
+	if hasArchive(&p) && s.DrawBool(0.04) {
+		p.limitToBackgroundFaults()
+		return p
+	}
 	p.focus = pick(s, 0, 0, 0, 0, areaStorage, areaStorage, areaDevice, areaStorage|areaDevice, areaMembership, areaStorage|areaMembership)
+	if hasArchive(&p) && s.DrawBool(0.3) {
+		p.focus = pick(s, areaArchive, areaArchive, areaArchive|areaStorage)
+		p.isLossy = s.DrawBool(0.8)
+	}
 	if p.focus != 0 {
 		p.chainCount = 1
 		p.isLossy = p.isLossy || p.focus&areaStorage != 0
@@ -92,6 +114,13 @@ func drawProfile(s *scheduler.Scheduler) profile {
 	p.hasSpare = !p.isLossy && s.DrawBool(0.2)
 	p.hasRollback = !p.isLossy && !p.hasSpare && s.DrawBool(0.3)
 	p.faults = drawFaults(s, &p)
+	if p.focus&areaArchive != 0 {
+		p.addStepFaults()
+	}
+	p.hasUpgrade = hasArchive(&p) && s.DrawBool(0.12)
+	if p.hasUpgrade {
+		p.faults = append(p.faults, slices.Repeat([]*fault{&upgradeFault}, 1+len(p.faults)/3)...)
+	}
 	if p.focus == 0 && s.DrawBool(0.2) {
 		// Keyed appends move only between full chains, and the workload issues few of them.
 		p.chainCount = pick(s, 2, 3)
@@ -104,4 +133,26 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		p.faults = append(p.faults, slices.Repeat([]*fault{&fullDiskFault}, 3*len(p.faults))...)
 	}
 	return p
+}
+
+// addStepFaults makes at least half of the faults hit a step of writing a pack.
+func (p *profile) addStepFaults() {
+	count := 1 + len(p.faults)/2
+	p.faults = append(p.faults, slices.Repeat([]*fault{&archivingStepFault}, count)...)
+	if p.isLossy {
+		p.faults = append(p.faults, slices.Repeat([]*fault{&repairStepFault}, count)...)
+	}
+}
+
+func (p *profile) limitToBackgroundFaults() {
+	p.isBenign = true
+	p.hasOnlyBackgroundFaults = true
+	p.faults = backgroundFaults
+	p.chainCount = 1
+	p.injectorCount = 3
+	p.hasSeekLimitedArchive = true
+	// A hang outlasts both the removal of a silent member and a client's timeout.
+	p.clientTimeout = 10 * time.Second
+	p.maxHoldDuration = 30 * time.Second
+	p.faultDuration = 25 * time.Second
 }

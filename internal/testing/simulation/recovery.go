@@ -62,6 +62,11 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.workload.ReadBack(context.Background(), auditor.recorded); err != nil {
 		return err
 	}
+	if s.profile.hasOnlyBackgroundFaults {
+		if err := s.checkNoOperationFailed(); err != nil {
+			return err
+		}
+	}
 	return s.checkEpochCounts(epochCount)
 }
 
@@ -181,6 +186,9 @@ func (s *simulation) verifyReplicas(auditor *clientHost) error {
 			if err == nil {
 				err = s.compareReplicas(chain.ID)
 			}
+			if err == nil {
+				err = s.checkArchives(chain.ID)
+			}
 		}
 		return err
 	})
@@ -226,7 +234,7 @@ func (s *simulation) checkEpochCounts(faultPhaseCount int) error {
 	recoveryLimit := maxRecoveryEpochs * len(s.registry.histories)
 	switch {
 	case s.profile.isBenign && count > s.monitor.initialEpochCount:
-		return fmt.Errorf("short pauses caused %d epoch changes", count-s.monitor.initialEpochCount)
+		return fmt.Errorf("the benign faults %v caused %d epoch changes", s.profile.faults, count-s.monitor.initialEpochCount)
 	case count-faultPhaseCount > recoveryLimit:
 		return fmt.Errorf("recovery took %d epochs, the limit is %d", count-faultPhaseCount, recoveryLimit)
 	case faultPhaseCount > recoveryLimit+maxEpochsPerFault*s.injection.faultCount:

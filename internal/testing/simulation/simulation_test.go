@@ -29,6 +29,9 @@ var (
 
 // rarePaths are counters that the default seeds must all reach.
 var rarePaths = []string{
+	"archive: data directories reclassified",
+	"archive: new pack checked",
+	"disk error: pack corrupted before its verification",
 	"duplicate: first record hidden by a provisional seal",
 	"history: periods checked for P5",
 	"log: batches merged from damaged copies",
@@ -44,6 +47,7 @@ var rarePaths = []string{
 	"log: server omitted from the proposal",
 	"log: server wedged",
 	"loss: bit flip in every copy",
+	"loss: bit flip in pack",
 	"loss: empty disk",
 	"loss: lost disk",
 	"loss: missing directory",
@@ -135,6 +139,7 @@ func TestSeedsWithReplacedDisks(t *testing.T) {
 		p.diskCount = 2
 		p.isLossy = true
 		p.isBenign = false
+		p.hasOnlyBackgroundFaults = false
 		p.hasSpare = false
 		p.hasRollback = false
 		p.faults = []*fault{{name: "restart with an empty disk", inject: newOutage(1, (*simulation).emptyDisks)}}

@@ -1,0 +1,41 @@
+package main
+
+var (
+	archiveSeeds    = testID{"internal/testing/simulation", "TestArchiveSeedsUntilAViolation"}
+	backgroundSeeds = testID{"internal/testing/simulation", "TestSeedsWithBackgroundFaults"}
+)
+
+// Mutants that check the simulation's invariants of packs and archive disks.
+var _ = registerMutants([]mutant{
+	{"R17", "The simulation notices a pack that is not synced", archiveSeeds, []edit{
+		{"storage/packwrite.go", "err = d.TrackWrite(w.class, 0, w.file.Sync)", "err = nil"},
+	}},
+	{"R17", "The simulation notices a pack whose name is not synced", archiveSeeds, []edit{
+		{"storage/packwrite.go", "return d.FileSystem.SyncDirectory(w.target.Directory())", "return nil"},
+	}},
+	{"R17", "The simulation notices a pack that is not read back", archiveSeeds, []edit{
+		{"storage/packwrite.go", "err = w.readBack(temporaryPath)", "err = nil"},
+	}},
+	{"R17", "The simulation notices a pack of uncommitted batches", archiveSeeds, []edit{
+		{"server/repair/committed.go", "Bytes: r.findWatermark(view)", "Bytes: 1 << 40"},
+	}},
+	{"R17", "The simulation notices packs that differ between members", archiveSeeds, []edit{
+		{"storage/archiver.go", "return builder.IsFull(a.config.PackBytes)", "return builder.IsFull(a.config.PackBytes) || a.runtime.Uint64()%64 == 0"},
+	}},
+	{"R18", "The simulation notices a live log that waits for an archive disk", backgroundSeeds, []edit{
+		{"storage/disk/selection.go", "return !d.IsArchive && accept(d)", "return accept(d)"},
+	}},
+})
+
+// Mutants that restore bugs which the simulation found.
+var _ = registerMutants([]mutant{
+	{"R4", "A head stores a key whose lookup a stalled disk has refused", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
+		{"server/head/conflicts.go", "if diskqueue.IsRefusal(err) {", "if diskqueue.IsRefusal(nil) {"},
+	}},
+	{"R14", "A read reports a block as lost that its copies can be merged into", nameScript("TestP1ReadMergesABlockThatIsDamagedInEveryPack"), []edit{
+		{"server/lookup/payload.go", "merged != nil {", "merged != nil && false {"},
+	}},
+	{"R17", "A restore ignores the other files of a peer that has the damaged pack", nameScript("TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers"), []edit{
+		{"server/repair/fill.go", "err == nil || isRefusal", "isRefusal"},
+	}},
+})
