@@ -45,6 +45,9 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		}
 	}
 	file := osFile{os.NewFile(uintptr(descriptor), path)}
+	if flags == Create {
+		return writeBehindFile{file}, nil
+	}
 	if flags == 0 {
 		return bufferedFile{file}, nil
 	}

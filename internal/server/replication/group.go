@@ -16,7 +16,7 @@ const (
 
 // groupSizer takes the fastest recent write for the fixed cost of a sync. Replica.mutex guards it.
 type groupSizer struct {
-	durations  [32]time.Duration
+	durations  [8]time.Duration
 	writeCount int
 	// extraBytes is what a group may have beyond minGroupBytes.
 	extraBytes uint64

@@ -12,11 +12,11 @@ func TestGroupsGrowOnlyWhileEverySyncIsSlow(t *testing.T) {
 		writeCount int
 		expected   uint64
 	}{
-		{time.Second, 31, minGroupBytes},
+		{time.Second, 7, minGroupBytes},
 		{time.Second, 1, maxGroupBytes},
 		{25 * time.Millisecond, 1, 10e6},
 		{time.Millisecond, 1, minGroupBytes},
-		{25 * time.Millisecond, 32, 10e6},
+		{25 * time.Millisecond, 8, 10e6},
 	} {
 		for range step.writeCount {
 			sizer.recordWrite(step.duration)

@@ -70,25 +70,13 @@ func (f *boundFile) ReadAt(destination []byte, offset int64) (int, error) {
 func (f *boundFile) WriteBuffers(buffers [][]byte, offset int64) error {
 	partBytes := f.queue.makePlan().computeTurnBytes()
 	for len(buffers) > 0 {
-		part, sizeBytes, rest := splitBuffers(buffers, partBytes)
+		part, sizeBytes, rest := filesystem.SplitBuffers(buffers, partBytes)
 		if err := f.queue.Run(f.requester, sizeBytes, func() error { return f.File.WriteBuffers(part, offset) }); err != nil {
 			return err
 		}
 		buffers, offset = rest, offset+int64(sizeBytes)
 	}
 	return nil
-}
-
-// splitBuffers divides buffers after at most limitBytes, without modifying them.
-func splitBuffers(buffers [][]byte, limitBytes int) (part [][]byte, sizeBytes int, rest [][]byte) {
-	for index, data := range buffers {
-		if remainingBytes := limitBytes - sizeBytes; len(data) > remainingBytes {
-			part = append(buffers[:index:index], data[:remainingBytes])
-			return part, limitBytes, append([][]byte{data[remainingBytes:]}, buffers[index+1:]...)
-		}
-		sizeBytes += len(data)
-	}
-	return buffers, sizeBytes, nil
 }
 
 func (f *boundFile) Allocate(sizeBytes int64) error {
