@@ -61,6 +61,7 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 | A received pack waited forever for a segment that a concurrent fill had opened in its range, so the member never finished repair | It never waits for an open segment | Simulation, 1 of 400 seeds |
 | A head's lookup inside a hung archive disk held its claim, so the write and all its retries failed (R18) | The read runs on its own task, and a peer answers | Simulation, seeds with only background faults |
 | Repeats of one key confirmed their original one at a time, each with many seeks in a pack, for over 15 s (P5) | The claim ends once the original is found | Simulation with hard disks, 2 of 500 seeds |
+| A segment that had lost its index and a batch beyond its final seal was never archived, since only that index names its catalog rows | The catalog is rebuilt | Simulation, 2 of 2,500 seeds |
 | A segment with damage beyond its final seal was never archived, and one with a torn end stayed on the log disk for 6 hours | Only committed bytes count; the last pack of a log starts reclamation | Simulation, 5 of 400 seeds |
 | Healthy heads were evicted for a hung disk: a write that began after the clock was read was measured as the uptime | A start in the future counts as zero | The status page under load; a soak |
 | 9,000 clients collapsed to 2,000 appends/s | [client-overload.md](client-overload.md) | `bench` |

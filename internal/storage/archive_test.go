@@ -361,6 +361,21 @@ func TestDamagedSegmentIsRepairedBeforeItIsArchived(t *testing.T) {
 	})
 }
 
+func TestSegmentWithoutItsIndexAndItsUncommittedEndIsArchived(t *testing.T) {
+	runArchiveMachine(t, 2, func(m *archiveMachine) {
+		m.writeUnarchived()
+		last := m.log.batches[len(m.log.batches)-1]
+		m.log.visibleLength = last.Offset
+		m.log.acknowledged = rangeset.Set{{End: last.Offset}}
+		path := slices.Max(m.findFiles(`\.log$`))
+		m.disks.FlipBit(path, int64(len(m.disks.Content(path))-len(last.Bytes)))
+		m.disks.Delete(slices.Max(m.findFiles(`\.idx$`)))
+		m.sealLog()
+		waitForBackgroundTasks()
+		m.checkArchived()
+	})
+}
+
 func TestLostLogDiskCostsOnlyUnarchivedData(t *testing.T) {
 	runArchiveMachine(t, 3, func(m *archiveMachine) {
 		m.writeUnarchived()

@@ -168,6 +168,7 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 	}
 	locked, err := s.lockSegmentExtents(log, view.Range)
 	if err != nil {
+		s.discardUnrestorableIndex(view.extent, committed)
 		return err
 	}
 	defer s.unlockExtents(locked)
@@ -188,6 +189,22 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 	}
 	s.removeFile(segment.FileKey{Segment: view.Segment, Index: view.Range})
 	return nil
+}
+
+// discardUnrestorableIndex has the catalog rebuilt if the index of e is lost together with a batch that no
+// repair supplies. Only that index names the rows of e, and a rebuild replaces e with its intact batches.
+func (s *Store) discardUnrestorableIndex(e *extent, committed CommittedLength) {
+	var isUnrestorable bool
+	s.withMutex(func() {
+		isUnrestorable = e.needsRestoredIndex && len(e.damaged) > 0 && committed.excludes(e.damaged[0].Start)
+	})
+	if !isUnrestorable {
+		return
+	}
+	if handle := s.catalog.AcquireReady(); handle != nil {
+		handle.Fail(fmt.Errorf("the index of log range %v is lost, and so is a batch beyond the final length %d", e.Range, committed.Bytes))
+		handle.Release()
+	}
 }
 
 // writeIndexOfPart returns no summary if the part is empty.

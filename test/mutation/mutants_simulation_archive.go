@@ -35,6 +35,9 @@ var _ = registerMutants([]mutant{
 	{"R14", "A read reports a block as lost that its copies can be merged into", nameScript("TestP1ReadMergesABlockThatIsDamagedInEveryPack"), []edit{
 		{"server/lookup/payload.go", "merged != nil {", "merged != nil && false {"},
 	}},
+	{"R17", "The archiver waits for an index that no repair can rebuild", testID{"internal/storage", "TestSegmentWithoutItsIndexAndItsUncommittedEndIsArchived"}, []edit{
+		{"storage/replace.go", "if !isUnrestorable {", "if !isUnrestorable || true {"},
+	}},
 	{"R17", "A restore ignores the other files of a peer that has the damaged pack", nameScript("TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers"), []edit{
 		{"server/repair/fill.go", "err == nil || isRefusal", "isRefusal"},
 	}},
