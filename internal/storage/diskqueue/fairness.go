@@ -15,7 +15,7 @@ var sharePercents = [ClassCount]time.Duration{SmallRead: 30, Scan: 25, Archive: 
 const maxLag = 200 * time.Millisecond
 
 // fairQueue orders operations by start-time fair queueing among classes, in rotation
-// among the clients of a class, and in arrival order for one client.
+// among the clients of a class, and mostly in arrival order for one client.
 type fairQueue struct {
 	classes [ClassCount]classQueue
 	// flows has the non-empty flows. Its iteration order is never used.
@@ -39,6 +39,31 @@ type classQueue struct {
 // flow holds the operations of one client in one class.
 type flow struct{ operations []*operation }
 
+// maxSortedBytes is the distance within which a client's loads of one file are put in ascending order.
+const maxSortedBytes = 2 * turnBytes
+
+// findPosition returns the index at which o joins the flow.
+func (f *flow) findPosition(o *operation) int {
+	// Finishing a client's oldest request first frees its memory and delivers bytes earlier.
+	if o.isContinuation {
+		return 0
+	}
+	// The parallel requests of one long read arrive in any order.
+	followsClosely := func(other *operation) bool {
+		if other.load == nil || other.load.file != o.load.file {
+			return false
+		}
+		start, otherStart := o.load.ranges[0].Start, other.load.ranges[0].Start
+		return start < otherStart && otherStart-start < maxSortedBytes
+	}
+	if o.load != nil {
+		if index := slices.IndexFunc(f.operations, followsClosely); index >= 0 {
+			return index
+		}
+	}
+	return len(f.operations)
+}
+
 type flowKey struct {
 	class  Class
 	client admission.ClientID
@@ -58,12 +83,7 @@ func (f *fairQueue) add(o *operation) {
 		f.flows[o.makeFlowKey()] = owner
 		class.rotation = append(class.rotation, owner)
 	}
-	// Finishing a client's oldest request first frees its memory and delivers bytes earlier.
-	if o.isContinuation {
-		owner.operations = slices.Insert(owner.operations, 0, o)
-	} else {
-		owner.operations = append(owner.operations, o)
-	}
+	owner.operations = slices.Insert(owner.operations, owner.findPosition(o), o)
 	class.cost += o.cost
 	f.count++
 	if o.load != nil {

@@ -98,6 +98,23 @@ func TestSequentialLoadsOverlapInTheDevice(t *testing.T) {
 	})
 }
 
+func TestReorderedPiecesOfOneReadCostOneSeek(t *testing.T) {
+	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
+		const pieceBytes = 4 * mebibyte
+		file, requester, order := f.openFile("/pack", 0), newRequester(diskqueue.Scan), []uint64{2, 1, 3, 0}
+		f.process.Go(func() { f.loadRanges(f.openFile("/other", 0), 0, rangeset.Range{End: 8 * mebibyte}) })
+		f.runParallel(len(order), func(index int) {
+			f.scheduler.Sleep(time.Duration(1+index) * time.Millisecond)
+			start := order[index] * pieceBytes
+			_, err := f.queue.Load(requester, file, []rangeset.Range{{Start: start, End: start + pieceBytes}}, 0)
+			f.expectNoError(err)
+		})
+		if f.disk.SeekCount != 2 {
+			t.Errorf("device counters = %+v, expected one seek for each file", f.disk.Counters)
+		}
+	})
+}
+
 func TestReadAheadFillsATurnAndStopsAtItsEnd(t *testing.T) {
 	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
 		const runBytes = 20 * mebibyte
