@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -176,10 +178,16 @@ type catCommand struct {
 	clientFlags
 }
 
+const catBufferBytes = 64 << 10
+
 func (c *catCommand) Run(env *environment) error {
 	var options []client.CatOption
+	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
+	buffered := bufio.NewWriterSize(env.stdout, catBufferBytes)
+	output := io.Writer(buffered)
 	if c.Follow {
 		options = append(options, client.Follow())
+		output = env.stdout
 	}
 	err := c.withClient(func(store *client.Client) error {
 		isEmpty := true
@@ -188,7 +196,7 @@ func (c *catCommand) Run(env *environment) error {
 			if err == nil && c.JSON {
 				err = env.printJSON(map[string]any{"file": blob.File, "offset": blob.Offset, "data": blob.Data})
 			} else if err == nil {
-				_, err = env.stdout.Write(blob.Data)
+				_, err = output.Write(blob.Data)
 			}
 			if err != nil {
 				return err
@@ -199,6 +207,7 @@ func (c *catCommand) Run(env *environment) error {
 		}
 		return nil
 	})
+	err = cmp.Or(err, buffered.Flush())
 	if c.Follow && env.ctx.Err() != nil {
 		return nil // A signal is the normal end of --follow.
 	}
