@@ -135,6 +135,13 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
     these machines. Five runs of this load without several full chains have now given 158 (over 90 s), 204, 259, 561 and 608 ms, on different builds: the result
     depends on the machines, and the target is not met reliably on this network. A slower build cannot be excluded, though the mixed profile's ratio
     to the reference pipeline is unchanged.
+13. 5db4db5 and 07ae775, with probes, windows and admission: the setup of attempt 11 (8 GiB, 210 s), twice on the same machines, with 4-core load
+    machines. 31,500,000 appends each, none failed, no epoch change but the crashed head's three, and all 80 histories passed P5 with 3 recoveries each.
+    p99.9 was 409, 474 and 538 ms in the best, median and worst process, and then 589, 657 and 857 ms. **The target of 250 ms is missed.**
+    The median process had a p99 of 59 to 258 ms in nearly every 5 s interval, with or without a fault, so the pauses are not the main cause;
+    the tunnel and steal time were not measured. 5 chains were full at the end of each run, and chains held 3.5 to 8.0 GB. In the last 5 s the p99 rose to 702 and
+    875 ms, and 3 to 5% fewer appends completed. Attempt 11 had 7 full chains, so **this is not the same overload**: a longer run would have exceeded the
+    capacity of the remaining chains, which no flow control can prevent.
 
 Attempts 1 to 8 here, 1 to 11 above and the first fault runs used about 700 core-hours, the attempts up to 10 here and 14 above
 about 420, and the later ones 258.
