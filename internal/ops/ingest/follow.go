@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"time"
 
@@ -108,7 +109,8 @@ func (f *follower) postponeLocked(path string, file *pendingFile, changeTime tim
 	file.dueTime = time.Now().Add(settleTime - max(time.Since(changeTime), 0))
 }
 
-func hashPath(path string) fingerprint { return computeFingerprint("", transfer.Entry{Path: path}) }
+// hashPath may collide, which only lengthens a settle time.
+func hashPath(path string) uint32 { return crc32.ChecksumIEEE([]byte(path)) }
 
 // startSettledFiles returns the number of files that are still settling.
 func (f *follower) startSettledFiles() (settlingCount int) {

@@ -23,12 +23,15 @@ import (
 )
 
 // markerGate opens once the marker exists, and the whole tree has had no writer and no change
-// for the settle time. Only observe is safe for concurrent use.
+// for the settle time. Only observe and checkComplete are safe for concurrent use.
 type markerGate struct {
 	*syncer
 	pattern string
 	// candidate is the last path that matched pattern, or pattern itself.
 	candidate atomic.Pointer[string]
+
+	// openFile had a writer at the last check. Until that closes it, no survey is needed.
+	openFile atomic.Pointer[transfer.Entry]
 
 	// files is the tree at the last check, and has not changed since quietStart.
 	files      fingerprintSet
@@ -40,6 +43,9 @@ type markerGate struct {
 	// obstacle says why the gate is closed.
 	obstacle error
 }
+
+// probeBatchCount files share a task, since starting one costs as much as a probe.
+const probeBatchCount = 64
 
 var errTreeNotSettled = errors.New("the marker exists, but the directory has changed within the settle time")
 
@@ -117,27 +123,53 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, last
 	if !g.hasMarker() {
 		return nil, lastChange, fmt.Errorf("the marker %q does not exist yet", g.pattern)
 	}
+	if openFile := g.openFile.Swap(nil); openFile != nil {
+		if err := g.checkComplete(*openFile); errors.Is(err, transfer.ErrSourceOpen) {
+			return nil, lastChange, err
+		}
+	}
 	files = fingerprintSet{}
 	group, _ := transfer.NewGroup(ctx)
+	probe := func(batch []transfer.Entry) bool {
+		return group.Go(0, func() {
+			for _, entry := range batch {
+				if err := g.checkComplete(entry); err != nil {
+					group.Stop(err)
+				}
+			}
+		})
+	}
+	var batch []transfer.Entry
 	for entry := range g.walk(".", nil, nil) {
 		files.add(entry)
 		if changeTime := entry.Version.ChangeTime(); changeTime.After(lastChange) {
 			lastChange = changeTime
 		}
-		isStarted := group.Go(0, func() {
-			err := entry.Err
-			if err == nil {
-				err = g.checkWriters(entry)
-			}
-			if isIncomplete(err) {
-				group.Stop(fmt.Errorf("the marker exists, but %q: %w", entry.Path, err))
-			}
-		})
-		if !isStarted {
+		batch = append(batch, entry)
+		if len(batch) < probeBatchCount {
+			continue
+		}
+		if !probe(batch) {
 			break
 		}
+		batch = nil
 	}
+	probe(batch)
 	return files, lastChange, group.Wait()
+}
+
+func (g *markerGate) checkComplete(entry transfer.Entry) error {
+	err := entry.Err
+	if err == nil {
+		err = g.checkWriters(entry)
+	}
+	if !isIncomplete(err) {
+		return nil
+	}
+	if errors.Is(err, transfer.ErrSourceOpen) {
+		g.openFile.Store(new(entry))
+	}
+	return fmt.Errorf("the marker exists, but %q: %w", entry.Path, err)
 }
 
 func (s *syncer) synchronizeWithMarker(ctx context.Context) error {

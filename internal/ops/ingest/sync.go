@@ -53,8 +53,8 @@ type syncer struct {
 	// mutex guards bound and the fields below.
 	mutex   sync.Mutex
 	pending map[string]*pendingFile
-	// uploadCounts says how often a path was sent without getting its final name.
-	uploadCounts map[fingerprint]uint8
+	// uploadCounts says by hashPath how often a path was sent without getting its final name.
+	uploadCounts map[uint32]uint8
 
 	writersNotice, watchNotice sync.Once
 }
@@ -97,7 +97,7 @@ func newSyncer(config SyncConfig) (*syncer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &syncer{run: r, config: config, bound: fingerprintSet{}, pending: map[string]*pendingFile{}, uploadCounts: map[fingerprint]uint8{}}
+	s := &syncer{run: r, config: config, bound: fingerprintSet{}, pending: map[string]*pendingFile{}, uploadCounts: map[uint32]uint8{}}
 	for _, pattern := range config.TemporaryPatterns {
 		if err := s.temporary.addRule("- " + strings.ToLower(pattern)); err != nil {
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--temporary: %v", err)
