@@ -1,0 +1,78 @@
+# Syncing a running instrument's directory
+
+## Problem
+
+`put -r` during a run stored half-written and temporary files for ever, and stored `CopyComplete.txt` before the data. A transfer
+that was killed at 85% started again from zero. Nothing told the user when the local copy could go.
+
+## Resuming an upload
+
+A checkpoint has one line per stored blob: its content offset, its pointer and a tag of its bytes. The upload always reads the whole
+source again, and skips a blob if its tag matches and its head can still read it. Staging is the same upload without the manifest.
+
+| Option | Verdict |
+| --- | --- |
+| Save the SHA-256 state, and seek past the stored part | Rejected. Only timestamps would vouch for the skipped bytes, and a memory mapping need not change them |
+| Compare the running SHA-256 at each blob boundary | Rejected. A rewritten header, as in HDF5 or a Zarr shard, would invalidate every later blob |
+| Compare the pointer's CRC | Wrong for records that end in their own CRC (journal/equal-content.md) |
+| A second SHA-256 per blob | Sound, but doubles the dominant CPU cost |
+| GMAC under a random key per blob (chosen) | Two contents of 8 MiB share a tag with a probability of at most 2^-109 |
+| Idempotency keys instead of local state | Each blob would be sent again to be compared, and would wait for one chain |
+
+So an appended log sends only its new bytes, and a changed header one blob. Lines are independent, and their checksum covers the
+cluster ID and the name: a torn, damaged or foreign line is ignored, and two processes need no lock.
+
+A blob counts as in flight until its line is synced. Files below 96 MiB keep their lines in memory for the first 250 ms, so a tree
+of them causes no local sync on a fast link. `put` does not fail if the state directory does.
+
+`get` has no state but its partial file, whose name follows from the content. It keeps the leading blobs that have the manifest's
+CRCs, and then reads the finished file once more for its SHA-256. If that differs, it starts again.
+
+## When a file is complete
+
+No rule can know that a closed log will not be reopened. Only a marker can, so with one no name is bound before it.
+
+- **Binding reads everything again.** Trusting the timestamps of staged files would store the marker sooner, by the time to read the run
+  from the local disk. But the second read also finds mapped writes and lost blobs, and a name is permanent.
+- **One open file delays all names.** Binding the closed ones first would make progress. But an early marker beside an open log means that the
+  instrument is still working. Waiting can be undone with `--exclude`, and an early version cannot.
+- **Temporary names are deferred, not excluded.** Otherwise `compare` would need a hidden exception. Those left at the marker are stored.
+- **A derived name ends in the content's SHA-256,** not in a counter or a time. An `append` token cannot list, and this needs no state.
+  `compare` accepts it, or a run without a marker could never be deleted. With a marker it is a failure.
+- **The settle time of a path doubles with each wasted upload,** up to 64 times. Illumina rewrites its InterOp files in every cycle.
+- **Age comes from the change time,** because copy tools set old modification times. Once the watcher is running it uses only its own
+  clock, since a file server's may differ.
+
+A writer that crashes leaves a closed, quiet, half-written file. Without a marker or a temporary name, that is stored.
+
+## Watching
+
+A scan is the authority, and notifications only shorten the delay: a network filesystem sends none. The scan pauses 40 times as long
+as it works, in batches of 1,000 entries, so its load is even. An index of 16-byte fingerprints spares a restart from reading stored files again.
+A single pass without a marker, the pass after a marker, and `compare` do not use it.
+
+Patterns use `gobwas/glob`, whose `**` is rclone's. Of 44 comparisons with rclone 1.73, 40 selected the same files. In the other 4 rclone
+departs from its manual, which I followed: it takes `[!a]` for `!` or `a`, and `--include 'd/*'` misses `x/d/c`.
+
+## Measurements
+
+`benchmarks/sync.sh`, on an otherwise idle 32-core VM with one disk: 8 files of 250 MB, and 50,000 of 4 KiB (5,000 for rclone).
+The cluster has 2 chains. MinIO has 4 drives with 2 parity shards, so it writes each byte twice where a chain writes it 3 times.
+
+| | Large, MB/s | Small, files/s |
+| --- | --- | --- |
+| `put -r` before checkpoints | 958, 923, 756 | 28,500, 30,000, 28,500 |
+| `put -r` | 1,079, 896, 723 | 31,400, 31,200, 25,200 |
+| `sync` | 1,032, 826, 803 | 31,200, 30,900, 28,900 |
+| `sync --marker` | 1,076, 834, 776 | 24,600, 22,700, 20,100 |
+| rclone, 4 transfers (its default) | 634, 508, 539 | 669, 532, 492 |
+| rclone, 32 transfers | 941, 716, 814 | 1,118, 801, 855 |
+
+- `sync` reaches 92 to 115% of `put -r`. With a marker, small files reach only 73 to 80%: it lists the tree three times, and probes each file for writers.
+- Small files are 28 to 59 times as fast as rclone. **Large files miss the target of 2 times:** 1.5 to 1.6, and 1.0 to 1.2 against 32 transfers.
+  On tmpfs `sync` reached 1,099, 1,052 and 1,052 MB/s.
+- A 1 GB file's object existed 1.2, 1.4 and 1.3 s after its settle time.
+- Watching 1,000,000 files in 10,000 directories for 180 s took 2.1, 2.6 and 2.5% of a core, and at most 179 MiB including the upload. That ran on a loaded machine, on tmpfs.
+- `TestRunsAreSyncedThroughFailures` stored 1.051 to 1.059 times its 155 MB in 4 runs.
+
+Not tested: NFS, SMB, a real power loss, and the unit under a running systemd.
