@@ -29,6 +29,37 @@ Rejected without building them:
   With the cancel those hedges leave no copy, so a budget would only delay them.
 - **Serving the newest append first** gives normal latency right after an overload. The oldest would wait 36 s after a pause of 4 s at 90%, which breaks P5.
 
+## What each part gains
+
+These are single runs, side by side on a 32-core machine that other jobs saturated, so only large differences count. Each row removes one part.
+
+- **Links:** 8 chains whose heads receive 10 Mbit/s each, 400 clients, 2,100 appends/s (90%), and a pause of all servers for 3 s. The first run had a load
+  average of about 350, the second about 200.
+- **Pauses:** 4 chains, 256 clients, 66,000 appends at 3,000 a second, and pauses of 2 s of two heads, a middle and a tail. The load average was about 350.
+
+| Client and servers | Links: slowest append, s | Links: copies, % | Pauses: p99.9, ms | Pauses: copies |
+| --- | --- | --- | --- | --- |
+| b6cd9d4 | 31.8 (261 failed), 22.4 | 20.6, 12.1 | 219 | 1,368 |
+| **As built** | 21.5, 9.0 | 0.74, 0.17 | 202 | 29 |
+| Hedging off | 23.2, 18.7 | 0.03, 0.00 | 2,042 | 0 |
+| No probe of the next chain | 17.2, 33.7 | 0.42, 4.78 | 278 | 52 |
+| No window | 16.4, 8.3 | 0.68, 0.33 | 235 | 26 |
+| No cancel | 15.1, 5.3 | 0.54, 0.15 | 490 | 725 |
+| The backlog stays | 18.1, 9.0 | 0.30, 0.16 | 259 | 125 |
+| b6cd9d4's client, new servers | 29.2 (5 failed) | 11.6 | 214 | 1,235 |
+| New client, b6cd9d4's servers | 10.2 | 0.42 | 289 | 1,293 |
+
+At a load average of 50 to 175, an earlier version's Links run had a slowest append of 5.6 s and 0.07% copies. At 80, Pauses had a p99.9 of 36 ms and 18 copies.
+
+The cancel removes the copies of a single pause, and the probe of the next chain those of a general one. Without hedging an append waits out the pause.
+The window gains nothing measurable in these two workloads. It stays because only a queued append can move or expire without a copy.
+
+## Known limits
+
+- Under a CPU limit, the backlog of a pause at 90% does not drain. Under a disk limit, some clients wait up to 28 s after a pause of 4 s.
+- 20,000 clients with a backlog, on the saturated machine, caused 15 epoch changes, 4.6% copies and many failed appends. The cause is not established.
+- One append of 8 MiB at 100 Mbit/s reaches 76 to 87% of curl's rate. A new client first needs two connections and two topology requests.
+
 ## Draining a backlog
 
 The first version left a queued append on its chain. `TestBacklogOfAPauseDrainsEvenly` has 16 clients, 4 chains, 90% load and a pause of 4 s, in virtual time.
