@@ -20,7 +20,7 @@ var _ = registerMutants([]mutant{
 		{"storage/replace.go", "if e.isWholeFile {", "if true {"},
 	}},
 	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
-		{"storage/reclaim.go", "if isIntact, _ := s.verifyPack(view, selectWholeFile); !isIntact {", "if false {"},
+		{"storage/reclaim.go", "if damaged, err := s.verifyPack(view, selectWholeFile); err != nil || len(damaged) > 0 {", "if false {"},
 	}},
 	{"R17", "A pack takes uncommitted batches", testID{"internal/storage", "TestPackHoldsOnlyCommittedBatches"}, []edit{
 		{"storage/archiver.go", "range log.listCommitted().Subtract(taken)", "range log.ranges.Subtract(taken)"},
