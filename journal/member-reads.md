@@ -19,4 +19,6 @@ tail lacks. They may lack what the tail has already returned, so they report no 
 
 The client asks them only when the tail has not answered a probe, and keeps its attempt at the tail. It takes only a success from them.
 
+With that, p99.9 was 74, 76 and 84 ms in three runs of 40 s on an idle machine, and the slowest read took 178 ms. At a load average above 200 it was 376 ms.
+
 While one member is paused, the confirmation needs the registry and the third server. With the registry down too, reads wait.

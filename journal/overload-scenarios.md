@@ -32,6 +32,10 @@ The proxy's links are a model. Connections take turns, as with fair queueing, an
   clients took the harness's descriptors, which breaks the servers' links. A run now fails if that happens.
 - **A backlog drains at the link's rate.** During a pause the link fills the servers' socket buffers, so with many connections the
   drain can be many times the spare capacity.
+- **Latency is normal once the surge's last append has returned.** The base load had a third of the clients and half of the capacity. Fair
+  scheduling gave it a backlog of its own, which took over 7 s to drain. It now has two thirds of the clients; the baseline below had a third.
+- **The history's check of P5 fits every pause.** It allows an append 2 s once a fault is 15 s old. After a pause of 4 s, a backlog that drains
+  on target still takes 2.4 s. In those cases the backlog now counts as a fault, and each append has 15 s. The baseline was checked without that.
 
 ## Baseline
 
@@ -81,6 +85,22 @@ were replaced. The machine was busy, and the CPU rows also starved the load gene
 | `bulk-http-writers` | 227 | 1.2 | 1.19 |
 
 The other six cases met their targets. In `pause-flapping reads`, p99.9 was 1,998 ms.
+
+## With the first version of the flow control and the admission
+
+Three runs on an idle 32-core machine, with up to nine cases side by side. No append failed, copies without a receipt stayed below 0.7%,
+and no server exceeded 394 MiB. Misses are bold.
+
+| Case | Result |
+| --- | --- |
+| `pause-all links-2s`, `links-4s` | The slowest append 2.3 and 4.2 s |
+| `pause-all disks-2s` | The slowest 6.2 s; drain **0.67** to 0.81 |
+| `pause-all disks-4s`, observed for 30 s | The slowest 10.8, 14.8 and **27.9** s; drain **0.74** to 0.93 |
+| `pause-all cpu-2s`, `cpu-4s` | The slowest up to 11.5 and **23.3** s; drain **-0.66 to 0.15**, with P5 broken. One run measured a capacity of only 4,400/s, and drained |
+| `surge links-300`, `disks-300`, `disks-300-full`, for 8 s | Goodput 0.95 to 0.99 |
+| `surge links-300-full`, for 8 s | Goodput **0.94** |
+| `surge cpu-300`, for 8 s | **Not finished after 85 s** |
+| `slow-link`, 8 to 100 Mbit/s | `put`, `get` and `cat` at 0.95 or more. One blob of 8 MiB at 100 Mbit/s: `append` **0.76 to 0.87**, HTTP 0.898 to 0.93 |
 
 ## What the overload seeds of the simulation found
 

@@ -15,6 +15,9 @@ const (
 	pausedLoadFraction = 0.9
 	// minDrainFraction is the part of the spare capacity at which a backlog must shrink.
 	minDrainFraction = 0.8
+	// The history allows an append 2 s once a fault is 15 s old. After a longer pause than this, a backlog that
+	// drains on target still takes more. It then counts as a fault, and slowest_append_s bounds each append.
+	maxPauseWithoutBacklogFault = 3 * time.Second
 	// baseLoadFraction is the part of the capacity that is offered before, during and after a surge.
 	baseLoadFraction = 0.5
 	// settlingTime precedes a fault, and shows the normal latency.
@@ -46,6 +49,9 @@ func preparePauseAll(limit bottleneck, pause time.Duration) runFunc {
 					return err
 				}
 				resumeTime = time.Now()
+				if pause > maxPauseWithoutBacklogFault {
+					defer c.startFault("the backlog of the pause drains")()
+				}
 				endTime = resumeTime.Add(cmp.Or(options.Duration, allowedDrainTime))
 				return platform.SleepContext(ctx, time.Until(endTime))
 			})
@@ -105,12 +111,13 @@ func prepareSurge(limit bottleneck, offeredPercent int, fullFraction float64) ru
 				times.end = time.Now()
 				return cmp.Or(err, ctx.Err())
 			}
-			err := appends.runOpenLoop(ctx, "base", c.clientCount/2, baseLoadFraction*c.capacity, func(*bench.Load) error {
+			// The base load has two thirds of the clients. Its fair share then exceeds its rate, so it has no backlog when the surge ends.
+			err := appends.runOpenLoop(ctx, "base", c.clientCount, baseLoadFraction*c.capacity, func(*bench.Load) error {
 				if err := platform.SleepContext(ctx, settlingTime); err != nil {
 					return err
 				}
 				surgeRate := (float64(offeredPercent)/100 - baseLoadFraction) * c.capacity
-				return appends.runOpenLoop(ctx, "surge", c.clientCount, surgeRate, func(load *bench.Load) error {
+				return appends.runOpenLoop(ctx, "surge", c.clientCount/2, surgeRate, func(load *bench.Load) error {
 					if err := offerSurge(load); err != nil {
 						return err
 					}

@@ -1,0 +1,32 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+)
+
+// TestScenarioAtALimit runs short versions of the scenarios that saturate a link. It checks their
+// promises and counts, and ignores their speed targets. It ends before the other parallel tests start.
+func TestScenarioAtALimit(t *testing.T) {
+	testCases := []struct {
+		scenario, name          string
+		duration                time.Duration
+		chainCount, clientCount int
+	}{
+		{"surge", "links-300-full", 4 * time.Second, 3, 40},
+		{"duplicates", "backlog", 0, 2, 1000},
+		{"slow-link", "8mbit-100ms", 6 * time.Second, 2, 0},
+		{"neighbors", "slow-readers", 2 * time.Second, 1, 100},
+		{"neighbors", "slow-writers", 2 * time.Second, 1, 100},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.scenario+"/"+testCase.name, func(t *testing.T) {
+			t.Parallel()
+			options := newOptions(t)
+			options.Duration = testCase.duration
+			options.Chains = testCase.chainCount
+			options.Connections = testCase.clientCount
+			runScenario(t, testCase.scenario, testCase.name, options)
+		})
+	}
+}
