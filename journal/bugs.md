@@ -7,6 +7,7 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 | Bug | Fix | Found by |
 | --- | --- | --- |
 | A key was stored twice, with other bytes, when a pause made the head's lookup in a pack time out and its peers were paused too (R4) | A lookup that a disk's queue refused is `unavailable`, not an unproven miss | Simulation, 2 of 100 overload seeds |
+| A repeated key got a receipt for 2 copies while one existed: patching a pack on a lost disk changed nothing and reported success (R2) | It fails unless the pack was replaced | Simulation, 1 of 2,000 seeds with faults at the steps of a pack |
 | A pack transfer resumed in a file that had its final name. After a kill, recovery adopted the unsynced blocks as a durable copy (R17) | Recovery syncs a pack before it adopts it | Simulation, 1 of 400 seeds with faults at the steps of a pack |
 | `data_lost` for a block with a different flipped bit on each server, until repair merged the copies (P1) | The read merges them too | The same seeds, 1 of 80 |
 | With every pack destroyed, two servers each had half of the batches in other files, and neither could fetch the other half | A restore asks the peers for all their files | The same seeds, 1 of 600 |
@@ -115,6 +116,7 @@ Each replacement was checked by someone who did not write it.
 | The simulation's `data_lost` exemptions | They hid a bug and were removed |
 | A running registry node had to rejoin a rolled-back majority | It does not converge, and R16 does not promise it. The test now checks correct answers and a rebuild |
 | Certificate renewal | It dialed a registry node that had not started; it now waits for 3 voters |
+| The simulation's check of a deleted pack | It ignored a second pack whose only damage was in its summary, although that reproduces every batch |
 | Filling a disk | The append in flight when the disk fills has an unknown outcome; the next must get `no_space` |
 | Interrupted repair, 1.023 against a limit of 1.02 | The counter included the unverified part of the batch that a kill interrupts. It now counts a batch once it is stored or discarded, and a deterministic test bounds the cost of a kill at the source ([repair.md](repair.md)). The limit and the cost are unchanged |
 | A lost chain over HTTP | It assumed which chain held the end of the object, and now looks that up |
@@ -128,6 +130,7 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
+| `TestR4RepeatedKeyRestoresALostBlock`, different sectors | A read now merges those copies | Not reviewed yet. The case has damage that no splice repairs, and `TestR14ReadMergesCopiesWithDifferentLostSectors` has the old input |
 | `TestMergeHistories` and its mutant | It refused every conflict, although a branch without receipts can be discarded | As strict. `TestPlanRestorationKeepsEveryReceipt` refuses a conflict whose branches may both have receipts, `TestValidateHistoryRefusesGapsAndNewerMaps` has the other two refusals, and two mutants replace the one |
 | `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays pending, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
 | `TestR12MembersWithDifferentBatchesThatNeverReportTogether` | A flipped bit no longer leaves a gap | Stricter: it keeps that case and adds a zeroed batch |

@@ -376,6 +376,18 @@ func TestSegmentWithoutItsIndexAndItsUncommittedEndIsArchived(t *testing.T) {
 	})
 }
 
+func TestPatchOfADestroyedPackFails(t *testing.T) {
+	runArchiveMachine(t, 1, func(m *archiveMachine) {
+		m.writeArchived()
+		m.disks.Delete(slices.Min(m.findFiles(`\.pack$`)))
+		first := m.log.batches[0]
+		entry := &first.Entries[slices.IndexFunc(first.Entries, func(entry record.Entry) bool { return entry.PayloadBytes() > 0 })]
+		if err := m.Patch(m.log.id, first.Range(), entry.Location.Position, first.Payload(entry)); err == nil {
+			t.Error("Patch = nil, expected an error, because no read can find the payload")
+		}
+	})
+}
+
 func TestLostLogDiskCostsOnlyUnarchivedData(t *testing.T) {
 	runArchiveMachine(t, 3, func(m *archiveMachine) {
 		m.writeUnarchived()

@@ -41,7 +41,11 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetchNothing, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
 	r.scanner.Patch = segment.Patch{Range: rangeset.Range{Start: position, End: position + uint64(len(data))}, Data: data}
-	if _, err := r.replaceFile(); err != nil {
+	remaining, err := r.replaceFile()
+	if err == nil && view.isPack && len(remaining) > 0 {
+		err = fmt.Errorf("a pack is replaced only as a whole, and no valid copy of %v is here", remaining)
+	}
+	if err != nil {
 		return fmt.Errorf("patch range %v of log %v: %w", r.scanner.Patch.Range, log, err)
 	}
 	return nil

@@ -38,6 +38,9 @@ var _ = registerMutants([]mutant{
 	{"R17", "The archiver waits for an index that no repair can rebuild", testID{"internal/storage", "TestSegmentWithoutItsIndexAndItsUncommittedEndIsArchived"}, []edit{
 		{"storage/replace.go", "if !isUnrestorable {", "if !isUnrestorable || true {"},
 	}},
+	{"R2", "A patch succeeds although its pack was not replaced", testID{"internal/storage", "TestPatchOfADestroyedPackFails"}, []edit{
+		{"storage/patch.go", "view.isPack && len(remaining) > 0", "view.isPack && len(remaining) < 0"},
+	}},
 	{"R17", "A restore ignores the other files of a peer that has the damaged pack", nameScript("TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers"), []edit{
 		{"server/repair/fill.go", "err == nil || isRefusal", "isRefusal"},
 	}},

@@ -99,11 +99,24 @@ func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 			// The server may have verified the other copy just before the fault, and admitLoss counted on this one.
 			s.counters["storage: removal raced with damage"]++
 			injected = syscall.EIO
+		case canReproduceElsewhere(m, b):
+			// That copy suffices, but admitLoss cannot count it, and has counted on this one.
+			injected = syscall.EIO
 		case s.isCommitted(b):
 			s.failf("P1, R17: %s deletes %s, which has its only copy of the committed batch %v", m.name, path, b.logRange)
 		}
 	}
 	return injected
+}
+
+// canReproduceElsewhere reports whether another pack of m has b, even if its summary is damaged.
+func canReproduceElsewhere(m *machine, b storedBatch) (isFound bool) {
+	m.disks.VisitDurable("/", func(path string, data []byte) {
+		if !isFound && path != b.path && classifyFile(path) == "pack" {
+			isFound = slices.ContainsFunc(decodePack(path, data).reproducible, func(other packedBatch) bool { return other.getID() == b.getID() })
+		}
+	})
+	return isFound
 }
 
 // recordLostDuplicates notes the batches of which a fault destroys one local copy and leaves another.

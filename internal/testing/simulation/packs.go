@@ -34,7 +34,8 @@ type packedBatch struct {
 type decodedPack struct {
 	log      cluster.EpochID
 	logRange rangeset.Range
-	batches  []packedBatch
+	// batches is reproducible if the summary is intact too, and otherwise empty: a server holds only such a pack.
+	batches, reproducible []packedBatch
 
 	content     []byte
 	validBlocks rangeset.Set
@@ -49,20 +50,24 @@ func decodePack(path string, data []byte) *decodedPack {
 	p.logRange = rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}
 	_ = header.ReadUint64() // The highest watermark.
 	table := rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}
-	_ = header.ReadUint64() // The position of the summary.
-	contentEnd := header.ReadUint64()
+	summary := rangeset.Range{Start: header.ReadUint64(), End: header.ReadUint64()}
 	log, start := parseSegmentPath(path)
 	if header.Err() != nil || magicAndVersion != packMagicAndVersion || p.log != log || p.logRange.Start != start {
 		return p
 	}
 	p.verifyBlocks(data)
-	shared := addBlocks(addBlocks(nil, rangeset.Range{End: packHeaderBytes}), rangeset.Range{Start: table.Start, End: contentEnd})
+	shared := addBlocks(addBlocks(nil, rangeset.Range{End: packHeaderBytes}), rangeset.Range{Start: table.Start, End: summary.Start})
 	if !p.isValid(shared) {
 		return p
 	}
 	decoder := codec.NewDecoder(p.content[table.Start:table.End])
 	for offset := p.logRange.Start; len(decoder.Remaining()) > 0 && decoder.Err() == nil; {
 		offset += p.decodeBatch(path, decoder, offset, shared)
+	}
+	if p.isValid(addBlocks(nil, summary)) {
+		for _, b := range p.reproducible {
+			p.batches = append(p.batches, packedBatch{b.storedBatch, addBlocks(b.dependencies, summary)})
+		}
 	}
 	return p
 }
@@ -119,7 +124,7 @@ func (p *decodedPack) decodeBatch(path string, table *codec.Decoder, offset uint
 	if p.isValid(dependencies) {
 		b, storage := batch.Build(header, items)
 		stored := storedBatch{batchKey: batchKey{p.log.Number, b.Range()}, log: p.log, checksum: checksum.Compute(b.Bytes), path: path}
-		p.batches = append(p.batches, packedBatch{stored, dependencies})
+		p.reproducible = append(p.reproducible, packedBatch{stored, dependencies})
 		storage.Release()
 	}
 	return lengthBytes
