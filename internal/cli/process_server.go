@@ -88,5 +88,5 @@ func (c *serverCommand) selectScrubRate() uint64 {
 	if c.ScrubRate != nil {
 		return uint64(*c.ScrubRate)
 	}
-	return defaultScrubRatePerDisk * uint64(len(c.DataDir))
+	return defaultScrubRatePerDisk * uint64(len(c.DataDir)+len(c.ArchiveDir))
 }
