@@ -30,3 +30,12 @@ func TestScenarioAtALimit(t *testing.T) {
 		})
 	}
 }
+
+// TestPauseOfAllServersAtALimit runs alone, because another test would take the capacity that it has measured.
+func TestPauseOfAllServersAtALimit(t *testing.T) {
+	options := newOptions(t)
+	options.Duration = 8 * time.Second
+	options.Chains = 2
+	options.Connections = 40
+	runScenario(t, "pause-all", "links-2s", options)
+}
