@@ -62,3 +62,59 @@ The cases of `benchmarks/suite.sh reads` with smaller data sets, 1 s each, three
 
 The first version waited for each blob of a load with a system call. It also fixed the size of a request's turns when the
 request began, so the first requests after a write load kept turns of two blobs, and p99 rose from 190 to 450 ms.
+Both are changed. The result has not been measured on a quiet machine.
+
+## Reads of packs
+
+`diskbench -duration 5s -prefixes 112 -repeat 3 readers get random-reads`: 4 GiB in packs of 1 GiB, so that runs are as long as
+with 450 prefixes in packs of 4 GiB. The scrubber ran. Other work kept the load average of the 32 cores at 50 to 100. No read failed or differed.
+
+| Work | Runs | Target |
+| --- | --- | --- |
+| `Cat`, MB/s | 186, 171, 190 | 120 |
+| The `cat` command, one process per prefix of about 38 MB | 110, 98, 117 | 120 |
+| 16 readers | 715, 630, 655 | 480 |
+| 256 readers | 709, 698, 712 | 90% of 16 |
+| `get`: Go client; command; HTTP | 477, 442, 445; 463, 446, 395; 472, 461, 474 | 480 |
+| The same with sorted loads, one run | 493; 468; 471 | |
+| The same at a load average of 130 to 410 | 480, 384, 452; 373, 309, 455; 399, 377, 440 | |
+| Seeks per random 4 KiB read, with the scrubber's | 1.09, 1.12, 1.17 | 1.5 |
+| Their p99 beside 16 readers, ms | 114, 107, 157 | 200 |
+
+The command spends 65 ms of about 330 ms per prefix on starting. Buffering its output showed no gain in one run on a busier machine.
+
+Without archive disks, in three later runs, append p99 was 119, 128 and 123 ms alone. Beside 256 readers it was 210, 202 and 218, and beside `verify`
+202, 229 and 199. Reads of unpacked small blobs stay at 2 to 8 MB/s, a seek each.
+
+With archive disks at 7,500 appends/s, no append failed and no epoch changed beside any read. The p99 ratio is unknown: at a load average of
+130 to 440, p99 was 23 to 181 ms alone and 24 ms to 4.4 s beside reads.
+
+### One large object
+
+A pack is on one disk of each member, so the tail alone gives at most 200 MB/s. Striping packs over disks would multiply what a lost
+disk damages, and reading out of order needs a seekable destination. Neither was built. Instead the client alternates between the members in stripes
+of 16 MiB, with 80 MiB in flight, and `Cat` chooses a member by file. A member that refuses or is silent is left to the tail. The cost is that long reads
+use the head's processors and page cache too. The roofline is 3 x 182 MB/s, less 5% for the scrubber. Single runs:
+
+| Step | MB/s | What a trace of the loads showed before it |
+| --- | --- | --- |
+| Stripes | 374 to 438 | |
+| Turns of 8.25 MiB; the next sequential load starts early | 410 to 429 | Two requests of 4 MiB missed a turn of 8 MiB by their checksums. |
+| It starts only once the previous one is submitted | 442 to 485 | The early start gained nothing: both loads' requests interleaved, and a stripe took 109 ms instead of 92. |
+| A client's nearby loads are sorted | 384 to 493 | A stripe's pieces arrive in any order. The gain is within the noise. |
+
+A stripe still costs about two seeks instead of one.
+
+### Listings
+
+Listings of chunks were small reads at first. Each `Cat` sends up to 16 at once, so a random read beside 16 of them had a p99 of 223 ms.
+As scans they gave 89 ms.
+
+## Leaving a hung archive disk
+
+The first version refused only queued requests, on the guess that the client would repeat the few inside the device. But an append's lookup
+holds its claim, so every repeat waited too. On archive disks a request's operations now run on other tasks, with private buffers where the page
+cache does not serve. The read-back for a repeated write hung in the same way, and bypassed the queue, so the disk was never found hung.
+
+A repeated write of a record on the hung disk still gets `unavailable` until the disk has failed and its pack is copied again, because its
+receipt needs every member's copy. On a log disk that is not seek-limited, a read inside the device still waits for it.
