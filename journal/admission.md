@@ -49,3 +49,42 @@ hold its memory for over 2 s. It is measured over 500 ms, or over 50 ms while so
 
 ## Measurements
 
+`chainstore scenario neighbors CASE --duration 8s`, all 12 cases at once on an idle 32-core VM, in 3 alternating runs. "Before" is the commit "Test the
+throughput window", which already has the client's flow control. "After" also has other work of the same day. The normal p99 is about 10 ms for appends and 8 ms for reads.
+
+| Neighbors | Append p99 before, ms | After | Share of a large transfer before | After |
+| --- | --- | --- | --- | --- |
+| 200 stalled readers | 9.7 to 18.8 | 10.1 to 14.1 | 0.17 to 1.00 | 1.01 to 1.07 |
+| 200 slow readers | No result in 60 s | 11.1 to 13.0 | | 0.96 to 1.03 |
+| 200 stalled writers | 10.5 to 20.3 | 10.9 to 13.4 | 1.00 to 1.05 | 0.98 to 1.01 |
+| 200 slow writers | 10.9 to 22.2 | 10.5 to 12.7 | 0.13 to 0.18 | 0.99 to 1.01 |
+| The same four over HTTP | 10.5 to 21.7 | 10.0 to 12.7 | 0.96 to 1.21 | 0.98 to 1.03 |
+| 4 bulk readers, also over HTTP | 17.6 to 25.9 | 16.8 to 20.6 | 0.79 to 1.47 | 1.32 to 1.91 |
+| 4 bulk writers, disks of 20 MB/s | No result in 60 s | 448 to 474 | | 0.72 to 0.79 |
+| The same over HTTP | 1,144 to 1,334 | 412 to 874 | 1.53 to 1.66 | 1.14 to 1.16 |
+
+No operation failed after the change, and the peak memory was 416 MiB. The read p99 stayed within 1.7 times its normal value beside slow and stalled
+neighbors. It was 2.0 to 2.6 times that beside bulk readers, who share the link, and 11 to 162 ms beside bulk writers.
+
+Single runs on a loaded machine:
+
+- A reader of 10 kB/s for 150 s got all of a 64 MiB object over HTTP. b6cd9d4 cut it off.
+- One server had 200 stalled readers and 200 uploads of 8 MiB at 1 Mbit/s on each of its two ports, beside bulk appends and reads. It dropped no upload and peaked at 707 MiB.
+
+The fast path, as medians of 3 alternating runs of 2 s on tmpfs. The second pair includes the other work, so it does not isolate admission.
+
+| | Before | First version | Before | After |
+| --- | --- | --- | --- | --- |
+| 4 KiB appends/s, 512 connections | 107,600 | 106,800 | | |
+| The same, pipelined on 8 | 104,900 | 104,900 | 109,000 | 99,000 |
+| Mixed appends/s | 63,600 | 62,600 | | |
+| 8 MiB appends/s | 105 | 111 | | |
+| Cached 4 KiB reads/s | 151,500 | 146,500 | 160,000 | 150,600 |
+| Cached 1 MiB reads/s | 4,660 | 4,850 | | |
+
+## Limits
+
+- Small reads, and pipelined small appends, are 3 to 9% slower. The removal of the map updates showed no gain in the second pair.
+- A small append still waits for one whole large batch: 420 ms for 8 MiB at 20 MB/s. Only a blob that spans batches, a new disk format, would end that.
+- Beyond 80 MiB of half-received bodies, 7 of 8 MiB advance at a time and the rest wait.
+- The pools total 896 MiB. If all were full at once, or beside 19,000 connections, a server would exceed 1 GiB. No run came near that.
