@@ -73,6 +73,8 @@ The cluster has 2 chains. MinIO has 4 drives with 2 parity shards, so it writes 
   On tmpfs `sync` reached 1,099, 1,052 and 1,052 MB/s.
 - A 1 GB file's object existed 1.2, 1.4 and 1.3 s after its settle time.
 - Watching 1,000,000 files in 10,000 directories for 180 s took 2.1, 2.6 and 2.5% of a core, and at most 179 MiB including the upload. That ran on a loaded machine, on tmpfs.
-- `TestRunsAreSyncedThroughFailures` stored 1.051 to 1.059 times its 155 MB in 4 runs.
+- `TestRunsAreSyncedThroughFailures` stored 1.051 to 1.059 times its 155 MB in 4 runs. With 6 copies of it on 4 busy cores it stored 1.035 to
+  1.119, and **one run exceeded the limit of 1.1.** Staging without the checkpoint's delay did not help: 1.063 to 1.099. The likely cause is the
+  blobs that commit without a receipt, up to one window for each kill and outage. Idempotency keys with fixed blob boundaries would remove those.
 
 Not tested: NFS, SMB, a real power loss, and the unit under a running systemd.

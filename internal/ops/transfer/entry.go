@@ -57,6 +57,7 @@ func (c *Copier) StageEntry(ctx context.Context, tree Tree, entry Entry, name st
 		if err != nil {
 			return err
 		}
+		checkpoint.flush() // Every line must reach the disk anyway, so a delay would only risk it.
 		err = c.Client.StageObject(ctx, name, c.trackProgress(ctx, content), checkpoint, c.Bandwidth.listPutOptions()...)
 		return errors.Join(err, checkpoint.close())
 	})
