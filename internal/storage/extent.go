@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -71,6 +72,8 @@ type logTable struct {
 	packed rangeset.Set
 	// isDamageStale is true if Damaged must be computed again.
 	isDamageStale bool
+	// regressionCount is shared by all tables of the store.
+	regressionCount *atomic.Uint64
 	// writeLock is held while extents are added or grow.
 	writeLock platform.Lock
 }
@@ -78,10 +81,20 @@ type logTable struct {
 // ensureTable needs the mutex, like every method of logTable.
 func (s *Store) ensureTable(log cluster.EpochID) *logTable {
 	if s.logs[log] == nil {
-		s.logs[log] = &logTable{}
+		s.logs[log] = &logTable{regressionCount: &s.regressionCount}
 	}
 	return s.logs[log]
 }
+
+// noteRegression accompanies every change that may shrink Indexed or grow Damaged.
+func (t *logTable) noteRegression() {
+	t.isDamageStale = true
+	t.regressionCount.Add(1)
+}
+
+// RegressionCount increases whenever a range that was held or Indexed may have stopped being so.
+// While it stays the same, a log that State showed to be complete still is.
+func (s *Store) RegressionCount() uint64 { return s.regressionCount.Load() }
 
 // lockLog returns the table of log with its writeLock held.
 func (s *Store) lockLog(log cluster.EpochID) (table *logTable) {
@@ -128,7 +141,7 @@ func (t *logTable) removeExtent(e *extent) {
 	t.extents = slices.DeleteFunc(t.extents, func(other *extent) bool { return other == e })
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
 	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
-	t.isDamageStale = true
+	t.noteRegression()
 }
 
 // State does no I/O.
@@ -230,7 +243,7 @@ func (s *Store) markRangesDamaged(view extentView, ranges rangeset.Set) {
 	s.logger.Warn("log range is damaged", "log", e.segment.Log, "range", ranges[0], "damaged_bytes", ranges.Length(), "path", e.segment.Path())
 	s.checksumErrors.Add(1)
 	e.damaged = e.damaged.Union(ranges)
-	s.logs[e.segment.Log].isDamageStale = true
+	s.logs[e.segment.Log].noteRegression()
 	// The file may be truncated or deleted, so it takes no more batches.
 	s.closeWriters(func(writer *segmentWriter) bool { return writer.extent == e })
 	s.scheduleMaintenance(e)

@@ -53,7 +53,7 @@ func (s *Store) DeclareDisksLost(ids []string) error { return s.disks.DeclareLos
 // applyDiskChange follows a change of d.IsUsable. It needs the mutex.
 func (s *Store) applyDiskChange(d *disk.Disk) {
 	for _, table := range s.logs {
-		table.isDamageStale = true
+		table.noteRegression()
 	}
 	if d.IsUsable() {
 		s.renewExtents(d)

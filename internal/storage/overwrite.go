@@ -130,7 +130,7 @@ func (s *Store) clearDamage(e *extent, repaired rangeset.Set) (remaining rangese
 	s.restoreCount++
 	e.restoreNumber = s.restoreCount
 	e.damaged = e.damaged.Subtract(repaired)
-	s.logs[e.segment.Log].isDamageStale = true
+	s.logs[e.segment.Log].noteRegression()
 	s.scheduleMaintenance(e)
 	return e.damaged
 }

@@ -141,7 +141,7 @@ func (s *Store) spliceExtents(table *logTable, removed, added []summarizedExtent
 	for _, e := range removed {
 		table.Indexed = table.Indexed.Subtract(rangeset.Set{e.Range})
 	}
-	table.isDamageStale = true
+	table.noteRegression()
 	for _, e := range added {
 		e.catalogGeneration = catalogGeneration
 		e.restoreNumber = s.restoreCount

@@ -124,6 +124,8 @@ type Store struct {
 	// changed announces that an extent was closed, unlocked or indexed.
 	changed platform.Condition
 	logs    map[cluster.EpochID]*logTable
+	// regressionCount may be read without the mutex.
+	regressionCount atomic.Uint64
 	// removedExtentCount is reported as Health.RemovedExtentCount.
 	removedExtentCount uint64
 	// restoreCount counts the replacements of files by restores and by the archiver.

@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(provisional) == 0"},
 	}},
 	{"R8", "Coverage of the current log suffices", nameScript("TestR8IncompleteTailNeedsAPeerToProveAbsence"), []edit{
-		{"server/lookup/finder.go", "max(request.FromEpoch, 1)", "history.Length()"},
+		{"server/lookup/finder.go", "number < request.FromEpoch", "number < history.Length()"},
 	}},
 	{"R8", "A provisional seal proves absence", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
 		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(response.Gaps) == 0"},

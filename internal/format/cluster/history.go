@@ -18,6 +18,8 @@ var ErrConflict = errors.New("conflicting histories")
 type History struct {
 	projections []*Projection
 	seals       []Seal
+	// sealedBytes is the sum of the lengths in seals.
+	sealedBytes uint64
 }
 
 // Latest returns the last projection, or nil.
@@ -49,6 +51,14 @@ func (h *History) Contradicts(id EpochID) bool { return h.Find(id.Number) != nil
 // Seals returns the latest seal of every epoch but the last, in epoch order.
 // The caller must not modify the result.
 func (h *History) Seals() []Seal { return h.seals }
+
+// SealedBytes returns the visible length of all logs but the last.
+func (h *History) SealedBytes() uint64 { return h.sealedBytes }
+
+// IsFinal reports whether log has a final seal.
+func (h *History) IsFinal(log EpochID) bool {
+	return h.Contains(log) && log.Number < h.Length() && h.seals[log.Number-1].IsFinal()
+}
 
 // ProvisionalSeals returns the seals that may still grow, in epoch order.
 func (h *History) ProvisionalSeals() []Seal {
@@ -84,7 +94,7 @@ func (h *History) FinalLengths() map[EpochID]uint64 {
 // Extend returns h followed by those of projections, which are in epoch order,
 // that it lacks. The error wraps ErrConflict if one of them contradicts h.
 func (h *History) Extend(projections []*Projection) (*History, error) {
-	next := &History{slices.Clone(h.projections), slices.Clone(h.seals)}
+	next := &History{slices.Clone(h.projections), slices.Clone(h.seals), h.sealedBytes}
 	for _, projection := range projections {
 		switch {
 		case next.Contains(projection.ID()):
@@ -104,6 +114,7 @@ func (h *History) Extend(projections []*Projection) (*History, error) {
 			if previous := next.seals[seal.Epoch-1]; previous.IsFinal() || seal.Length < previous.Length {
 				return nil, fmt.Errorf("epoch %d changes seal %+v to %+v", projection.Epoch, previous, seal)
 			}
+			next.sealedBytes += seal.Length - next.seals[seal.Epoch-1].Length
 			next.seals[seal.Epoch-1] = seal
 		}
 		next.projections = append(next.projections, projection)

@@ -24,6 +24,7 @@ type Config struct {
 // Store is the local index and the payloads.
 type Store interface {
 	Health() storage.Health
+	RegressionCount() uint64
 	State(log cluster.EpochID) storage.LogState
 	Lookup(requester diskqueue.Requester, query protocol.Query, visibleLength func(cluster.EpochID) uint64) ([]record.Entry, error)
 	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)

@@ -24,10 +24,11 @@ const peerTimeout = 2 * time.Second
 // Finder is safe for concurrent use.
 type Finder struct {
 	Config
+	coverage epoch.CoverageCache
 }
 
 // New returns a finder.
-func New(config Config) *Finder { return &Finder{config} }
+func New(config Config) *Finder { return &Finder{Config: config} }
 
 // Search is a query and the evidence that ends it.
 type Search struct {
@@ -68,7 +69,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
 	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {
-		// A positive answer needs no coverage, whose cost grows with the number of epochs.
+		// A positive answer needs no coverage.
 		entries, err := f.queryStore(search.Requester, view.History, request)
 		if err == nil && isSufficient(entries) {
 			return entries, nil
@@ -176,9 +177,13 @@ func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.Hist
 // and whose proof no operator has waived.
 func (f *Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
 	var gaps []protocol.LogRanges
-	for number := max(request.FromEpoch, 1); number <= history.Length(); number++ {
+	findIndexed := func(log cluster.EpochID) rangeset.Set { return f.Store.State(log).Indexed }
+	for _, number := range f.coverage.ListUnsettled(history, f.Store.RegressionCount(), findIndexed) {
+		if number < request.FromEpoch {
+			continue
+		}
 		log := history.Find(number).ID()
-		missing := f.Store.State(log).Indexed.Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
+		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
 		for _, lost := range f.Topology.Snapshot().Chain.LostRanges {
 			if lost.Epoch == number && lost.WaiveProof {
 				missing = missing.Subtract(rangeset.Set{lost.Range})

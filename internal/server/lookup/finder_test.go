@@ -30,6 +30,8 @@ type fakeServer struct {
 func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
 func (s *fakeServer) Health() storage.Health       { return storage.Health{HasAllDisks: !s.lacksDisk} }
 
+func (s *fakeServer) RegressionCount() uint64 { return 0 }
+
 func (s *fakeServer) State(cluster.EpochID) storage.LogState {
 	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing))}
 }

@@ -116,7 +116,7 @@ func (m *Manager) listFragments(log cluster.EpochID, report protocol.LogReport) 
 func (m *Manager) waitForFragments(log cluster.EpochID, report protocol.LogReport) {
 	for {
 		m.Runtime.Sleep(rereadInterval)
-		if _, isFinal := m.Epochs.View().History.FinalLengths()[log]; isFinal || m.Runtime.IsStopped() {
+		if m.Epochs.View().History.IsFinal(log) || m.Runtime.IsStopped() {
 			return
 		}
 		if _, err := m.listFragments(log, report); err == nil {
@@ -140,7 +140,7 @@ func (m *Manager) rereadRanges(log cluster.EpochID, ranges rangeset.Set) {
 		for _, r := range ranges.Intersect(m.Store.State(log).Damaged) {
 			_ = m.Repairer.Fill(protocol.LogRange{Log: log, Range: r}) // It logs its failures.
 		}
-		_, isFinal := m.Epochs.View().History.FinalLengths()[log]
+		isFinal := m.Epochs.View().History.IsFinal(log)
 		if isFinal || m.Runtime.IsStopped() || !slices.ContainsFunc(ranges.Intersect(m.Store.State(log).Damaged), isUnread) {
 			return
 		}

@@ -55,6 +55,7 @@ type DiskScrubber interface {
 
 // LogReader is the part of Store that verifies the logs and serves them to peers.
 type LogReader interface {
+	RegressionCount() uint64
 	State(log cluster.EpochID) storage.LogState
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
 	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error

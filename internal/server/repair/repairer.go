@@ -23,7 +23,8 @@ const (
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	Config
-	pacer *pacer
+	pacer    *pacer
+	coverage epoch.CoverageCache
 	// deficit is the result of the last MeasureDeficit.
 	deficit                      atomic.Pointer[Deficit]
 	repairedBytes, scrubbedBytes atomic.Uint64
@@ -73,7 +74,12 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.Runtime.Now()}
 	watermark := r.findWatermark(view)
 	chain := r.Topology.Snapshot().Chain
-	for number := uint64(1); number <= view.History.Length() && chain != nil; number++ {
+	var unsettled []uint64
+	if chain != nil && view.Projection != nil {
+		unsettled = r.coverage.ListUnsettled(view.History, r.Store.RegressionCount(), r.Held)
+		deficit.VisibleBytes = view.History.SealedBytes() + watermark
+	}
+	for _, number := range unsettled {
 		log := view.History.Find(number).ID()
 		length := view.History.VisibleLength(log, watermark)
 		missing := r.Held(log).Gaps(rangeset.Range{End: length})
@@ -82,7 +88,6 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 				missing = missing.Subtract(rangeset.Set{lost.Range})
 			}
 		}
-		deficit.VisibleBytes += length
 		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()
 			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})
