@@ -147,7 +147,8 @@ func TestCapacity(t *testing.T) {
 		}
 		output, _ := exec.Command(os.Args[0], "-test.run=^TestCapacity$", fmt.Sprint("-capacity-blobs=", *capacityBlobs),
 			"-capacity-directory="+directory, "-capacity-phase="+phase).CombinedOutput()
-		if t.Logf("%s: %s", phase, output); !bytes.HasSuffix(output, []byte("killed\n")) {
+		t.Logf("%s: %s", phase, output)
+		if !bytes.HasSuffix(output, []byte("killed\n")) {
 			t.FailNow()
 		}
 	}

@@ -58,7 +58,8 @@ func runUntilCrash(m *machine, expected *model) {
 	m.check(expected.compare(m.Store))
 
 	m.operationsUntilKill.Store(random.Int64N(60))
-	if b := log.batches[random.IntN(len(log.batches))]; random.IntN(2) == 0 {
+	b := log.batches[random.IntN(len(log.batches))]
+	if random.IntN(2) == 0 {
 		m.ReportDamage(log.id, b.Range())
 		_ = m.Restore(diskqueue.Repair, log.id, b.Range(), newFetch(log.data)) // The kill may interrupt it.
 	}

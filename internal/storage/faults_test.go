@@ -479,10 +479,12 @@ func (l *modelLog) newPeer(isLacking func(*batch.Batch) bool) storage.Fetch {
 }
 
 func (r *faultRun) restore(store *storage.Store, log *trackedLog) error {
-	if b := draw(r, log.batches...); r.DrawBool(0.2) {
+	b := draw(r, log.batches...)
+	if r.DrawBool(0.2) {
 		store.ReportDamage(log.id, b.Range())
 	}
-	if damaged, lackingShare := store.State(log.id).Damaged, draw(r, 0, 0.5, 1); len(damaged) > 0 {
+	damaged, lackingShare := store.State(log.id).Damaged, draw(r, 0, 0.5, 1)
+	if len(damaged) > 0 {
 		target := draw(r, damaged...)
 		err := store.Restore(diskqueue.Repair, log.id, target, log.newPeer(func(*batch.Batch) bool { return r.DrawBool(lackingShare) }))
 		r.logger.Info("restored", "log", log.id, "range", target, "error", err)

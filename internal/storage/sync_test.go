@@ -40,7 +40,8 @@ func TestFailedWriteDoesNotHideTruncatedPadding(t *testing.T) {
 						m.disks.Truncate(path, int64(log.batches[1].Offset-1))
 						m.setFault(failMatching(path+"$", err, errorCount, operation))
 						m.check(m.Write(log.batches[1:]))
-						if waitForBackgroundTasks(); isRestarted {
+						waitForBackgroundTasks()
+						if isRestarted {
 							m.restart()
 						}
 						m.verifyLog(log)

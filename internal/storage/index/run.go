@@ -106,7 +106,8 @@ func decodeRecordBody(body []byte, entry *record.Entry, extentStart uint64) erro
 	entry.UnixNanos, entry.Checksum = int64(decoder.ReadUint64()), checksum.Sum(decoder.ReadUint64())
 	copy(entry.Request.Writer[:], decoder.ReadBytes(uint64(len(entry.Request.Writer))))
 	entry.Request.Sequence = decoder.ReadVarint()
-	if decoder.ReadFlags(&hasKey); hasKey {
+	decoder.ReadFlags(&hasKey)
+	if hasKey {
 		copy(entry.Key[:], decoder.ReadBytes(uint64(len(entry.Key))))
 	}
 	for sum := range slices.Chunk(decoder.ReadBytes(8*record.CountBlocks(entry.PayloadBytes())), 8) {

@@ -38,7 +38,8 @@ func List(log cluster.EpochID, disks []*disk.Disk, removesTemporary bool) (segme
 			if len(segments) == 0 || segments[len(segments)-1].Segment != g {
 				segments = append(segments, &Files{Segment: g})
 			}
-			if files := segments[len(segments)-1]; r.IsEmpty() {
+			files := segments[len(segments)-1]
+			if r.IsEmpty() {
 				files.HasLog = true
 			} else {
 				files.Indexes = append(files.Indexes, r)

@@ -88,7 +88,8 @@ func makePrivateDirectory(directory string) error {
 
 func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (catalog.Catalog, error) {
 	c := &database{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
-	if err := c.ensureWritable(); c.db == nil {
+	err := c.ensureWritable()
+	if c.db == nil {
 		return nil, err
 	}
 	go c.warmCache(listTables(c.db))
@@ -201,7 +202,8 @@ func (c *database) warmCache(tables []pebble.TableInfo) {
 		if err != nil {
 			return
 		}
-		if rows.SeekGE(table.Smallest.UserKey); rows.Close() != nil {
+		rows.SeekGE(table.Smallest.UserKey)
+		if rows.Close() != nil {
 			return // The lookup that needs this table reports the error.
 		}
 	}

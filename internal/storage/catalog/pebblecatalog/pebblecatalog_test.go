@@ -117,7 +117,8 @@ func TestFullDiskIsReadableAndResumes(t *testing.T) {
 		c, err := d.open()
 		requireNoError(t, err)
 		requireNoError(t, insertAndSync(c, "a"))
-		if d.remainingWrites.Store(writeCount % 3); writeCount == 3 {
+		d.remainingWrites.Store(writeCount % 3)
+		if writeCount == 3 {
 			requireNoError(t, c.Close())
 			c, err = d.open()
 			requireNoError(t, err)
