@@ -5,10 +5,10 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -43,7 +43,7 @@ func readBlob(env *environment, path string) ([]byte, error) {
 	source := env.stdin
 	description := "stdin"
 	if path != standardStream {
-		file, err := os.Open(path)
+		file, err := transfer.OpenSource(path)
 		if err != nil {
 			return nil, err
 		}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import "github.com/rivenmoor/chainstore/internal/ops/demo"

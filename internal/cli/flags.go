@@ -4,10 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -71,18 +68,4 @@ func (f *clientFlags) withClient(run func(store *client.Client) error) error {
 	}
 	defer store.Close()
 	return run(store)
-}
-
-// byteCount is a flag value such as 4096, 10GB or 256MiB.
-type byteCount uint64
-
-// Decode implements kong.MapperValue.
-func (b *byteCount) Decode(context *kong.DecodeContext) error {
-	var text string
-	if err := context.Scan.PopValueInto("size", &text); err != nil {
-		return err
-	}
-	value, err := deployment.ParseSize(text)
-	*b = byteCount(value)
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"runtime"
 
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -13,7 +14,7 @@ import (
 // uploadFlags are the flags that put and sync share.
 type uploadFlags struct {
 	BandwidthLimit *string `name:"bwlimit" placeholder:"RATE" help:"Upload limit as in rclone: 10M is 10 MiB/s, and '08:00,2M 18:00,off' a timetable."`
-	StateDirectory string  `name:"state-dir" env:"CHAINSTORE_STATE_DIR" placeholder:"PATH" help:"Where the progress of uploads is saved (default: chainstore in $$XDG_STATE_HOME or ~/.local/state)."`
+	StateDirectory string  `name:"state-dir" env:"CHAINSTORE_STATE_DIR" placeholder:"PATH" help:"Where the progress of uploads is saved (default: chainstore in $$XDG_STATE_HOME, or else in ~/.local/state, ~/Library/Application Support or %LocalAppData%)."`
 }
 
 func (f *uploadFlags) configureUploads(copier *transfer.Copier) (err error) {
@@ -32,6 +33,9 @@ func findStateDirectory() string {
 	if base := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(base) {
 		return filepath.Join(base, "chainstore")
 	}
+	if base := os.Getenv("LocalAppData"); runtime.GOOS == "windows" && filepath.IsAbs(base) {
+		return filepath.Join(base, "chainstore")
+	}
 	home, err := os.UserHomeDir()
 	if err != nil {
 		// A service may run without $HOME.
@@ -41,5 +45,12 @@ func findStateDirectory() string {
 		}
 		home = account.HomeDir
 	}
-	return filepath.Join(home, ".local", "state", "chainstore")
+	switch runtime.GOOS {
+	case "windows":
+		return filepath.Join(home, "AppData", "Local", "chainstore")
+	case "darwin":
+		return filepath.Join(home, "Library", "Application Support", "chainstore")
+	default:
+		return filepath.Join(home, ".local", "state", "chainstore")
+	}
 }

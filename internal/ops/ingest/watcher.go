@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 // A nil treeWatcher does nothing.
 type treeWatcher struct {
 	*follower
-	// notifier is nil if the operating system has refused one.
+	// notifier is nil except on Linux, and if the kernel has refused one.
 	notifier *fsnotify.Watcher
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
@@ -45,6 +46,11 @@ func (f *follower) newTreeWatcher() *treeWatcher {
 	scoped := *f
 	w := &treeWatcher{follower: &scoped, watched: map[string]struct{}{}, dirty: map[string]bool{}}
 	scoped.ctx, w.stop = context.WithCancel(f.ctx)
+	// On macOS a watch takes a descriptor for each file. On Windows it holds a directory open,
+	// so that the instrument could not rename the parent.
+	if runtime.GOOS != "linux" {
+		return w
+	}
 	var err error
 	if w.notifier, err = fsnotify.NewWatcher(); err != nil {
 		w.noticeScanOnly(err)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,6 +31,9 @@ func (c *Copier) GetStream(ctx context.Context, name string, output io.Writer) (
 // pipe or a device.
 func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, error) {
 	if info, err := os.Stat(target); err == nil && info.IsDir() {
+		if err := checkLocalPath(path.Base(name)); err != nil {
+			return Result{}, err
+		}
 		target = filepath.Join(target, path.Base(name))
 	} else if err == nil && !info.Mode().IsRegular() {
 		output, err := os.OpenFile(target, os.O_WRONLY, 0)
@@ -43,7 +47,7 @@ func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
-	root, err := os.OpenRoot(filepath.Dir(target))
+	root, err := openDestination(filepath.Dir(target))
 	if err != nil {
 		return Result{}, err
 	}
@@ -61,10 +65,10 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 		namePrefix += "/"
 	}
 	// The directory is created once there is an object to put in it.
-	var root *os.Root
+	var root *destination
 	openRoot := sync.OnceValue(func() (err error) {
 		if err = os.MkdirAll(directory, 0o777); err == nil {
-			root, err = os.OpenRoot(directory)
+			root, err = openDestination(directory)
 		}
 		return err
 	})
@@ -93,15 +97,22 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 }
 
 // getObject copies object to target in root.
-func (c *Copier) getObject(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
+func (c *Copier) getObject(ctx context.Context, object client.Object, root *destination, target string) (Result, error) {
 	result, err := c.compareOrDownload(ctx, object, root, target)
+	if errors.Is(err, fs.ErrExist) {
+		// A colliding name may have been downloaded meanwhile.
+		err = cmp.Or(root.checkExactPath(target), err)
+	}
 	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrExist) {
 		err = protocol.Errorf(protocol.Written, "another file or directory occupies the path %q: %v", filepath.Join(root.Name(), target), err)
 	}
 	return result, annotateError("get", object.Name, err)
 }
 
-func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, root *os.Root, target string) (Result, error) {
+func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, root *destination, target string) (Result, error) {
+	if err := checkLocalPath(target); err != nil {
+		return Result{}, err
+	}
 	info, err := root.Lstat(target)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -111,21 +122,29 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	case !info.Mode().IsRegular():
 		return Result{}, protocol.Errorf(protocol.Written, "%q exists as a directory, link or special file", filepath.Join(root.Name(), target))
 	}
-	existing, err := root.Open(target)
-	if err != nil {
+	if err := root.checkExactPath(target); err != nil {
 		return Result{}, err
 	}
-	defer existing.Close()
 	if info.Size() == object.Size {
-		if isEqual, err := c.Client.MatchObject(ctx, object, c.trackProgress(ctx, existing)); err != nil || isEqual {
+		if isEqual, err := c.matchFile(ctx, object, root, target); err != nil || isEqual {
 			return Result{Object: object, IsSkipped: true}, err
 		}
 	}
 	// Replacing an empty file, such as one from mktemp, loses nothing.
 	if !c.Overwrite && info.Size() > 0 {
-		return Result{}, protocol.Errorf(protocol.Written, "%q exists with other bytes; use --overwrite to replace it", existing.Name())
+		return Result{}, protocol.Errorf(protocol.Written, "%q exists with other bytes; use --overwrite to replace it", filepath.Join(root.Name(), target))
 	}
 	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, true)
+}
+
+// matchFile closes target again, because Windows may refuse to replace an open file.
+func (c *Copier) matchFile(ctx context.Context, object client.Object, root *destination, target string) (bool, error) {
+	existing, err := root.Open(target)
+	if err != nil {
+		return false, err
+	}
+	defer existing.Close()
+	return c.Client.MatchObject(ctx, object, c.trackProgress(ctx, existing))
 }
 
 // writeObject writes the object from offset to its end.

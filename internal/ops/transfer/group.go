@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,7 +23,7 @@ var (
 	// outageErrors end without any change on this host.
 	outageErrors = []error{protocol.Unavailable, protocol.WrongEpoch, protocol.Overloaded, protocol.NoSpace}
 	// stoppingErrors would recur for the remaining files, many of them only after a timeout.
-	stoppingErrors = append([]error{protocol.Unauthenticated, protocol.PermissionDenied, syscall.ENOSPC}, outageErrors...)
+	stoppingErrors = slices.Concat([]error{protocol.Unauthenticated, protocol.PermissionDenied}, diskFullErrors, outageErrors)
 )
 
 func matchesAny(err error, targets []error) bool {

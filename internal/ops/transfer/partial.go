@@ -11,13 +11,15 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"time"
+	"syscall"
 
 	"github.com/rivenmoor/chainstore/client"
 )
 
 // minResumableBytes is the least data for which a failed download keeps its partial file.
 const minResumableBytes = 1 << 20
+
+var errLocked = errors.New("another process has locked the file")
 
 // partialFile holds a download until it is verified. Its content is its only state: the
 // next attempt keeps the leading blobs that have the manifest's checksums.
@@ -43,16 +45,40 @@ func openPartialFile(root *os.Root, target string, object client.Object) (*parti
 	return p, err
 }
 
+// openPrivateFile opens or creates path and locks it. It returns nil unless that is a regular
+// file of this user, which has no other name and which no other process has locked.
+func openPrivateFile(root *os.Root, path string) *os.File {
+	file, err := root.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	isNew := err == nil
+	if errors.Is(err, fs.ErrExist) {
+		file, err = root.OpenFile(path, os.O_RDWR|syscall.O_NONBLOCK, 0)
+	}
+	if err != nil {
+		return nil
+	}
+	// Where locks are unsupported, only the creator uses the file.
+	err = lockFile(file)
+	isLocked := err == nil || isNew && !errors.Is(err, errLocked)
+	// The previous holder of the lock may have renamed the file to its final name.
+	opened, openedError := file.Stat()
+	named, namedError := root.Lstat(path)
+	if isLocked && openedError == nil && namedError == nil && os.SameFile(opened, named) && named.Mode().IsRegular() && (isNew || isPrivate(file)) {
+		return file
+	}
+	file.Close()
+	return nil
+}
+
 // downloadFile creates target only once its content is verified and synced.
-func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, target string, mayReplace bool) error {
+func (c *Copier) downloadFile(ctx context.Context, name string, root *destination, target string, mayReplace bool) error {
 	reader, err := c.Client.OpenObject(ctx, name)
 	if err != nil {
 		return err
 	}
-	if err := root.MkdirAll(path.Dir(target), 0o777); err != nil {
+	if err := root.createParents(target); err != nil {
 		return err
 	}
-	partial, err := openPartialFile(root, target, reader.Object)
+	partial, err := openPartialFile(root.Root, target, reader.Object)
 	if err != nil {
 		return err
 	}
@@ -64,27 +90,19 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *os.Root, t
 		}
 		return err
 	}
-	// A zero time changes nothing.
-	if err := root.Chtimes(partial.path, time.Time{}, reader.ModificationTime); err != nil {
-		c.warnOnce(&c.timeWarning, fmt.Errorf("cannot restore modification times: %w", err))
-	}
-	return partial.publish(target, mayReplace)
-}
-
-func (p *partialFile) publish(target string, mayReplace bool) error {
-	err := p.Sync()
-	// A link fails if target appeared meanwhile, whereas a rename would replace
-	// it. Some filesystems have no links.
-	if err == nil && !mayReplace {
-		if err := p.root.Link(p.path, target); err == nil || errors.Is(err, fs.ErrExist) {
-			return errors.Join(err, p.root.Remove(p.path))
+	if !reader.ModificationTime.IsZero() {
+		if err := partial.setModificationTime(reader.ModificationTime); err != nil {
+			c.warnOnce(&c.timeWarning, fmt.Errorf("cannot restore modification times: %w", err))
 		}
 	}
-	if err == nil {
-		err = p.root.Rename(p.path, target)
+	err = partial.Sync()
+	if err == nil && mayReplace {
+		err = root.Rename(partial.path, target)
+	} else if err == nil {
+		err = root.renameWithoutReplacing(partial.path, target)
 	}
 	if err != nil {
-		_ = p.root.Remove(p.path) // After a failed sync, its content proves nothing.
+		_ = root.Remove(partial.path) // After a failed sync, its content proves nothing.
 	}
 	return err
 }

@@ -3,8 +3,6 @@ package transfer
 import (
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 )
 
@@ -38,7 +36,7 @@ type directSlot struct {
 func newDirectWriter(file *os.File, sizeBytes int64) *directWriter {
 	// Both are optimizations that a filesystem may refuse. Writes that extend a
 	// file would run one at a time.
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	enableDirectIO(file)
 	_ = file.Truncate(sizeBytes)
 	w := &directWriter{file: file}
 	for index := range w.slots {

@@ -160,6 +160,9 @@ func (t Tree) Stat(relativePath string) Entry {
 // ProbeWriters reports whether a process has the file at relativePath open for writing.
 func (t Tree) ProbeWriters(relativePath string) (WriterState, error) {
 	file, err := openWithoutFollowing(t.LocalPath(relativePath))
+	if errors.Is(err, ErrSourceOpen) {
+		return WritersPresent, nil
+	}
 	if err != nil {
 		return WritersUnknown, err
 	}

@@ -1,0 +1,87 @@
+package transfer
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/windows"
+)
+
+// shareAll is the sharing mode that restricts no other process. os.Open forbids renames and deletions.
+const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
+
+var diskFullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL}
+
+// OpenSource opens a file for reading, and lets other processes write, rename and delete it.
+// It fails with ErrSourceOpen if a process has opened the file exclusively.
+func OpenSource(path string) (*os.File, error) { return openShared(path, windows.GENERIC_READ, 0) }
+
+// openWithoutFollowing takes an absolute path. It checks the type first, because with
+// FILE_FLAG_OPEN_REPARSE_POINT a deduplicated file would not read as its content.
+func openWithoutFollowing(path string) (*os.File, error) {
+	_, fileType, err := readPathVersion(path)
+	if err != nil {
+		return nil, err
+	}
+	if !fileType.IsRegular() && !fileType.IsDir() {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: errors.New("it has become a link or a special file")}
+	}
+	return OpenSource(formatExtendedPath(path))
+}
+
+// formatExtendedPath returns the form of a clean, absolute path that Windows does not
+// normalize. Otherwise "a." would open "a", and "NUL" a device.
+func formatExtendedPath(path string) string {
+	switch {
+	case strings.HasPrefix(path, `\\?\`), strings.HasPrefix(path, `\\.\`):
+		return path
+	case strings.HasPrefix(path, `\\`):
+		return `\\?\UNC` + path[1:]
+	default:
+		return `\\?\` + path
+	}
+}
+
+// openShared also opens a directory.
+func openShared(path string, access, flags uint32) (*os.File, error) {
+	encodedPath, err := windows.UTF16PtrFromString(path)
+	var handle windows.Handle
+	if err == nil {
+		handle, err = windows.CreateFile(encodedPath, access, shareAll, nil, windows.OPEN_EXISTING, flags|windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+	}
+	if errors.Is(err, windows.ERROR_SHARING_VIOLATION) {
+		return nil, newSourceOpenError()
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(handle), path), nil
+}
+
+// lockFile takes an exclusive lock until file is closed. It fails with errLocked instead of waiting.
+func lockFile(file *os.File) error {
+	// A lock is mandatory, so it covers one byte beyond any content.
+	offset := windows.Overlapped{OffsetHigh: math.MaxInt32}
+	err := windows.LockFileEx(windows.Handle(file.Fd()), windows.LOCKFILE_EXCLUSIVE_LOCK|windows.LOCKFILE_FAIL_IMMEDIATELY, 0, 1, 0, &offset)
+	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		return errLocked
+	}
+	return err
+}
+
+// isPrivate reports whether file has one name. Its owner does not matter, because a file
+// inherits its permissions from the directory.
+func isPrivate(file *os.File) bool {
+	var information windows.ByHandleFileInformation
+	return windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &information) == nil && information.NumberOfLinks == 1
+}
+
+// setModificationTime uses the handle that wrote the file, since closing that would otherwise set the time again.
+func (p *partialFile) setModificationTime(modificationTime time.Time) error {
+	writeTime := windows.NsecToFiletime(modificationTime.UnixNano())
+	return windows.SetFileTime(windows.Handle(p.Fd()), nil, nil, &writeTime)
+}

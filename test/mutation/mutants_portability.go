@@ -1,0 +1,7 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P1", "get -r takes a colliding name for its own", testID{"internal/ops/transfer", "TestDestinationRequiresListedName"}, []edit{
+		{"ops/transfer/destination.go", "if !names[path.Base(target)] {", "if false {"},
+	}},
+})
