@@ -46,6 +46,29 @@ func recordLoad(ctx context.Context, options load.Options, historyPath string, o
 	})
 }
 
+func defineBurstCommand(flags *flag.FlagSet) func(context.Context, io.Writer) error {
+	var burst load.Burst
+	defineTargetFlags(flags, &burst.Target)
+	defineListFlag(flags, &burst.Target.HTTPEndpoints, "http-endpoints", "HOST:PORT,... of the servers' HTTP interfaces")
+	defineBurstBytesFlag(flags, &burst.AppendBytes)
+	flags.Uint64Var(&burst.Seed, "seed", 0, "random seed; it must differ from that of every other load and burst")
+	flags.DurationVar(&burst.Duration, "duration", 10*time.Second, "time after which no scan or slow request starts")
+	kind := flags.String("kind", "overload", "overload, scans or slow-links")
+	historyPath := flags.String("history", "burst.jsonl", "output file")
+	return func(ctx context.Context, _ io.Writer) error {
+		runBurst := map[string]func(context.Context) error{
+			"overload": burst.SendOverload, "scans": burst.ScanPrefixes, "slow-links": burst.SendOverSlowLinks,
+		}[*kind]
+		if runBurst == nil {
+			return fmt.Errorf("kind=%q: expected overload, scans or slow-links", *kind)
+		}
+		return history.RecordToFile(*historyPath, func(recorder *operationRecorder) error {
+			burst.Recorder = recorder
+			return runBurst(ctx)
+		})
+	}
+}
+
 func defineFaultsCommand(flags *flag.FlagSet) func(context.Context, io.Writer) error {
 	var options faults.Options
 	defineFaultFlags(flags, &options)

@@ -39,7 +39,12 @@ func defineLoadFlags(flags *flag.FlagSet, options *load.Options) {
 	flags.Int64Var(&options.MaxBytes, "max-bytes", 2<<30, "total above which payloads have the minimum size")
 }
 
+func defineBurstBytesFlag(flags *flag.FlagSet, burstBytes *int64) {
+	flags.Int64Var(burstBytes, "burst-bytes", 128<<20, "total payload of one overload")
+}
+
 func defineFaultFlags(flags *flag.FlagSet, options *faults.Options) {
 	defineListFlag(flags, &options.EpisodeNames, "episodes", "a subset of "+strings.Join(faults.ListEpisodeNames(), ","))
+	defineBurstBytesFlag(flags, &options.BurstBytes)
 	flags.DurationVar(&options.Duration, "duration", 0, "time after which no episode starts; with 0, each episode runs once")
 }

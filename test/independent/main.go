@@ -18,6 +18,7 @@ type command func(flags *flag.FlagSet) func(ctx context.Context, output io.Write
 var commands = map[string]command{
 	"run":       defineRunCommand,
 	"load":      defineLoadCommand,
+	"burst":     defineBurstCommand,
 	"faults":    defineFaultsCommand,
 	"read-back": defineReadBackCommand,
 	"check":     defineCheckCommand,
@@ -35,7 +36,7 @@ func main() {
 
 func runCommand(ctx context.Context, arguments []string, output io.Writer) error {
 	if len(arguments) == 0 || commands[arguments[0]] == nil {
-		return fmt.Errorf("arguments=%q: expected run, load, faults, read-back or check", arguments)
+		return fmt.Errorf("arguments=%q: expected run, load, burst, faults, read-back or check", arguments)
 	}
 	flags := flag.NewFlagSet(arguments[0], flag.ContinueOnError)
 	execute := commands[arguments[0]](flags)

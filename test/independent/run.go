@@ -17,12 +17,14 @@ type localRun struct {
 	load            load.Options
 	faults          faults.Options
 	outputDirectory string
+	serverFlags     []string
 }
 
 func defineRunCommand(flags *flag.FlagSet) func(context.Context, io.Writer) error {
 	var run localRun
 	defineLoadFlags(flags, &run.load)
 	defineFaultFlags(flags, &run.faults)
+	defineListFlag(flags, &run.serverFlags, "server-flags", "--FLAG=VALUE,... to add to every server's command")
 	flags.StringVar(&run.outputDirectory, "dir", "", "new directory for the cluster and the histories")
 	return func(ctx context.Context, output io.Writer) error {
 		if run.outputDirectory == "" {
@@ -51,6 +53,9 @@ func (r localRun) joinPath(name string) string {
 
 // record runs the load for as long as the faults take, and then reads everything back.
 func (r localRun) record(ctx context.Context, cluster *faults.Cluster) error {
+	if err := cluster.AddServerFlags(r.serverFlags); err != nil {
+		return err
+	}
 	r.load.Target = cluster.NewTarget(defaultNamespace)
 	r.faults.Seed = r.load.Seed
 	r.faults.Namespace = defaultNamespace

@@ -58,6 +58,7 @@ var promises = []struct {
 	{"P3", "later reads see an acknowledged write", (*index).checkVisibility},
 	{"P4", "a superseded epoch is refused", (*index).checkFencing},
 	{"P5", "appends succeed within 15 s after a fault", (*index).checkLiveness},
+	{"R18", "reads and slow clients cause no epoch change and no failed append", (*index).checkIsolation},
 	{"receipts", "a receipt describes its request and at least 2 copies", (*index).checkReceipts},
 	{"retries", "a key or a pinned append stores one blob", (*index).checkRetries},
 	{"objects", "a name has one content", (*index).checkObjects},

@@ -56,6 +56,9 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"append waits too long", "P5", "was waiting", func(f *fixture) { f.probe.End = f.probe.Start.Add(16 * time.Second) }},
 		{"probe resumes late", "P5", "no receipt", func(f *fixture) { f.probe.End = f.fault.End.Add(15*time.Second + time.Millisecond) }},
 
+		{"epoch change during scans", "R18", "epoch=3", func(f *fixture) { f.lastEpochReport.Epoch = 3 }},
+		{"append fails during scans", "R18", "failed", func(f *fixture) { f.firstAppend.Outcome = history.Overloaded }},
+
 		{"one copy", "receipts", "copies=1", func(f *fixture) { f.firstAppend.Copies = 1 }},
 		{"wrong checksum", "receipts", "checksum=", func(f *fixture) { f.firstAppend.Checksum++ }},
 		{"wrong length", "receipts", "length", func(f *fixture) { f.firstAppend.Receipt.Length-- }},

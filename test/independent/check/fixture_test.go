@@ -53,7 +53,7 @@ type fixture struct {
 	firstAppend, secondAppend, keyedAppend, repeatedKey, conflictingKey *history.Operation
 	reservation, write, conflictingWrite, read, unwrittenRead           *history.Operation
 	put, conflictingPut, get, objectListing, fileListing, cat           *history.Operation
-	staleRead, probe, firstChunk, readBack                              *history.Operation
+	staleRead, probe, lastEpochReport, firstChunk, readBack             *history.Operation
 }
 
 // add appends an operation that starts after all others have ended. Its outcome defaults to OK.
@@ -76,10 +76,12 @@ func newFixture() *fixture {
 	f.addBlobs()
 	f.addObject()
 	f.add(history.Operation{Kind: history.EpochReport, Epoch: 2})
+	f.lastEpochReport = f.add(history.Operation{Kind: history.EpochReport, Epoch: 2})
+	scans := &history.Fault{Name: "scans", Start: f.firstAppend.Start, End: f.lastEpochReport.End, IsLoadOnly: true}
 	f.staleRead = f.add(history.Operation{Kind: history.Read, Range: computeRange(0), Epoch: 1, Outcome: history.WrongEpoch})
 
 	f.fault = &history.Fault{Name: "kill", Start: f.staleRead.Start, End: f.staleRead.End}
-	f.Faults = []*history.Fault{f.fault}
+	f.Faults = []*history.Fault{f.fault, scans}
 	f.probe = f.add(newAppend(probeBlob, 4))
 	f.probe.IsProbe = true
 	f.probe.IsPinned = true

@@ -61,7 +61,7 @@ func (x *index) checkProbes(verdict *Verdict, probesByPrefix map[string]operatio
 func (x *index) findLastFaultEnd(instant time.Time) time.Time {
 	var latest time.Time
 	for _, fault := range x.Faults {
-		if !x.isBefore(instant, fault.Start) && fault.End.After(latest) {
+		if !fault.IsLoadOnly && !x.isBefore(instant, fault.Start) && fault.End.After(latest) {
 			latest = fault.End
 		}
 	}

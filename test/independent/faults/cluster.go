@@ -18,11 +18,12 @@ const exitTimeout = 30 * time.Second
 
 // node is an entry of cluster.json.
 type node struct {
-	Name            string   `json:"name"`
-	Kind            string   `json:"kind"`
-	HTTPAddress     string   `json:"http_address"`
-	DataDirectories []string `json:"data_directories"`
-	Command         []string `json:"command"`
+	Name               string   `json:"name"`
+	Kind               string   `json:"kind"`
+	HTTPAddress        string   `json:"http_address"`
+	DataDirectories    []string `json:"data_directories"`
+	ArchiveDirectories []string `json:"archive_directories"`
+	Command            []string `json:"command"`
 	// PID is 0 while the node is not running.
 	PID int `json:"pid"`
 	// isRestarted is true if the process is not a child of `chainstore dev`.
@@ -65,6 +66,21 @@ func (c *Cluster) NewTarget(namespace string) session.Target {
 		target.CAFile = filepath.Join(c.directory, "authority", "ca.crt")
 	}
 	return target
+}
+
+// AddServerFlags restarts every server with flags, which `chainstore dev` cannot pass on.
+func (c *Cluster) AddServerFlags(flags []string) error {
+	if len(flags) == 0 {
+		return nil
+	}
+	servers := c.listNodes("server")
+	if err := killNodes(servers); err != nil {
+		return err
+	}
+	for _, server := range servers {
+		server.Command = append(server.Command, flags...)
+	}
+	return c.startNodes(servers)
 }
 
 // Close kills the nodes that were restarted, which `chainstore dev` does not stop.

@@ -3,7 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -62,12 +62,16 @@ func removeEntries(directory string) error {
 	return err
 }
 
-// flipSegmentBits damages the segments of one server, and leaves clients time to read them before they are verified.
 func (i *injector) flipSegmentBits(ctx context.Context) error {
-	err := i.restartNodes(ctx, i.drawServers(1), func(server *node) error {
-		paths, err := listSegments(server)
-		if err != nil {
-			return err
+	return i.flipFileBits(ctx, i.drawServers(1), listSegments)
+}
+
+// flipFileBits damages the files that listFiles returns, and leaves clients time to read them before they are verified.
+func (i *injector) flipFileBits(ctx context.Context, servers []*node, listFiles func(*node) []string) error {
+	err := i.restartNodes(ctx, servers, func(server *node) (err error) {
+		paths := listFiles(server)
+		if len(paths) == 0 {
+			return nil // The archiver has just deleted the last segment.
 		}
 		for range flippedBitCount {
 			err = errors.Join(err, i.flipRandomBit(paths[i.random.IntN(len(paths))]))
@@ -86,20 +90,20 @@ func (i *injector) flipRandomBit(path string) error {
 	return flipBit(filePosition{path, i.random.Int64N(info.Size())})
 }
 
-// listSegments returns the paths of the server's segments, by the layout in docs/disk-format.md.
-func listSegments(server *node) ([]string, error) {
+func listSegments(server *node) []string {
+	return listLogFiles(server.DataDirectories, "*.log")
+}
+
+// listLogFiles returns the paths of the log files that match pattern, by the layout in docs/disk-format.md.
+func listLogFiles(directories []string, pattern string) []string {
 	var paths []string
-	for _, directory := range server.DataDirectories {
-		matches, err := filepath.Glob(filepath.Join(directory, "logs", "*", "*.log"))
-		if err != nil {
-			return nil, err
+	for _, directory := range directories {
+		matches, _ := fs.Glob(os.DirFS(directory), "logs/*/"+pattern) // Only a malformed pattern fails.
+		for _, match := range matches {
+			paths = append(paths, filepath.Join(directory, match))
 		}
-		paths = append(paths, matches...)
 	}
-	if len(paths) == 0 {
-		return nil, fmt.Errorf("server=%s has no segment", server.Name)
-	}
-	return paths, nil
+	return paths
 }
 
 func flipBit(position filePosition) error {

@@ -15,6 +15,10 @@ type episode struct {
 	hidesRecords bool
 	// damagesFiles is true if damage may stay on a disk until it is verified.
 	damagesFiles bool
+	// needsArchive is true if the servers must have archive disks.
+	needsArchive bool
+	// isLoadOnly is true if the episode must cause no epoch change and no failed append.
+	isLoadOnly bool
 }
 
 var episodes = []episode{
@@ -31,6 +35,15 @@ var episodes = []episode{
 	{name: "old-disk", inject: (*injector).restoreOldDisk},
 	{name: "flip-bits", inject: (*injector).flipSegmentBits, damagesFiles: true},
 	{name: "crash-after-receipt", inject: (*injector).crashAfterReceipt, hidesRecords: true, damagesFiles: true},
+	{name: "kill-archiving-server", inject: (*injector).killArchivingServer, needsArchive: true},
+	{name: "kill-archiving-chain", inject: (*injector).killArchivingChain, needsArchive: true, hidesRecords: true},
+	{name: "lose-archive-disk", inject: (*injector).loseArchiveDisk, needsArchive: true},
+	{name: "lose-log-disks", inject: (*injector).loseLogDisks, needsArchive: true},
+	{name: "flip-pack-bits", inject: (*injector).flipPackBits, needsArchive: true, damagesFiles: true},
+	{name: "overload", inject: (*injector).sendOverload},
+	{name: "pause-all", inject: (*injector).pauseAllUnderOverload},
+	{name: "scans", inject: (*injector).scanAndVerify, isLoadOnly: true},
+	{name: "slow-links", inject: (*injector).sendOverSlowLinks, isLoadOnly: true},
 }
 
 // ListEpisodeNames returns the valid values of Options.EpisodeNames.
@@ -42,15 +55,20 @@ func ListEpisodeNames() []string {
 	return names
 }
 
-func selectEpisodes(names []string) ([]episode, error) {
+// selectEpisodes returns the named episodes, or without names all that the cluster supports.
+func selectEpisodes(names []string, hasArchive bool) ([]episode, error) {
+	isUnsupported := func(candidate episode) bool { return candidate.needsArchive && !hasArchive }
 	if len(names) == 0 {
-		return episodes, nil
+		return slices.DeleteFunc(slices.Clone(episodes), isUnsupported), nil
 	}
 	var selected []episode
 	for _, name := range names {
 		index := slices.Index(ListEpisodeNames(), name)
 		if index < 0 {
 			return nil, fmt.Errorf("episode=%q is not one of %v", name, ListEpisodeNames())
+		}
+		if isUnsupported(episodes[index]) {
+			return nil, fmt.Errorf("episode=%q needs a cluster with archive disks", name)
 		}
 		selected = append(selected, episodes[index])
 	}

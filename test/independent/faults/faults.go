@@ -28,14 +28,18 @@ type Options struct {
 	Duration time.Duration
 	// EpisodeNames selects episodes. If it is empty, all are selected.
 	EpisodeNames []string
+	// BurstBytes is the total payload of one overload.
+	BurstBytes int64
 }
 
 // injector is the state that an episode works with.
 type injector struct {
-	cluster *Cluster
-	target  session.Target
-	session *session.Session
-	random  *rand.Rand
+	cluster    *Cluster
+	target     session.Target
+	session    *session.Session
+	random     *rand.Rand
+	recorder   *history.Recorder[history.Operation]
+	burstBytes int64
 	// chains is the status of the healthy cluster before the episode.
 	chains []client.ChainStatus
 }
@@ -43,13 +47,13 @@ type injector struct {
 // Run injects episodes in random order, each once before any is repeated. It records the
 // requests that episodes send in operations. It stops at the first failed recovery.
 func Run(ctx context.Context, cluster *Cluster, options Options, faults *history.Recorder[history.Fault], operations *history.Recorder[history.Operation]) error {
-	selected, err := selectEpisodes(options.EpisodeNames)
+	selected, err := selectEpisodes(options.EpisodeNames, len(cluster.listNodes("server")[0].ArchiveDirectories) > 0)
 	if err != nil {
 		return err
 	}
 	// The workers of the load use the streams from 0 upwards.
 	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
-	i := &injector{cluster: cluster, target: cluster.NewTarget(options.Namespace), random: random}
+	i := &injector{cluster: cluster, target: cluster.NewTarget(options.Namespace), random: random, recorder: operations, burstBytes: options.BurstBytes}
 	i.session, err = session.Open(i.target, 0, operations)
 	if err != nil {
 		return err
@@ -77,7 +81,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options, faults *history
 }
 
 func (i *injector) runEpisode(ctx context.Context, selected episode) (*history.Fault, error) {
-	fault := &history.Fault{Name: selected.name, Start: time.Now(), HidesRecords: selected.hidesRecords}
+	fault := &history.Fault{Name: selected.name, Start: time.Now(), HidesRecords: selected.hidesRecords, IsLoadOnly: selected.isLoadOnly}
 	err := selected.inject(i, ctx)
 	fault.End = time.Now()
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 	attemptInterval  = 100 * time.Millisecond
 )
 
+var errNotInSegment = errors.New("no segment holds the acknowledged blob")
+
 // crashAfterReceipt kills all members of a chain just after a receipt, and damages another
 // block of that blob on each. No member has recorded the commit if the blob ends its log,
 // so the episode resumes the chain and tries again while other batches follow the blob.
@@ -36,8 +38,11 @@ func (i *injector) crashAfterReceipt(ctx context.Context) error {
 		members := i.listMembers(chain)
 		err = signalNodes(members, syscall.SIGSTOP)
 		positions, endsLogs, findErr := findCopies(members, appended.Payload.Generate())
-		err = errors.Join(err, findErr)
-		if err == nil && (endsLogs || attempt == maxCrashAttempts) {
+		isArchived := errors.Is(findErr, errNotInSegment) && len(members[0].ArchiveDirectories) > 0
+		if !isArchived || attempt >= 2*maxCrashAttempts {
+			err = errors.Join(err, findErr)
+		}
+		if err == nil && !isArchived && (endsLogs || attempt >= maxCrashAttempts) {
 			slog.Info("crashing a chain after a receipt", "receipt", appended.Receipt, "attempt", attempt, "ends_logs", endsLogs)
 			return i.restartNodes(ctx, members, func(member *node) error {
 				position := positions[member]
@@ -83,11 +88,7 @@ func findCopies(servers []*node, data []byte) (positions map[*node]filePosition,
 }
 
 func findCopy(server *node, data []byte) (position filePosition, endsSegment bool, err error) {
-	paths, err := listSegments(server)
-	if err != nil {
-		return position, false, err
-	}
-	for _, path := range slices.Backward(paths) {
+	for _, path := range slices.Backward(listSegments(server)) {
 		segment, err := os.ReadFile(path)
 		if err != nil {
 			return position, false, err
@@ -96,5 +97,5 @@ func findCopy(server *node, data []byte) (position filePosition, endsSegment boo
 			return filePosition{path, int64(len(before))}, len(bytes.Trim(after, "\x00")) == 0, nil
 		}
 	}
-	return position, false, fmt.Errorf("no segment of server=%s holds the acknowledged blob", server.Name)
+	return position, false, fmt.Errorf("server=%s: %w", server.Name, errNotInSegment)
 }

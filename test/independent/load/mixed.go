@@ -50,7 +50,10 @@ func runMixedWorkload(ctx context.Context, w *worker) {
 
 // drawPrefix returns a prefix from a Zipf distribution, so a few are far busier than the rest.
 func (w *worker) drawPrefix() string {
-	rank := rand.NewZipf(w.random, 1.2, 1, prefixCount-1).Uint64()
+	return w.formatPrefix(rand.NewZipf(w.random, 1.2, 1, prefixCount-1).Uint64())
+}
+
+func (w *worker) formatPrefix(rank uint64) string {
 	return fmt.Sprintf("%s/mixed/%d", w.Target.BlobRoot(), rank)
 }
 

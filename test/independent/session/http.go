@@ -21,12 +21,15 @@ type httpDriver struct {
 	token   string
 }
 
-func newHTTPDriver(endpoint string, config client.Config) *httpDriver {
+func newHTTPDriver(endpoint string, config client.Config, bytesPerSecond int) *httpDriver {
 	scheme := "http"
 	if config.TLS != nil {
 		scheme = "https"
 	}
 	transport := &http.Transport{TLSClientConfig: config.TLS.Clone()}
+	if bytesPerSecond > 0 {
+		transport.DialContext = newThrottledDialer(bytesPerSecond)
+	}
 	return &httpDriver{client: &http.Client{Transport: transport}, baseURL: scheme + "://" + endpoint + "/v1/", token: config.Token}
 }
 

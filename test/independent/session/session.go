@@ -42,7 +42,7 @@ func Open(target Target, httpIndex int, recorder *history.Recorder[history.Opera
 	}
 	opened := &Session{Client: goClient, cli: cliDriver{target}, recorder: recorder}
 	if len(target.HTTPEndpoints) > 0 {
-		opened.http = newHTTPDriver(target.HTTPEndpoints[httpIndex%len(target.HTTPEndpoints)], config)
+		opened.http = newHTTPDriver(target.HTTPEndpoints[httpIndex%len(target.HTTPEndpoints)], config, target.HTTPBytesPerSecond)
 	}
 	return opened, nil
 }

@@ -20,6 +20,8 @@ type Target struct {
 	CAFile, TokenFile string
 	// Namespace is the first segment of every prefix and object name. Nothing else may write below it.
 	Namespace string
+	// HTTPBytesPerSecond limits each HTTP connection in each direction, unless it is 0.
+	HTTPBytesPerSecond int
 }
 
 // BlobRoot returns the prefix above all appends and reservations.
