@@ -1,13 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/client/ordering"
+	"github.com/rivenmoor/chainstore/internal/client/timerange"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -15,6 +18,8 @@ const (
 	// catMemoryBlobs is the number of blobs that Cat sorts without a temporary file, and
 	// whose copies it drops without a search.
 	catMemoryBlobs = 1 << 18
+	// lowMemoryBlobs replaces catMemoryBlobs with LowMemory.
+	lowMemoryBlobs = 1 << 14
 	// catBatchBlobs bounds the blobs of a batch, whose bytes are bounded by maxPieceBytes.
 	catBatchBlobs = 4096
 	// Up to catDepth batches are in flight, each with up to catBatchConcurrency requests.
@@ -29,16 +34,53 @@ const (
 
 // Blob is the data of one Append or Write.
 type Blob struct {
-	File   string
-	Offset int64
+	File   string `json:"file"`
+	Offset int64  `json:"offset"`
+	// Time is when the blob was stored, by a head's clock. It orders different writers.
+	Time time.Time `json:"time,omitzero"`
 	// Data belongs to the caller.
-	Data []byte
+	Data []byte `json:"data"`
 }
 
 // CatOption changes one Cat.
 type CatOption func(*catOptions)
 
-type catOptions struct{ isFollowing bool }
+type catOptions struct {
+	isFollowing bool
+	times       timerange.Range
+	processed   map[string]rangeset.Set
+	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
+	memoryBlobs, depth int
+}
+
+func (o *catOptions) validate() error {
+	if o.isFollowing && !o.times.Until.IsZero() {
+		return protocol.Errorf(ErrInvalidArgument, "follow and until exclude each other, because a blob with an earlier time can always appear later")
+	}
+	return o.times.Validate()
+}
+
+// AppendedBetween selects the blobs with since <= Time < until. A zero time is no bound.
+// Cat still lists the other blobs, but does not read them. Follow allows no until.
+func AppendedBetween(since, until time.Time) CatOption {
+	return func(o *catOptions) { o.times = timerange.Range{Since: since, Until: until} }
+}
+
+// ResumeFrom omits the blobs that position has now, and their duplicates. Cat lists
+// those blobs again, but does not read them.
+func ResumeFrom(position *Position) CatOption {
+	processed := position.copyRanges()
+	return func(o *catOptions) { o.processed = processed }
+}
+
+// LowMemory makes Cat use about 16 MiB, and 3 bytes for each blob of the prefix. It then
+// reads nothing ahead, and sorts in os.TempDir above 16,384 blobs.
+func LowMemory() CatOption {
+	return func(o *catOptions) {
+		o.memoryBlobs = lowMemoryBlobs
+		o.depth = 1
+	}
+}
 
 // Follow makes Cat go on with new blobs. The iteration then ends only with an error,
 // which wraps the context's error once that has ended.
@@ -55,12 +97,12 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
 // it does so in os.TempDir, with about 150 bytes for each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
-	var settings catOptions
+	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth}
 	for _, option := range options {
 		option(&settings)
 	}
 	return iterate(func(emit func(Blob) error) error {
-		if err := protocol.ValidateName(prefix); err != nil {
+		if err := cmp.Or(protocol.ValidateName(prefix), settings.validate()); err != nil {
 			return err
 		}
 		if c.direct != nil {
@@ -70,8 +112,11 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 			return err
 		}
 		scanner := newPrefixScanner(c, prefix)
-		merger := ordering.NewMerger(catMemoryBlobs)
+		merger := ordering.NewMerger(settings.memoryBlobs)
 		defer merger.Close()
+		if err := scanner.restorePosition(ctx, merger, settings.processed); err != nil {
+			return err
+		}
 		for scanCount, interval := 1, minFollowInterval; ; scanCount++ {
 			start := c.runtime.Now()
 			if err := scanner.scan(ctx, merger); err != nil {
@@ -83,7 +128,7 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 			if isLastScan {
 				advance = merger.Finish
 			}
-			if err := c.readBlobs(ctx, advance, emit); err != nil {
+			if err := c.readBlobs(ctx, &settings, advance, emit); err != nil {
 				return err
 			}
 			var delay time.Duration
@@ -116,9 +161,9 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 	return nil
 }
 
-// readBlobs emits the data of the records that advance releases, fetched ahead in batches.
-func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, func(ordering.Record) error) error, emit func(Blob) error) error {
-	batches := newPipeline(ctx, c.runtime, catDepth, func(blobs []Blob) error {
+// readBlobs emits the data of the selected records that advance releases, fetched ahead in batches.
+func (c *Client) readBlobs(ctx context.Context, settings *catOptions, advance func(context.Context, func(ordering.Record) error) error, emit func(Blob) error) error {
+	batches := newPipeline(ctx, c.runtime, settings.depth, func(blobs []Blob) error {
 		for _, blob := range blobs {
 			if err := emit(blob); err != nil {
 				return err
@@ -129,7 +174,9 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	defer batches.close()
 	var batch []ordering.Record
 	var sizeBytes uint64
-	selectLimit := func() uint64 { return uint64(c.downloads.selectPieceBytes(catDepth, minPieceBytes, maxPieceBytes)) }
+	selectLimit := func() uint64 {
+		return uint64(c.downloads.selectPieceBytes(settings.depth, minPieceBytes, maxPieceBytes))
+	}
 	limitBytes := selectLimit()
 	// A backlog of several batches is spread over the members. New blobs are visible at the tail first.
 	isSpread := false
@@ -140,7 +187,7 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 		batch = nil
 		sizeBytes = 0
 		limitBytes = selectLimit()
-		batches.depth = c.downloads.selectDepth(batchBytes, catDepth)
+		batches.depth = c.downloads.selectDepth(batchBytes, settings.depth)
 		return batches.submit(func(ctx context.Context) (blobs []Blob, err error) {
 			err = c.downloads.measure(batchBytes, func() error {
 				blobs, err = c.readBatch(ctx, records, isSpread)
@@ -150,6 +197,9 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 		})
 	}
 	err := advance(ctx, func(r ordering.Record) (err error) {
+		if !settings.times.Contains(time.Unix(0, r.UnixNanos)) {
+			return nil
+		}
 		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > limitBytes {
 			isSpread = true
 			err = submitBatch()
@@ -161,12 +211,18 @@ func (c *Client) readBlobs(ctx context.Context, advance func(context.Context, fu
 	if err == nil && len(batch) > 0 {
 		err = submitBatch()
 	}
-	if err != nil && err == ctx.Err() { //nolint:errorlint // Only the bare error lacks a code.
-		return newExpiryError(err, protocol.Errorf(ErrUnavailable, "stopped sorting blobs"))
-	} else if err != nil {
-		return err
+	if err != nil {
+		return classifySortError(ctx, err)
 	}
 	return batches.drain()
+}
+
+// classifySortError gives a code to the error of a merger whose context has ended.
+func classifySortError(ctx context.Context, err error) error {
+	if err != nil && err == ctx.Err() { //nolint:errorlint // Only the bare error lacks a code.
+		return newExpiryError(err, protocol.Errorf(ErrUnavailable, "stopped sorting blobs"))
+	}
+	return err
 }
 
 // readBatch returns the verified blobs of records, with one request per contiguous run.
@@ -198,7 +254,7 @@ func (c *Client) readBatch(ctx context.Context, records []ordering.Record, isSpr
 			if err := verifyBlob(r.File, r.Offset, data, r.Checksum); err != nil {
 				return err
 			}
-			blobs[index] = Blob{r.File, int64(r.Offset), data}
+			blobs[index] = Blob{r.File, int64(r.Offset), time.Unix(0, r.UnixNanos).UTC(), data}
 		}
 		return nil
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/client/timerange"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -52,6 +53,20 @@ type ListOption func(*listOptions)
 type listOptions struct {
 	after       string
 	isDelimited bool
+	times       timerange.Range
+}
+
+func collectListOptions(options []ListOption) (settings listOptions) {
+	for _, option := range options {
+		option(&settings)
+	}
+	return settings
+}
+
+// StoredBetween makes ListObjects select the objects with since <= Time < until. A zero
+// time is no bound. A directory has no time, and is always listed.
+func StoredBetween(since, until time.Time) ListOption {
+	return func(o *listOptions) { o.times = timerange.Range{Since: since, Until: until} }
 }
 
 // StartAfter resumes a listing with the first name that is greater than name.
@@ -61,10 +76,12 @@ func StartAfter(name string) ListOption { return func(o *listOptions) { o.after 
 // the prefix collapse into one entry, whose name ends in that "/".
 func Delimited() ListOption { return func(o *listOptions) { o.isDelimited = true } }
 
-func newNameQuery(kind protocol.QueryKind, namePrefix string, options []ListOption) (protocol.Query, error) {
-	var settings listOptions
-	for _, option := range options {
-		option(&settings)
+func newNameQuery(kind protocol.QueryKind, namePrefix string, settings listOptions) (protocol.Query, error) {
+	if kind != protocol.QueryObjects && !settings.times.IsUnbounded() {
+		return protocol.Query{}, protocol.Errorf(ErrInvalidArgument, "a file has no time, so StoredBetween applies only to ListObjects")
+	}
+	if err := settings.times.Validate(); err != nil {
+		return protocol.Query{}, err
 	}
 	// JSON would replace invalid bytes, and so change the query.
 	for _, name := range []string{namePrefix, settings.after} {
@@ -103,7 +120,7 @@ func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOp
 			}
 			namePrefix = prefix + "/"
 		}
-		query, err := newNameQuery(protocol.QueryFiles, namePrefix, options)
+		query, err := newNameQuery(protocol.QueryFiles, namePrefix, collectListOptions(options))
 		if err != nil {
 			return err
 		}

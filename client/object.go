@@ -78,7 +78,8 @@ func (c *Client) StatObject(ctx context.Context, name string) (Object, error) {
 // It fails if a chain that could hold one is unreadable.
 func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...ListOption) iter.Seq2[Object, error] {
 	return iterate(func(emit func(Object) error) error {
-		query, err := newNameQuery(protocol.QueryObjects, namePrefix, options)
+		settings := collectListOptions(options)
+		query, err := newNameQuery(protocol.QueryObjects, namePrefix, settings)
 		if err != nil {
 			return err
 		}
@@ -90,7 +91,10 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 			if err != nil {
 				return newManifestError(entry.Name, err)
 			}
-			return emit(newObject(entry.Name, summary))
+			if object := newObject(entry.Name, summary); settings.times.Contains(object.Time) {
+				return emit(object)
+			}
+			return nil
 		})
 	})
 }

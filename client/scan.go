@@ -155,7 +155,15 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 
 // listEarlierScans lists everything again. That takes a blob that became visible a whole
 // deduplication window after its successor.
-func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) (err error) {
+func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.Merger) error {
+	return s.listScannedRecords(ctx, func(r ordering.Record) error {
+		merger.MarkEarlier(r)
+		return nil
+	})
+}
+
+// listScannedRecords calls consume, one call at a time, for the chunks in s.scanned.
+func (s *prefixScanner) listScannedRecords(ctx context.Context, consume func(ordering.Record) error) (err error) {
 	var parts []fileRange
 	for _, file := range slices.Sorted(maps.Keys(s.scanned)) {
 		if parts, err = appendFileRanges(parts, file, s.scanned[file].ranges.Bridge(math.MaxUint64)); err != nil {
@@ -164,7 +172,7 @@ func (s *prefixScanner) listEarlierScans(ctx context.Context, merger *ordering.M
 	}
 	return s.listRecords(ctx, parts, func(r ordering.Record) error {
 		if s.hasScanned(&r) {
-			merger.MarkEarlier(r)
+			return consume(r)
 		}
 		return nil
 	})

@@ -87,3 +87,17 @@ the two sizes then took 0.9 and 5.1 s, with 0.3 and 2.3 s of client CPU.
 
 The independent check found a blob behind others that were sent after its receipt. Its writer's previous blob had stalled at a paused head, and
 the merge raised each blob's time to its predecessor's. Lowering the predecessor's time to its successor's keeps both orders.
+
+## A position to resume from
+
+| Option | Why not |
+| --- | --- |
+| A time | A paused head or a slow clock makes a blob visible later with an earlier time |
+| An offset for each file | A write into an old hole lies below it, and writers' blobs leave in time order, not in offset order |
+| A sequence for each writer | Each `append` process is a writer, and a key has no sequence |
+
+The position is the set of ranges that were returned. It holds no identities: a resumed `Cat` lists those ranges again and passes them through the
+merger without output, which restores its duplicate detection. Filtering the output of a plain `Cat` would repeat a blob whose earlier copy appears later.
+The costs are one listing of the prefix for each start, and one range for each file, hole and duplicate.
+
+HTTP sends the lines of `cat --json`. Base64 adds a third, but every language reads lines, and few read a multipart stream.

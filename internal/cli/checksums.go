@@ -11,7 +11,7 @@ import (
 )
 
 // printChecksums lists the objects below the directory NamePrefix, by their relative names.
-func (c *listCommand) printChecksums(env *environment, store *client.Client) error {
+func (c *listCommand) printChecksums(env *environment, store *client.Client, selection client.ListOption) error {
 	if c.JSON {
 		return protocol.Errorf(protocol.InvalidArgument, "--sha256sum and --json are different formats; give one")
 	}
@@ -21,7 +21,7 @@ func (c *listCommand) printChecksums(env *environment, store *client.Client) err
 	}
 	objects := func(yield func(client.Object, error) bool) {
 		isEmpty := true
-		for object, err := range store.ListObjects(env.ctx, directory) {
+		for object, err := range store.ListObjects(env.ctx, directory, selection) {
 			isEmpty = false
 			// An object of the first release has no stored digest.
 			if err == nil && object.SHA256.IsZero() {
@@ -33,7 +33,9 @@ func (c *listCommand) printChecksums(env *environment, store *client.Client) err
 				return
 			}
 		}
-		if isEmpty {
+		if isEmpty && (c.Since != nil || c.Until != nil) {
+			yield(client.Object{}, protocol.Errorf(protocol.NotFound, "no object whose name starts with %q was stored in that time", directory))
+		} else if isEmpty {
 			yield(client.Object{}, protocol.Errorf(protocol.NotFound, "no object name starts with %q", directory))
 		}
 	}

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -170,46 +168,4 @@ func (c *chunksCommand) Run(env *environment) error {
 			return fmt.Sprintf("%13d  %7d  %v", chunk.Offset, chunk.Length, chunk.Checksum)
 		})
 	})
-}
-
-type catCommand struct {
-	Prefix string `arg:"" help:"Exact prefix."`
-	Follow bool   `short:"f" help:"Wait for new blobs until interrupted."`
-	clientFlags
-}
-
-const catBufferBytes = 64 << 10
-
-func (c *catCommand) Run(env *environment) error {
-	var options []client.CatOption
-	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
-	buffered := bufio.NewWriterSize(env.stdout, catBufferBytes)
-	output := io.Writer(buffered)
-	if c.Follow {
-		options = append(options, client.Follow())
-		output = env.stdout
-	}
-	err := c.withClient(func(store *client.Client) error {
-		isEmpty := true
-		for blob, err := range store.Cat(env.ctx, c.Prefix, options...) {
-			isEmpty = false
-			if err == nil && c.JSON {
-				err = env.printJSON(map[string]any{"file": blob.File, "offset": blob.Offset, "data": blob.Data})
-			} else if err == nil {
-				_, err = output.Write(blob.Data)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if isEmpty && isTerminal(env.stderr) {
-			fmt.Fprintf(env.stderr, "prefix %q has no blobs; 'chainstore files' lists the prefixes below it, and 'chainstore ls' the objects\n", c.Prefix)
-		}
-		return nil
-	})
-	err = cmp.Or(err, buffered.Flush())
-	if c.Follow && env.ctx.Err() != nil {
-		return nil // A signal is the normal end of --follow.
-	}
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/client/timerange"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -68,4 +69,14 @@ func (f *clientFlags) withClient(run func(store *client.Client) error) error {
 	}
 	defer store.Close()
 	return run(store)
+}
+
+// timeFlags select by the time of storing.
+type timeFlags struct {
+	Since *string `placeholder:"TIME" help:"Only what was stored at or after 2027-01-08T15:04:05Z, 2027-01-08 (UTC) or 90m (ago)."`
+	Until *string `placeholder:"TIME" help:"Only what was stored before that time."`
+}
+
+func (f *timeFlags) parseTimes() (timerange.Range, error) {
+	return timerange.Parse(f.Since, f.Until, time.Now())
 }

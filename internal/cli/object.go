@@ -157,6 +157,7 @@ type listCommand struct {
 	NamePrefix string `arg:"" optional:"" help:"A directory, or the start of the names."`
 	Recursive  bool   `short:"r" help:"List the objects in subdirectories too."`
 	SHA256Sum  bool   `name:"sha256sum" help:"List everything below the directory NAME_PREFIX, for 'sha256sum --check' in a copy of it."`
+	timeFlags
 	clientFlags
 }
 
@@ -166,11 +167,16 @@ func (c *listCommand) Run(env *environment) error {
 	} else if strings.HasPrefix(c.NamePrefix, "/") {
 		return protocol.Errorf(protocol.InvalidArgument, "name prefix %q starts with \"/\", which no name does", c.NamePrefix)
 	}
+	times, err := c.parseTimes()
+	if err != nil {
+		return err
+	}
+	selection := client.StoredBetween(times.Since, times.Until)
 	return c.withClient(func(store *client.Client) error {
 		if c.SHA256Sum {
-			return c.printChecksums(env, store)
+			return c.printChecksums(env, store, selection)
 		}
-		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix), func(object client.Object) string {
+		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix, selection), func(object client.Object) string {
 			if object.IsDirectory() {
 				return fmt.Sprintf("%35s  %s", "directory", object.Name)
 			}
@@ -180,14 +186,14 @@ func (c *listCommand) Run(env *environment) error {
 }
 
 // listObjects replaces the directory that namePrefix names by its entries, as ls does.
-func (c *listCommand) listObjects(env *environment, store *client.Client, namePrefix string) iter.Seq2[client.Object, error] {
+func (c *listCommand) listObjects(env *environment, store *client.Client, namePrefix string, selection client.ListOption) iter.Seq2[client.Object, error] {
 	if c.Recursive {
-		return store.ListObjects(env.ctx, namePrefix)
+		return store.ListObjects(env.ctx, namePrefix, selection)
 	}
 	return func(yield func(client.Object, error) bool) {
-		for object, err := range store.ListObjects(env.ctx, namePrefix, client.Delimited()) {
+		for object, err := range store.ListObjects(env.ctx, namePrefix, client.Delimited(), selection) {
 			if object.Name == namePrefix+"/" {
-				for entry, err := range store.ListObjects(env.ctx, object.Name, client.Delimited()) {
+				for entry, err := range store.ListObjects(env.ctx, object.Name, client.Delimited(), selection) {
 					if !yield(entry, err) {
 						return
 					}

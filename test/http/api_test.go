@@ -25,6 +25,7 @@ func TestAPI(t *testing.T) {
 	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
 	for name, test := range map[string]func(*testing.T, caller){
 		"append and read":     testAppendAndRead,
+		"blob stream":         testBlobStream,
 		"bad appends":         testBadAppends,
 		"idempotency key":     testIdempotencyKey,
 		"reserve and write":   testReserveAndWrite,

@@ -51,6 +51,8 @@ func TestEveryRouteChecksRoleScopeAndRevocation(t *testing.T) {
 		{"PUT", "/v1/objects/lab10/a", writers},
 		{"GET", "/v1/files/lab10" + fileSuffix, readers},
 		{"HEAD", "/v1/files/lab10" + fileSuffix, readers},
+		{"GET", "/v1/blobs/lab10", readers},
+		{"HEAD", "/v1/blobs/lab10/a", readers},
 		{"GET", "/v1/objects/lab10/a", readers},
 		{"HEAD", "/v1/objects/lab10/a", writers + " " + readers},
 		{"GET", "/v1/objects/lab10/", readers},

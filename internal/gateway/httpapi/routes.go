@@ -45,6 +45,7 @@ type route struct {
 var apiRoutes = []route{
 	{"append", http.MethodPost, "/v1/append/", targetName, access.Write, (*handler).appendBlob},
 	{"reserve", http.MethodPost, "/v1/reserve/", targetName, access.Write, (*handler).reserveRange},
+	{"read_blobs", http.MethodGet, "/v1/blobs/", targetName, access.Read, (*handler).readBlobs},
 	{"list_files", http.MethodGet, "/v1/files", targetNone, access.Read, (*handler).listFiles},
 	{"read", http.MethodGet, filesPath, targetFile, access.Read, (*handler).readFile},
 	{"write", http.MethodPut, filesPath, targetFile, access.Write, (*handler).writeFile},
@@ -104,7 +105,7 @@ func findRoute(routes []route, x *exchange) (*route, error) {
 	if len(allowedMethods) == 0 {
 		// 404 would tell zarr that every chunk under a mistyped URL is zeros.
 		return nil, protocol.Errorf(protocol.InvalidArgument,
-			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/files, /v1/objects/, /metrics, /healthz and /", path)
+			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/blobs/, /v1/files, /v1/objects/, /metrics, /healthz and /", path)
 	}
 	slices.Sort(allowedMethods)
 	allow := strings.Join(slices.Compact(allowedMethods), ", ")
@@ -136,12 +137,13 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 	return x.memory.growTo(requestBytes)
 }
 
-// queryParameters is indexed by operation. A write or a file listing takes only these
-// parameters: ignoring another would store or list what the caller did not ask for.
+// queryParameters is indexed by operation. A write, a file listing or a blob stream takes only
+// these parameters: ignoring another would store or list what the caller did not ask for.
 // Other reads ignore unknown ones, which browsers and caches add.
 var queryParameters = map[string][]string{
 	"reserve":    {"length"},
 	"write":      {"offset"},
+	"read_blobs": {"since", "until"},
 	"list_files": {"prefix", "after", "limit"},
 }
 

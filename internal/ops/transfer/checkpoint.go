@@ -146,6 +146,25 @@ func OpenStateFile(path string) (*os.File, error) {
 	return file, err
 }
 
+// ReplaceStateFile gives path the content durably and atomically, for its owner only.
+func ReplaceStateFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".chainstore-*.tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	err = cmp.Or(err, file.Sync(), file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The first error is the one to report.
+		return err
+	}
+	syncDirectory(filepath.Dir(path))
+	return nil
+}
+
 func createDirectoryDurably(directory string) error {
 	parent := filepath.Dir(directory)
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {

@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/client/timerange"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// blobStreamBytes is the memory charge for a Cat with client.LowMemory.
+	blobStreamBytes = 16 << 20
+	// A failure within the first blobStreamBufferBytes still gets a status code.
+	blobStreamBufferBytes = 64 << 10
+)
+
+// readBlobs streams the blobs of the prefix x.name in order, as one line of JSON each.
+func (h *handler) readBlobs(x *exchange) error {
+	if !x.request.ProtoAtLeast(1, 1) {
+		return protocol.Errorf(protocol.InvalidArgument, "a blob stream needs HTTP/1.1: in %s an aborted response looks complete", x.request.Proto)
+	}
+	times, err := timerange.Parse(x.findQueryValue("since"), x.findQueryValue("until"), time.Now())
+	if err != nil {
+		return err
+	}
+	if err := x.memory.growTo(blobStreamBytes); err != nil {
+		return err
+	}
+	x.header.Set("Content-Type", "application/x-ndjson")
+	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
+	for blob, err := range h.BulkClient.Cat(x.ctx, x.name, client.AppendedBetween(times.Since, times.Until), client.LowMemory()) {
+		if err != nil || x.request.Method == http.MethodHead {
+			return classifyReadError(err)
+		}
+		if err := writeBlobLine(output, blob); err != nil {
+			return err
+		}
+	}
+	return output.Flush()
+}
+
+// findQueryValue returns nil for an absent parameter.
+func (x *exchange) findQueryValue(name string) *string {
+	if !x.query.Has(name) {
+		return nil
+	}
+	return new(x.query.Get(name))
+}
+
+// writeBlobLine writes the JSON of blob without holding its encoded data in memory.
+func writeBlobLine(output *bufio.Writer, blob client.Blob) error {
+	const lineEnd = `"}`
+	data := blob.Data
+	blob.Data = []byte{}
+	line, err := json.Marshal(blob) // It ends with the empty string of Data.
+	if err != nil {
+		return err
+	}
+	// A bufio.Writer repeats its first error, so only the last writes are checked.
+	_, _ = output.Write(line[:len(line)-len(lineEnd)])
+	encoder := base64.NewEncoder(base64.StdEncoding, output)
+	_, _ = encoder.Write(data)
+	closeError := encoder.Close()
+	_, err = output.WriteString(lineEnd + "\n")
+	return cmp.Or(closeError, err)
+}

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+func TestReaders(t *testing.T) {
+	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
+		"cat selects by time":     testCatSelectsByTime,
+		"ls selects by time":      testListSelectsByTime,
+		"cat resumes":             testCatResumes,
+		"position follows output": testPositionFollowsOutput,
+		"bad times and positions": testBadTimesAndPositions,
+	})
+}
+
+func testCatSelectsByTime(s *shell) {
+	for _, content := range []string{"a", "b", "c"} {
+		s.appendBlob(content, "timed")
+	}
+	var times []string
+	for line := range strings.Lines(s.run("cat", "timed", "--json")) {
+		times = append(times, decodeJSON[client.Blob](s, line).Time.Format(time.RFC3339Nano))
+	}
+	checkEqual(s, "since", s.run("cat", "timed", "--since", times[1]), "bc")
+	checkEqual(s, "until", s.run("cat", "timed", "--until", times[1]), "a")
+	checkEqual(s, "both", s.run("cat", "timed", "--since", times[1], "--until", times[2]), "b")
+	checkEqual(s, "since an age", s.run("cat", "timed", "--since", "1h"), "abc")
+	checkEqual(s, "until an age", s.run("cat", "timed", "--until", "1h"), "")
+}
+
+func testListSelectsByTime(s *shell) {
+	var times []string
+	for _, name := range []string{"run/sub/old", "run/b", "run/a"} {
+		object := decodeJSON[client.Object](s, s.newCommand("put", "-", name, "--json").withInput("x").requireSuccess())
+		times = append(times, object.Time.Format(time.RFC3339Nano))
+	}
+	listNames := func(arguments ...string) (names string) {
+		for _, object := range decodeJSON[[]client.Object](s, s.run(append([]string{"ls", "run", "--json"}, arguments...)...)) {
+			names += object.Name + " "
+		}
+		return names
+	}
+	checkEqual(s, "since", listNames("-r", "--since", times[1]), "run/a run/b ")
+	checkEqual(s, "until", listNames("-r", "--until", times[1]), "run/sub/old ")
+	checkEqual(s, "one level", listNames("--since", times[1], "--until", times[2]), "run/b run/sub/ ")
+	checkEqual(s, "checksum lines", strings.Count(s.run("ls", "run", "--sha256sum", "--since", times[1]), "\n"), 2)
+	s.newCommand("ls", "run", "--sha256sum", "--until", "1h").requireFailure("not found", "in that time")
+}
+
+// followUntil returns a running follower whose whole output so far is expected.
+func (s *shell) followUntil(expected string, arguments ...string) *command {
+	s.Helper()
+	follower := s.newCommand(append(arguments, "--follow")...)
+	follower.Stdout = nil
+	output, err := follower.StdoutPipe()
+	testutil.RequireNoError(s, err)
+	testutil.RequireNoError(s, follower.Start())
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(output, actual)
+	testutil.RequireNoError(s, err)
+	checkEqual(s, "followed output", string(actual), expected)
+	return follower
+}
+
+func testCatResumes(s *shell) {
+	cat := []string{"cat", "resumed", "--position-file", "position"}
+	store := s.connect()
+	hole, err := store.Reserve(s.Context(), "resumed", 10)
+	testutil.RequireNoError(s, err)
+	writeByte := func(offset int64, text string) {
+		_, err := store.Write(s.Context(), hole.File, hole.Offset+offset, []byte(text))
+		testutil.RequireNoError(s, err)
+	}
+	writeByte(9, "a")
+	s.appendBlob("b", "resumed")
+	s.followUntil("ab", cat...).interrupt().requireSuccess()
+	checkEqual(s, "output without new blobs", s.run(cat...), "")
+
+	// A keyed append goes to the chain of its key.
+	writeByte(0, "c")
+	expected := "c"
+	for files := map[string]bool{}; len(files) < 2; {
+		content := fmt.Sprint(len(expected), ",")
+		files[s.appendBlob(content, "resumed", "--idempotency-key", content).File] = true
+		expected += content
+	}
+	checkEqual(s, "output after a hole was filled", s.run(cat...), expected)
+
+	// An idle follower saves its position without a signal.
+	saved := s.readFiles(".")["position"]
+	writeByte(5, "d")
+	follower := s.followUntil("d", cat...)
+	testutil.WaitUntilTrue(s, "the position is saved", func() bool {
+		current, err := os.ReadFile(s.resolvePath("position"))
+		return err == nil && string(current) != saved
+	})
+	follower.kill()
+	writeByte(1, "e")
+	checkEqual(s, "output after SIGKILL", s.run(cat...), "e")
+}
+
+func testPositionFollowsOutput(s *shell) {
+	s.appendBlob("a", "refused")
+	failing := s.newCommand("cat", "refused", "--position-file", "position")
+	s.writeFiles(map[string]string{"read-only": ""})
+	failing.Stdout = s.openFile("read-only", os.O_RDONLY)
+	failing.requireFailure("error")
+	checkEqual(s, "output after a failed write", s.run("cat", "refused", "--position-file", "position"), "a")
+}
+
+func testBadTimesAndPositions(s *shell) {
+	s.appendBlob("a", "checked")
+	s.run("cat", "checked", "--position-file", "position")
+	s.writeFiles(map[string]string{"other.json": `{"samples": 3}`})
+	for arguments, detail := range map[string]string{
+		"cat checked --since yesterday":          "yesterday",
+		"ls --until=":                            `until is ""`,
+		"ls --since 1h --until 2h":               "is before",
+		"cat checked --follow --until 1h":        "exclude each other",
+		"cat other --position-file position":     `prefix "other"`,
+		"cat checked --position-file other.json": "not a position",
+		"cat checked --position-file .":          "directory",
+		"cat checked --position-file=":           "is empty",
+	} {
+		s.newCommand(strings.Fields(arguments)...).requireFailure("invalid argument", detail)
+	}
+	checkEqual(s, "refused file", s.readFiles(".")["other.json"], `{"samples": 3}`)
+	unwritable := s.newCommand("cat", "checked", "--position-file", "missing/position")
+	unwritable.requireFailure("error", "missing/position")
+	checkEqual(s, "output without a position", unwritable.stdout.String(), "")
+}
