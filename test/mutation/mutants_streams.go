@@ -8,7 +8,7 @@ var _ = registerMutants([]mutant{
 		{"client/ordering/merger.go", "r.UnixNanos > limitUnixNanos", "false && r.UnixNanos > limitUnixNanos"},
 	}},
 	{"R1", "A source that is open for writing is stored", testID{"internal/ops/transfer", "TestStableReaderRefusesFileWithWriter"}, []edit{
-		{"ops/transfer/source.go", "if state == writersPresent {", "if false {"},
+		{"ops/transfer/source.go", "if state == WritersPresent {", "if false {"},
 	}},
 	{"R1", "A writer that closed a large source is ignored", testID{"internal/ops/transfer", "TestStableReaderDetectsLaterWriter"}, []edit{
 		{"ops/transfer/source.go", "case r.watch.hasSeenWriter():", "case false:"},
