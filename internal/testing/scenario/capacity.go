@@ -27,18 +27,21 @@ type bottleneck struct {
 	// inFlightCount is the number of appends per client that saturates the cluster. Under a
 	// CPU limit it is large, because a deep queue makes larger batches, which cost less.
 	inFlightCount int
-	apply         func(*Testbed) error
+	// The capacity is the mean rate during measuredTime, after warmUpTime. Under a CPU limit they
+	// cover the background work of the rest of the run: scrubbing, and writing a segment's index.
+	warmUpTime, measuredTime time.Duration
+	apply                    func(*Testbed) error
 }
 
 var (
-	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true}, 4, func(t *Testbed) error {
+	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true}, 4, time.Second, 5 * time.Second, func(t *Testbed) error {
 		for _, name := range t.listAllServers() {
 			t.limitLink([]string{OrdinaryClients}, []string{name}, faultproxy.NewLink(10*bytesPerMegabit, 0))
 		}
 		return nil
 	}}
-	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, 48, func(t *Testbed) error { return t.limitCPU(0.1) }}
-	diskBottleneck = bottleneck{"disks", Layout{Chains: 3, HasLoopDisks: true}, 16, func(t *Testbed) error { return t.limitDisks(4e6) }}
+	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, 48, 9 * time.Second, 20 * time.Second, func(t *Testbed) error { return t.limitCPU(0.1) }}
+	diskBottleneck = bottleneck{"disks", Layout{Chains: 3, HasLoopDisks: true}, 16, time.Second, 10 * time.Second, func(t *Testbed) error { return t.limitDisks(4e6) }}
 	bottlenecks    = []bottleneck{linkBottleneck, cpuBottleneck, diskBottleneck}
 )
 
@@ -69,7 +72,7 @@ func runLimitedCluster(ctx context.Context, options Options, report *Report, lim
 			return err
 		}
 		fullChainCount := int(fullFraction * float64(layout.Chains))
-		capacity, err := t.measureCapacity(ctx, clientCount, limit.inFlightCount)
+		capacity, err := t.measureCapacity(ctx, clientCount, limit)
 		if err != nil {
 			return err
 		}
@@ -107,19 +110,27 @@ func (t *Testbed) reportServers(ctx context.Context, report *Report, run func() 
 }
 
 // measureCapacity returns the rate of a closed loop of pinned appends, which makes no second copies.
-func (t *Testbed) measureCapacity(ctx context.Context, clientCount, inFlightCount int) (appendsPerSecond float64, err error) {
-	const warmUpTime, measuredTime = time.Second, 5 * time.Second
-	config := bench.Config{Profile: "4k", Connections: clientCount, InFlight: inFlightCount, Pin: true, VerifyEvery: verifyInterval}
-	result, err := t.RunLoad(ctx, config, func(load *bench.Load) error {
-		if err := platform.SleepContext(ctx, warmUpTime); err != nil {
+// It runs beside a recorded workload, like the loads that follow, and leaves an empty history.
+func (t *Testbed) measureCapacity(ctx context.Context, clientCount int, limit bottleneck) (appendsPerSecond float64, err error) {
+	config := bench.Config{Profile: "4k", Connections: clientCount, InFlight: limit.inFlightCount, Pin: true, VerifyEvery: 10 * verifyInterval}
+	sampleRate := func(load *bench.Load) error {
+		if err := platform.SleepContext(ctx, limit.warmUpTime); err != nil {
 			return err
 		}
 		load.Sample()
-		err := platform.SleepContext(ctx, measuredTime)
+		err := platform.SleepContext(ctx, limit.measuredTime)
 		appendsPerSecond = load.Sample().AppendsPerSecond
 		return err
+	}
+	err = t.RunWorkload(ctx, &Report{}, func() error {
+		defer t.startFault("a closed loop saturates the cluster")()
+		result, err := t.RunLoad(ctx, config, sampleRate)
+		return cmp.Or(err, result.Err())
 	})
-	return appendsPerSecond, cmp.Or(err, result.Err())
+	if err == nil {
+		t.takeOperations()
+	}
+	return appendsPerSecond, err
 }
 
 // withFullChains calls run while the heads of the first chainCount chains answer no_space.
