@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -47,8 +48,86 @@ func TestBacklogOfAPauseDrainsEvenly(t *testing.T) {
 		}
 		copyCount := m.countWrites() - appendCount
 		t.Logf("max_latency=%v final_latency=%v", maxLatency, finalLatency)
-		if maxLatency > 13*time.Second || finalLatency > 3*time.Second || copyCount > 0 {
-			t.Errorf("max_latency=%v final_latency=%v copies=%d, expected at most 13s, 3s and 0", maxLatency, finalLatency, copyCount)
+		if maxLatency > 8*time.Second || finalLatency > 2500*time.Millisecond || copyCount > 0 {
+			t.Errorf("max_latency=%v final_latency=%v copies=%d, expected at most 8s, 2.5s and 0", maxLatency, finalLatency, copyCount)
 		}
+	})
+}
+
+func TestPauseLeavesTheBacklogOfAnIdleClientMovable(t *testing.T) {
+	const appendCount, maxSentCount = 200, 16
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		for range 20 {
+			m.appendText(c, "camera", blob)
+		}
+		m.limitWriteRate(0, 10*time.Millisecond)
+		m.setPaused(true)
+		m.scheduler.After(2*time.Second, func() {
+			if actual := c.topology.findChain(0).smallWindow.inFlightBytes / len(blob); actual > maxSentCount {
+				t.Errorf("%d appends are in flight, expected at most %d", actual, maxSentCount)
+			}
+			m.setPaused(false)
+		})
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) { m.appendText(c, "camera", blob) })
+	})
+}
+
+func TestBacklogIsSentOldestFirstAcrossChains(t *testing.T) {
+	const appendCount, serviceTime = 1200, 20 * time.Millisecond
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {
+		for id := range m.chains {
+			m.limitWriteRate(id, serviceTime)
+		}
+		endTimes := make([]time.Duration, appendCount)
+		platform.RunParallel(m.process, appendCount, appendCount, func(index int) {
+			platform.Sleep(m.process, time.Duration(index)*time.Millisecond)
+			m.appendText(c, "camera", blob)
+			endTimes[index] = m.scheduler.Now()
+		})
+		var latestEnd, maxLead time.Duration
+		for _, endTime := range endTimes {
+			// Until the backlog waits at every chain, a new append may find an idle one.
+			if endTime-endTimes[0] < queueJoinDelays[1]+maxWait+windowDelay {
+				continue
+			}
+			latestEnd = max(latestEnd, endTime)
+			maxLead = max(maxLead, latestEnd-endTime)
+		}
+		duration := latestEnd - endTimes[0]
+		if maxLead > 2*windowDelay || duration > appendCount*serviceTime/3+2*time.Second || m.countWrites() != appendCount {
+			t.Errorf("max_lead=%v duration=%v writes=%d, expected at most %v, the rate of 3 chains and %d", maxLead, duration, m.countWrites(), 2*windowDelay, appendCount)
+		}
+		for id := range m.chains {
+			if w := &c.topology.findChain(uint32(id)).smallWindow; w.inFlightBytes != 0 || len(w.waiters) != 0 {
+				t.Errorf("chain %d: in_flight_bytes=%d waiters=%d at the end, expected 0", id, w.inFlightBytes, len(w.waiters))
+			}
+		}
+	})
+}
+
+func TestFullClientRefusesAtOnceAndRecovers(t *testing.T) {
+	const acceptedCount, offeredCount = 10, 30
+	blob := generateBytes(4096)
+	runMockWithLoad(t, 1, func(m *mockCluster, _ *Client) {
+		config := Config{Endpoints: listAddresses(listServers(m.clusterMap)), MaxPendingBytes: acceptedCount * (len(blob) + callOverheadBytes)}
+		c, err := New(platform.Inject(config, m.process, m.sockets))
+		m.requireSuccess(err)
+		m.limitWriteRate(0, 100*time.Millisecond)
+		for round := 1; round <= 2; round++ {
+			start := m.scheduler.Now()
+			platform.RunParallel(m.process, offeredCount, offeredCount, func(int) {
+				_, err := c.Append(t.Context(), "camera", blob)
+				if latency := m.scheduler.Now() - start; err != nil && (!errors.Is(err, ErrOverloaded) || latency > time.Millisecond) {
+					t.Errorf("error = %v after %v, expected overloaded at once", err, latency)
+				}
+			})
+			if actual := m.countWrites(); actual != round*acceptedCount {
+				t.Errorf("writes = %d after round %d, expected %d", actual, round, round*acceptedCount)
+			}
+		}
+		// A single blob may exceed the limit.
+		m.appendText(c, "camera", string(generateBytes(config.MaxPendingBytes)))
 	})
 }

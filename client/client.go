@@ -20,6 +20,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"net"
@@ -40,6 +41,8 @@ const (
 	MaxBlobBytes = record.MaxBlobBytes
 	// DefaultTimeout applies if Config.Timeout is zero.
 	DefaultTimeout = 30 * time.Second
+	// DefaultMaxPendingBytes applies if Config.MaxPendingBytes is zero.
+	DefaultMaxPendingBytes = 1 << 30
 )
 
 // Checksum is a CRC-64/NVME value. Its text form is "crc64nvme:" and 16 hex digits.
@@ -61,6 +64,9 @@ type Config struct {
 	// Timeout bounds a request's time without progress if its context has no deadline.
 	// Zero means DefaultTimeout.
 	Timeout time.Duration
+	// MaxPendingBytes bounds the data of the calls of Append and Write in progress, plus 8 KiB
+	// for each. A further call fails at once with ErrOverloaded. Zero means DefaultMaxPendingBytes.
+	MaxPendingBytes int
 	// TLS enables encryption. It is nil for a cluster without credentials.
 	TLS *tls.Config
 	// Token authenticates the client, unless TLS has a server's certificate. It requires TLS.
@@ -80,6 +86,7 @@ type Client struct {
 	pool               *connectionPool
 	topology           *topology
 	sequencer          *sequencer
+	pending            *pendingLimit
 	router             *router
 	uploads, downloads *transferPacer
 	objectLayout       manifest.Layout
@@ -124,6 +131,9 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, protocol.Errorf(ErrInvalidArgument, "timeout %v is negative", config.Timeout)
 	}
+	if config.MaxPendingBytes < 0 {
+		return nil, protocol.Errorf(ErrInvalidArgument, "MaxPendingBytes %d is negative", config.MaxPendingBytes)
+	}
 	if config.Timeout == 0 {
 		config.Timeout = DefaultTimeout
 	}
@@ -138,6 +148,7 @@ func New(config Config) (*Client, error) {
 		pool:         pool,
 		topology:     topology,
 		sequencer:    &sequencer{writer: writer},
+		pending:      &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
 		router:       &router{topology: topology},
 		uploads:      newTransferPacer(runtime),
 		downloads:    newTransferPacer(runtime),

@@ -36,7 +36,8 @@ const (
 	ErrWritten = protocol.Written
 	// ErrTooLarge reports a blob or a reservation above the limit.
 	ErrTooLarge = protocol.TooLarge
-	// ErrOverloaded reports that the servers' queues stayed full until the timeout.
+	// ErrOverloaded reports that the servers' queues stayed full until the timeout, or that
+	// the client's own is full.
 	ErrOverloaded = protocol.Overloaded
 	// ErrWrongEpoch reports that a server refused the epoch of a Direct view.
 	ErrWrongEpoch = protocol.WrongEpoch

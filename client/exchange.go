@@ -251,7 +251,7 @@ func (e *exchange) reviewQueue(now time.Time) (wakeTime time.Time) {
 		return now
 	}
 	if e.queueTime.Equal(now) {
-		return now.Add(e.probeDelay)
+		return now.Add(min(e.probeDelay, queueJoinDelays[0]))
 	}
 	return now.Add(maxWait)
 }

@@ -7,14 +7,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
-const (
-	// movablePollDelay is the poll delay of an append that can move instead.
-	movablePollDelay = time.Second
-	// An append that has waited for minMoveGain in a queue that advances moves to a queue that
-	// is younger by as much, among the first backlogChainCount usable chains of its ranking.
-	minMoveGain       = 500 * time.Millisecond
-	backlogChainCount = 2
-)
+// movablePollDelay is the poll delay of an append that can move instead.
+const movablePollDelay = time.Second
 
 // failover delivers an append to whichever chain of its ranking answers first. It leaves a
 // chain that refuses it, or whose head is silent or stalled while another chain is not.
@@ -33,6 +27,8 @@ type failover struct {
 	active int
 	// activationCalls is the active candidate's callCount when it became active.
 	activationCalls int
+	// standbys is empty unless the active candidate is queued.
+	standbys []standby
 }
 
 // candidate is the exchange with the chain at ranking[rank].
@@ -47,6 +43,7 @@ func (o *operation) callRanking(ranking []uint32, r request) (isAmbiguous bool, 
 	_, _, sizeBytes := r.describe()
 	f := failover{operation: o, router: o.client.router, request: r, sizeBytes: sizeBytes, ranking: ranking}
 	err = f.run()
+	f.releaseStandbys()
 	for index := range f.candidates {
 		c := &f.candidates[index]
 		c.close()
@@ -84,11 +81,9 @@ func (f *failover) run() error {
 		} else if !f.activateNext(now) && f.isEveryChainFull() {
 			return f.candidates[f.active].err
 		}
-		active := &f.candidates[f.active]
-		wakeTime = earlierTime(wakeTime, active.send(now))
-		if !f.balanceBacklog(now) {
-			active.wait(wakeTime)
-		}
+		wakeTime = earlierTime(wakeTime, f.candidates[f.active].send(now))
+		wakeTime = earlierTime(wakeTime, f.balanceBacklog(now))
+		f.candidates[f.active].wait(wakeTime)
 	}
 }
 
@@ -151,27 +146,6 @@ func (f *failover) leaveIfSuspected(now time.Time) (wakeTime time.Time) {
 	return now.Add(maxWait)
 }
 
-// balanceBacklog moves a queued append, so that no chain idles while another is behind.
-func (f *failover) balanceBacklog(now time.Time) (hasMoved bool) {
-	c := &f.candidates[f.active]
-	if !c.isQueued() || c.progress.current < minMoveGain {
-		return false
-	}
-	maxAge := now.Sub(f.operation.startTime) - minMoveGain
-	for rank, usableCount := 0, 0; rank < len(f.ranking) && usableCount < backlogChainCount; rank++ {
-		chain := f.router.topology.findChain(f.ranking[rank])
-		if f.router.isImpaired(chain, now) {
-			continue
-		}
-		usableCount++
-		if !f.isExcluded(rank) && chain.selectWindow(f.sizeBytes).measureBacklogAge(now) < maxAge {
-			f.activateRank(rank, now)
-			return true
-		}
-	}
-	return false
-}
-
 // isExcluded reports whether the append cannot move to the chain at rank.
 func (f *failover) isExcluded(rank int) bool {
 	index := f.findCandidate(rank)
@@ -203,6 +177,7 @@ func (f *failover) activateNext(now time.Time) bool {
 }
 
 func (f *failover) activate(index int) {
+	f.releaseStandbys()
 	f.candidates[f.active].suspend()
 	f.active = index
 	f.activationCalls = f.candidates[index].callCount

@@ -98,7 +98,7 @@ func (t *topology) findChain(id uint32) *chainView {
 	defer t.mutex.Unlock()
 	chain := t.chains[id]
 	if chain == nil {
-		chain = &chainView{id: id}
+		chain = &chainView{id: id, smallWindow: newSmallWindow(), largeWindow: newLargeWindow()}
 		chain.poller = poller{topology: t, listAddresses: func() []string { return t.listChainAddresses(chain) }}
 		t.chains[id] = chain
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
-	"github.com/rivenmoor/chainstore/internal/client/placement"
 )
 
 const (
@@ -18,6 +17,11 @@ const (
 	// See journal/flow-control.md.
 	windowDelay    = 500 * time.Millisecond
 	minWindowBytes = 16 << 10
+	// A write in flight cannot move, and a saturated head serves it at the client's fair share.
+	// So a window is at most maxWindowGrowth times what the client has had in flight, and small
+	// writes queue at a head for at most maxSmallWindowDelay.
+	maxWindowGrowth     = 4
+	maxSmallWindowDelay = time.Second
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
 	// writeOverheadBytes is charged for the bookkeeping of each write.
@@ -26,10 +30,11 @@ const (
 
 // sendWindow bounds the writes of one size class that are in flight to one chain. The rest
 // wait in the client, oldest operation first, where they can move to another chain or
-// expire without a copy. The zero value is ready for use. It is safe for concurrent use.
+// expire without a copy. It is safe for concurrent use.
 type sendWindow struct {
 	mutex         sync.Mutex
 	estimate      throughput.Window
+	minBytes      int
 	inFlightBytes int
 	waiters       waiterHeap
 	// searcher is the one waiter that looks for another chain on behalf of all, or nil.
@@ -61,14 +66,16 @@ type windowWaiter struct {
 	index int
 }
 
-// hasRoom reports whether a write of sizeBytes may start. It may overshoot the window.
-func (w *sendWindow) hasRoom(sizeBytes int) bool {
-	minBytes := minWindowBytes
-	if sizeBytes-writeOverheadBytes >= placement.LargeBlobBytes {
-		minBytes = minLargeWindowBytes
-	}
-	return w.inFlightBytes < w.estimate.SizeBytes+minBytes
+func newSmallWindow() sendWindow {
+	return sendWindow{minBytes: minWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth}}
 }
+
+func newLargeWindow() sendWindow {
+	return sendWindow{minBytes: minLargeWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxGrowth: maxWindowGrowth}}
+}
+
+// hasRoom reports whether a write may start. It may overshoot the window.
+func (w *sendWindow) hasRoom() bool { return w.inFlightBytes < w.estimate.SizeBytes+w.minBytes }
 
 // acquire reports whether slot is held. Otherwise it queues slot, and notifies o when
 // another call will succeed. The caller must end with release.
@@ -82,11 +89,10 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 		isCallersFirst = w.addSlotCount(slot.tag, 1) == 1
 	}
 	switch {
-	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom(slot.sizeBytes)):
+	case slot.waiter == nil && (isCallersFirst || len(w.waiters) == 0 && w.hasRoom()):
 		w.inFlightBytes += slot.sizeBytes
 	case slot.waiter == nil:
-		slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
-		heap.Push(&w.waiters, slot.waiter)
+		w.addWaiter(slot, o)
 		return false
 	case slot.waiter.index >= 0:
 		return false
@@ -98,6 +104,30 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 	slot.isHeld = true
 	slot.mark = w.estimate.Start(now)
 	return true
+}
+
+// enqueue queues the zero slot even if there is room, and notifies o once isGranted is true.
+// The caller must end with release.
+func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slot.sizeBytes = payloadBytes + writeOverheadBytes
+	slot.tag = admission.ExtractTag(o.ctx)
+	w.addSlotCount(slot.tag, 1)
+	w.addWaiter(slot, o)
+	w.grantWaiters()
+}
+
+func (w *sendWindow) addWaiter(slot *windowSlot, o *operation) {
+	slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
+	heap.Push(&w.waiters, slot.waiter)
+}
+
+// isGranted reports whether acquire will succeed for the queued slot.
+func (w *sendWindow) isGranted(slot *windowSlot) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slot.waiter.index < 0
 }
 
 // release gives up slot's bytes or its position. latency is zero unless the write got a receipt at now.
@@ -116,14 +146,17 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 		w.inFlightBytes -= slot.sizeBytes
 	}
 	if latency > 0 {
-		w.estimate.TargetDelay = windowDelay
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += (latency - w.meanLatency) / 4
 		w.lastAdvance = now
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
-	for len(w.waiters) > 0 && w.hasRoom(w.waiters[0].sizeBytes) {
+	w.grantWaiters()
+}
+
+func (w *sendWindow) grantWaiters() {
+	for len(w.waiters) > 0 && w.hasRoom() {
 		granted := w.waiters[0]
 		heap.Pop(&w.waiters)
 		w.inFlightBytes += granted.sizeBytes
@@ -145,16 +178,6 @@ func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
 		delete(w.slotCounts, tag)
 	}
 	return count
-}
-
-// measureBacklogAge returns the age of the oldest queued write, or zero.
-func (w *sendWindow) measureBacklogAge(now time.Time) time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if len(w.waiters) == 0 {
-		return 0
-	}
-	return now.Sub(w.waiters[0].startTime)
 }
 
 func (w *sendWindow) recordProgress(progressTime time.Time) {

@@ -109,6 +109,13 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 	if len(data) > MaxBlobBytes {
 		return Receipt{}, protocol.Errorf(ErrTooLarge, "length is %d bytes, the limit is %d", len(data), MaxBlobBytes)
 	}
+	// A manifest is not refused, since its object's blobs are already stored.
+	if write.Kind != record.KindObject {
+		if err := c.pending.reserve(len(data)); err != nil {
+			return Receipt{}, err
+		}
+		defer c.pending.release(len(data))
+	}
 	payload := buffer.Copy(data)
 	defer payload.Release()
 	return c.writeRecord(ctx, write, payload, settings)

@@ -1,7 +1,10 @@
 // Package throughput sizes the data in flight from the measured delivery rate. It does no I/O.
 package throughput
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // latencyMultiple keeps a window above the bandwidth-delay product of a long path.
 const latencyMultiple = 2
@@ -14,6 +17,12 @@ const latencyMultiple = 2
 // have had little to send. So only a late one shrinks the window.
 type Window struct {
 	TargetDelay time.Duration
+	// MaxDelay, unless zero, bounds what a long path adds to TargetDelay. A sender that has only
+	// ever seen a queue mistakes it for the path, and would double it.
+	MaxDelay time.Duration
+	// MaxGrowth, unless zero, bounds SizeBytes to that multiple of the bytes that were in flight.
+	// A low latency says little about the rate at a much higher load.
+	MaxGrowth float64
 	// SizeBytes is the estimate. Its initial value holds until the first measurement.
 	SizeBytes int
 
@@ -38,8 +47,11 @@ func (w *Window) Finish(mark Mark, sizeBytes int, now time.Time) {
 	}
 	w.deliveredBytes += int64(sizeBytes)
 	horizon := max(w.TargetDelay, latencyMultiple*w.minLatency)
+	horizon = min(horizon, cmp.Or(w.MaxDelay, horizon))
+	growth := float64(horizon) / float64(latency)
+	growth = min(growth, cmp.Or(w.MaxGrowth, growth))
 	const maxSizeBytes = 1 << 30
-	sample := int(min(float64(w.deliveredBytes-mark.deliveredBytes)*float64(horizon)/float64(latency), maxSizeBytes))
+	sample := int(min(float64(w.deliveredBytes-mark.deliveredBytes)*growth, maxSizeBytes))
 	if latency > w.TargetDelay || sample > w.SizeBytes {
 		w.SizeBytes = sample
 	}

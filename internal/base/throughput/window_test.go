@@ -55,3 +55,25 @@ func TestIdleSenderKeepsItsWindow(t *testing.T) {
 		t.Errorf("SizeBytes = %d after a small, timely request, expected it unchanged", w.SizeBytes)
 	}
 }
+
+func TestWindowGrowsWithTheBytesInFlight(t *testing.T) {
+	w := Window{TargetDelay: 500 * time.Millisecond, MaxGrowth: 4}
+	now := time.Unix(1000, 0)
+	w.Finish(w.Start(now), 4096, now.Add(time.Millisecond))
+	if expected := 4 * 4096; w.SizeBytes != expected {
+		t.Errorf("SizeBytes = %d after one fast request, expected %d", w.SizeBytes, expected)
+	}
+	const bytesPerSecond = 10e6
+	if rate, _ := runPath(&w, &now, bytesPerSecond, 100*time.Millisecond); rate < 0.98*bytesPerSecond {
+		t.Errorf("rate = %.0f, expected %.0f", rate, bytesPerSecond)
+	}
+}
+
+func TestLateFirstResponseDoesNotDoubleTheQueue(t *testing.T) {
+	w := Window{TargetDelay: 500 * time.Millisecond, MaxDelay: time.Second}
+	now := time.Unix(1000, 0)
+	w.Finish(w.Start(now), 4000, now.Add(4*time.Second))
+	if expected := 1000; w.SizeBytes != expected {
+		t.Errorf("SizeBytes = %d after 4000 bytes in 4s, expected %d", w.SizeBytes, expected)
+	}
+}

@@ -1,0 +1,10 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P5", "A window is extrapolated from one fast receipt", testID{"client", "TestPauseLeavesTheBacklogOfAnIdleClientMovable"},
+		[]edit{{"../client/window.go", "MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth", "MaxDelay: maxSmallWindowDelay"}}},
+	{"P5", "A backlog waits at one chain only", testID{"client", "TestBacklogIsSentOldestFirstAcrossChains"},
+		[]edit{{"../client/standby.go", "if c.progress.current == 0 {", "if c.progress.current >= 0 {"}}},
+	{"P5", "A client queues writes without bound", testID{"client", "TestFullClientRefusesAtOnceAndRecovers"},
+		[]edit{{"../client/pending.go", "l.usedBytes > 0 &&", "l.usedBytes < 0 &&"}}},
+})
