@@ -48,9 +48,8 @@ func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
 	return struct{}{}, protocol.Errorf(protocol.Written, "cluster map version %d exists", next.Version)
 }
 
-func (s *Server) handleCompaction(_ *session, request *transport.Request) error {
-	s.config.Runtime.Go(func() { request.ReplyJSON(struct{}{}, s.topology.CompactRevocations()) })
-	return nil
+func (s *Server) compactRevocations(struct{}) (struct{}, error) {
+	return struct{}{}, s.topology.CompactRevocations()
 }
 
 func (s *Server) handleRevocationList(_ *session, request *transport.Request, query protocol.RevocationListRequest) {

@@ -46,7 +46,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerJSONAsync(s.changeMap)},
 		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.repairer.Verify)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
-		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, s.handleCompaction},
+		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerJSONAsync(s.compactRevocations)},
 		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
 		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerJSONAsync(s.manager.Freeze)},
 

@@ -5,6 +5,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,16 +24,35 @@ func (f *fixture) readEpoch() uint64 {
 }
 
 // readPacks returns the content of a server's packs in log order.
-func (f *fixture) readPacks(server string) (packs [][]byte) {
+func (f *fixture) readPacks(server string) (packs [][]byte, err error) {
 	paths := listFiles(f.t, f.Directory(), server, "archive-*/logs/*/*.pack")
 	trimDisk := func(path string) []byte { return []byte(filepath.Base(filepath.Dir(path)) + filepath.Base(path)) }
 	slices.SortFunc(paths, func(a, b string) int { return bytes.Compare(trimDisk(a), trimDisk(b)) })
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		testutil.RequireNoError(f.t, err)
+		if err != nil {
+			return nil, err
+		}
 		packs = append(packs, data)
 	}
-	return packs
+	return packs, nil
+}
+
+func (f *fixture) comparePacks() error {
+	expected, err := f.readPacks("server-0")
+	if err != nil {
+		return err
+	}
+	for _, server := range []string{"server-1", "server-2"} {
+		actual, err := f.readPacks(server)
+		if err != nil {
+			return err
+		}
+		if len(actual) == 0 || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			return fmt.Errorf("the %d packs of %s differ from the %d of server-0", len(actual), server, len(expected))
+		}
+	}
+	return nil
 }
 
 // Concurrent writers send several times the size of the log disks, with packs that fit on them and packs that do not.
@@ -61,12 +81,8 @@ func TestFullLogDiskSlowsAppendsAndMembersGetIdenticalPacks(t *testing.T) {
 			f.restartChain()
 			waitUntilPacked(t, f.store)
 			f.checkBlobs()
-			expected := f.readPacks("server-0")
-			for _, server := range []string{"server-1", "server-2"} {
-				if actual := f.readPacks(server); len(actual) == 0 || !slices.EqualFunc(actual, expected, bytes.Equal) {
-					t.Errorf("the %d packs of %s differ from the %d of server-0", len(actual), server, len(expected))
-				}
-			}
+			// A pack that was complete but not in the catalog at the restart is written again, and then reclaimed.
+			testutil.WaitUntil(t, "the members have identical packs", f.comparePacks)
 		})
 	}
 }

@@ -83,7 +83,7 @@ func (s *Session) compactRevocations(ctx context.Context, snapshot Snapshot) err
 			return nil
 		}
 	}
-	return s.callAnyServer(ctx, snapshot, protocol.TypeCompactRevocations, nil, nil)
+	return s.callAnyServer(ctx, snapshot, protocol.TypeCompactRevocations, struct{}{}, nil)
 }
 
 // callAnyServer tries the servers that answered for snapshot until one succeeds.

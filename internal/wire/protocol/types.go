@@ -35,7 +35,7 @@ const (
 	TypeFreeze    Type = 32 // FreezeRequest, FreezeResponse
 	TypeLosses    Type = 33 // LossRequest, LossResponse
 
-	TypeCompactRevocations Type = 34 // empty, empty
+	TypeCompactRevocations Type = 34 // {}, {}
 	TypeRevocationList     Type = 35 // RevocationListRequest, the encoded cluster.RevocationList
 )
 
