@@ -4,9 +4,10 @@ package client
 //
 // A checkpoint is a sequence of independent lines, each the hex form of:
 //
-//	version (1 byte, value 1), content offset (varint), key (16), tag (16),
-//	a manifest.Node with one pointer, checksum (8)
+//	kind (1 byte), content offset (varint), key (16), tag (16), body, checksum (8)
 //
+// A requestLine precedes each append. Its body is the writer (16), the sequence (varint) and the
+// length (varint). A receiptLine follows it. Its body is a manifest.Node with one pointer.
 // The checksum also covers the cluster ID and the object's name. A line that fails it is ignored.
 
 import (
@@ -26,13 +27,22 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const checkpointVersion = 1
+const (
+	receiptLine = 1
+	requestLine = 2
+
+	// These bound the search for a blob without a receipt. An append leaves the first chains
+	// of its ranking only if all of them are impaired or busy.
+	maxRecordedRequests = 4
+	maxSearchedChains   = 8
+)
 
 // WithCheckpoint makes an upload resumable. The upload reads storage to its end, and then
-// appends a line to it for each blob that it stores. Calls of Write may overlap. A file
+// appends a line to it before and after each blob. Calls of Write may overlap. A file
 // opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
 //
 // The caller always passes the whole content. A recorded blob is not sent again if the
@@ -81,8 +91,13 @@ type recordedBlob struct {
 	// tag is the GMAC of the blob under the random key. Unlike the pointer's CRC it tells
 	// any two contents apart, at a fraction of the cost of a second SHA-256.
 	key, tag [aes.BlockSize]byte
-	pointer  manifest.BlobPointer
+	// pointer has only its Length unless there is a receipt.
+	pointer manifest.BlobPointer
+	// requests has the appends since the last receipt, newest first. Any of them may have committed.
+	requests []record.RequestID
 }
+
+func (b *recordedBlob) hasReceipt() bool { return len(b.requests) == 0 }
 
 func (b *recordedBlob) computeTag(data []byte) [aes.BlockSize]byte {
 	block, _ := aes.NewCipher(b.key[:]) // The key has a valid size.
@@ -107,19 +122,37 @@ func (u *upload) loadCheckpoint(ctx context.Context) error {
 	c.blobs = map[uint64]recordedBlob{}
 	for line := range bytes.FieldsSeq(lines) {
 		if blob, isValid := c.decodeLine(line); isValid {
-			c.blobs[blob.contentOffset] = blob
+			c.addLine(blob)
 		}
 	}
 	c.offsets = slices.Sorted(maps.Keys(c.blobs))
 	return nil
 }
 
-// encodeLine starts with a line break too, which ends a line that a crash has torn.
-func (c *checkpoint) encodeLine(blob recordedBlob) []byte {
-	encoded := slices.Concat(codec.AppendVarint([]byte{checkpointVersion}, blob.contentOffset), blob.key[:], blob.tag[:])
+// addLine keeps the requests of the earlier lines for the same bytes.
+func (c *checkpoint) addLine(blob recordedBlob) {
+	if earlier := c.blobs[blob.contentOffset]; earlier.key == blob.key && earlier.tag == blob.tag && !blob.hasReceipt() {
+		blob.requests = append(blob.requests, earlier.requests[:min(len(earlier.requests), maxRecordedRequests-1)]...)
+	}
+	c.blobs[blob.contentOffset] = blob
+}
+
+// writeLine starts with a line break too, which ends a line that a crash has torn.
+func (c *checkpoint) writeLine(kind byte, blob recordedBlob, body []byte) error {
+	encoded := slices.Concat(codec.AppendVarint([]byte{kind}, blob.contentOffset), blob.key[:], blob.tag[:], body)
+	if err := writeAll(c.storage, fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))); err != nil {
+		return fmt.Errorf("write the checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (c *checkpoint) writeRequest(blob recordedBlob, request record.RequestID) error {
+	return c.writeLine(requestLine, blob, codec.AppendVarint(codec.AppendVarint(request.Writer[:], request.Sequence), blob.pointer.Length))
+}
+
+func (c *checkpoint) writeReceipt(blob recordedBlob) error {
 	blob.pointer.Span = blob.pointer.Length
-	encoded = manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{blob.pointer}}.Append(encoded)
-	return fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))
+	return c.writeLine(receiptLine, blob, manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{blob.pointer}}.Append(nil))
 }
 
 func (c *checkpoint) decodeLine(line []byte) (blob recordedBlob, isValid bool) {
@@ -129,12 +162,20 @@ func (c *checkpoint) decodeLine(line []byte) (blob recordedBlob, isValid bool) {
 		return blob, false
 	}
 	decoder := codec.NewDecoder(encoded[:end])
-	version := decoder.ReadUint8()
+	kind := decoder.ReadUint8()
 	blob.contentOffset = decoder.ReadVarint()
 	copy(blob.key[:], decoder.ReadBytes(aes.BlockSize))
 	copy(blob.tag[:], decoder.ReadBytes(aes.BlockSize))
+	if kind == requestLine {
+		var request record.RequestID
+		copy(request.Writer[:], decoder.ReadBytes(uint64(len(request.Writer))))
+		request.Sequence = decoder.ReadVarint()
+		blob.requests = []record.RequestID{request}
+		blob.pointer.Length = decoder.ReadVarint()
+		return blob, decoder.Err() == nil && blob.pointer.Length > 0 && blob.pointer.Length <= MaxBlobBytes
+	}
 	node, err := manifest.DecodeNode(decoder.Remaining())
-	if version != checkpointVersion || decoder.Err() != nil || err != nil {
+	if kind != receiptLine || decoder.Err() != nil || err != nil {
 		return blob, false
 	}
 	blob.pointer = node.Pointers[0]
@@ -155,31 +196,75 @@ func (c *checkpoint) selectBlobBytes(contentOffset uint64, preferredBytes int) i
 
 // storeContentBlob returns a stored blob with the bytes of blob. A new one is in the checkpoint by then.
 func (u *upload) storeContentBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int, contentOffset uint64) (manifest.BlobPointer, error) {
-	recorded, isRecorded := u.checkpoint.blobs[contentOffset]
-	if isRecorded && recorded.pointer.Length == uint64(len(blob.Bytes)) && recorded.computeTag(blob.Bytes) == recorded.tag {
+	settings := appendOptions{placementName: u.formatPlacementName(blobIndex)}
+	if u.checkpoint.storage == nil {
+		return u.sendContentBlob(ctx, blob, settings)
+	}
+	recorded := u.checkpoint.blobs[contentOffset]
+	isUnchanged := recorded.pointer.Length == uint64(len(blob.Bytes)) && recorded.computeTag(blob.Bytes) == recorded.tag
+	if !isUnchanged {
+		recorded = u.newRecordedBlob(contentOffset, blob.Bytes)
+	} else if recorded.hasReceipt() {
 		if isReadable, err := u.isBlobReadable(ctx, recorded.pointer); isReadable || err != nil {
 			return recorded.pointer, err
 		}
 	}
-	var pointer manifest.BlobPointer
+	pointer, isFound := u.findUnconfirmedBlob(ctx, recorded.requests, blob.Bytes, settings.placementName)
+	if !isFound {
+		settings.beforeSend = func(request record.RequestID) error { return u.checkpoint.writeRequest(recorded, request) }
+		var err error
+		if pointer, err = u.sendContentBlob(ctx, blob, settings); err != nil {
+			return pointer, err
+		}
+	}
+	recorded.pointer = pointer
+	return pointer, u.checkpoint.writeReceipt(recorded)
+}
+
+func (u *upload) newRecordedBlob(contentOffset uint64, data []byte) recordedBlob {
+	blob := recordedBlob{contentOffset: contentOffset, pointer: manifest.BlobPointer{Length: uint64(len(data))}}
+	binary.LittleEndian.PutUint64(blob.key[:], u.client.runtime.Uint64())
+	binary.LittleEndian.PutUint64(blob.key[8:], u.client.runtime.Uint64())
+	blob.tag = blob.computeTag(data)
+	return blob
+}
+
+func (u *upload) sendContentBlob(ctx context.Context, blob *buffer.Buffer, settings appendOptions) (pointer manifest.BlobPointer, err error) {
 	if err := u.waitToSend(ctx, len(blob.Bytes)); err != nil {
 		return pointer, err
 	}
-	err := u.client.uploads.measure(len(blob.Bytes), func() (err error) {
-		pointer, err = u.appendBlob(ctx, blob, blobIndex)
+	err = u.client.uploads.measure(len(blob.Bytes), func() (err error) {
+		pointer, err = u.appendBlob(ctx, blob, settings)
 		return err
 	})
-	if err != nil || u.checkpoint.storage == nil {
-		return pointer, err
+	return pointer, err
+}
+
+// findUnconfirmedBlob returns the blob of an append of data that has committed without a recorded receipt.
+// A head that fails, or is too old to tell, counts as one without it, which costs at most a second copy.
+func (u *upload) findUnconfirmedBlob(ctx context.Context, requests []record.RequestID, data []byte, placementName string) (pointer manifest.BlobPointer, isFound bool) {
+	if len(requests) == 0 {
+		return pointer, false
 	}
-	recorded = recordedBlob{contentOffset: contentOffset, pointer: pointer}
-	binary.LittleEndian.PutUint64(recorded.key[:], u.client.runtime.Uint64())
-	binary.LittleEndian.PutUint64(recorded.key[8:], u.client.runtime.Uint64())
-	recorded.tag = recorded.computeTag(blob.Bytes)
-	if err := writeAll(u.checkpoint.storage, u.checkpoint.encodeLine(recorded)); err != nil {
-		return pointer, fmt.Errorf("write the checkpoint of object %q: %w", u.name, err)
+	query := &outcomeRequest{}
+	query.Target = protocol.CompareOutcome
+	query.Name = manifest.FormatBlobPrefix(u.name)
+	query.Length = uint64(len(data))
+	query.Checksum = checksum.Compute(data)
+	ranking := u.client.router.rankChains(u.client.topology.clusterMap.Load(), placementName)
+	for _, chainID := range ranking[:min(len(ranking), maxSearchedChains)] {
+		for _, query.Request = range requests {
+			_, err := u.client.startOperation(ctx).callChain(chainID, query)
+			if err == nil {
+				pointer, err = newBlobPointer(Receipt{File: query.receipt.File, Offset: int64(query.receipt.Offset), Length: int64(len(data)), Checksum: query.Checksum})
+				return pointer, err == nil
+			}
+			if !errors.Is(err, ErrNotFound) {
+				break
+			}
+		}
 	}
-	return pointer, nil
+	return pointer, false
 }
 
 // isBlobReadable has the blob's head read it. It is false if that head is too old to tell.

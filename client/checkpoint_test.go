@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -98,6 +99,62 @@ func TestResumedUploadSendsOnlyChangedBlobs(t *testing.T) {
 	}
 }
 
+// The first digits of a line.
+const (
+	receiptKind = "01"
+	requestKind = "02"
+)
+
+func selectLines(lines []byte, kind string) (selected []byte) {
+	for line := range bytes.FieldsSeq(lines) {
+		if bytes.HasPrefix(line, []byte(kind)) {
+			selected = fmt.Appendf(selected, "\n%s\n", line)
+		}
+	}
+	return selected
+}
+
+func TestResumedUploadFindsBlobsWithoutReceipts(t *testing.T) {
+	c, prefix := connectWithSmallBlobs(t)
+	original := client.GenerateBytes(stagedBytes)
+	testCases := map[string]struct {
+		content  []byte
+		expected int
+	}{
+		"unchanged":      {original, 0},
+		"appended":       {slices.Concat(original, []byte("line")), 4},
+		"equal checksum": {testutil.BuildCollision(original, 5100), smallBlobBytes},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			lines := selectLines(stageContent(t, c, prefix+"/"+name, original), requestKind)
+			if actual := resumeUpload(t, c, prefix+"/"+name, testCase.content, lines); actual != testCase.expected {
+				t.Errorf("sent bytes = %d, expected %d", actual, testCase.expected)
+			}
+		})
+	}
+}
+
+// failingCheckpoint keeps each line and fails, as if the process were killed before it sends the blob.
+type failingCheckpoint struct{ *memoryCheckpoint }
+
+func (f failingCheckpoint) Write(line []byte) (int, error) {
+	count, _ := f.memoryCheckpoint.Write(line)
+	return count, io.ErrClosedPipe
+}
+
+func TestResumedUploadSendsBlobsThatWereOnlyRequested(t *testing.T) {
+	c, name := connectWithSmallBlobs(t)
+	content := client.GenerateBytes(stagedBytes)
+	checkpoint := failingCheckpoint{newMemoryCheckpoint(nil)}
+	if err := c.StageObject(t.Context(), name, bytes.NewReader(content), checkpoint); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("error = %v, expected %v", err, io.ErrClosedPipe)
+	}
+	if actual := resumeUpload(t, c, name, content, checkpoint.copyLines()); actual != len(content) {
+		t.Errorf("sent bytes = %d, expected %d", actual, len(content))
+	}
+}
+
 func TestDamagedCheckpointCostsOnlyTime(t *testing.T) {
 	c, prefix := connectWithSmallBlobs(t)
 	content := client.GenerateBytes(20 * smallBlobBytes)
@@ -115,7 +172,7 @@ func TestDamagedCheckpointCostsOnlyTime(t *testing.T) {
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
-			lines := testCase.damage(stageContent(t, c, prefix+"/"+name, content))
+			lines := testCase.damage(selectLines(stageContent(t, c, prefix+"/"+name, content), receiptKind))
 			if actual := resumeUpload(t, c, prefix+"/"+name, content, lines); actual != testCase.expected {
 				t.Errorf("sent bytes = %d, expected %d", actual, testCase.expected)
 			}
@@ -133,7 +190,7 @@ func TestFailedUploadResumesWithAnotherBlobSize(t *testing.T) {
 		t.Fatalf("error = %v, expected %v", err, failure)
 	}
 	c.SetObjectLayout(manifest.Layout{InlineBytes: 10, BlobBytes: 7777, RootPointers: 2, IndexPointers: 3})
-	lines := checkpoint.copyLines()
+	lines := selectLines(checkpoint.copyLines(), receiptKind)
 	recordedCount := len(bytes.Fields(lines))
 	if actual, expected := resumeUpload(t, c, name, content, lines), len(content)-recordedCount*smallBlobBytes; actual != expected || recordedCount < 100 {
 		t.Errorf("sent bytes = %d with %d recorded blobs, expected %d and at least 100", actual, recordedCount, expected)

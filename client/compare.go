@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -38,6 +39,18 @@ func (r *compareRequest) accept(body *buffer.Buffer) error {
 		return protocol.Errorf(ErrUnavailable, "the response to a comparison of %q is malformed or names %q", r.Name, stored.File)
 	}
 	r.receipt.Copies = stored.Copies
+	return nil
+}
+
+// outcomeRequest asks a head for the receipt of an earlier append.
+type outcomeRequest struct{ compareRequest }
+
+func (r *outcomeRequest) accept(body *buffer.Buffer) error {
+	defer body.Release()
+	err := r.receipt.Decode(body.Bytes)
+	if prefix, _ := record.SplitFileName(r.receipt.File); err != nil || prefix != r.Name || r.receipt.Length != r.Length {
+		return protocol.Errorf(ErrUnavailable, "the outcome of an append of %d bytes to %q is malformed, or is %+v", r.Length, r.Name, r.receipt)
+	}
 	return nil
 }
 

@@ -183,7 +183,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
-		return u.appendBlob(ctx, blob, 0)
+		return u.appendBlob(ctx, blob, appendOptions{placementName: u.formatPlacementName(0)})
 	}}
 	if err := u.appendContent(ctx, builder.Add); err != nil {
 		return manifest.Node{}, err
@@ -224,14 +224,21 @@ func (u *upload) appendContent(ctx context.Context, add func(manifest.BlobPointe
 	}
 }
 
-// appendBlob ranks the chains anew for each blobIndex, so that a slow source spreads its
+// formatPlacementName ranks the chains anew for each blobIndex, so that a slow source spreads its
 // object too and later reads use every chain.
-func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int) (manifest.BlobPointer, error) {
-	settings := appendOptions{placementName: u.name + "/" + strconv.Itoa(blobIndex)}
+func (u *upload) formatPlacementName(blobIndex int) string {
+	return u.name + "/" + strconv.Itoa(blobIndex)
+}
+
+func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, settings appendOptions) (manifest.BlobPointer, error) {
 	receipt, err := u.client.writeRecord(ctx, record.Record{Kind: record.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
 	if err != nil {
 		return manifest.BlobPointer{}, err
 	}
+	return newBlobPointer(receipt)
+}
+
+func newBlobPointer(receipt Receipt) (manifest.BlobPointer, error) {
 	file, err := protocol.ParseFileName(receipt.File)
 	file.Prefix = ""
 	return manifest.BlobPointer{File: file, Offset: uint64(receipt.Offset), Length: uint64(receipt.Length), Checksum: receipt.Checksum}, err

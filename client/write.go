@@ -30,6 +30,8 @@ type appendOptions struct {
 	checksum                      Checksum
 	// placementName, unless empty, ranks the chains instead of the prefix.
 	placementName string
+	// beforeSend, unless nil, receives the request's ID before the first attempt.
+	beforeSend func(record.RequestID) error
 }
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
@@ -135,6 +137,11 @@ func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *
 	}
 	if settings.hasChecksum && settings.checksum != r.Checksum {
 		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
+	}
+	if settings.beforeSend != nil {
+		if err := settings.beforeSend(r.Request); err != nil {
+			return Receipt{}, err
+		}
 	}
 	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings); err != nil {
 		return Receipt{}, reportAmbiguity(err, isAmbiguous)

@@ -14,7 +14,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 		return err
 	}
 	name := compare.Name
-	if compare.Target != protocol.CompareInline {
+	if compare.NamesFile() {
 		name, _ = record.SplitFileName(name)
 	}
 	if err := session.principal.AuthorizeName(name); err != nil {

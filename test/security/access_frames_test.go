@@ -91,13 +91,14 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		stored := protocol.IndexRequest{Epoch: epoch, File: file, Range: rangeset.Range{End: uint64(len(storedContent))}, Checksum: checksum.Compute([]byte(storedContent))}
 		requests = append(requests, frameRequest{protocol.TypeIndex, classDescribe, encodeJSON(stored), isOutsideScope})
 		for compareClass, comparisons := range map[class][]protocol.CompareRequest{
-			classWrite: {{Name: file, Length: 1}, {Target: protocol.CompareReadability, Name: file, Length: 1}, {Target: protocol.CompareInline, Name: prefix + "/object", Length: 1}},
+			classWrite: {{Name: file, Length: 1}, {Target: protocol.CompareReadability, Name: file, Length: 1}, {Target: protocol.CompareInline, Name: prefix + "/object", Length: 1},
+				{Target: protocol.CompareOutcome, Name: prefix + "/object/.object-blobs", Length: 1}},
 			classAdmin: {{Name: file, Length: 1, IsDigestVerified: true}},
 		} {
 			for _, compare := range comparisons {
 				compare.Epoch = epoch
 				body := compare.Append(nil)
-				if compare.Target != protocol.CompareReadability {
+				if compare.Target != protocol.CompareReadability && compare.Target != protocol.CompareOutcome {
 					body = append(body, 0)
 				}
 				requests = append(requests, frameRequest{protocol.TypeCompare, compareClass, body, isOutsideScope})

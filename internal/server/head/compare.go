@@ -33,9 +33,12 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 		return protocol.Receipt{}, err
 	}
 	var entry *record.Entry
-	if request.Target == protocol.CompareInline {
+	switch request.Target {
+	case protocol.CompareInline:
 		entry, err = h.compareInline(view, request.Name, payload)
-	} else {
+	case protocol.CompareOutcome:
+		entry, err = h.findOutcome(view, request)
+	default:
 		entry, err = h.compareBlob(view, request, payload, mayRead)
 	}
 	if errors.Is(err, lookup.ErrOtherBytes) {
@@ -47,6 +50,30 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 	receipt := newReceipt(view, entry)
 	receipt.Checksum = 0
 	return receipt, nil
+}
+
+// findOutcome answers as a retry of the append would, but stores nothing. It takes only the blobs
+// of objects, since a checksum would let a caller find a short record by guessing.
+func (h *Head) findOutcome(view *epoch.View, request *protocol.CompareRequest) (*record.Entry, error) {
+	if !manifest.IsBlobPrefix(request.Name) {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "prefix %q is not that of an object's blobs", request.Name)
+	}
+	w := &Write{view: view}
+	w.Record = record.Record{Kind: record.KindAppend, Name: request.Name, Request: request.Request}
+	blob, err := h.fenceAndFindAppend(w)
+	if err != nil {
+		return nil, err
+	}
+	if blob == nil || blob.Length != request.Length || blob.Checksum != request.Checksum {
+		return nil, protocol.Errorf(protocol.NotFound, "sequence %d has stored no such blob under %q", request.Request.Sequence, request.Name)
+	}
+	if err := h.Epochs.Confirm(view); err != nil {
+		return nil, err
+	}
+	if err := h.Finder.CheckPayload(blob); err != nil {
+		return nil, err
+	}
+	return blob, h.confirmHeld(view, blob, nil)
 }
 
 // compareBlob takes only a whole blob: answers about its parts would let a caller

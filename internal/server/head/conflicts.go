@@ -79,15 +79,7 @@ func (h *Head) confirmOriginal(w *Write, original *record.Entry) error {
 // findOriginalAppend returns the visible record of an earlier attempt of an
 // append or a reservation without a key, or nil.
 func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
-	// The first attempt takes no claim. If it has been admitted, it is committed
-	// after the wait. If it arrives later, it is refused.
-	h.mutex.Lock()
-	h.attempts.retried.Add(w.Record.Request, struct{}{})
-	h.mutex.Unlock()
-	if err := w.view.Replica.WaitForSubmitted(); err != nil {
-		return nil, err
-	}
-	original, err := h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	original, err := h.fenceAndFindAppend(w)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +89,18 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 		return nil, protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived after its writer had acknowledged it", w.Record.Request.Sequence)
 	}
 	return original, nil
+}
+
+// fenceAndFindAppend decides the outcome of the first attempt of w, which takes no claim. If that
+// has been admitted, it is committed after the wait. If it arrives later, it is refused.
+func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
+	h.mutex.Lock()
+	h.attempts.retried.Add(w.Record.Request, struct{}{})
+	h.mutex.Unlock()
+	if err := w.view.Replica.WaitForSubmitted(); err != nil {
+		return nil, err
+	}
+	return h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
 }
 
 // findOriginalOfKey returns the blob or the redirect of w's key, or else the forward of

@@ -19,6 +19,9 @@ const (
 	// CompareInline compares the payload with the inline content of the object Name.
 	// Offset is ignored.
 	CompareInline
+	// CompareOutcome has no payload. It returns the readable blob with Length and Checksum that
+	// the append Request has stored under the prefix Name, or else NotFound. Offset is ignored.
+	CompareOutcome
 )
 
 // CompareRequest asks the head whether it stores the payload, which follows the request in
@@ -36,13 +39,26 @@ type CompareRequest struct {
 	Length           uint64
 	// Key is the blob's idempotency key, if it has one.
 	Key record.Digest
+	// Request and Checksum are encoded only for CompareOutcome.
+	Request  record.RequestID
+	Checksum checksum.Sum
+}
+
+// NamesFile reports whether Name is a file, instead of an object or a prefix.
+func (r *CompareRequest) NamesFile() bool {
+	return r.Target == CompareBlob || r.Target == CompareReadability
 }
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *CompareRequest) Append(data []byte) []byte {
 	data = codec.AppendFlags(append(AppendEpoch(data, r.Epoch), byte(r.Target)), r.IsDigestVerified)
 	data = append(data, r.Key[:]...)
-	return codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.Name), r.Offset), r.Length)
+	data = codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.Name), r.Offset), r.Length)
+	if r.Target == CompareOutcome {
+		data = codec.AppendVarint(append(data, r.Request.Writer[:]...), r.Request.Sequence)
+		data = codec.AppendUint64(data, uint64(r.Checksum))
+	}
+	return data
 }
 
 // Decode reads and validates a request, and returns the part of body that is its payload.
@@ -55,16 +71,20 @@ func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
 	r.Name = decoder.ReadString()
 	r.Offset = decoder.ReadVarint()
 	r.Length = decoder.ReadVarint()
-	if r.Target != CompareReadability {
+	if r.Target == CompareOutcome {
+		copy(r.Request.Writer[:], decoder.ReadBytes(uint64(len(r.Request.Writer))))
+		r.Request.Sequence = decoder.ReadVarint()
+		r.Checksum = checksum.Sum(decoder.ReadUint64())
+	} else if r.Target != CompareReadability {
 		payload = decoder.ReadBytes(r.Length)
 	}
 	if err := finishDecoding(decoder, "compare request"); err != nil {
 		return nil, err
 	}
 	switch {
-	case r.Target > CompareInline:
+	case r.Target > CompareOutcome:
 		return nil, Errorf(InvalidArgument, "compare target %d is unknown", r.Target)
-	case r.Target == CompareInline:
+	case !r.NamesFile():
 		return payload, ValidateName(r.Name)
 	}
 	if _, err := ParseFileName(r.Name); err != nil {

@@ -49,7 +49,8 @@
 //	read reply     CRC-64/NVME of the data (8), data; also the reply to TypeIndex
 //	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified), key (16),
 //	               name (string), offset and length (varints), payload; the reply is a receipt
-//	               with checksum 0, or written for other bytes
+//	               with checksum 0, or written for other bytes. For CompareOutcome, the payload is
+//	               replaced by writer (16), sequence (varint), checksum (8)
 //	patch          epoch, start and end of the batch and position in the log (varints), bytes
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
