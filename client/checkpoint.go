@@ -150,9 +150,9 @@ func (c *checkpoint) writeRequest(blob recordedBlob, request record.RequestID) e
 	return c.writeLine(requestLine, blob, codec.AppendVarint(codec.AppendVarint(request.Writer[:], request.Sequence), blob.pointer.Length))
 }
 
-func (c *checkpoint) writeReceipt(blob recordedBlob) error {
-	blob.pointer.Span = blob.pointer.Length
-	return c.writeLine(receiptLine, blob, manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{blob.pointer}}.Append(nil))
+func (c *checkpoint) writeReceipt(blob recordedBlob, pointer manifest.BlobPointer) error {
+	pointer.Span = pointer.Length
+	return c.writeLine(receiptLine, blob, manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{pointer}}.Append(nil))
 }
 
 func (c *checkpoint) decodeLine(line []byte) (blob recordedBlob, isValid bool) {
@@ -196,62 +196,89 @@ func (c *checkpoint) selectBlobBytes(contentOffset uint64, preferredBytes int) i
 
 // storeContentBlob returns a stored blob with the bytes of blob. A new one is in the checkpoint by then.
 func (u *upload) storeContentBlob(ctx context.Context, blob *buffer.Buffer, blobIndex int, contentOffset uint64) (manifest.BlobPointer, error) {
-	settings := appendOptions{placementName: u.formatPlacementName(blobIndex)}
-	if u.checkpoint.storage == nil {
-		return u.sendContentBlob(ctx, blob, settings)
-	}
 	recorded := u.checkpoint.blobs[contentOffset]
 	isUnchanged := recorded.pointer.Length == uint64(len(blob.Bytes)) && recorded.computeTag(blob.Bytes) == recorded.tag
-	if !isUnchanged {
-		recorded = u.newRecordedBlob(contentOffset, blob.Bytes)
-	} else if recorded.hasReceipt() {
+	if isUnchanged && recorded.hasReceipt() {
 		if isReadable, err := u.isBlobReadable(ctx, recorded.pointer); isReadable || err != nil {
 			return recorded.pointer, err
 		}
-	}
-	pointer, isFound := u.findUnconfirmedBlob(ctx, recorded.requests, blob.Bytes, settings.placementName)
-	if !isFound {
-		settings.beforeSend = func(request record.RequestID) error { return u.checkpoint.writeRequest(recorded, request) }
-		var err error
-		if pointer, err = u.sendContentBlob(ctx, blob, settings); err != nil {
-			return pointer, err
+	} else if isUnchanged {
+		if pointer, isFound := u.findUnconfirmedBlob(ctx, recorded.requests, blob.Bytes, blobIndex); isFound {
+			return pointer, u.checkpoint.writeReceipt(recorded, pointer)
 		}
 	}
-	recorded.pointer = pointer
-	return pointer, u.checkpoint.writeReceipt(recorded)
+	if err := u.waitToSend(ctx, len(blob.Bytes)); err != nil {
+		return manifest.BlobPointer{}, err
+	}
+	if u.checkpoint.storage == nil {
+		return u.appendContentBlob(ctx, u.newBlobRecord(), blob, blobIndex)
+	}
+	if !isUnchanged {
+		recorded = u.newRecordedBlob(contentOffset, blob.Bytes)
+	}
+	return u.appendRecordedBlob(ctx, recorded, blob, blobIndex)
 }
 
 func (u *upload) newRecordedBlob(contentOffset uint64, data []byte) recordedBlob {
-	blob := recordedBlob{contentOffset: contentOffset, pointer: manifest.BlobPointer{Length: uint64(len(data))}}
-	binary.LittleEndian.PutUint64(blob.key[:], u.client.runtime.Uint64())
-	binary.LittleEndian.PutUint64(blob.key[8:], u.client.runtime.Uint64())
+	blob := recordedBlob{contentOffset: contentOffset, key: u.client.drawRandomBlock(), pointer: manifest.BlobPointer{Length: uint64(len(data))}}
 	blob.tag = blob.computeTag(data)
 	return blob
 }
 
-func (u *upload) sendContentBlob(ctx context.Context, blob *buffer.Buffer, settings appendOptions) (pointer manifest.BlobPointer, err error) {
-	if err := u.waitToSend(ctx, len(blob.Bytes)); err != nil {
-		return pointer, err
-	}
+func (c *Client) drawRandomBlock() (block [aes.BlockSize]byte) {
+	binary.LittleEndian.PutUint64(block[:], c.runtime.Uint64())
+	binary.LittleEndian.PutUint64(block[8:], c.runtime.Uint64())
+	return block
+}
+
+func (u *upload) appendContentBlob(ctx context.Context, write record.Record, blob *buffer.Buffer, blobIndex int) (pointer manifest.BlobPointer, err error) {
 	err = u.client.uploads.measure(len(blob.Bytes), func() (err error) {
-		pointer, err = u.appendBlob(ctx, blob, settings)
+		pointer, err = u.appendBlob(ctx, write, blob, blobIndex)
 		return err
 	})
 	return pointer, err
 }
 
+// appendRecordedBlob acknowledges the append only once its receipt is in the checkpoint, since the
+// servers forget acknowledged IDs. After a failure, later blobs therefore need another writer.
+func (u *upload) appendRecordedBlob(ctx context.Context, recorded recordedBlob, blob *buffer.Buffer, blobIndex int) (pointer manifest.BlobPointer, err error) {
+	writer := u.client.loadBlobSequencer()
+	write := u.newBlobRecord()
+	writer.assign(&write)
+	err = u.checkpoint.writeRequest(recorded, write.Request)
+	if err == nil {
+		pointer, err = u.appendContentBlob(ctx, write, blob, blobIndex)
+	}
+	if err == nil {
+		err = u.checkpoint.writeReceipt(recorded, pointer)
+	}
+	if err != nil {
+		u.client.blobSequencer.CompareAndSwap(writer, nil)
+		return pointer, err
+	}
+	writer.finish(write.Request.Sequence)
+	return pointer, nil
+}
+
+// loadBlobSequencer returns the writer of the blobs that have a checkpoint, and creates it if there is none.
+func (c *Client) loadBlobSequencer() *sequencer {
+	for {
+		if current := c.blobSequencer.Load(); current != nil {
+			return current
+		}
+		c.blobSequencer.CompareAndSwap(nil, &sequencer{writer: c.drawRandomBlock()})
+	}
+}
+
 // findUnconfirmedBlob returns the blob of an append of data that has committed without a recorded receipt.
 // A head that fails, or is too old to tell, counts as one without it, which costs at most a second copy.
-func (u *upload) findUnconfirmedBlob(ctx context.Context, requests []record.RequestID, data []byte, placementName string) (pointer manifest.BlobPointer, isFound bool) {
-	if len(requests) == 0 {
-		return pointer, false
-	}
+func (u *upload) findUnconfirmedBlob(ctx context.Context, requests []record.RequestID, data []byte, blobIndex int) (pointer manifest.BlobPointer, isFound bool) {
 	query := &outcomeRequest{}
 	query.Target = protocol.CompareOutcome
 	query.Name = manifest.FormatBlobPrefix(u.name)
 	query.Length = uint64(len(data))
 	query.Checksum = checksum.Compute(data)
-	ranking := u.client.router.rankChains(u.client.topology.clusterMap.Load(), placementName)
+	ranking := u.client.router.rankChains(u.client.topology.clusterMap.Load(), u.formatPlacementName(blobIndex))
 	for _, chainID := range ranking[:min(len(ranking), maxSearchedChains)] {
 		for _, query.Request = range requests {
 			_, err := u.client.startOperation(ctx).callChain(chainID, query)

@@ -114,44 +114,51 @@ func selectLines(lines []byte, kind string) (selected []byte) {
 	return selected
 }
 
+// failingCheckpoint fails for each line of failedKind, as if the process were killed there. It keeps only request lines.
+type failingCheckpoint struct {
+	*memoryCheckpoint
+	failedKind string
+}
+
+func (f failingCheckpoint) Write(line []byte) (int, error) {
+	_, _ = f.memoryCheckpoint.Write(selectLines(line, requestKind)) // It never fails.
+	if len(selectLines(line, f.failedKind)) > 0 {
+		return 0, io.ErrClosedPipe
+	}
+	return len(line), nil
+}
+
 func TestResumedUploadFindsBlobsWithoutReceipts(t *testing.T) {
 	c, prefix := connectWithSmallBlobs(t)
-	original := client.GenerateBytes(stagedBytes)
+	original := client.GenerateBytes(smallBlobBytes / 2)
 	testCases := map[string]struct {
-		content  []byte
-		expected int
+		// failedKinds has one element for each failed attempt.
+		failedKinds []string
+		content     []byte
+		expected    int
 	}{
-		"unchanged":      {original, 0},
-		"appended":       {slices.Concat(original, []byte("line")), 4},
-		"equal checksum": {testutil.BuildCollision(original, 5100), smallBlobBytes},
+		"unchanged":      {[]string{receiptKind}, original, 0},
+		"appended":       {[]string{receiptKind}, slices.Concat(original, []byte("line")), 4},
+		"equal checksum": {[]string{receiptKind}, testutil.BuildCollision(original, 100), len(original)},
+		"never sent":     {[]string{requestKind}, original, len(original)},
+		"second attempt": {[]string{requestKind, receiptKind}, original, 0},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
-			lines := selectLines(stageContent(t, c, prefix+"/"+name, original), requestKind)
+			var lines []byte
+			for _, failedKind := range testCase.failedKinds {
+				checkpoint := failingCheckpoint{newMemoryCheckpoint(lines), failedKind}
+				if err := c.StageObject(t.Context(), prefix+"/"+name, bytes.NewReader(original), checkpoint); !errors.Is(err, io.ErrClosedPipe) {
+					t.Fatalf("error = %v, expected %v", err, io.ErrClosedPipe)
+				}
+				lines = checkpoint.copyLines()
+			}
+			// These appends make the servers forget every acknowledged request ID.
+			stageContent(t, c, prefix+"/later/"+name, client.GenerateBytes(200*smallBlobBytes))
 			if actual := resumeUpload(t, c, prefix+"/"+name, testCase.content, lines); actual != testCase.expected {
 				t.Errorf("sent bytes = %d, expected %d", actual, testCase.expected)
 			}
 		})
-	}
-}
-
-// failingCheckpoint keeps each line and fails, as if the process were killed before it sends the blob.
-type failingCheckpoint struct{ *memoryCheckpoint }
-
-func (f failingCheckpoint) Write(line []byte) (int, error) {
-	count, _ := f.memoryCheckpoint.Write(line)
-	return count, io.ErrClosedPipe
-}
-
-func TestResumedUploadSendsBlobsThatWereOnlyRequested(t *testing.T) {
-	c, name := connectWithSmallBlobs(t)
-	content := client.GenerateBytes(stagedBytes)
-	checkpoint := failingCheckpoint{newMemoryCheckpoint(nil)}
-	if err := c.StageObject(t.Context(), name, bytes.NewReader(content), checkpoint); !errors.Is(err, io.ErrClosedPipe) {
-		t.Fatalf("error = %v, expected %v", err, io.ErrClosedPipe)
-	}
-	if actual := resumeUpload(t, c, name, content, checkpoint.copyLines()); actual != len(content) {
-		t.Errorf("sent bytes = %d, expected %d", actual, len(content))
 	}
 }
 

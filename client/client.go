@@ -26,6 +26,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -86,6 +87,7 @@ type Client struct {
 	pool               *connectionPool
 	topology           *topology
 	sequencer          *sequencer
+	blobSequencer      *atomic.Pointer[sequencer]
 	pending            *pendingLimit
 	router             *router
 	uploads, downloads *transferPacer
@@ -143,16 +145,17 @@ func New(config Config) (*Client, error) {
 	pool := &connectionPool{runtime: runtime, network: network, token: config.Token}
 	topology := newTopology(runtime, pool, slices.Clone(config.Endpoints))
 	return &Client{
-		runtime:      runtime,
-		timeout:      config.Timeout,
-		pool:         pool,
-		topology:     topology,
-		sequencer:    &sequencer{writer: writer},
-		pending:      &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
-		router:       &router{topology: topology},
-		uploads:      newTransferPacer(runtime),
-		downloads:    newTransferPacer(runtime),
-		objectLayout: manifest.DefaultLayout,
+		runtime:       runtime,
+		timeout:       config.Timeout,
+		pool:          pool,
+		topology:      topology,
+		sequencer:     &sequencer{writer: writer},
+		blobSequencer: new(atomic.Pointer[sequencer]),
+		pending:       &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
+		router:        &router{topology: topology},
+		uploads:       newTransferPacer(runtime),
+		downloads:     newTransferPacer(runtime),
+		objectLayout:  manifest.DefaultLayout,
 	}, nil
 }
 

@@ -183,7 +183,7 @@ func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
 	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
-		return u.appendBlob(ctx, blob, appendOptions{placementName: u.formatPlacementName(0)})
+		return u.appendBlob(ctx, u.newBlobRecord(), blob, 0)
 	}}
 	if err := u.appendContent(ctx, builder.Add); err != nil {
 		return manifest.Node{}, err
@@ -230,8 +230,12 @@ func (u *upload) formatPlacementName(blobIndex int) string {
 	return u.name + "/" + strconv.Itoa(blobIndex)
 }
 
-func (u *upload) appendBlob(ctx context.Context, blob *buffer.Buffer, settings appendOptions) (manifest.BlobPointer, error) {
-	receipt, err := u.client.writeRecord(ctx, record.Record{Kind: record.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}, blob, settings)
+func (u *upload) newBlobRecord() record.Record {
+	return record.Record{Kind: record.KindAppend, Name: manifest.FormatBlobPrefix(u.name)}
+}
+
+func (u *upload) appendBlob(ctx context.Context, write record.Record, blob *buffer.Buffer, blobIndex int) (manifest.BlobPointer, error) {
+	receipt, err := u.client.writeRecord(ctx, write, blob, appendOptions{placementName: u.formatPlacementName(blobIndex)})
 	if err != nil {
 		return manifest.BlobPointer{}, err
 	}

@@ -30,8 +30,6 @@ type appendOptions struct {
 	checksum                      Checksum
 	// placementName, unless empty, ranks the chains instead of the prefix.
 	placementName string
-	// beforeSend, unless nil, receives the request's ID before the first attempt.
-	beforeSend func(record.RequestID) error
 }
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
@@ -123,11 +121,14 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 	return c.writeRecord(ctx, write, payload, settings)
 }
 
-// writeRecord completes record from payload, which may be nil, and stores it.
+// writeRecord completes record from payload, which may be nil, and stores it. It assigns
+// a request ID unless the record has one.
 func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
 	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: write}, payload: payload}
-	c.sequencer.assign(&r.Record)
-	defer c.sequencer.finish(r.Request.Sequence)
+	if r.Request.Sequence == 0 {
+		c.sequencer.assign(&r.Record)
+		defer c.sequencer.finish(r.Request.Sequence)
+	}
 	if payload != nil {
 		r.Length = uint64(len(payload.Bytes))
 		r.Checksum = checksum.Compute(payload.Bytes)
@@ -137,11 +138,6 @@ func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *
 	}
 	if settings.hasChecksum && settings.checksum != r.Checksum {
 		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
-	}
-	if settings.beforeSend != nil {
-		if err := settings.beforeSend(r.Request); err != nil {
-			return Receipt{}, err
-		}
 	}
 	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings); err != nil {
 		return Receipt{}, reportAmbiguity(err, isAmbiguous)

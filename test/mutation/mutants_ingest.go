@@ -7,6 +7,9 @@ var _ = registerMutants([]mutant{
 	{"P1", "A resumed upload reuses a lost blob", testID{"test/cli", "TestResumption/lost_blob"}, []edit{
 		{"../client/checkpoint.go", "isReadable || err != nil {", "isReadable || true {"},
 	}},
+	{"P1", "A resumed upload acknowledges an append whose receipt it has not recorded", testID{"client", "TestResumedUploadFindsBlobsWithoutReceipts"}, []edit{
+		{"../client/checkpoint.go", "u.client.blobSequencer.CompareAndSwap(writer, nil)", "writer.finish(write.Request.Sequence)"},
+	}},
 	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get"}, []edit{
 		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
 	}},
