@@ -5,6 +5,7 @@
 #   rclone             the same into MinIO with 4 drives; needs rclone and minio in PATH
 #   latency            time from the settle time of a 1 GB file until its object exists
 #   idle               CPU and memory while watching IDLE_FILES unchanged files
+#   idle-marker        the same while waiting for a marker
 # WORK_DIRECTORY keeps the generated sources for later calls. The ports from 7100 and 19000 must be free.
 set -euo pipefail
 chainstore=$(realpath "${1:?CHAINSTORE is required}")
@@ -106,15 +107,29 @@ measure_idle() {
   "$chainstore" sync idle idle --watch --settle 1s >idle.log &
   watch_pid=$!
   wait_until has_stored_all
+  print_idle_usage idle
+}
+
+# Small files are not staged, so nothing reports the end of the first scan.
+measure_idle_marker() {
+  generate_tree idle "$IDLE_FILES" 0
+  "$chainstore" sync idle idle --watch --marker absent 2>idle.log &
+  watch_pid=$!
+  wait_until grep 'does not exist yet' idle.log
+  sleep 60
+  print_idle_usage idle-marker
+}
+
+print_idle_usage() {
   local ticks
   ticks=$(read_cpu_ticks)
   sleep "$IDLE_SECONDS"
-  awk -v ticks=$(($(read_cpu_ticks) - ticks)) -v limit=$((IDLE_SECONDS * $(getconf CLK_TCK))) \
-    '/VmHWM/ { peak = $2 } /VmRSS/ { printf "idle: %.1f%% of a core, %d MiB, peak %d MiB\n", 100 * ticks / limit, $2 / 1024, peak / 1024 }' "/proc/$watch_pid/status"
+  awk -v label="$1" -v ticks=$(($(read_cpu_ticks) - ticks)) -v limit=$((IDLE_SECONDS * $(getconf CLK_TCK))) \
+    '/VmHWM/ { peak = $2 } /VmRSS/ { printf "%s: %.1f%% of a core, %d MiB, peak %d MiB\n", label, 100 * ticks / limit, $2 / 1024, peak / 1024 }' "/proc/$watch_pid/status"
 }
 
 for case_name in "$@"; do
-  if [[ $case_name != latency && $case_name != idle ]]; then
+  if [[ $case_name != latency && $case_name != idle* ]]; then
     generate_tree large "$LARGE_FILES" 250000000
     generate_tree small "$SMALL_FILES" 4096
   fi
@@ -129,9 +144,9 @@ for case_name in "$@"; do
         measure_trees "rclone --transfers $transfer_count" store_with_rclone "$transfer_count"
       done
       ;;
-    latency | idle)
+    latency | idle | idle-marker)
       start_cluster
-      "measure_$case_name"
+      "measure_${case_name/-/_}"
       ;;
     *)
       echo "unknown case $case_name" >&2

@@ -256,9 +256,11 @@ func TestLargeGetIsCompleteOrLeavesNoTarget(t *testing.T) {
 	})}
 	_, err = copier.GetFile(t.Context(), "large", s.resolvePath("target"))
 	checkContains(t, fmt.Sprint(err), "unavailable")
-	for path := range s.readFiles(".") {
-		if !strings.HasSuffix(path, ".partial") {
-			t.Errorf("%q exists, expected at most a partial file", path)
+	entries, err := os.ReadDir(s.directory)
+	testutil.RequireNoError(t, err)
+	for index, entry := range entries {
+		if isPartial, _ := filepath.Match(".chainstore-*.partial", entry.Name()); !isPartial || index > 0 {
+			t.Errorf("%q exists, expected at most one partial file", entry.Name())
 		}
 	}
 }

@@ -22,6 +22,7 @@ func TestResumption(t *testing.T) {
 		"get":                     func(s *shell) { testInterruptedGet(s, "cached", 5*client.MaxBlobBytes+1) },
 		"get with direct I/O":     func(s *shell) { testInterruptedGet(s, "direct", 13*client.MaxBlobBytes+1) },
 		"two gets of one target":  testConcurrentGets,
+		"partial file":            testPartialFileIsNoUserFile,
 		"lost blob":               testLostBlob,
 		"unreadable subdirectory": testUnreadableDirectory,
 	})
@@ -109,6 +110,20 @@ func testInterruptedGet(s *shell, name string, sizeBytes int) {
 	finish()
 	s.overwriteBytes(s.interruptGet(name, sizeBytes), 0, string(testutil.BuildCollision([]byte(content[:100]), 5)))
 	finish()
+}
+
+func testPartialFileIsNoUserFile(s *shell) {
+	const sizeBytes = 5 * client.MaxBlobBytes
+	s.newCommand("put", "-", "unfinished/target").withInput(generateContent(1, sizeBytes)).requireSuccess()
+	partialName := filepath.Base(s.interruptGet("unfinished/target", sizeBytes))
+	s.newCommand("put", "-r", ".", "unfinished").requireFailure("invalid argument", partialName, "unfinished download")
+	s.newCommand("sync", ".", "unfinished", "--settle", "0s", "--temporary", "").requireFailure("invalid argument", "unfinished download")
+	checkEqual(s, "names", s.listNames("-r", "unfinished"), "unfinished/target")
+
+	// The download of target would overwrite this object's file, and rename it.
+	s.newCommand("put", "-", "unfinished/"+partialName).withInput("user data").requireSuccess()
+	s.newCommand("get", "-r", "unfinished", "copy").requireFailure("invalid argument", partialName)
+	s.run("get", "unfinished/"+partialName, "renamed")
 }
 
 func testConcurrentGets(s *shell) {

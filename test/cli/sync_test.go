@@ -29,6 +29,7 @@ func TestSync(t *testing.T) {
 		"unsettled file waits":          testUnsettledFileWaits,
 		"changed file":                  testChangedFile,
 		"names wait for the marker":     testNamesWaitForMarker,
+		"false marker binds no name":    testFalseMarkerBindsNoName,
 		"open file delays every name":   testOpenFileDelaysNames,
 		"failure withholds the marker":  testFailureWithholdsMarker,
 		"late change delays the marker": testLateChangeDelaysMarker,
@@ -206,6 +207,31 @@ func testNamesWaitForMarker(s *shell) {
 	s.checkFiles("copy", s.readFiles("run"))
 	checkEqual(s, "stored bytes", s.countBlobBytes(store, "marked/large"), len(large+"footer"))
 	checkEqual(s, "state files", len((&shell{T: s.T, directory: s.stateHome}).readFiles(".")), 0)
+}
+
+func testFalseMarkerBindsNoName(s *shell) {
+	s.writeFiles(map[string]string{"run/log": "1\n", "run/summary_1.txt.tmp": "", "run/summary_0/a": "", "run/excluded/done": ""})
+	testutil.RequireNoError(s, os.Symlink("missing", s.resolvePath("run/link")))
+	arguments := []string{"sync", "run", "false", "--settle", "0s", "--exclude", "excluded/**", "--exclude", "link", "--marker"}
+	for marker, expected := range map[string]string{
+		"summary_*.txt*": "does not exist yet",
+		"summary_?":      "does not exist yet",
+		"summary_0":      "is a directory",
+		"link":           "a symbolic link",
+		"excluded/done":  "excluded",
+		// Its lstat fails, as it does after an I/O error.
+		"log/done": `"log/done"`,
+	} {
+		c := s.newCommand(append(arguments, marker)...)
+		if c.Run() == nil {
+			s.Errorf("--marker %q succeeded, expected a failure", marker)
+		}
+		checkContains(s, c.stderr.String(), expected)
+		checkEqual(s, "names with --marker "+marker, s.listNames("-r", "false"), "")
+	}
+	testutil.RequireNoError(s, os.Rename(s.resolvePath("run/summary_1.txt.tmp"), s.resolvePath("run/summary_1.txt")))
+	s.run(append(arguments, "summary_*")...)
+	checkEqual(s, "names", s.listNames("-r", "false"), "false/log|false/summary_0/a|false/summary_1.txt")
 }
 
 func testOpenFileDelaysNames(s *shell) {

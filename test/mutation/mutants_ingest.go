@@ -10,6 +10,12 @@ var _ = registerMutants([]mutant{
 	{"P1", "A resumed upload acknowledges an append whose receipt it has not recorded", testID{"client", "TestResumedUploadFindsBlobsWithoutReceipts"}, []edit{
 		{"../client/checkpoint.go", "u.client.blobSequencer.CompareAndSwap(writer, nil)", "writer.finish(write.Request.Sequence)"},
 	}},
+	{"P1", "A temporary name counts as the marker", testID{"test/cli", "TestSync/false_marker_binds_no_name"}, []edit{
+		{"ops/ingest/marker.go", "return !g.isTemporary(transfer.Entry{Path: entryPath}) ||", "return true ||"},
+	}},
+	{"P1", "Names are bound although no marker was listed", testID{"test/cli", "TestSync/false_marker_binds_no_name"}, []edit{
+		{"ops/ingest/marker.go", "err == nil && !isMarkerListed", "false && !isMarkerListed"},
+	}},
 	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get"}, []edit{
 		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
 	}},

@@ -27,7 +27,7 @@ import (
 type markerGate struct {
 	*syncer
 	pattern string
-	// candidate is the last path that matched pattern, or pattern itself.
+	// candidate is the last marker that was seen, or pattern itself.
 	candidate atomic.Pointer[string]
 
 	// openFile had a writer at the last check. Until that closes it, no survey is needed.
@@ -55,14 +55,24 @@ func newMarkerGate(s *syncer) (*markerGate, error) {
 	if err != nil || !fs.ValidPath(g.pattern) || g.pattern == "." {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "--marker is %q, expected a path relative to %q, in which * ? [a-z] are wildcards", s.config.Marker, s.Directory)
 	}
-	g.candidate.Store(&append(matches, g.pattern)[0])
+	g.candidate.Store(&g.pattern)
+	for _, match := range matches {
+		g.observe(s.tree.Stat(match))
+	}
 	s.Filter.isForced = g.isMarker
 	return g, nil
 }
 
+// isMarker is false for a temporary name that only a wildcard matches, since that precedes the marker.
 func (g *markerGate) isMarker(entryPath string) bool {
-	isMatch, _ := path.Match(g.pattern, entryPath) // The pattern is valid.
-	return isMatch || entryPath == g.pattern
+	if isMatch, _ := path.Match(g.pattern, entryPath); !isMatch { // The pattern is valid.
+		return entryPath == g.pattern
+	}
+	return !g.isTemporary(transfer.Entry{Path: entryPath}) || g.isTemporary(transfer.Entry{Path: g.pattern})
+}
+
+func (g *markerGate) isMarkerFile(entry transfer.Entry) bool {
+	return entry.Err == nil && !entry.IsDirectory && g.isMarker(entry.Path)
 }
 
 // isStoredLast also covers the markers of subdirectories, which a pipeline may wait for too.
@@ -72,13 +82,24 @@ func (g *markerGate) isStoredLast(entryPath string) bool {
 }
 
 func (g *markerGate) observe(entry transfer.Entry) {
-	if entry.Err == nil && g.isMarker(entry.Path) {
+	if g.isMarkerFile(entry) {
 		g.candidate.Store(new(entry.Path))
 	}
 }
 
-func (g *markerGate) hasMarker() bool {
-	return !errors.Is(g.tree.Stat(*g.candidate.Load()).Err, fs.ErrNotExist)
+func (g *markerGate) hasMarker() bool { return g.checkMarker() == nil }
+
+// checkMarker succeeds only for a regular file. A path that cannot be examined proves nothing.
+func (g *markerGate) checkMarker() error {
+	switch entry := g.tree.Stat(*g.candidate.Load()); {
+	case errors.Is(entry.Err, fs.ErrNotExist):
+		return fmt.Errorf("the marker %q does not exist yet", g.pattern)
+	case entry.Err != nil:
+		return fmt.Errorf("the marker %q: %w", entry.Path, entry.Err)
+	case entry.IsDirectory:
+		return fmt.Errorf("the marker %q is a directory, expected a file", entry.Path)
+	}
+	return nil
 }
 
 // check returns the files of the tree if the gate is open, and else nil. It can be called often.
@@ -120,8 +141,8 @@ func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
 // surveyTree fails if the marker is missing, or a file has a writer or has vanished.
 // It leaves other errors to the pass that binds the names.
 func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, lastChange time.Time, err error) {
-	if !g.hasMarker() {
-		return nil, lastChange, fmt.Errorf("the marker %q does not exist yet", g.pattern)
+	if err := g.checkMarker(); err != nil {
+		return nil, lastChange, err
 	}
 	if openFile := g.openFile.Swap(nil); openFile != nil {
 		if err := g.checkComplete(*openFile); errors.Is(err, transfer.ErrSourceOpen) {
@@ -140,7 +161,9 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, last
 		})
 	}
 	var batch []transfer.Entry
+	isMarkerListed := false
 	for entry := range g.walk(".", nil, nil) {
+		isMarkerListed = isMarkerListed || g.isMarkerFile(entry)
 		files.add(entry)
 		if changeTime := entry.Version.ChangeTime(); changeTime.After(lastChange) {
 			lastChange = changeTime
@@ -155,7 +178,11 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, last
 		batch = nil
 	}
 	probe(batch)
-	return files, lastChange, group.Wait()
+	err = group.Wait()
+	if err == nil && !isMarkerListed {
+		err = fmt.Errorf("the marker %q has vanished, or lies in an excluded or unreadable directory", *g.candidate.Load())
+	}
+	return files, lastChange, err
 }
 
 func (g *markerGate) checkComplete(entry transfer.Entry) error {
@@ -220,7 +247,7 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		err = s.checkUnchanged(files)
 	}
 	if err == nil && !slices.ContainsFunc(last, func(entry transfer.Entry) bool { return s.gate.isMarker(entry.Path) }) {
-		err = protocol.Errorf(protocol.InvalidArgument, "%q is a directory, or lies in an excluded one", *s.gate.candidate.Load())
+		err = fmt.Errorf("%w: the marker was not listed", errTreeChanged)
 	}
 	// The deepest come first, and the marker itself after all others.
 	rank := func(entry transfer.Entry) int {

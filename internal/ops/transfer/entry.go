@@ -28,6 +28,9 @@ func (t Tree) readEntry(entry Entry, read func(*stableReader) error) error {
 	if entry.Version != (FileVersion{}) && entry.Version != content.version {
 		return fmt.Errorf("%w (it had %d bytes when it was listed, and has %d)", ErrSourceChanged, entry.Version.SizeBytes, content.version.SizeBytes)
 	}
+	if err := checkNotPartial(entry.Path); err != nil {
+		return err
+	}
 	return read(content)
 }
 

@@ -110,7 +110,7 @@ func (c *Copier) getObject(ctx context.Context, object client.Object, root *dest
 }
 
 func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, root *destination, target string) (Result, error) {
-	if err := checkLocalPath(target); err != nil {
+	if err := cmp.Or(checkLocalPath(target), checkNotPartial(target)); err != nil {
 		return Result{}, err
 	}
 	info, err := root.Lstat(target)

@@ -11,15 +11,27 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"syscall"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // minResumableBytes is the least data for which a failed download keeps its partial file.
 const minResumableBytes = 1 << 20
 
 var errLocked = errors.New("another process has locked the file")
+
+var partialNamePattern = regexp.MustCompile(`^\.chainstore-[0-9a-f]{32}\.partial$`)
+
+// checkNotPartial refuses the name of a resumable download, which would take over a file there.
+func checkNotPartial(relativePath string) error {
+	if partialNamePattern.MatchString(path.Base(relativePath)) {
+		return protocol.Errorf(protocol.InvalidArgument, "%q is the name of an unfinished download; finish or delete that download, or use another name", path.Base(relativePath))
+	}
+	return nil
+}
 
 // partialFile holds a download until it is verified. Its content is its only state: the
 // next attempt keeps the leading blobs that have the manifest's checksums.
