@@ -6,6 +6,9 @@ The simulation's frequencies are in [simulation.md](simulation.md). Each bug has
 
 | Bug | Fix | Found by |
 | --- | --- | --- |
+| `sync` bound names to early versions if the marker's path was a directory, a link, excluded or not examinable, or if its wildcard matched a temporary name | The marker is a regular file that the survey has listed | Trying the instrument page |
+| `put -r` stored a leftover `.chainstore-*.partial` file. A later `get -r` could overwrite its copy, and rename it to the download's target | Trees and `get` refuse that name | Review of a changed test |
+| The instrument page stopped the service even if `compare` had failed (no test) | It stops only after a success | Trying the instrument page |
 | A key was stored twice, with other bytes, when a pause made the head's lookup in a pack time out and its peers were paused too (R4) | A lookup that a disk's queue refused is `unavailable`, not an unproven miss | Simulation, 2 of 100 overload seeds |
 | A repeated key got a receipt for 2 copies while one existed: patching a pack on a lost disk changed nothing and reported success (R2) | It fails unless the pack was replaced | Simulation, 1 of 2,000 seeds with faults at the steps of a pack |
 | A pack transfer resumed in a file that had its final name. After a kill, recovery adopted the unsynced blocks as a durable copy (R17) | Recovery syncs a pack before it adopts it | Simulation, 1 of 400 seeds with faults at the steps of a pack |
@@ -131,6 +134,7 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
 | `TestR4RepeatedKeyRestoresALostBlock`, different sectors | A read now merges those copies | Not reviewed yet. The case has damage that no splice repairs, and `TestR14ReadMergesCopiesWithDifferentLostSectors` has the old input |
+| `TestLargeGetIsCompleteOrLeavesNoTarget` | A failed `get` keeps its partial file, to resume | As strict about the target, during and after the download. But it accepted any number of `*.partial` files and any directory; it now allows one hidden partial file. That file is reused only if it is the user's own, unlocked and has one link, and is published only with the object's SHA-256. Its name could collide with a stored copy of itself, which `TestResumption/partial_file` now excludes |
 | `TestMergeHistories` and its mutant | It refused every conflict, although a branch without receipts can be discarded | As strict. `TestPlanRestorationKeepsEveryReceipt` refuses a conflict whose branches may both have receipts, `TestValidateHistoryRefusesGapsAndNewerMaps` has the other two refusals, and two mutants replace the one |
 | `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays pending, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
 | `TestR12MembersWithDifferentBatchesThatNeverReportTogether` | A flipped bit no longer leaves a gap | Stricter: it keeps that case and adds a zeroed batch |

@@ -22,6 +22,25 @@ source again, and skips a blob if its tag matches and its head can still read it
 So an appended log sends only its new bytes, and a changed header one blob. Lines are independent, and their checksum covers the
 cluster ID and the name: a torn, damaged or foreign line is ignored, and two processes need no lock.
 
+### Blobs that commit without a receipt
+
+`TestRunsAreSyncedThroughFailures` exceeded its limit of 1.1 times the source under load. I listed every blob of every object with its checksum
+and commit time. Of the 155 MB, 2.3 MB were log headers and manifests, and 9 to 14 MB were second copies. They had committed at a kill, or just after
+the outage: the uploader had timed out, and the resumed servers then read its requests from their socket buffers.
+
+| Option | Stored / source, 4 copies of the test on 4 busy cores |
+| --- | --- |
+| Record only receipts | 1.105, 1.090, 1.071, 1.070 |
+| An idempotency key per blob | Not built. A key waits for one of the initial chains, so blobs would neither leave a stalled chain nor reach a new one. It costs a catalog row |
+| Record the request ID first, and ask the heads for its outcome | 1.054, 1.045, 1.041, 1.025 |
+| Also leave that ID unacknowledged (chosen) | 1.026, 1.020, 1.020, 1.017 |
+
+My wrong guess was that a head can always find a request ID. The index forgets acknowledged ones, and a call that timed out acknowledged its own.
+So these blobs have their own writer, which is replaced after a failure. A found blob is not sent again, and an older head costs only the second copy.
+The price is a second local sync per blob. An append that moves to another chain can still leave a copy.
+
+### Local state
+
 A blob counts as in flight until its line is synced. Files below 96 MiB keep their lines in memory for the first 250 ms, so a tree
 of them causes no local sync on a fast link. `put` does not fail if the state directory does.
 
@@ -42,6 +61,10 @@ No rule can know that a closed log will not be reopened. Only a marker can, so w
 - **The settle time of a path doubles with each wasted upload,** up to 64 times. Illumina rewrites its InterOp files in every cycle.
 - **Age comes from the change time,** because copy tools set old modification times. Once the watcher is running it uses only its own
   clock, since a file server's may differ.
+- **Only a listed, regular file is the marker.** The first gate opened for anything but "does not exist": a directory, a link or a failed `lstat`.
+  And `final_summary_*` matched `final_summary_1.txt.tmp`. Each bound the names during the run.
+
+Without root or `CAP_LEASE`, and on NFS, another account's idle writer is invisible. `compare` then proves only the bytes that the file has at present.
 
 A writer that crashes leaves a closed, quiet, half-written file. Without a marker or a temporary name, that is stored.
 
@@ -73,8 +96,5 @@ The cluster has 2 chains. MinIO has 4 drives with 2 parity shards, so it writes 
   On tmpfs `sync` reached 1,099, 1,052 and 1,052 MB/s.
 - A 1 GB file's object existed 1.2, 1.4 and 1.3 s after its settle time.
 - Watching 1,000,000 files in 10,000 directories for 180 s took 2.1, 2.6 and 2.5% of a core, and at most 179 MiB including the upload. That ran on a loaded machine, on tmpfs.
-- `TestRunsAreSyncedThroughFailures` stored 1.051 to 1.059 times its 155 MB in 4 runs. With 6 copies of it on 4 busy cores it stored 1.035 to
-  1.119, and **one run exceeded the limit of 1.1.** Staging without the checkpoint's delay did not help: 1.063 to 1.099. The likely cause is the
-  blobs that commit without a receipt, up to one window for each kill and outage. Idempotency keys with fixed blob boundaries would remove those.
 
 Not tested: NFS, SMB, a real power loss, and the unit under a running systemd.
