@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // The durations in this file are virtual.
@@ -129,5 +130,45 @@ func TestFullClientRefusesAtOnceAndRecovers(t *testing.T) {
 		}
 		// A single blob may exceed the limit.
 		m.appendText(c, "camera", string(generateBytes(config.MaxPendingBytes)))
+	})
+}
+
+func TestHeadWithALongQueueIsProbedRarely(t *testing.T) {
+	const holdTime, maxProbeCount = 3 * time.Second, 4
+	runMockWithLoad(t, 1, func(m *mockCluster, c *Client) {
+		chain := m.chains[m.warmUp(c)]
+		chain.load.QueueDelay = time.Second
+		probeCount := 0
+		chain.intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeTopology {
+				probeCount++
+			} else {
+				m.scheduler.Sleep(holdTime)
+			}
+			return nil
+		}
+		m.appendText(c, "camera", "frame")
+		if probeCount == 0 || probeCount > maxProbeCount {
+			t.Errorf("probes = %d in %v, expected 1 to %d", probeCount, holdTime, maxProbeCount)
+		}
+	})
+}
+
+func TestDialTimeoutsDoNotSpreadAnAppendOverChains(t *testing.T) {
+	const outageDuration = 4500 * time.Millisecond
+	runMockWithLoad(t, 20, func(m *mockCluster, c *Client) {
+		home := m.warmUp(c)
+		c.pool.connections[m.chains[home].projection.Head().Address].Disconnect()
+		for _, chain := range m.chains {
+			m.scheduler.After(outageDuration, m.network.Block(m.clientHost, chain.servers[0].host))
+		}
+		m.scheduler.After(outageDuration-time.Millisecond, func() {
+			for id, chain := range c.topology.chains {
+				if !chain.load.avoidance.startTime.IsZero() {
+					t.Errorf("chain %d is avoided, expected none without an answer from another", id)
+				}
+			}
+		})
+		m.appendText(c, "camera", "frame")
 	})
 }

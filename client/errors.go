@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // Error is a failure with a code and a message.
@@ -74,6 +75,12 @@ func isRetryable(code Code) bool {
 // says nothing about the server.
 func isLocalFailure(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// isTimeout reports that a connection or an attempt to connect stayed silent.
+func isTimeout(err error) bool {
+	networkError, ok := errors.AsType[net.Error](err)
+	return ok && networkError.Timeout() || errors.Is(err, transport.ErrTimeout)
 }
 
 func isDialFailure(err error) bool {

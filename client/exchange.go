@@ -71,7 +71,7 @@ type exchange struct {
 	// isDone is true after a response or a failure that a retry cannot fix.
 	isDone bool
 	// err is the failure of the last call that ended. isLocalError is true if that
-	// says nothing about the chain, and isTimeout if this client closed a silent connection.
+	// says nothing about the chain, and isTimeout if this client gave up on a silent server.
 	err                     *Error
 	isLocalError, isTimeout bool
 	// isAmbiguous is true if an attempt that ended may have stored a record.
@@ -165,7 +165,7 @@ func (e *exchange) recordFailure(err error, now time.Time) {
 	c := e.operation.client
 	e.err = classifyError(err)
 	e.isLocalError = isLocalFailure(err)
-	e.isTimeout = errors.Is(err, transport.ErrTimeout) || errors.Is(err, transport.ErrAbandoned)
+	e.isTimeout = isTimeout(err) || errors.Is(err, transport.ErrAbandoned)
 	c.topology.observeProjection(e.err.Projection)
 	// A listing that names an old cluster map must start again with the new one.
 	listing, isListing := e.request.(*listRequest)

@@ -7,8 +7,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
-// movablePollDelay is the poll delay of an append that can move instead.
-const movablePollDelay = time.Second
+// movablePollDelay is the poll delay of an append that can move instead. No silent member
+// is removed that soon, and thousands of clients of an overloaded head must not all connect to its chain.
+const movablePollDelay = stallPollDelay
 
 // failover delivers an append to whichever chain of its ranking answers first. It leaves a
 // chain that refuses it, or whose head is silent or stalled while another chain is not.

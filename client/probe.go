@@ -15,6 +15,9 @@ import (
 // waits behind them. So a connection that stays quiet after a probe has a server that is
 // paused, dead or cut off. See journal/flow-control.md.
 
+// minBusyDelay exceeds the time after which a head reports a stall, so that a probe's backoff delays no move.
+const minBusyDelay = 150 * time.Millisecond
+
 // role selects a member of a chain.
 type role int
 
@@ -41,7 +44,8 @@ type probeState struct {
 	pending pooledCall
 	// sendTime and answerTime belong to the last probe that ended.
 	sendTime, answerTime time.Time
-	hasFailed            bool
+	// isInconclusive marks a failure that an overload of either side can cause.
+	hasFailed, isInconclusive bool
 	// load is nil after a failure, and from a server of the first release.
 	load *protocol.Load
 	// stallTime is when the head began to report a stall, or zero. A receipt resets it.
@@ -68,12 +72,29 @@ func (r *router) probeIfQuiet(chain *chainView, serverRole role, address string,
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	state := &chain.load.probes[serverRole]
-	if dueTime := laterTime(quietStart, laterTime(state.receiptTime, state.answerTime)).Add(interval); now.Before(dueTime) {
+	dueTime := laterTime(quietStart, laterTime(state.receiptTime, state.answerTime)).Add(interval)
+	if state.address == address && state.answerTime.After(state.receiptTime) && serverRole == roleHead {
+		dueTime = laterTime(dueTime, state.answerTime.Add(state.computeBackoff()))
+	}
+	if now.Before(dueTime) {
 		return dueTime
 	}
 	r.probeServer(chain, serverRole, address, 0)
 	state.addWatcher(watcher)
 	return now.Add(interval)
+}
+
+// computeBackoff returns the time without a probe that the last answer calls for. The probes
+// of thousands of clients would otherwise take the CPU that a busy head needs for their writes.
+func (s *probeState) computeBackoff() time.Duration {
+	if s.load == nil {
+		return 0
+	}
+	delay := s.load.QueueDelay + s.answerTime.Sub(s.sendTime)
+	if delay < minBusyDelay {
+		return 0
+	}
+	return min(2*delay, placement.MaxProbeDelay)
 }
 
 // addWatcher ignores nil.
@@ -103,13 +124,23 @@ func (r *router) probeServer(chain *chainView, serverRole role, address string, 
 	})
 }
 
+// findQuietStart returns the time from which the lack of an answer to probe counts as silence.
+// It may be in the future.
+func findQuietStart(probe pooledCall) time.Time {
+	activity := probe.MeasureActivity()
+	return laterTime(probe.sendTime, laterTime(activity.LastSign, activity.NextNotice))
+}
+
 // waitForProbe returns once call has ended. It closes a connection that stays silent, since
 // a new one recovers from a partition at once, whereas TCP's retransmissions back off.
 func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform.Signal, timeout time.Duration) {
 	runtime := r.topology.runtime
 	for wasSilent := false; !call.IsDone(); {
 		now := runtime.Now()
-		quietTime := now.Sub(laterTime(call.sendTime, call.MeasureActivity().LastSign)).Abs()
+		quietTime := now.Sub(findQuietStart(call))
+		if quietTime < -disconnectTimeout {
+			quietTime = -quietTime // The clock has stepped back.
+		}
 		isSilent := quietTime >= timeout
 		if isSilent && !wasSilent {
 			chain.forEachWindow((*sendWindow).notifySearcher)
@@ -155,6 +186,7 @@ func (r *router) finishProbe(chain *chainView, serverRole role, call pooledCall,
 	state.sendTime = call.sendTime
 	state.answerTime = now
 	state.hasFailed = err != nil
+	state.isInconclusive = isTimeout(err) || isLocalFailure(err)
 	state.load = response.Load
 	if err == nil {
 		r.timers[serverRole].ObserveSilence(now.Sub(quietStart))
@@ -199,7 +231,7 @@ func (r *router) assessServer(chain *chainView, serverRole role, address string,
 		return suspicion{}, time.Time{}
 	}
 	if probe := state.pending; probe.Call != nil {
-		quietStart := laterTime(probe.sendTime, probe.MeasureActivity().LastSign)
+		quietStart := findQuietStart(probe)
 		recheckTime = quietStart.Add(r.timers[serverRole].SilenceTimeout() + allowance)
 		if !now.Before(recheckTime) && !probe.IsDone() {
 			return suspicion{since: quietStart, isSilent: true}, time.Time{}

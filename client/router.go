@@ -146,7 +146,7 @@ func (r *router) probeRecovery(chain *chainView, isDegraded bool, now time.Time)
 		}
 		age := now.Sub(a.startTime)
 		a.endTime = now.Add(addJitter(r.topology.runtime, min(max(a.minInterval, age/4), maxAvoidanceInterval)))
-		mayBeReplaced = state.hasFailed || mayBeReplaced && age >= stallPollDelay
+		mayBeReplaced = state.hasFailed && !state.isInconclusive || mayBeReplaced && age >= stallPollDelay
 	case isDegraded && now.After(load.nextRecoveryProbe):
 		load.nextRecoveryProbe = now.Add(addJitter(r.topology.runtime, recoveryProbeInterval))
 	default:
@@ -271,10 +271,10 @@ func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time
 		isFresh := state.address == address && !state.sendTime.Before(suspicionStart) && now.Sub(state.answerTime) < alternativeLifetime
 		switch {
 		case !isFresh:
-			r.probeServer(chain, roleHead, address, fallbackIdleTimeout)
+			r.probeServer(chain, roleHead, address, alternativeLifetime+fallbackIdleTimeout)
 			state.addWatcher(watcher)
 			unusable = append(unusable, chain)
-		case state.hasFailed:
+		case state.hasFailed && !state.isInconclusive:
 			r.startAvoidance(chain, causeFailure, now)
 			continue
 		case !state.acceptsWrites():

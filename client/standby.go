@@ -3,6 +3,8 @@ package client
 import (
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // queueJoinDelays has the time in a queue that advances after which an append also waits in
@@ -61,20 +63,39 @@ func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 }
 
 // addStandby selects the first usable chain at which the append does not wait yet. It returns
-// false if there is none.
+// false if there is none, or if that chain's epoch is not known yet: a granted slot must be usable at once.
 func (f *failover) addStandby(now time.Time) bool {
 	for rank, id := range f.ranking {
 		if f.isExcluded(rank) || slices.ContainsFunc(f.standbys, func(s standby) bool { return s.rank == rank }) {
 			continue
 		}
-		if chain := f.router.topology.findChain(id); !f.router.isImpaired(chain, now) {
+		chain := f.router.topology.findChain(id)
+		switch {
+		case f.router.isImpaired(chain, now):
+		case chain.projection.Load() != nil:
 			added := standby{rank: rank, chain: chain}
 			chain.selectWindow(f.sizeBytes).enqueue(&added.slot, f.operation, f.sizeBytes)
 			f.standbys = append(f.standbys, added)
 			return true
+		case f.router.probeProjection(chain, now, f.operation.signal):
+			return false
 		}
 	}
 	return false
+}
+
+// probeProjection asks the head of chain for its epoch, and notifies watcher when that ends. It
+// returns false instead if a recent probe has not yielded one.
+func (r *router) probeProjection(chain *chainView, now time.Time, watcher platform.Signal) (isPending bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := &chain.load.probes[roleHead]
+	if now.Sub(state.answerTime).Abs() < recoveryProbeInterval {
+		return false
+	}
+	r.probeServer(chain, roleHead, r.topology.locateServer(chain, roleHead), fallbackIdleTimeout)
+	state.addWatcher(watcher)
+	return true
 }
 
 func (f *failover) releaseStandbys() {

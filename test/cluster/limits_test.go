@@ -13,6 +13,7 @@ func TestScenarioAtALimit(t *testing.T) {
 		duration                time.Duration
 		chainCount, clientCount int
 	}{
+		{"pause-all", "links-2s", 4 * time.Second, 3, 40},
 		{"surge", "links-300-full", 4 * time.Second, 3, 40},
 		{"duplicates", "backlog", 0, 2, 1000},
 		{"slow-link", "8mbit-100ms", 6 * time.Second, 2, 0},

@@ -22,8 +22,9 @@
 // # Flow control
 //
 // A server answers TypeTopology at once, with its Load. While such a probe waits behind a
-// large body or a full queue, the server sends notices: empty replies with call ID 0. So a
-// connection that stays quiet after a probe has a server that is paused, dead or cut off.
+// large body or a full queue, the server sends notices: replies with call ID 0, which are empty
+// or announce a longer interval until the next. So a connection that stays quiet after a probe
+// has a server that is paused, dead or cut off.
 //
 // TypeCancel, or the end of the connection, cancels a request, which is still answered. A
 // canceled write that is in no batch gets overloaded, and never becomes visible.

@@ -79,7 +79,7 @@ func (s bodySource) SetReadTimeout(timeout time.Duration) { s.conn.setReadTimeou
 func (s bodySource) Read(destination []byte) (int, error) {
 	count, err := s.conn.reader.Read(destination)
 	if count > 0 {
-		s.conn.sendNoticeIfDue()
+		s.conn.sendNoticeIfDue(false)
 	}
 	return count, err
 }

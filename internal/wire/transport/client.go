@@ -48,6 +48,7 @@ type session struct {
 	calls  map[uint64]*Call
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
+	nextNotice                 time.Time
 }
 
 // Activity says when a connection last showed that its server is running and reachable.
@@ -57,10 +58,12 @@ type Activity struct {
 	// LastProgress is when the transfer of a large frame, in either direction, last advanced
 	// or was reported to be waiting for its turn.
 	LastProgress time.Time
+	// NextNotice is the time until which a busy server has announced that it may be quiet.
+	NextNotice time.Time
 }
 
 func (s *session) measureActivity() Activity {
-	activity := Activity{s.lastResponse, s.lastProgress}
+	activity := Activity{s.lastResponse, s.lastProgress, s.nextNotice}
 	if s.conn == nil {
 		return activity
 	}
@@ -290,6 +293,7 @@ func (c *Client) runSession(s *session) error {
 		s.lastResponse = c.runtime.Now()
 		if header.CallID == 0 {
 			s.lastProgress = s.lastResponse
+			s.nextNotice = s.lastResponse.Add(decodeNoticeInterval(body.Bytes))
 		}
 		if call := s.calls[header.CallID]; call != nil {
 			call.complete(body, err)

@@ -36,7 +36,9 @@ type serverConn struct {
 	deadline, acceptTime time.Time
 	// busyStart is when the reader began to wait for the current request, or zero.
 	busyStart, lastNotice time.Time
-	observeWait           admission.WaitObserver
+	// announcedInterval is the one in the body of the last notice, or zero.
+	announcedInterval time.Duration
+	observeWait       admission.WaitObserver
 }
 
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {

@@ -56,6 +56,7 @@ type Server struct {
 	logger                 *slog.Logger
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Uint64
+	notices                noticePacer
 
 	mutex sync.Mutex
 	// conns holds each connection that is open or has unanswered requests.
