@@ -100,28 +100,45 @@ func runIngest(t *testbed) error {
 	return t.printResult("appends", result)
 }
 
+// measureArchiveRate returns the rate at which a server writes its hard disks. That is the sustained
+// rate, because the log disk absorbs a burst. It skips the first third, in which the first packs fill.
+func (t *testbed) measureArchiveRate(ctx context.Context) (figures, error) {
+	sleep(ctx, getDuration()/3)
+	start := time.Now()
+	before, beforeError := t.disks.setTiming(true)
+	<-ctx.Done()
+	after, afterError := t.disks.setTiming(true)
+	writtenBytes := sumWrittenBytes(after) - sumWrittenBytes(before)
+	return figures{"archive_mb_per_s": float64(writtenBytes) / serverCount / 1e6 / time.Since(start).Seconds()}, errors.Join(beforeError, afterError)
+}
+
+func sumWrittenBytes(states []diskState) (sizeBytes int64) {
+	for _, state := range states {
+		sizeBytes += state.Counters.WrittenBytes
+	}
+	return sizeBytes
+}
+
 func runSaturatedIngest(t *testbed) error {
-	result, err := t.measureAppends(0, getDuration(), runNoLoad)
+	work := runNoLoad
+	if t.hasArchive {
+		work = t.measureArchiveRate
+	}
+	result, err := t.measureAppends(0, getDuration(), work)
 	if err != nil {
 		return err
 	}
 	if !t.hasArchive {
 		return t.printResult("appends", result)
 	}
-	// The log disk absorbs a burst, so the sustained rate is that of the archive disks' writes.
-	result["archive_mb_per_s"] = result.getNumber("archive_written_bytes") / serverCount / 1e6 / result.getNumber("elapsed_s")
 	// Timing stays enabled, so that the counters include every archive write of the run.
 	if _, err := t.disks.setTiming(true); err != nil {
 		return err
 	}
 	restartError := t.restartServers()
 	states, err := t.disks.setTiming(false)
-	var writtenBytes int64
-	for _, state := range states {
-		writtenBytes += state.Counters.WrittenBytes
-	}
 	if restartError == nil {
-		result["archive_bytes_per_payload_byte"] = float64(writtenBytes) / serverCount / result.getNumber("appended_bytes")
+		result["archive_bytes_per_payload_byte"] = float64(sumWrittenBytes(states)) / serverCount / result.getNumber("appended_bytes")
 	}
 	return errors.Join(err, restartError, t.printResult("appends", result))
 }

@@ -57,19 +57,15 @@ func (t *testbed) measure(duration time.Duration, work load) (figures, error) {
 	var total harddisk.Counters
 	byServer := map[string]harddisk.Counters{}
 	var busyPercentages []int
-	var archiveWrittenBytes int64
 	for index, mountPoint := range t.disks.mountPoints {
 		counters := after[index].Counters.Add(before[index].Counters, -1)
 		name := filepath.Base(filepath.Dir(mountPoint))
 		total, byServer[name] = total.Add(counters, 1), byServer[name].Add(counters, 1)
 		busyPercentages = append(busyPercentages, int(100*counters.BusySeconds/elapsed.Seconds()))
-		if strings.HasPrefix(filepath.Base(mountPoint), "archive-") {
-			archiveWrittenBytes += counters.WrittenBytes
-		}
 	}
 	maps.Copy(result, figures{
 		"elapsed_s": elapsed.Seconds(), "disks": total, "disks_by_server": byServer,
-		"disk_busy_percent": busyPercentages, "archive_written_bytes": archiveWrittenBytes,
+		"disk_busy_percent": busyPercentages,
 	})
 	return result, nil
 }
@@ -179,18 +175,20 @@ func (t *testbed) report(step string, duration time.Duration, work load) error {
 }
 
 // measureAppends runs `bench` for duration, at rate or with rate 0 in a closed loop,
-// and work beside it. Its connection setup and its verification are untimed.
+// and work beside it. Its connection setup and its verification are outside the interval.
 func (t *testbed) measureAppends(rate int, duration time.Duration, work load) (figures, error) {
 	signalDirectory, err := os.MkdirTemp(t.directory, "bench-")
 	if err != nil {
 		return nil, err
 	}
 	readyPath, startPath := signalDirectory+"/ready", signalDirectory+"/start"
+	// Verification costs a seek per blob, so the size of its sample must not grow with duration.
+	verifyEvery := max(16, 4*int(duration.Seconds()))
 	var bench figures
 	done := make(chan error, 1)
 	go func() {
 		done <- t.runClientCommand(&bench, "bench", "--profile", "mixed", "--connections", "450", "--zipf", "0.5",
-			"--prefixes", strconv.Itoa(*prefixCount), "--rate", strconv.Itoa(rate), "--duration", duration.String(), "--verify-every", "16",
+			"--prefixes", strconv.Itoa(*prefixCount), "--rate", strconv.Itoa(rate), "--duration", duration.String(), "--verify-every", strconv.Itoa(verifyEvery),
 			"--before-command", fmt.Sprintf("touch %q; until [ -e %q ]; do sleep 0.02; done", readyPath, startPath))
 	}()
 	for _, err := os.Stat(readyPath); err != nil; _, err = os.Stat(readyPath) {
