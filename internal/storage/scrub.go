@@ -40,6 +40,9 @@ type ScrubRequest struct {
 type ScrubResult struct {
 	Next                       protocol.DiskCursor
 	CheckedBytes, DamagedBytes uint64
+	// IsBusyLogDisk is true if the step read a hard disk that takes the live log for the archiver. Appends
+	// need all of that disk's time, and the archiver verifies its segments anyway.
+	IsBusyLogDisk bool
 }
 
 // Scrub reads about request.StepBytes from the device, and marks what is invalid as Damaged.
@@ -65,9 +68,12 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 	}
 	// Damage that hides the batch boundaries can extend beyond the visible log.
 	checked := rangeset.Range{Start: start, End: min(next, request.Length)}
+	d := view.Segment.Disk
+	queue := d.Queue.Status()
 	return ScrubResult{
 		Next:         protocol.DiskCursor{LogPosition: protocol.LogPosition{Epoch: request.Log.Number, Offset: checked.End}},
 		CheckedBytes: checked.Length(), DamagedBytes: s.State(request.Log).Damaged.Intersect(rangeset.Set{checked}).Length(),
+		IsBusyLogDisk: s.disks.HasArchive() && !d.IsArchive && queue.IsSeekLimited && queue.HasLiveLog,
 	}, nil
 }
 

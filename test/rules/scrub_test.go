@@ -119,3 +119,25 @@ func TestScrubberResumesAfterARestart(t *testing.T) {
 		expectEqual(s, "the last blob is repaired", s.c.holdsPayload("last"), true)
 	})
 }
+
+func TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends(t *testing.T) {
+	const blobBytes, blobCount = 1 << 20, 4
+	for _, isAppending := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			s.addHardDisks(s.c, diskDirectories, false)
+			s.c.scrubBytesPerSecond = uint64(len(diskDirectories)+len(archiveDirectories)) * blobBytes
+			s.addArchiveDisks(64<<20, s.machines...)
+			for range blobCount {
+				s.appendBlob(strings.Repeat("x", blobBytes))
+			}
+			for endTime := s.scheduler.Now() + 18*time.Second; s.scheduler.Now() < endTime; s.sleep(200 * time.Millisecond) {
+				if isAppending {
+					s.appendBlob("live")
+				}
+			}
+			scrubbedBytes := s.c.getStatus().Counters.ScrubbedBytes
+			expectEqual(s, "the scrubber has started", scrubbedBytes > 0, true)
+			expectEqual(s, "the scrubber has read every blob", scrubbedBytes >= blobCount*blobBytes, !isAppending)
+		})
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// maximumPassDuration raises the rate of a disk that stores more than the configured rate
 	// covers. It leaves two days of 30 for outages.
 	maximumPassDuration = 28 * 24 * time.Hour
+	// busyLogDivisor lowers the configured rate on a busy hard log disk, where 10 MB/s cost appends 20 MB/s.
+	busyLogDivisor = 20
 	// The interval between saves of the progress doubles up to maximumSaveInterval, so that a
 	// server that restarts often still advances.
 	firstSaveInterval   = time.Second
@@ -91,7 +93,8 @@ func (s *scrubber) runStep() time.Duration {
 		s.loadState()
 	}
 	usedBytes := disks[index].TotalBytes - min(disks[index].AvailableBytes, disks[index].TotalBytes)
-	rate := max(s.bytesPerSecond, float64(usedBytes)/maximumPassDuration.Seconds())
+	minimumRate := float64(usedBytes) / maximumPassDuration.Seconds()
+	rate := max(s.bytesPerSecond, minimumRate)
 	stepBytes := uint64(min(max(rate*scrubStepDuration.Seconds(), minimumScrubStepBytes), maximumScrubStepBytes))
 	startTime := s.Runtime.Now()
 	result, err := s.checkDisk(s.diskID, s.state.Cursor, stepBytes)
@@ -108,6 +111,9 @@ func (s *scrubber) runStep() time.Duration {
 	s.state.Cursor = result.Next
 	if s.Runtime.Now().Sub(s.saveTime).Abs() >= s.saveInterval {
 		s.saveState()
+	}
+	if result.IsBusyLogDisk {
+		rate = max(s.bytesPerSecond/busyLogDivisor, minimumRate)
 	}
 	interval := time.Duration(float64(result.CheckedBytes) / rate * float64(time.Second))
 	return max(interval-s.Runtime.Now().Sub(startTime).Abs(), 0)

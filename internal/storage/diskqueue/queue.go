@@ -148,7 +148,9 @@ type Status struct {
 	IsHung bool
 	// IsSeekLimited is true if the disk currently serves at most a few hundred operations a second.
 	IsSeekLimited bool
-	WaitingCount  int
+	// HasLiveLog is true if the disk has, or has just had, an operation of class Live.
+	HasLiveLog   bool
+	WaitingCount int
 	// BusyTimes is the disk time that each class has used.
 	BusyTimes [ClassCount]time.Duration
 }
@@ -159,7 +161,7 @@ func (q *Queue) Status() Status {
 	defer q.mutex.Unlock()
 	now := q.runtime.Now()
 	return Status{
-		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(),
+		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(), HasLiveLog: q.hasLiveLog(now),
 		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes,
 	}
 }
