@@ -33,7 +33,7 @@ the outage: the uploader had timed out, and the resumed servers then read its re
 | Record only receipts | 1.105, 1.090, 1.071, 1.070 |
 | An idempotency key per blob | Not built. A key waits for one of the initial chains, so blobs would neither leave a stalled chain nor reach a new one. It costs a catalog row |
 | Record the request ID first, and ask the heads for its outcome | 1.054, 1.045, 1.041, 1.025 |
-| Also leave that ID unacknowledged (chosen) | 1.026, 1.020, 1.020, 1.017 |
+| Also leave that ID unacknowledged (chosen) | 1.026, 1.020, 1.020, 1.017; with 6 copies, 1.014 to 1.025 |
 
 My wrong guess was that a head can always find a request ID. The index forgets acknowledged ones, and a call that timed out acknowledged its own.
 So these blobs have their own writer, which is replaced after a failure. A found blob is not sent again, and an older head costs only the second copy.
@@ -92,9 +92,14 @@ The cluster has 2 chains. MinIO has 4 drives with 2 parity shards, so it writes 
 | rclone, 32 transfers | 941, 716, 814 | 1,118, 801, 855 |
 
 - `sync` reaches 92 to 115% of `put -r`. With a marker, small files reach only 73 to 80%: it lists the tree three times, and probes each file for writers.
+- Measured again after the survey became cheaper: `sync --marker` stored 24,400, 24,700 and 25,200 small files/s, and `put -r` 31,700, 32,400 and 30,800.
+  **That is 76 to 82%, and misses the target of 90%.** The gap is about 0.4 s per 50,000 files; the two extra listings are sequential, which is the likely cause.
+  On 4 cores of a loaded machine, with tmpfs, it reached 85, 93 and 96%.
+- The request line has no measurable cost: `put -r` of 4 large files ran at 857, 934 and 935 MB/s without it, and at 943, 941 and 896 with it.
 - Small files are 28 to 59 times as fast as rclone. **Large files miss the target of 2 times:** 1.5 to 1.6, and 1.0 to 1.2 against 32 transfers.
   On tmpfs `sync` reached 1,099, 1,052 and 1,052 MB/s.
 - A 1 GB file's object existed 1.2, 1.4 and 1.3 s after its settle time.
 - Watching 1,000,000 files in 10,000 directories for 180 s took 2.1, 2.6 and 2.5% of a core, and at most 179 MiB including the upload. That ran on a loaded machine, on tmpfs.
+  While waiting for a marker, with files too small to stage, 3 simultaneous runs each took 2.1% of a core and 43 MiB.
 
 Not tested: NFS, SMB, a real power loss, and the unit under a running systemd.
