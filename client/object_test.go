@@ -68,6 +68,30 @@ func TestLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
 	})
 }
 
+// A new client starts with small blobs, so only their total size is fixed.
+func TestFirstLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
+	const maxManifestBytes = 4096
+	content := generateBytes(5 * MaxBlobBytes)
+	runMock(t, 4, func(m *mockCluster, c *Client) {
+		for range 2 {
+			_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader(content))
+			m.requireSuccess(err)
+		}
+		var writtenBytes int
+		for id, chain := range m.chains {
+			for _, write := range chain.writes {
+				writtenBytes += int(write.Record.Length)
+			}
+			if len(chain.writes) == 0 {
+				t.Errorf("chain %d got no blob", id)
+			}
+		}
+		if writtenBytes < len(content) || writtenBytes > len(content)+maxManifestBytes {
+			t.Errorf("written_bytes=%d, expected %d and one manifest", writtenBytes, len(content))
+		}
+	})
+}
+
 type readerFunc func(data []byte) (int, error)
 
 func (f readerFunc) Read(data []byte) (int, error) { return f(data) }

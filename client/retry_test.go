@@ -378,13 +378,13 @@ func TestAcknowledgedStaysBelowOutstandingWrites(t *testing.T) {
 }
 
 func TestAppendsLeaveCongestedChains(t *testing.T) {
-	for _, test := range []struct{ congestedCount, expectedRank int }{{0, 0}, {1, 1}, {2, 2}} {
+	for _, test := range []struct{ congestedCount, expectedRank, expectedRunLength int }{{0, 0, 60}, {1, 1, 10}, {2, 2, 10}} {
 		runMock(t, 3, func(m *mockCluster, c *Client) {
 			ranking := m.rankChains()
 			// The latency rises gradually, as a queue does, so no append stalls. A client
 			// leaves at a random time, and stays away for at least 5 s.
-			const maxStepCount, expectedRunLength = 100, 10
-			for step, runLength := 0, 0; runLength < expectedRunLength; step++ {
+			const maxStepCount = 80
+			for step, runLength := 0, 0; runLength < test.expectedRunLength; step++ {
 				for _, id := range ranking[:test.congestedCount] {
 					m.chains[id].intercept = func(protocol.Type) error {
 						platform.Sleep(m.chains[id].servers[0].process, time.Duration(step)*4*time.Millisecond)

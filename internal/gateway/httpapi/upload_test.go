@@ -148,16 +148,16 @@ func TestStreamsOfOneCallerLeaveRoomForOthers(t *testing.T) {
 		return err
 	})
 	server := startServer(t, h)
-	streamCount := 0
+	var leases []*memoryLease
 	for {
 		lease := &memoryLease{controller: h.Admission, caller: admission.Caller{ID: 1}}
 		if _, err := lease.acquireWindow(1 << 40); err != nil {
 			break
 		}
-		streamCount++
+		leases = append(leases, lease)
 	}
-	if streamCount < 200 {
-		t.Errorf("one caller got %d streams, expected at least 200", streamCount)
+	if status := h.Admission.Streams.Status(); len(leases) < 200 || status.UsedBytes > status.LimitBytes {
+		t.Fatalf("one caller got %d streams with status=%+v, expected at least 200 within the limit", len(leases), status)
 	}
 
 	refused := sendRequest(t, server, "GET", "/test/same-caller", nil)
@@ -167,5 +167,19 @@ func TestStreamsOfOneCallerLeaveRoomForOthers(t *testing.T) {
 	expectStatus(t, "stream of another caller", sendRequest(t, server, "GET", "/test/other-caller", nil), http.StatusOK)
 	for _, sizeBytes := range []int{3, record.MaxBlobBytes} {
 		expectStatus(t, "blob", sendRequest(t, server, "PUT", "/test/blob", bytes.NewReader(make([]byte, sizeBytes))), http.StatusOK)
+	}
+
+	server.CloseClientConnections()
+	server.Close() // Close waits for the handlers.
+	firstWindowBytes := leases[0].stream.SizeBytes()
+	for _, lease := range leases {
+		lease.release()
+	}
+	if actual := h.Admission.SumStatus().UsedBytes; actual != 0 {
+		t.Errorf("idle pools use %d bytes, expected 0", actual)
+	}
+	// A stream that is still counted would shrink the next one's share.
+	if actual, err := leases[0].acquireWindow(1 << 40); err != nil || actual != firstWindowBytes {
+		t.Errorf("window of the only stream = %d bytes, %v; expected %d", actual, err, firstWindowBytes)
 	}
 }
