@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 	{"R11", "A sector of stale bytes counts as corruption", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
 		{"format/batch/damage.go", "equalCount <= sectorBytes/2", "equalCount < 0"},
 	}},
+	{"R11", "The only member's corrupt batch ends the log", testID{"internal/server/seal", "TestResolveCoversACorruptBatchOnTheOnlyMemberLeft"}, []edit{
+		{"server/seal/seal.go", "if len(remaining) < 2 {", "if len(remaining) < 0 {"},
+	}},
 	{"R11", "One corrupt copy extends the log", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
 		{"server/seal/seal.go", "if len(remaining) < 2 {", "if len(remaining) < 4 {"},
 	}},

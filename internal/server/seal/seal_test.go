@@ -113,6 +113,23 @@ func TestResolveKeepsAMemberWithBatchesBeyondAGapPending(t *testing.T) {
 	}
 }
 
+// Server d is a replacement, so its empty report says nothing about the first epoch.
+func TestResolveCoversACorruptBatchOnTheOnlyMemberLeft(t *testing.T) {
+	for otherName, expectedLength := range map[string]uint64{"b": 10, "d": 20} {
+		chain := newChain("c")
+		chain.Servers = append(chain.Servers, cluster.Server{Name: "d", State: cluster.ServerActive})
+		if otherName == "d" {
+			chain.FindServer("b").State = cluster.ServerLost
+		}
+		reports := []protocol.SealResponse{newReport("a", 10, 0, 10), newReport(otherName, 10, 0, 10)}
+		reports[0].Logs[0].Corrupt = rangeset.Set{{Start: 10, End: 20}}
+		actual := resolveFirstLog(newHistory(t, 0, "a", "b", "c"), reports, chain, 2).Seals[0]
+		if !actual.IsFinal() || actual.Length != expectedLength {
+			t.Errorf("seal with server %s = %+v, expected a final one of length %d", otherName, actual, expectedLength)
+		}
+	}
+}
+
 // The test enumerates which of 4 batches each member holds, and every sequence of reporting groups.
 func TestResolveNeverMakesASealFinalBeforeTheContiguousEnd(t *testing.T) {
 	const batchCount = 4
