@@ -25,6 +25,7 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		falsify                 func(f *fixture)
 	}{
 		{"no read-back", "P1", "no complete read-back", func(f *fixture) { f.readBack.Outcome = history.Unavailable }},
+		{"early read-back", "P1", "before the end", func(f *fixture) { f.readBack.Start = f.probe.Start }},
 		{"lost blob", "P1", "is lost", func(f *fixture) { f.remove(f.firstChunk) }},
 		{"changed blob", "P1", "holds payload", func(f *fixture) { f.firstChunk.Payload.ID = 0 }},
 		{"wrong read", "P1", "other bytes", func(f *fixture) { f.read.Digest = history.ComputeDigest(make([]byte, 20)) }},

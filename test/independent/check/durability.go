@@ -9,6 +9,13 @@ import (
 // receipt, and that every read returned the bytes of the read-back.
 func (x *index) checkDurability(verdict *Verdict) {
 	verdict.require(len(x.listSuccessful(history.ReadBack)) > 0, "the history has no complete read-back: %v", x.byKind[history.ReadBack])
+	for _, readBack := range x.byKind[history.ReadBack] {
+		for _, write := range x.listSuccessful(history.Append, history.Write, history.Put) {
+			if !write.End.Before(readBack.Start) {
+				verdict.require(false, "the read-back started at %s, before the end of %v", readBack.Start, write)
+			}
+		}
+	}
 	for _, write := range x.listSuccessful(history.Append, history.Write) {
 		chunks := x.chunks.findOverlapping(write.Receipt)
 		if len(chunks) == 0 {

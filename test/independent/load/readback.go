@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/test/independent/session"
 )
 
-const readBackConcurrency = 16
+const readBackConcurrency = 64
 
 // ReadBack records every chunk, prefix and object of the target's namespace. It must
 // start after all load has ended and the cluster has recovered.
