@@ -16,8 +16,10 @@ const (
 	// minDrainFraction is the part of the spare capacity at which a backlog must shrink.
 	minDrainFraction = 0.8
 	// The history allows an append 2 s once a fault is 15 s old. After a longer pause than this, a backlog that
-	// drains on target still takes more. It then counts as a fault, and slowest_append_s bounds each append.
+	// drains on target still takes more. It then counts as a fault for backlogFaultDuration, and slowest_append_s bounds each append.
 	maxPauseWithoutBacklogFault = 3 * time.Second
+	// The backlog of a 4 s pause, draining on target, is below 1 s of work 15 s after this duration.
+	backlogFaultDuration = 18 * time.Second
 	// baseLoadFraction is the part of the capacity that is offered before, during and after a surge.
 	baseLoadFraction = 0.5
 	// settlingTime precedes a fault, and shows the normal latency.
@@ -49,10 +51,12 @@ func preparePauseAll(limit bottleneck, pause time.Duration) runFunc {
 					return err
 				}
 				resumeTime = time.Now()
-				if pause > maxPauseWithoutBacklogFault {
-					defer c.startFault("the backlog of the pause drains")()
-				}
 				endTime = resumeTime.Add(cmp.Or(options.Duration, allowedDrainTime))
+				if pause > maxPauseWithoutBacklogFault {
+					endFault := c.startFault("the backlog of the pause drains")
+					_ = platform.SleepContext(ctx, min(backlogFaultDuration, time.Until(endTime))) // The next sleep reports a cancellation.
+					endFault()
+				}
 				return platform.SleepContext(ctx, time.Until(endTime))
 			})
 			if err != nil {
