@@ -133,7 +133,7 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
-| `TestR4RepeatedKeyRestoresALostBlock`, different sectors | A read now merges those copies | Not reviewed yet. The case has damage that no splice repairs, and `TestR14ReadMergesCopiesWithDifferentLostSectors` has the old input |
+| `TestR4RepeatedKeyRestoresALostBlock`, different sectors | A read now merges those copies | As strict. The case has damage that no splice repairs, and `TestR14ReadMergesCopiesWithDifferentLostSectors` has the old input |
 | `TestLargeGetIsCompleteOrLeavesNoTarget` | A failed `get` keeps its partial file, to resume | As strict about the target, during and after the download. But it accepted any number of `*.partial` files and any directory; it now allows one hidden partial file. That file is reused only if it is the user's own, unlocked and has one link, and is published only with the object's SHA-256. Its name could collide with a stored copy of itself, which `TestResumption/partial_file` now excludes |
 | `TestMergeHistories` and its mutant | It refused every conflict, although a branch without receipts can be discarded | As strict. `TestPlanRestorationKeepsEveryReceipt` refuses a conflict whose branches may both have receipts, `TestValidateHistoryRefusesGapsAndNewerMaps` has the other two refusals, and two mutants replace the one |
 | `TestR12MemberWithRecordsBeyondAGapReportsAgain`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A member with a damaged copy stays pending, since its copy may complete another | The lists are still exact, and the reads unchanged. They no longer showed that losing the absent member ends the wait; `TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost` does |
@@ -149,3 +149,28 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 | The fsspec listing | The recipe has its own module | Replaced by `check_fsspec.py`; refused and cut-off listings were added |
 | The simulation's exemptions | One loss exempted a server for good, and a log message excused every duplicate | Stricter: an exemption names a batch or a key, and follows from the injected faults. A new fault changes what each seed draws |
 | Eleven other mutant edits | The matched code changed | Every mutant keeps its name and its test |
+
+### Tests that changed with archive disks and flow control
+
+Someone who wrote none of these changes reviewed each of them.
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `TestAppendsLeaveCongestedChains` | A client leaves at a random time; 72 of 200 seeds miss the old deadline of append 50 | Too loose. The latest of 200 seeds is append 64, so the deadline is now 70, not 90. The uncongested case had shrunk to 10 appends, and has 60 again |
+| `TestLargeObjectSpreadsAndIsNotUploadedTwice` | A new client starts with smaller blobs | It had lost the new client. `TestFirstLargeObjectSpreadsAndIsNotUploadedTwice` bounds its bytes |
+| The stall timer's tests | Probes replaced that timer | As strict: exact delays, also after a pause and a large blob |
+| `overload full-queue` | Connecting 2,000 clients could prolong the pause into a removal | The same limits, and more requests during the pause. It no longer passes through the public client |
+| `pause-all`, 4 s | A backlog that drains on target still delays an append by 2.4 s after 15 s | The old expectation was wrong, but the exemption lasted the whole run. It now ends after 18 s; `links-4s` passes with that |
+| The surge's base load | Under fair scheduling it had a backlog of its own | Accepted. The 5 s still start when the surge's last append returns, which has no limit, so read `last_surge_append_s` too |
+| The scenarios' capacity | It was measured before scrubbing and indexing began | Accepted, as the measurement now matches the run. It lowers the offered load under a CPU limit by over a tenth |
+| The simulation spares the last member that proves a corrupt batch uncommitted | R11 requires that seal | The check was wrong, but no test then reached the rule. `TestResolveCoversACorruptBatchOnTheOnlyMemberLeft` and a mutant do |
+| `TestR7OnlyTheTailServesReads`, `TestDirectViewSendsOneRequest` | Earlier members return visible bytes | Stricter: five scripts, and five mutants that they kill |
+| `TestRestoreKeepsItsNewFileIfTheIndexCannotBeWritten` | A flipped bit is repaired in place | As strict. After the truncation, only the new file has the bytes |
+| `TestVerifyIgnoresDamageBeyondTheSeal` | Verification takes steps on each disk | The same exact values, summed over the steps |
+| `TestWriteArchive` | It writes the fixture of version 2 | The fixture of version 1 is unchanged, and is also read after packing |
+| The storage fault oracle | It decodes packs | As strict without packs. Damage to a pack unprotects its whole range, but only until its intact batches have settled |
+| The mutant of storage seed 3028021 | The seed no longer reaches its case | A constructed test kills it |
+| The simulation's R17 checks exempt a pack that a fault corrupted, a forked history, leftovers after a fault, and a deletion beside a pack with a damaged summary | They are new | Accepted. Deleting a last copy still fails the run, and the simulation kills its six R17 and R18 mutants. Nothing there bounds leftovers after a crash |
+| `TestBadInputOnSockets`, the cancel frame in the access test | A notice may precede the response; a valid cancellation has none | As strict. `TestRequestIsCanceledByFrameOrByClose` has the valid frame |
+| The budget's tests | Pools replaced it | Order, timeouts and the advancing queue have equivalents. One caller gets 200 HTTP streams instead of 250, as documented. The check that they return their memory and their share was lost, and is back |
+| `TestFullLogDiskSlowsAppendsAndMembersGetIdenticalPacks` | A restart can leave a second copy of a pack | As strict: the same bytes, and the copy must be reclaimed |
