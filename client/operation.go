@@ -11,7 +11,7 @@ const (
 	// recheckInterval is how often an operation without a pending event looks for an
 	// ended context, a failed poll, a closed client or a recovered retry budget.
 	recheckInterval = 100 * time.Millisecond
-	// maxWait bounds every wait. A write in a window's queue wakes no more often.
+	// maxWait bounds every wait, except that of a write in a window's queue, which wakes no more often.
 	maxWait = time.Second
 
 	// A timer that is late by more than minLag is extended by graceFactor times its lag.
@@ -74,7 +74,13 @@ func (o *operation) wait(wakeTime time.Time) {
 // waitInQueue is wait for one of possibly very many operations with nothing in flight, for
 // which polling the context would cost more than selecting on it.
 func (o *operation) waitInQueue(wakeTime time.Time) {
-	timeout := max(0, earlierTime(wakeTime, o.deadline).Sub(o.client.runtime.Now()))
+	now := o.client.runtime.Now()
+	// A wakeTime about maxWait away is only a periodic check. Those become rarer as the
+	// operation ages, since a backlog can have 100,000 operations.
+	if wakeTime.Sub(now) > maxWait*3/4 {
+		wakeTime = laterTime(wakeTime, now.Add(now.Sub(o.startTime)/4))
+	}
+	timeout := max(0, earlierTime(wakeTime, o.deadline).Sub(now))
 	if timeout <= recheckInterval {
 		o.signal.Wait(context.Background(), timeout)
 	} else {
