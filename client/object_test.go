@@ -80,7 +80,7 @@ func TestFirstLargeObjectSpreadsAndIsNotUploadedTwice(t *testing.T) {
 		var writtenBytes int
 		for id, chain := range m.chains {
 			for _, write := range chain.writes {
-				writtenBytes += int(write.Record.Length)
+				writtenBytes += int(write.Length)
 			}
 			if len(chain.writes) == 0 {
 				t.Errorf("chain %d got no blob", id)
