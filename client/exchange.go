@@ -88,7 +88,7 @@ func (o *operation) newRoleExchange(chain *chainView, serverRole role, r request
 	timer := o.client.router.getTimer(serverRole)
 	e := exchange{
 		operation: o, chain: chain, request: r, role: serverRole, sizeBytes: sizeBytes, breaker: &chain.breakers[serverRole],
-		idleTimeout: regularIdleTimeout, probeDelay: timer.ProbeDelay(), pollDelay: minPollDelay,
+		idleTimeout: regularIdleTimeout, probeDelay: timer.SelectProbeDelay(sizeBytes), pollDelay: minPollDelay,
 	}
 	if requestType == protocol.TypeWrite {
 		e.window = chain.selectWindow(sizeBytes)

@@ -9,6 +9,8 @@ const (
 	latencyMultiple                      = 2
 	minProbeDelay, MaxProbeDelay         = 15 * time.Millisecond, time.Second
 	minSilenceTimeout, maxSilenceTimeout = 10 * time.Millisecond, 3 * time.Second
+	// A large request's probe delay follows the latency of large requests, up to maxLargeProbeDelay.
+	maxLargeProbeDelay = 100 * time.Millisecond
 	// coldSilenceTimeout is the minimum until warmUpCount responses have arrived.
 	coldSilenceTimeout = 70 * time.Millisecond
 	warmUpCount        = 8
@@ -31,13 +33,22 @@ func EstimateTransferTime(sizeBytes int) time.Duration {
 // ProbeTimer estimates when to ask a quiet server whether it is running, and how long the
 // answer may take. The zero value is ready for use. It is not safe for concurrent use.
 type ProbeTimer struct {
-	meanLatency, peakSilence time.Duration
-	responseCount            int
+	meanLatency, meanLargeLatency, peakSilence time.Duration
+	responseCount                              int
 }
 
 // ProbeDelay returns how long a connection with a request in flight is quiet before it is probed.
 func (t *ProbeTimer) ProbeDelay() time.Duration {
 	return min(max(latencyMultiple*t.meanLatency, minProbeDelay), MaxProbeDelay)
+}
+
+// SelectProbeDelay is ProbeDelay for a request of sizeBytes. With the delay of small requests,
+// a busy server would get several probes for each large one.
+func (t *ProbeTimer) SelectProbeDelay(sizeBytes int) time.Duration {
+	if sizeBytes < LargeBlobBytes {
+		return t.ProbeDelay()
+	}
+	return max(t.ProbeDelay(), min(latencyMultiple*t.meanLargeLatency, maxLargeProbeDelay))
 }
 
 // SilenceTimeout returns how long after a probe a quiet server counts as silent.
@@ -69,6 +80,7 @@ func (t *ProbeTimer) ObserveResponse(sizeBytes int, latency time.Duration) {
 	t.peakSilence -= t.peakSilence / peakLifetime
 	switch total := t.computeTotal(); {
 	case sizeBytes >= LargeBlobBytes:
+		t.meanLargeLatency += (min(latency, maxLargeProbeDelay) - t.meanLargeLatency) / 4
 	case latency > total:
 		t.meanLatency += (min(latency, 2*total) - t.meanLatency) / 4
 	default:

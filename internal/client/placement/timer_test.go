@@ -1,0 +1,31 @@
+package placement
+
+import (
+	"testing"
+	"time"
+)
+
+func TestProbeDelayFollowsTheLatencyOfItsSizeClass(t *testing.T) {
+	testCases := []struct {
+		name                   string
+		largeLatency, expected time.Duration
+	}{
+		{"below the minimum", time.Millisecond, minProbeDelay},
+		{"twice the latency", 30 * time.Millisecond, 60 * time.Millisecond},
+		{"above the maximum", 5 * time.Second, maxLargeProbeDelay},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			var timer ProbeTimer
+			for range 50 {
+				timer.ObserveResponse(LargeBlobBytes, testCase.largeLatency)
+			}
+			if actual := timer.SelectProbeDelay(LargeBlobBytes).Round(time.Millisecond); actual != testCase.expected {
+				t.Errorf("probe delay of a large request = %v, expected %v", actual, testCase.expected)
+			}
+			if actual := timer.SelectProbeDelay(LargeBlobBytes - 1); actual != minProbeDelay {
+				t.Errorf("probe delay of a small request = %v, expected %v", actual, minProbeDelay)
+			}
+		})
+	}
+}
