@@ -1,6 +1,6 @@
 # One scheduler per disk
 
-Hard-disk figures come from the emulator, which is a model, on a shared machine. See [the baseline](hard-disk-baseline.md).
+Hard-disk figures come from the emulator, which is a model, on a shared machine. See [the baseline](hard-disk-baseline.md) and [the later results](hard-disk-results.md).
 
 ## Problem
 

@@ -79,17 +79,9 @@ Roofline: a sync that extends a file costs 37 ms, so 100 MB/s needs a cycle of 7
 one to two cycles, which puts p99 at 148 ms before any index, new segment or catalog flush. The target of 150 ms needs syncs over written
 blocks, at 10 ms: a pool of prewritten segments that are reused in place. That is not built.
 
-## Results so far
+## Results
 
-These are single runs on emulated disks, on a machine whose load average was 50 to 105. Its noise dominates the latencies.
-
-| Case | Settings | Result |
-| --- | --- | --- |
-| 7,500 appends/s | 25 s, 1 GiB packs, a 3 GiB log disk | 7,496/s, none failed, at most 2.4 GB unarchived; p99 330 ms |
-| Saturated | 30 s, 512 MiB packs, a 4 GiB log disk | 354 MB/s taken and 300 MB/s archived, including the start; peak memory 441 MiB |
-| No SSD | 15 s, 512 MiB packs | 7,189/s; p99 1.8 s, with a backlog from the first 2 s, in which the groups were still small |
-
-The last run sized groups from 32 syncs, and the code now uses 8. The extents of 1.5 PB, 349,000 packs, take 50 MB of heap.
+See [the results on hard disks](hard-disk-results.md). The extents of 1.5 PB, 349,000 packs, take 50 MB of heap.
 
 ## What the fault tests found
 

@@ -51,7 +51,7 @@ because the scheduler sees neither the network nor a device that servers share, 
 - **The second row's p99 of 3 s is repair's writes.** It was the epoch change that admits the server. About 220 appends were retried, and for each one every
   member read the whole batch from the device, ahead of the live log: up to 94 reads at once. Retries of one batch now share one fill, which gave 1.3 s in two
   runs, or 6 to 7 times normal. One run without it also gave 1.2 s. The rest includes 0.5 s from the seal to the adoption. **The target of 3 is missed** in a window of 12 s
-  that contains the admission. The load `admitted-repair` excludes it, and has not been measured.
+  that contains the admission. The load `admitted-repair` excludes it, and [gave 1.2 to 1.3](hard-disk-results.md).
 - **A file with a pack's final name is synced.** A resumed transfer or a repair in place can leave valid, unsynced blocks in it. The simulation found that; recovery now syncs what it adopts.
 - **Closing the writers once is enough to replace a range.** The simulation opened a segment in between, and the installation waited for ever.
 - **The default scrub rate covered all disks.** It counted only log disks, and the first measurement gave 1.3 MB/s per disk.

@@ -1,0 +1,135 @@
+# Results on emulated hard disks
+
+[The baseline](hard-disk-baseline.md) has b6cd9d4, NATS and SeaweedFS on the same emulator, which is a model and not hardware.
+Its runs were shorter and had 2 GiB of data, so only large ratios mean something.
+
+## Method
+
+`diskbench`: one chain, a tmpfs log and 4 archive disks per server, 450 connections and prefixes (Zipf 0.5), mixed sizes, a cold page cache.
+A **bold** figure is from an otherwise idle 32-core VM that ran two cases at once. The others are from a shared one whose processors were
+saturated, at a load average of 65 to 640. That lowers rates and dominates latencies. Cells list every run. Some predate "Slow the scrubber
+on a hard log disk that takes appends", which changes only `no-ssd`.
+
+| Case | Flags |
+| --- | --- |
+| `ingest` | `-scale 1`: 3 minutes, packs of 4 GiB, a log disk of 12 GiB |
+| `saturated` | `-duration 45s -pack-size 1GiB -log-size 8GiB`; in the first bold run 60 s and 10 GiB |
+| `no-ssd` | `-duration 60s`, with packs of 1 GiB |
+| `readers` | `-scale 1 -duration 40s`: 16 GiB in packs of 4 GiB; the bold run lasted 15 s |
+| `get`; `random-reads` | `-data-size 8GiB`; `-duration 10s` |
+| `beside`; `beside-no-archive` | `-duration 12s`, with a log disk of three packs; `-duration 10s -data-size 2GiB` |
+| `repair` | `-data-size 10GB -log-size 10GiB -duration 50s`, with packs of 1 GiB |
+| `disk-loss-4`, `disk-loss-8`, `log-loss` | `-data-size 12GiB -pack-size 256MiB` |
+| `scrub` | `-data-size 4GB -pack-size 128MiB -duration 40s` |
+
+## Every run
+
+No read failed or differed. No append failed, except before the change to the scrubber. Epochs changed only for a returning server.
+
+| Work | Target | Runs |
+| --- | --- | --- |
+| 7,500 appends/s: p99 up to 64 KiB, ms | 20 | 71, 1,919; every append was taken |
+| The same: most unarchived data, GB; peak memory, MiB | 12.9; 512 | 9.8, 10.3; 463, 473 |
+| Saturated: archived, MB/s | 380 | **321** including the start, 191, 189, 179 |
+| Saturated: archive bytes per payload byte; peak memory, MiB | 1.05; 512 | **1.005**, and 1.006, 1.005 with packs of 128 MiB; **454**, 450, 446, 450 |
+| No SSD: appends/s; p99, s | 7,500; 0.15 | 7,119, 6,647, 7,188; 9.6, 22, 10 |
+| One reader in Go, MB/s | 120 | **178**, 173, 174, 184 |
+| One `cat` process per prefix, MB/s | 120 | **93**, 84, 85 |
+| 16 readers, MB/s | 480 | **585**, 541, 642, 439 |
+| 256 readers, MB/s | 90% of 16 | **478**, 404, 506, 353 |
+| `get`, MB/s: Go; command; HTTP | 480 | **485**, 448, 468; **419**, 367, 463; **467**, 405, 451 |
+| Seeks per random read, with the scrubber's | 1.5 | **1.15**, 1.31, 1.27, 1.27 |
+| Their p99 beside 16 readers, ms | 200 | **98**, 102, 103, 114 |
+| A server returns lacking 10 GB, MB/s | 300 | **244**, 206 (every byte fetched, but not yet a full member), 225 |
+| The same: append p99, ms | 2x | **14.6**, 380, 178 |
+| One of 4 disks lost, 3.7 to 4.0 GB: MB/s; seconds per GB of the busiest local disk | | 494, 458, 478; 1.5, 1.7, 1.5 |
+| One of 8 disks lost, 1.9 to 2.3 GB: the same | Scales | 432, 428, 592; 1.2, 1.0, 0.8 |
+| Log disk lost, 13 GB archived: MB fetched; seconds | Only unarchived data | 68, 68, 70; 3.9, 3.8, 4.0 |
+| Scrubbing, MB/s per disk | 7.2, for 30 days | 8.1, 8.2, 8.2, including 10 s before it starts |
+| `verify`, MB/s per disk | | 105, 87, 95 |
+| One damaged byte: bytes written to all disks | About a block | 4,096; 73,728; 4,096 |
+
+The rebuilds used every disk of the server. About 2 s of each is start-up, so only the disks' busy times show the scaling, and the rates do not.
+`TestScrubberResumesAfterARestart` and `TestExtentsOfAFullServerNeedUnder64MiB` cover the two targets that need no benchmark.
+The read rates use the disks of all three members, not only the tail's four.
+
+Append p99 as a multiple of its value alone:
+
+| Beside | 7,500/s with archive disks (target 2) | 2,000/s without (target 3) |
+| --- | --- | --- |
+| Nothing, in ms | **9.4**, 100, 19 | 176, 252, 161 |
+| 1 reader | **1.0**, 1.2, 1.4 | 1.3, 0.7, 1.1 |
+| 16 readers | **1.1**, 2.7, 1.9 | 1.0, 0.8, 1.1 |
+| 256 readers | **1.1**, 45, 2.7 | 1.2, 1.1, 2.3 |
+| `get` | **1.2**, 6.8, 1.5 | 1.1, 0.7, 1.7 |
+| Random reads | **0.9**, 3.9, 0.6 | 1.0, 0.6, 1.3 |
+| `verify` | **1.1**, 1.3, 0.9 | 1.1, 1.1, 1.7 |
+| Repair, after the server's admission | **1.4**, 10 | 1.2, 1.3, 1.2 |
+| Repair, with the admission | **422**, 3.5 | 11, 7.1, 11 |
+
+## Peers
+
+| Median MB/s | Ingest | One prefix | 16 prefixes |
+| --- | --- | --- | --- |
+| chainstore | **321**, or 189 without free processors | 174 | 563 |
+| NATS | 15 | 1.6 | 33 |
+| SeaweedFS | 45 | 13 | 22 |
+
+Each column exceeds twice the better peer, even in the worst run. chainstore also had a tmpfs log disk, and the peers had none.
+With only its four hard disks it took 90 to 95 MB/s, and its ceiling there is about 128.
+
+## Misses
+
+### 7,500 appends/s
+
+The target is not shown. Both full runs had no free processors. On the idle VM, 12 s with packs of 1 GiB had a p99 of 9.3 ms.
+
+### Saturated ingest
+
+A pack is written and read back, so four disks archive at most 389 MB/s. The scrubber's share of 5% leaves 370, below the target.
+On the idle VM the disks were 82% busy, including the start. On the shared one they were 44% busy, and processors were the limit. Those runs also reported up to
+1.16 archive bytes per payload byte, probably because the case's final restart discards unfinished packs.
+
+### No SSD
+
+A trace of each sync shows 16 MiB in 121 to 130 ms, which is a ceiling of about 128 MB/s. The window of 32 MiB admits no larger groups.
+At 100 MB/s the groups have 5 to 12 MiB and take 65 to 105 ms, and a new segment adds about 90 ms. An append waits for two groups, so the median
+is about 250 ms. [The roofline](packs.md#a-hard-disk-for-the-log) is a p99 of 148 ms. Prewritten segments would lower it, and are not built.
+
+The first three runs of 60 s took only 3,571, 4,691 and 4,205 appends/s, and 1,808 appends failed in the first. Earlier runs had lasted 15 s, and hid that.
+The first guesses were the clients' windows and the archiver's reads. But the syncs slowed to 150 to 340 ms from the tenth second, when the scrubber starts.
+
+| Scrubber on the log disk, 35 s, one run each | Appends/s | p99 |
+| --- | --- | --- |
+| 10 MB/s | 5,873 | 21 s |
+| Off on all disks | 7,379 | 0.8 s |
+| A twentieth of its rate while it takes appends (chosen) | 7,412 | 0.6 s |
+
+The archiver verifies those segments anyway. The margin remains small: on the saturated machine, the slowest appends of three runs took 19, 34 and 22 s.
+
+### The `cat` command
+
+A prefix has about 38 MB, which the Go client reads in 215 ms. The command takes 410 ms. Starting the process takes 65 to 75 ms, much of it in the
+package initializers of the embedded etcd. The rest is not attributed; each process needs new connections. No disk was over 27% busy.
+A larger prefix amortizes the start. With 4 GiB of data and 112 prefixes it [reached 98 to 117 MB/s](disk-scheduler.md#reads-of-packs).
+
+### 256 readers
+
+In the run with 541 and 404 MB/s, the disks read 19.7 GB in both steps, with 7,700 and 10,400 seeks. One disk of the tail was 92 and 85% busy, and the
+mean of all was 42 and 37%. Four packs cannot load twelve disks evenly, and the busiest sets the rate. The figure also omits what 256 readers have in flight
+when the interval ends. With 4 GiB and 112 prefixes, both steps [had the same rate](disk-scheduler.md#reads-of-packs). Nothing was tried.
+
+### `get`
+
+The roofline is 3 x 182 MB/s, less 5% for the scrubber. [A stripe costs two seeks instead of one](disk-scheduler.md#one-large-object); that entry has the attempts.
+
+### Repair
+
+At 100 MB/s the archiver takes a quarter of the disks' time, and a chunk of 4 MiB gets 71% of the rest, so the roofline is about 420 MB/s.
+The disks were 55% busy on average, and at most 69%. A copy needs its source disk and its destination at once, and gets 15 parts in 40 of either while the archiver uses it.
+The guess that ten packs on four disks end unevenly explains little: packs of 256 MiB gave 260 MB/s. A larger share for repair was not tried, because it
+would slow the archiver, which the next case needs.
+
+With a log disk of three packs, a returning server raised append p99 to 4.0 s on the idle VM, and with ten packs to 14.6 ms. In a timeline, the
+log disks of the sources reached 2.6 of 3 GiB and that of the receiver 2.2. The likely cause is the head's backpressure: steady ingest alone peaks at 2.3 packs, repair slows
+the sources' archivers, and the receiver holds a second, incomplete window. Without archive disks, [the admission itself](parallel-repair.md#wrong-guesses) stalls appends for about 2 s.
