@@ -33,6 +33,8 @@ No server exceeded 406 MiB.
   669dba2 gives them their own delay, of at most 100 ms. On a loaded machine the topology handler fell from 3.3 to 1.4% of the head's samples.
   Five alternating runs then gave 1,040 to 1,256 MB/s for b6cd9d4 and 987 to 1,149 for the change, with medians 3% apart.
   The guess that probes explain the extra CPU was wrong: it is still 4,073 µs against 3,302. The gain in throughput is within the spread of the runs.
+- **The likely cause of that CPU is `maxWriteBytes`** in `transport/conn.go`, which also splits a batch for a peer into writes of 128 KiB. Under `strace` the middle server made 11
+  `sendmsg` calls per 1 MiB append, against 4 before. Larger writes on a fast connection were not tried.
 
 ## Fail-over and pauses against b6cd9d4
 
