@@ -56,8 +56,10 @@ The window gains nothing measurable in these two workloads. It stays because onl
 
 ## Known limits
 
-- Under a CPU limit, the backlog of a pause at 90% does not drain. Under a disk limit, some clients wait up to 28 s after a pause of 4 s.
-- 20,000 clients with a backlog, on the saturated machine, caused 15 epoch changes, 4.6% copies and many failed appends. The cause is not established.
+- Under a CPU limit, an open loop gets 63 to 89% of a closed loop's rate, so the backlog of a pause at 90% does not drain
+  ([results](overload-scenarios.md#pauses-surges-and-copies)). The cause is not established. A backlog uses three times the connections
+  with a third of the depth each, so fewer receipts share a system call. Sending and serving a client's writes in bursts is untried.
+- Without a context deadline, a surge's backlog is served in full, which takes far longer than 5 s.
 - One append of 8 MiB at 100 Mbit/s reaches 76 to 87% of curl's rate. A new client first needs two connections and two topology requests.
 
 ## Draining a backlog
@@ -71,17 +73,41 @@ These are the ranges of 5 seeds.
 | A window's delay grows with its backlog's age | 8.5 to 24.1 | 3.5 to 14.3 |
 | New appends go to the youngest of 3 backlogs | 14.2 to 18.9 | 0.4 to 1.3 |
 | Both ("Prototype: send new appends to the youngest backlog, and weight windows by its age") | 9.7 to 13.6 | 1.2 to 1.5 |
-| **Queued appends move to the younger of 2 queues** | 8.0 to 10.7 | 1.3 to 2.4 |
+| Queued appends move to the younger of 2 queues | 8.0 to 10.7 | 1.3 to 2.4 |
 | The same with 3 queues | 8.6 to 12.9 | 0.9 to 1.5 |
 | The same with 2, and a quarter of the backlog added to the window | 7.1 to 9.6 | 1.4 to 1.9 |
+| An append waits in 2, 3 and 4 queues after 0.5, 2 and 6 s, and takes the first with room | 7.0 to 8.9 | 1.2 to 2.5 |
+| **The same, and a window of at most 4 times what was in flight** | 6.5 to 6.7 | 1.1 to 1.8 |
 
 The wrong guess was that clients got unequal shares of one chain. Mostly, one chain had too many clients while another idled. A single queue for all
-would give about 4 s; here new appends still pass old ones on other chains.
+would give about 4 s.
+
+With real servers, the slowest appends were not in the client's queue at all. One receipt after 2 ms gave an idle client a window of 1 MB, so a pause
+put its whole backlog at one head. That served it at the client's fair share, 11 a second, and it could not move. In single runs of `pause-all disks-4s` on a
+busy machine, the slowest append took 14.5 s before, 12.5 s with several queues, and 8.5 s with the bounded window too.
+
+## 20,000 clients on a saturated machine
+
+Three runs at load averages above 190 had 53,000 to 62,000 failed appends and 14 to 19 epoch changes. Profiles showed two feedback loops.
+
+| Finding | Change |
+| --- | --- |
+| Thousands of readers waited for memory, and each sent 20 notices a second. That took 20% of a head's CPU, and its heartbeats were late | Waiting readers share 2,000 notices a second, and a notice announces a longer interval. A head with a long queue is probed less often |
+| A dial timeout counted as a failed chain, which caused polls and probes of further chains. Clients spent half of their CPU searching for a free port | A timeout is no evidence. A movable append polls after 3 s instead of 1 s |
+
+The changes were measured only together. The next run, at a load average of 140, took 4.3 s without a failure or an epoch change. Confined to 4 busy cores,
+the backlog was still unfinished after 25 s, so the run is not robust against any degree of starvation.
+
+## Bounding the client's queue
+
+A client refuses a call beyond `Config.MaxPendingBytes`. A limit on the waiting time would fail a program with a few large appends on a slow link, and a small
+limit in bytes one with 100 concurrent blobs of 8 MiB. A caller that prefers latency sets a deadline. The gateway's memory pools are smaller, and refuse first.
 
 ## Other mistakes
 
 - The first head built no batch at all while it was stalled. The tests of seals, which need several batches in flight behind a blocked sync, failed.
   It now fills its usual pipeline of 3.
 - A probe was sent only on a quiet connection, but polls keep a stalled head's connection busy. The stall went unnoticed, and the append outlasted its timeout.
+- A slot that was granted at a chain with an unknown epoch was never used, and its append timed out. An append now queues only at known epochs.
 - Every queued append searched for another chain ten times a second. One of them now searches for all.
 - Closing a silent connection after 3 s turned a pause of 4 s into a reconnection of every client. The limit is now 5 s, when the chain removes the server too.

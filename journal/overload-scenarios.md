@@ -36,6 +36,9 @@ The proxy's links are a model. Connections take turns, as with fair queueing, an
   scheduling gave it a backlog of its own, which took over 7 s to drain. It now has two thirds of the clients; the baseline below had a third.
 - **The history's check of P5 fits every pause.** It allows an append 2 s once a fault is 15 s old. After a pause of 4 s, a backlog that drains
   on target still takes 2.4 s. In those cases the backlog now counts as a fault, and each append has 15 s. The baseline was checked without that.
+- **Five seconds on a new cluster measure the capacity.** The servers scrub from their tenth second on (7% of the CPU limit), and write an index for each
+  segment (3%). The measurement now lasts 20 s under a CPU limit, and runs beside the recorded workload. That did not close the gap to an open loop.
+- **An idle machine has one speed.** On a new virtual machine the CPU capacity was 4,500/s, and 11,000 to 12,300 once its memory had been touched.
 
 ## Baseline
 
@@ -101,6 +104,33 @@ and no server exceeded 394 MiB. Misses are bold.
 | `surge links-300-full`, for 8 s | Goodput **0.94** |
 | `surge cpu-300`, for 8 s | **Not finished after 85 s** |
 | `slow-link`, 8 to 100 Mbit/s | `put`, `get` and `cat` at 0.95 or more. One blob of 8 MiB at 100 Mbit/s: `append` **0.76 to 0.87**, HTTP 0.898 to 0.93 |
+
+## Pauses, surges and copies
+
+Three runs each on the commit "Wake a long-queued write less often", on an idle 32-core machine with 9 to 12 cases side by side. Misses are bold.
+
+| CPU limit, memory touched first (11,000 to 12,300/s) | Failed | Slowest, s | Drain, of spare | Copies, % | P5 |
+| --- | --- | --- | --- | --- | --- |
+| `pause-all cpu-2s` | 0 | 7.2, 12.7, **17.6** | **-0.14, -0.36, -1.73** | up to 0.04 | **broken in 3** |
+| `pause-all cpu-4s`, observed for 22 s | 0 | **22.5, 23.5, 23.8** | **-1.39, -1.84, -2.68** | up to 0.45 | **broken in 3** |
+| On new memory (4,500/s): `cpu-2s` | 0 | 4.3, 5.8, 6.2 | 1.2 to 3.1 | up to 0.02 | **one late append in 1** |
+| On new memory: `cpu-4s` | 0 | 7.4, 8.7, 10.4 | 2.1 | up to 0.02 | held |
+
+| `surge` for 5 s, memory touched first | Goodput | Failed | Last append after the surge, s | History |
+| --- | --- | --- | --- | --- |
+| `cpu-100` | **0.70, 0.77, 0.81** | 0 | 2.2 to 2.8 | passed |
+| `cpu-150` | **0.65, 0.70, 0.74** | 0 | 6.8 to 7.2 | **violations in 2** |
+| `cpu-300`, `cpu-300-full` | **Not finished after 110 s** | | | |
+
+On new memory, one run of all six CPU surges of 6 s had a goodput of 0.86 to 1.04. Two more measured 8,800/s and then got half of it, probably because they
+outgrew the touched memory: goodput 0.28 to 0.47, violations in `cpu-100`, 4,581 failed appends in one `cpu-150`, and no end at 300%.
+
+| `duplicates backlog`, 20,000 clients | Failed | Slowest, s | Copies, % | Epoch changes | Peak MiB |
+| --- | --- | --- | --- | --- | --- |
+| Alone on the machine | 0 | 1.2, 1.4, 1.9 | 0.56, 0.84, **1.16** | 0 | 405 |
+
+`duplicates no-faults` had 0.003, 0.004 and 0.007% copies on a saturated machine. There, at load averages of 260 to 340, most link and disk cases failed:
+goodput down to 0.07, up to 88,000 failed appends, and up to 52 epoch changes behind the proxies, which share the load generator's process.
 
 ## What the overload seeds of the simulation found
 
