@@ -132,6 +132,15 @@ outgrew the touched memory: goodput 0.28 to 0.47, violations in `cpu-100`, 4,581
 `duplicates no-faults` had 0.003, 0.004 and 0.007% copies on a saturated machine. There, at load averages of 260 to 340, most link and disk cases failed:
 goodput down to 0.07, up to 88,000 failed appends, and up to 52 epoch changes behind the proxies, which share the load generator's process.
 
+The link and disk cases have no runs on an idle machine. These are single runs, during which the load average rose from 77 to 257. No append failed, and no epoch changed.
+
+| Case | Result |
+| --- | --- |
+| `pause-all links-2s`, `links-4s`, observed for 18 s | The slowest 4.2 and 8.7 s; drain 2.8 and 1.8 |
+| `pause-all disks-2s` | The slowest 5.2 s; drain **0.79**; **two appends broke P5** |
+| `pause-all disks-4s` | The slowest 9.0 s; drain 0.88 |
+| `surge links-300-full`, `disks-300-full`, for 5 s | Goodput **0.87** and **0.94**, or 0.99 and 1.00 until the last append, 21 s later |
+
 ## What the overload seeds of the simulation found
 
 | Finding | Fix |
