@@ -180,3 +180,15 @@ no hooks for any of this:
 | Empty, old or corrupt disk | The files are deleted, replaced by an earlier copy, truncated or changed while the process is down |
 
 SIGKILL keeps the page cache, so these scenarios do not test power loss. The [simulation](../docs/testing.md) does.
+
+## Summary of single runs before flow control
+
+| Scenario | Result | Target |
+| --- | --- | --- |
+| `hung-disk` | No receipt for at most 5.3 s | 7 s |
+| `crash-loop`: 50 early or 11 late crashes | 3 or 5 epoch changes | 4 per removal |
+| `partitions`, `pause-near-timeout`, `proposer-crash` | No receipt for at most 5.1 s | |
+| `stale-head` | Every late request got `wrong epoch` | |
+| `overload full-queue`: 2,000 clients, 1 MiB each | 1,900 got `overloaded`; 313 MiB of memory | 1 GiB |
+| `overload reconnect`: 9,000 clients at once | All served in 2.0 s | 15 s |
+| `random-faults`: one hour, 399 episodes | Appends resumed within 2.7 s | 15 s |

@@ -80,3 +80,15 @@ constant exceeds 2% of 150 MB. The counter included the unfinished batch and omi
 A figure below 1 lacks what a process stored between its last status and the kill. The scenario no longer sees the constant, so `internal/server/repair/transfer_test.go` counts it at the source, in virtual
 time, with a kill every 2 ms: at most one batch and four chunks are lost, and the next process fetches each byte that it lacks exactly once. The third row of the first table was a real duplicate, of up to a batch for
 each retried write. A transfer now skips batches that were stored in the meantime.
+
+## Figures before parallel repair
+
+In `repair steady --deficit 10GB`, a tail copies what it missed beside 100 MB/s of live appends. It needs 60 GB of space.
+
+| Storage | Repair rate | Of spare bandwidth (target 70%) | Live p99 (target 2 times normal) |
+| --- | --- | --- | --- |
+| tmpfs | 545 MB/s | **9%** | 24 ms, **3.2 times** |
+| One shared disk | 279 MB/s | **16%** | 284 ms, **35 times** |
+
+Repair copied each byte once, and live throughput held. **Both targets are missed.** Repair gives up bandwidth for latency, and this
+disk has slow periods: shorter runs gave 1.3 to 21 times. A dedicated disk has not been measured.

@@ -313,3 +313,18 @@ Times count from the restart, and P5 allows 15 s.
 
 **The last row misses P5's 15 s.** Nothing read back wrong. The load generator shared the processors and ran late; the cause is not established.
 While other jobs saturated the machine, the start took 37 s and the closed loop reached 2,400 appends/s.
+
+## Summary of 1,000 servers at 32c85a8
+
+| Case | Result |
+| --- | --- |
+| Closed loop, 3 runs | 204,000 to 212,000 appends/s: 93% of 37 separate clusters on the same machines, or 65% if those have a third of the servers |
+| An idle server | 1% of a core, 43 MiB and 8 sockets, whatever the cluster's size |
+| The busiest registry node, idle cluster | 46% of a core |
+| First start; `status` | 15 s; 0.8 s |
+| A 2 s pause every 3.6 s, at 66,600 appends/s | No epoch change; the longest append 0.5 s |
+| 11 hosts cut off, at 22,200 appends/s | The longest append 6.7 s |
+| Power loss everywhere at that rate, 3 times | Backlog cleared 4.7 to 10.2 s after the restart |
+
+In a closed loop of mixed sizes, 20 chains took 1,224 MB/s: 1.2 times a bare chain without TLS, index or epochs. The target of 2 GB/s
+took 60 chains on the same machines. Both are medians of 3 runs.
