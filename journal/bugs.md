@@ -173,4 +173,5 @@ Someone who wrote none of these changes reviewed each of them.
 | The simulation's R17 checks exempt a pack that a fault corrupted, a forked history, leftovers after a fault, and a deletion beside a pack with a damaged summary | They are new | Accepted. Deleting a last copy still fails the run, and the simulation kills its six R17 and R18 mutants. Nothing there bounds leftovers after a crash |
 | `TestBadInputOnSockets`, the cancel frame in the access test | A notice may precede the response; a valid cancellation has none | As strict. `TestRequestIsCanceledByFrameOrByClose` has the valid frame |
 | The budget's tests | Pools replaced it | Order, timeouts and the advancing queue have equivalents. One caller gets 200 HTTP streams instead of 250, as documented. The check that they return their memory and their share was lost, and is back |
+| `TestDamagedCheckpointCostsOnlyTime`, `TestFailedUploadResumesWithAnotherBlobSize` | A checkpoint also records requests | The same exact byte counts, for the receipts alone. Neither damages a request line |
 | `TestFullLogDiskSlowsAppendsAndMembersGetIdenticalPacks` | A restart can leave a second copy of a pack | As strict: the same bytes, and the copy must be reclaimed |

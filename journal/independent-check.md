@@ -2,7 +2,8 @@
 
 The review and the checker share no author with the code under test. The first round ran on one machine. The
 [second round](#second-round) added separate machines and power loss. The [third round](#third-round) added full chains.
-The [fourth round](#fourth-round) is the first whose checker is in the repository.
+The [fourth round](#fourth-round) is the first whose checker is in the repository. The [fifth round](#fifth-round) added archive
+disks, overload and slow links.
 
 ## Method
 
@@ -352,3 +353,62 @@ P1 to P5 and every other verdict held in all four. No key or pinned append was s
   and showed only when I added the assertion.
 - I parsed the epoch in a file name as decimal. From epoch 10 on, the crash episode then searched the wrong chain.
 - I first ran the current Go client against b6cd9d4. That hides the defects of the old client, and gave finding 2.
+
+## Fifth round
+
+Archive disks, the disk scheduler, reads before the tail, admission and the client's flow control were new. The checker's author again wrote
+none of them. The checker gained nine episodes, a `burst` command and a verdict for R18. The review of changed tests is in
+[bugs.md](bugs.md#tests-that-changed-with-archive-disks-and-flow-control).
+
+### Separate machines
+
+Six 2-core servers in 2 chains, 3 registry machines and 2 load machines, with TLS. Each server had a log volume of 299 MiB, 3 archive
+directories, packs of 8 MiB and segments of 2 MiB. Over 2 GB passed through each log volume. The log and one archive disk were ext4 images on the
+volume that loses power, and were shut down without a flush. The other two were directories on that volume, where any sync also saves renames.
+
+A script watched each server's files, stopped it in the chosen phase, and listed them before and after the power loss:
+
+| Phase, in the run on 12cfdd6 | Power loss of | Evidence |
+| --- | --- | --- |
+| A pack is being written | A head; a chain; a chain under overload on capped disks; all servers and the registry | A `.pack.tmp` on each, except on one chain in the last case |
+| A pack has its name | A tail; a chain | 4 segments duplicated the new pack |
+| Its segments are being deleted | A chain | 1 to 4 segments before, and 5 again afterwards |
+| An archive disk is being rebuilt | Its server; its chain | 5 of 30 and 5 of 68 packs had returned |
+| A log disk is being rebuilt | Its chain; its server | 90 kB of a 1.7 MB catalog; the first segment |
+
+The other faults were two partitions, one of them one-way, a 2 s pause of a tail, and three overloads of 2,048 concurrent appends. All servers paused
+for 4 s in one overload. Disks were capped at 30 MiB/s for 82 s, which excused nothing, and one load machine at 8 Mbit/s and 100 ms for 25 s.
+
+| Verdict | Assertions on 12cfdd6, 752,187 operations | Violations |
+| --- | --- | --- |
+| P1 | 302,986 | 0 |
+| P2 | 1,027,054 | 0 |
+| P3 | 53 million | 0 |
+| P4 | 59,423 | 0 |
+| P5 | 95,345; 7 recoveries of a probe were undecided | 0 |
+| R18 | 36,228, beside 64 scans and `verify` on capped disks, and 48 slow HTTP clients | 0 |
+| Receipts, objects, `cat`, errors | 3.1 million | 0 |
+| Retries | 85,170, none excused | 0 |
+
+R17 has no verdict of its own, since peers can hide a loss. In the listings, no log range vanished from a server, except up to 1 MiB at the
+end of a log on two servers under overload, presumably unsynced writes. Afterwards both chains were healthy, `verify` found 6 replicas intact,
+and the 258 and 331 packs of the chains had the same SHA-256 on all members.
+
+- No Go or CLI request of the steady load failed. 579 HTTP requests did; in the first run, those that I inspected fell in the outages of their server.
+- In the overload on capped disks with a power loss, 30 of 3,779 appends failed, and the slowest took 28.7 s. On the capped link one took 22.7 s.
+  P5 allows that during a fault. Three `cat` calls on capped disks exceeded the checker's 30 s.
+- The report's slowest probe, 14.6 s, is measured from the end of the scans, and includes the next power loss. That chain gave both probes a receipt within 3 s of its restart.
+
+An earlier run, on the product code from just before 3a8fcbc, had the same kinds of fault and 810,255 operations. Its slowest probe took 1.5 s. **Its first check failed P1, P2 and
+`cat` for 6 appends:** I had started the read-back while the other load machine was still sending them. A second read-back of the same cluster
+passed every verdict. The checker now reports an early read-back.
+
+### One machine
+
+| Code | Seed | Variant, all with TLS | Operations | Episodes | Result |
+| --- | --- | --- | ---: | ---: | --- |
+| Just before 3a8fcbc | 1 | 3 archive disks | 149,442 | 22 | Pass |
+| 491c817 | 2 | 2 log and 2 archive disks, mostly the new episodes | 245,413 | 39 | Pass |
+| 12cfdd6 | 3 | 3 archive disks | 124,125 | 22 | Pass |
+
+Not exercised: hard disks, a hung or full archive disk, damaged packs on separate machines, and an upgrade.
