@@ -6,7 +6,7 @@ Its runs were shorter and had 2 GiB of data, so only large ratios mean something
 ## Method
 
 `diskbench`: one chain, a tmpfs log and 4 archive disks per server, 450 connections and prefixes (Zipf 0.5), mixed sizes, a cold page cache.
-A **bold** figure is from an otherwise idle 32-core VM that ran two cases at once. The others are from a shared one whose processors were
+A **bold** figure is from an otherwise idle 32-core VM that ran two to four cases at once, on 5 to 20 cores each. The others are from a shared one whose processors were
 saturated, at a load average of 65 to 640. That lowers rates and dominates latencies. Cells list every run. Some predate "Slow the scrubber
 on a hard log disk that takes appends", which changes only `no-ssd`.
 
@@ -17,7 +17,7 @@ on a hard log disk that takes appends", which changes only `no-ssd`.
 | `no-ssd` | `-duration 60s`, with packs of 1 GiB |
 | `readers` | `-scale 1 -duration 40s`: 16 GiB in packs of 4 GiB; the bold run lasted 15 s |
 | `get`; `random-reads` | `-data-size 8GiB`; `-duration 10s` |
-| `beside`; `beside-no-archive` | `-duration 12s`, with a log disk of three packs; `-duration 10s -data-size 2GiB` |
+| `beside`; `beside-no-archive` | `-duration 12s` and 3 or 4 GiB, or on the shared VM 8 s and 2 GiB, with a log disk of three packs; `-duration 10s -data-size 2GiB` |
 | `repair` | `-data-size 10GB -log-size 10GiB -duration 50s`, with packs of 1 GiB |
 | `disk-loss-4`, `disk-loss-8`, `log-loss` | `-data-size 12GiB -pack-size 256MiB` |
 | `scrub` | `-data-size 4GB -pack-size 128MiB -duration 40s` |
@@ -28,11 +28,11 @@ No read failed or differed. No append failed, except before the change to the sc
 
 | Work | Target | Runs |
 | --- | --- | --- |
-| 7,500 appends/s: p99 up to 64 KiB, ms | 20 | 71, 1,919; every append was taken |
-| The same: most unarchived data, GB; peak memory, MiB | 12.9; 512 | 9.8, 10.3; 463, 473 |
-| Saturated: archived, MB/s | 380 | **321** including the start, 191, 189, 179 |
-| Saturated: archive bytes per payload byte; peak memory, MiB | 1.05; 512 | **1.005**, and 1.006, 1.005 with packs of 128 MiB; **454**, 450, 446, 450 |
-| No SSD: appends/s; p99, s | 7,500; 0.15 | 7,119, 6,647, 7,188; 9.6, 22, 10 |
+| 7,500 appends/s: p99 up to 64 KiB, ms | 20 | **32, 31**, 71, 1,919; every append was taken |
+| The same: most unarchived data, GB; peak memory, MiB | 12.9; 512 | **9.2, 9.2**, 9.8, 10.3; **451, 457**, 463, 473 |
+| Saturated: archived, MB/s | 380 | **321** including the start, **283, 281**, 191, 189, 179 |
+| Saturated: archive bytes per payload byte; peak memory, MiB | 1.05; 512 | **1.005, 1.031, 1.056**, 1.04, 1.15, 1.16; **454, 448, 450**, 450, 446, 450 |
+| No SSD: appends/s; p99, s | 7,500; 0.15 | **7,480, 7,462**, 7,119, 6,647, 7,188; **3.9, 7.1**, 9.6, 22, 10 |
 | One reader in Go, MB/s | 120 | **178**, 173, 174, 184 |
 | One `cat` process per prefix, MB/s | 120 | **93**, 84, 85 |
 | 16 readers, MB/s | 480 | **585**, 541, 642, 439 |
@@ -57,38 +57,42 @@ Append p99 as a multiple of its value alone:
 
 | Beside | 7,500/s with archive disks (target 2) | 2,000/s without (target 3) |
 | --- | --- | --- |
-| Nothing, in ms | **9.4**, 100, 19 | 176, 252, 161 |
-| 1 reader | **1.0**, 1.2, 1.4 | 1.3, 0.7, 1.1 |
-| 16 readers | **1.1**, 2.7, 1.9 | 1.0, 0.8, 1.1 |
-| 256 readers | **1.1**, 45, 2.7 | 1.2, 1.1, 2.3 |
-| `get` | **1.2**, 6.8, 1.5 | 1.1, 0.7, 1.7 |
-| Random reads | **0.9**, 3.9, 0.6 | 1.0, 0.6, 1.3 |
-| `verify` | **1.1**, 1.3, 0.9 | 1.1, 1.1, 1.7 |
-| Repair, after the server's admission | **1.4**, 10 | 1.2, 1.3, 1.2 |
-| Repair, with the admission | **422**, 3.5 | 11, 7.1, 11 |
+| Nothing, in ms | **9.4, 8.5**, 100, 19 | 176, 252, 161 |
+| 1 reader | **1.0, 1.2**, 1.2, 1.4 | 1.3, 0.7, 1.1 |
+| 16 readers | **1.1, 1.4**, 2.7, 1.9 | 1.0, 0.8, 1.1 |
+| 256 readers | **1.1, 3.5**, 45, 2.7 | 1.2, 1.1, 2.3 |
+| `get` | **1.2, 6.1**, 6.8, 1.5 | 1.1, 0.7, 1.7 |
+| Random reads | **0.9, 1.1**, 3.9, 0.6 | 1.0, 0.6, 1.3 |
+| `verify` | **1.1, 3.6**, 1.3, 0.9 | 1.1, 1.1, 1.7 |
+| Repair, after the server's admission | **1.4, 3.7**, 10, 0.8 | 1.2, 1.3, 1.2 |
+| Repair, with the admission | **422, 3.6**, 3.5, 1.4 | 11, 7.1, 11 |
 
 ## Peers
 
 | Median MB/s | Ingest | One prefix | 16 prefixes |
 | --- | --- | --- | --- |
-| chainstore | **321**, or 189 without free processors | 174 | 563 |
+| chainstore | **283**, or 189 without free processors | 174 | 563 |
 | NATS | 15 | 1.6 | 33 |
 | SeaweedFS | 45 | 13 | 22 |
 
 Each column exceeds twice the better peer, even in the worst run. chainstore also had a tmpfs log disk, and the peers had none.
-With only its four hard disks it took 90 to 95 MB/s, and its ceiling there is about 128.
+With only its four hard disks it took 90 to 100 MB/s, and its ceiling there is about 128.
 
 ## Misses
 
 ### 7,500 appends/s
 
-The target is not shown. Both full runs had no free processors. On the idle VM, 12 s with packs of 1 GiB had a p99 of 9.3 ms.
+The median was 4.7 ms and p99 32 ms, with the archive disks 20% busy. Runs of 12 s with packs of 1 GiB had a p99 of 8.4 and 9.3 ms, which is the floor.
+The two bold runs shared their VM with the second bold run of `beside`, whose p99 also rose to 30 ms and more in five of its last six steps. So the cause
+may be the shared memory and kernel threads, or the building of 4 GiB packs. This miss has no profile, and the case has not run alone.
+During the run with 1,919 ms, the shared VM was also short of memory.
 
 ### Saturated ingest
 
 A pack is written and read back, so four disks archive at most 389 MB/s. The scrubber's share of 5% leaves 370, below the target.
-On the idle VM the disks were 82% busy, including the start. On the shared one they were 44% busy, and processors were the limit. Those runs also reported up to
-1.16 archive bytes per payload byte, probably because the case's final restart discards unfinished packs.
+With 18 cores the log disk filled and the archive disks were 82% busy, including the start. With 11 cores they were 67% busy, and on the shared VM 44%.
+There the log disk did not fill, so processors were probably the limit. Figures above 1.01 archive bytes per payload byte probably count the unfinished packs
+that the case's final restart discards: with packs of 128 MiB, which finish sooner, two runs gave 1.006 and 1.005.
 
 ### No SSD
 
