@@ -4,8 +4,8 @@ package deploymenttest
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -19,8 +19,9 @@ func (c *Cluster) BuildNodeArguments(name string) []string {
 	if strings.HasPrefix(name, "registry-") {
 		unitName = "chainstore-registry@.service"
 	}
-	_, sourcePath, _, _ := runtime.Caller(0)
-	unit, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../../deploy", unitName))
+	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	testutil.RequireNoError(c.t, err)
+	unit, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(moduleDirectory)), "deploy", unitName))
 	testutil.RequireNoError(c.t, err)
 	_, line, _ := strings.Cut(string(unit), "\nExecStart=/usr/local/bin/chainstore ")
 	line, _, _ = strings.Cut(line, "\n")
