@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -27,8 +28,8 @@ type tokenCommands struct {
 
 type createTokenCommand struct {
 	Output     string        `arg:"" name:"token-file" help:"File to create."`
-	Role       string        `required:"" enum:"append,read,admin" help:"One of: ${enum}."`
-	Scope      *string       `placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it (default: every name)."`
+	Role       string        `required:"" enum:"append,read,read-append,admin" help:"One of: ${enum}."`
+	Scopes     []string      `name:"scope" sep:"none" placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it. Repeat it for several (default: every name)."`
 	ScopesFrom *string       `placeholder:"FILE" xor:"scope" help:"Issue one token for each line of this file, with that line as its scope. The token file then has one JSON value per line."`
 	Lifetime   time.Duration `help:"How long the token is valid, such as 720h (default: until it is revoked)."`
 	deploymentFlag
@@ -39,11 +40,12 @@ func (c *createTokenCommand) Run(env *environment) error {
 	if c.ScopesFrom != nil {
 		return c.createTokens(env)
 	}
-	scope, err := readOptionalFlag("--scope", c.Scope)
-	if err != nil {
-		return err
+	for _, scope := range c.Scopes {
+		if _, err := readOptionalFlag("--scope", &scope); err != nil {
+			return err
+		}
 	}
-	claims, err := c.directory().CreateToken(c.Output, access.Role(c.Role), scope, c.Lifetime)
+	claims, err := c.directory().CreateToken(c.Output, access.Role(c.Role), c.Scopes, c.Lifetime)
 	if err != nil {
 		return err
 	}
@@ -90,14 +92,15 @@ func parseLines[Value any](flag, path string, parse func(line string) (Value, er
 
 func printClaims(env *environment, isJSON bool, claims security.Claims) error {
 	expiry := "never"
-	scope := ""
 	if !claims.Expiry.IsZero() {
 		expiry = claims.Expiry.Format(time.RFC3339)
 	}
-	if claims.Scope != "" {
-		scope = fmt.Sprintf("%q", claims.Scope)
+	var quoted []string
+	for _, scope := range claims.ListScopes() {
+		quoted = append(quoted, strconv.Quote(scope))
 	}
-	return printResult(env, isJSON, claims, []string{fmt.Sprintf("%s  role: %-6s  expiry: %s  scope: %s", claims.ID, claims.Role, expiry, cmp.Or(scope, "every name"))})
+	scopes := cmp.Or(strings.Join(quoted, ", "), "every name")
+	return printResult(env, isJSON, claims, []string{fmt.Sprintf("%s  role: %-11s  expiry: %s  scope: %s", claims.ID, claims.Role, expiry, scopes)})
 }
 
 type listTokensCommand struct {

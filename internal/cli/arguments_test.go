@@ -68,10 +68,11 @@ func TestEverySingleValuedFlagRefusesSecondValue(t *testing.T) {
 
 func TestRepeatedFlagIsAcceptedIfNoValueIsDropped(t *testing.T) {
 	for arguments, expected := range map[string]int{
-		"admin token create new.token --scope a --role read --scope b": exitCodes[protocol.InvalidArgument],
-		"admin token create --scope a new.token --scope=a":             0,
-		"ls --json -r --json -r":                                       0,
-		"ls --endpoints a:1 --endpoints b:1":                           0,
+		"admin token create new.token --role admin --scope a --role read": exitCodes[protocol.InvalidArgument],
+		"admin token create new.token --scope a --role read --scope b":    0,
+		"admin token create --role read new.token --role=read":            0,
+		"ls --json -r --json -r":             0,
+		"ls --endpoints a:1 --endpoints b:1": 0,
 	} {
 		if actual, output := runForOutput(t, strings.Fields(arguments+" --help")...); actual != expected {
 			t.Errorf("%q: exit code = %d (%.200q), expected %d", arguments, actual, output, expected)
@@ -83,7 +84,7 @@ func TestMisplacedTokenIsNeverPrinted(t *testing.T) {
 	t.Chdir(t.TempDir())
 	authority, err := security.CreateAuthority("authority", "test")
 	testutil.RequireNoError(t, err)
-	token, _, err := authority.IssueToken(access.RoleAdmin, "", 0)
+	token, _, err := authority.IssueToken(access.RoleAdmin, nil, 0)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile("admin.token", []byte(token+"\n"), 0o600))
 	signatureStart := token[strings.LastIndexByte(token, '.'):][:16]

@@ -18,7 +18,7 @@ func TestSelectMapFor(t *testing.T) {
 		{"server", access.Principal{Role: access.RoleMember}, cluster.LatestFormat, true, true},
 		{"older server", access.Principal{Role: access.RoleMember}, 0, false, false},
 		{"admin", access.Principal{Role: access.RoleAdmin}, cluster.LatestFormat, true, true},
-		{"scoped admin", access.Principal{Role: access.RoleAdmin, Scope: "lab"}, cluster.LatestFormat, true, false},
+		{"scoped admin", access.Principal{Role: access.RoleAdmin, Scopes: []string{"lab"}}, cluster.LatestFormat, true, false},
 		{"older client", access.Principal{Role: access.RoleAppend}, 0, true, false},
 	}
 	for _, testCase := range testCases {

@@ -95,7 +95,7 @@ func TestRunsAreSyncedThroughFailures(t *testing.T) {
 	store := s.connect()
 	authority, err := security.OpenAuthority(cluster.AuthorityDirectory())
 	testutil.RequireNoError(t, err)
-	token, _, err := authority.IssueToken(access.RoleAppend, "lab", time.Hour)
+	token, _, err := authority.IssueToken(access.RoleAppend, []string{"lab"}, time.Hour)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile(s.resolvePath("token"), []byte(token), 0o600))
 	var uploaders []*uploader

@@ -95,7 +95,7 @@ func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 	testutil.RequireNoError(t, other.IssueNode(c.JoinPath("other-node"), "h0-s0", []string{"127.0.0.1"}, security.KindServer))
 	otherTLS := loadNodeTLS(t, c.JoinPath("other-node"))
 	otherTLS.RootCAs = anonymous.RootCAs
-	otherToken, _, err := other.IssueToken("admin", "", 0)
+	otherToken, _, err := other.IssueToken("admin", nil, 0)
 	testutil.RequireNoError(t, err)
 	adminToken := createToken(t, c, "admin", "--role=admin")
 	revokedToken := createToken(t, c, "revoked", "--role=admin")
@@ -119,6 +119,11 @@ func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 		{name: "admin", tls: anonymous, token: adminToken, allowed: append(slices.Clip(dataClasses), classAdmin)},
 		{name: "append lab1", tls: anonymous, token: createToken(t, c, "append-lab1", "--role=append", "--scope=lab1"), allowed: appendClasses, isScoped: true},
 		{name: "read lab1", tls: anonymous, token: createToken(t, c, "read-lab1", "--role=read", "--scope=lab1"), allowed: readClasses, isScoped: true},
+		{name: "read-append", tls: anonymous, token: createToken(t, c, "read-append", "--role=read-append"), allowed: dataClasses},
+		{
+			name: "read-append with several scopes", tls: anonymous, allowed: dataClasses, isScoped: true,
+			token: createToken(t, c, "several", "--role=read-append", "--scope=analysis", "--scope=lab1", "--scope=lab10,lab2"),
+		},
 		{name: "admin lab1", tls: anonymous, token: createToken(t, c, "admin-lab1", "--role=admin", "--scope=lab1"), allowed: dataClasses, isScoped: true},
 	}
 }

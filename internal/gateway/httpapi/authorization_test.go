@@ -23,7 +23,7 @@ func verifyTestToken(token string) (access.Principal, error) {
 	if !slices.Contains([]string{"append", "read", "admin"}, role) {
 		return access.Principal{}, errors.New("bad signature")
 	}
-	return access.Principal{Role: access.Role(role), Scope: scope, TokenID: token}, nil
+	return access.Principal{Role: access.Role(role), Scopes: strings.Fields(scope), TokenID: token}, nil
 }
 
 // newAdmissionHandler has the real routes, but answers an admitted request with its name.

@@ -63,7 +63,7 @@ func (d Directory) issueCredentials(inventory *Inventory, isNew bool) error {
 	if err := group.Wait(); err != nil || !isNew {
 		return err
 	}
-	if _, err = d.CreateToken(d.AdminTokenFile(), access.RoleAdmin, "", 0); errors.Is(err, fs.ErrExist) {
+	if _, err = d.CreateToken(d.AdminTokenFile(), access.RoleAdmin, nil, 0); errors.Is(err, fs.ErrExist) {
 		return nil // An interrupted run issued it.
 	}
 	return err

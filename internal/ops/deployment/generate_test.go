@@ -92,7 +92,7 @@ func TestGenerateRefusesIncompatibleChanges(t *testing.T) {
 	if _, err := generate(t, Directory(filepath.Dir(string(directory))), sampleFile); err == nil {
 		t.Error("a directory with other files was accepted")
 	}
-	if _, err := directory.CreateToken(directory.AdminTokenFile(), access.RoleRead, "", 0); !errors.Is(err, fs.ErrExist) {
+	if _, err := directory.CreateToken(directory.AdminTokenFile(), access.RoleRead, nil, 0); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("existing token file: error = %v, expected %v", err, fs.ErrExist)
 	}
 	if !reflect.DeepEqual(readTree(t, directory), expected) {

@@ -75,7 +75,7 @@ func (d Directory) updateCredentials(authority *security.Authority, nodes []Node
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
-	if _, err := d.CreateToken(temporaryPath, access.RoleAdmin, "", 0); err != nil {
+	if _, err := d.CreateToken(temporaryPath, access.RoleAdmin, nil, 0); err != nil {
 		return err
 	}
 	return os.Rename(temporaryPath, d.AdminTokenFile())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -21,8 +22,8 @@ type IssuedToken struct {
 
 // CreateToken issues a token into the new file outputPath and records its claims.
 // If outputPath exists, the error matches fs.ErrExist.
-func (d Directory) CreateToken(outputPath string, role access.Role, scope string, lifetime time.Duration) (security.Claims, error) {
-	issued, err := d.issueTokens(outputPath, role, []string{scope}, lifetime)
+func (d Directory) CreateToken(outputPath string, role access.Role, scopes []string, lifetime time.Duration) (security.Claims, error) {
+	issued, err := d.issueTokens(outputPath, role, [][]string{scopes}, lifetime)
 	if err != nil {
 		return security.Claims{}, err
 	}
@@ -31,7 +32,7 @@ func (d Directory) CreateToken(outputPath string, role access.Role, scope string
 
 // CreateTokens is CreateToken for one token per scope. The file has one IssuedToken per line, as JSON.
 func (d Directory) CreateTokens(outputPath string, role access.Role, scopes []string, lifetime time.Duration) ([]IssuedToken, error) {
-	issued, err := d.issueTokens(outputPath, role, scopes, lifetime)
+	issued, err := d.issueTokens(outputPath, role, slices.Collect(slices.Chunk(scopes, 1)), lifetime)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +50,7 @@ func encodeLines(tokens []IssuedToken, selectValue func(IssuedToken) any) []byte
 
 // issueTokens records the claims before any token is written out: a token whose ID is
 // unknown cannot be revoked.
-func (d Directory) issueTokens(outputPath string, role access.Role, scopes []string, lifetime time.Duration) ([]IssuedToken, error) {
+func (d Directory) issueTokens(outputPath string, role access.Role, scopesPerToken [][]string, lifetime time.Duration) ([]IssuedToken, error) {
 	if _, err := os.Lstat(outputPath); err == nil {
 		return nil, fmt.Errorf("token file %s: %w", outputPath, fs.ErrExist)
 	}
@@ -57,9 +58,9 @@ func (d Directory) issueTokens(outputPath string, role access.Role, scopes []str
 	if err != nil {
 		return nil, err
 	}
-	issued := make([]IssuedToken, len(scopes))
-	for index, scope := range scopes {
-		token, _, err := authority.IssueToken(role, scope, lifetime)
+	issued := make([]IssuedToken, len(scopesPerToken))
+	for index, scopes := range scopesPerToken {
+		token, _, err := authority.IssueToken(role, scopes, lifetime)
 		if err != nil {
 			return nil, err
 		}

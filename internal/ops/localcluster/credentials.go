@@ -57,7 +57,7 @@ func (c *Cluster) prepareCredentials() error {
 		return err
 	}
 	if _, err := os.Stat(c.TokenFile()); errors.Is(err, fs.ErrNotExist) {
-		token, _, err := authority.IssueToken(access.RoleAdmin, "", 0)
+		token, _, err := authority.IssueToken(access.RoleAdmin, nil, 0)
 		if err != nil {
 			return err
 		}

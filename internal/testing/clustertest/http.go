@@ -80,15 +80,16 @@ func (c *HTTPCluster) PutObject(t testing.TB, name string, content []byte) {
 	}
 }
 
-// IssueToken returns a new token of a secure cluster, and its ID.
-func (c *HTTPCluster) IssueToken(t testing.TB, role access.Role, scope string) (token, id string) {
+// IssueToken returns a new token of a secure cluster, and its ID. It ignores an empty scope.
+func (c *HTTPCluster) IssueToken(t testing.TB, role access.Role, scopes ...string) (token, id string) {
 	t.Helper()
+	scopes = slices.DeleteFunc(slices.Clone(scopes), func(scope string) bool { return scope == "" })
 	authority, err := security.OpenAuthority(c.AuthorityDirectory())
 	if err == nil {
-		token, id, err = authority.IssueToken(role, scope, 0)
+		token, id, err = authority.IssueToken(role, scopes, 0)
 	}
 	if err != nil {
-		t.Fatalf("issue token with role=%s scope=%q: %v", role, scope, err)
+		t.Fatalf("issue token with role=%s scopes=%q: %v", role, scopes, err)
 	}
 	return token, id
 }

@@ -2,7 +2,9 @@
 package access
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,12 +14,13 @@ import (
 // Role is a set of permissions.
 type Role string
 
-// The roles. A token carries one of the first three. RoleMember needs a server certificate.
+// The roles. A token carries one of the first four. RoleMember needs a server certificate.
 const (
-	RoleAppend Role = "append"
-	RoleRead   Role = "read"
-	RoleAdmin  Role = "admin"
-	RoleMember Role = "member"
+	RoleAppend     Role = "append"
+	RoleRead       Role = "read"
+	RoleReadAppend Role = "read-append"
+	RoleAdmin      Role = "admin"
+	RoleMember     Role = "member"
 )
 
 // Permission is a class of requests.
@@ -42,17 +45,18 @@ const (
 )
 
 var rolePermissions = map[Role][]Permission{
-	RoleAppend: {Discover, Write, Describe},
-	RoleRead:   {Discover, Read, Describe, Monitor},
-	RoleAdmin:  {Discover, Write, Read, Describe, Monitor, Administer},
-	RoleMember: {Discover, Write, Read, Describe, Monitor, Administer, Replicate},
+	RoleAppend:     {Discover, Write, Describe},
+	RoleRead:       {Discover, Read, Describe, Monitor},
+	RoleReadAppend: {Discover, Write, Read, Describe, Monitor},
+	RoleAdmin:      {Discover, Write, Read, Describe, Monitor, Administer},
+	RoleMember:     {Discover, Write, Read, Describe, Monitor, Administer, Replicate},
 }
 
 // Principal is an authenticated caller. The zero value may do nothing.
 type Principal struct {
 	Role Role
-	// Scope limits names to itself and those below it. Empty means every name.
-	Scope string
+	// Scopes limit names to themselves and those below them. None means every name.
+	Scopes []string
 	// TokenID is empty for a member.
 	TokenID string
 	// Expiry is zero if the credential does not expire.
@@ -76,25 +80,46 @@ func (p Principal) Authorize(permission Permission, isRevoked func(tokenID strin
 		return protocol.Errorf(protocol.Unauthenticated, "token %s is revoked", p.TokenID)
 	case !slices.Contains(rolePermissions[p.Role], permission):
 		return protocol.Errorf(protocol.PermissionDenied, "role %s may not %s", p.Role, permission)
-	case permission == Administer && p.Scope != "":
-		return protocol.Errorf(protocol.PermissionDenied, "a token with scope %q may not %s", p.Scope, permission)
+	case permission == Administer && len(p.Scopes) > 0:
+		return protocol.Errorf(protocol.PermissionDenied, "a token with %s may not %s", p.describeScopes(""), permission)
 	}
 	return nil
 }
 
-// AuthorizeName checks that a prefix or an object name is in p's scope. The scope
+// AuthorizeName checks that a prefix or an object name is in one of p's scopes. The scope
 // "lab1" contains "lab1" and "lab1/run", but not "lab10".
 func (p Principal) AuthorizeName(name string) error {
-	if name == p.Scope {
+	if slices.Contains(p.Scopes, name) {
 		return nil
 	}
 	return p.AuthorizeListing(name)
 }
 
-// AuthorizeListing checks that every name that starts with namePrefix is in p's scope.
+// AuthorizeListing checks that every name that starts with namePrefix is in one of p's scopes.
 func (p Principal) AuthorizeListing(namePrefix string) error {
-	if p.Scope != "" && !strings.HasPrefix(namePrefix, p.Scope+"/") {
-		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's scope %q", namePrefix, p.Scope+"/")
+	isAbove := func(scope string) bool {
+		rest, hasPrefix := strings.CutPrefix(namePrefix, scope)
+		return hasPrefix && strings.HasPrefix(rest, "/")
+	}
+	if len(p.Scopes) > 0 && !slices.ContainsFunc(p.Scopes, isAbove) {
+		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's %s", namePrefix, p.describeScopes("/"))
 	}
 	return nil
+}
+
+// describeScopes quotes the first scopes, each followed by suffix, and counts the rest.
+func (p Principal) describeScopes(suffix string) string {
+	const maxQuotedCount = 3
+	var quoted []string
+	for _, scope := range p.Scopes[:min(len(p.Scopes), maxQuotedCount)] {
+		quoted = append(quoted, strconv.Quote(scope+suffix))
+	}
+	switch list := strings.Join(quoted, ", "); {
+	case len(p.Scopes) == 1:
+		return "scope " + list
+	case len(p.Scopes) <= maxQuotedCount:
+		return "scopes " + list
+	default:
+		return fmt.Sprintf("scopes %s and %d more", list, len(p.Scopes)-maxQuotedCount)
+	}
 }

@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -10,15 +11,15 @@ import (
 
 func TestAuthorizeChecksRole(t *testing.T) {
 	for permission, allowedRoles := range map[Permission][]Role{
-		Discover:   {RoleAppend, RoleRead, RoleAdmin, RoleMember},
-		Describe:   {RoleAppend, RoleRead, RoleAdmin, RoleMember},
-		Write:      {RoleAppend, RoleAdmin, RoleMember},
-		Read:       {RoleRead, RoleAdmin, RoleMember},
-		Monitor:    {RoleRead, RoleAdmin, RoleMember},
+		Discover:   {RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
+		Describe:   {RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
+		Write:      {RoleAppend, RoleReadAppend, RoleAdmin, RoleMember},
+		Read:       {RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
+		Monitor:    {RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
 		Administer: {RoleAdmin, RoleMember},
 		Replicate:  {RoleMember},
 	} {
-		for _, role := range []Role{RoleAppend, RoleRead, RoleAdmin, RoleMember, "unknown", ""} {
+		for _, role := range []Role{RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember, "unknown", ""} {
 			var expected error = protocol.PermissionDenied
 			if role == "" {
 				expected = protocol.Unauthenticated
@@ -33,11 +34,11 @@ func TestAuthorizeChecksRole(t *testing.T) {
 }
 
 func TestAuthorizeChecksRevocationAndScope(t *testing.T) {
-	for principal, expected := range map[Principal]error{
-		{Role: RoleAdmin, TokenID: "valid"}:                nil,
-		{Role: RoleAdmin, TokenID: "revoked"}:              protocol.Unauthenticated,
-		{Role: RoleAdmin, TokenID: "valid", Scope: "lab1"}: protocol.PermissionDenied,
-		{Role: RoleMember}:                                 nil,
+	for principal, expected := range map[*Principal]error{
+		{Role: RoleAdmin, TokenID: "valid"}:                           nil,
+		{Role: RoleAdmin, TokenID: "revoked"}:                         protocol.Unauthenticated,
+		{Role: RoleAdmin, TokenID: "valid", Scopes: []string{"lab1"}}: protocol.PermissionDenied,
+		{Role: RoleMember}:                                            nil,
 	} {
 		if actual := principal.Authorize(Administer, func(tokenID string) bool { return tokenID == "revoked" || tokenID == "" }); !errors.Is(actual, expected) {
 			t.Errorf("principal=%+v: error = %v, expected %v", principal, actual, expected)
@@ -47,7 +48,7 @@ func TestAuthorizeChecksRevocationAndScope(t *testing.T) {
 
 func TestScopeMatchesWholeSegments(t *testing.T) {
 	for _, testCase := range []struct {
-		scope, name                     string
+		scopes, name                    string
 		isNameAllowed, isListingAllowed bool
 	}{
 		{"", "", true, true},
@@ -59,8 +60,13 @@ func TestScopeMatchesWholeSegments(t *testing.T) {
 		{"lab1", "lab", false, false},
 		{"lab1", "", false, false},
 		{"lab1/run", "lab1/", false, false},
+		{"lab1 lab2/run", "lab1/run", true, true},
+		{"lab1 lab2/run", "lab2/run", true, false},
+		{"lab1 lab2/run", "lab2/run/", true, true},
+		{"lab1 lab2/run", "lab2/other", false, false},
+		{"lab1 lab2/run", "", false, false},
 	} {
-		principal := Principal{Role: RoleRead, Scope: testCase.scope}
+		principal := Principal{Role: RoleRead, Scopes: strings.Fields(testCase.scopes)}
 		nameError, listingError := principal.AuthorizeName(testCase.name), principal.AuthorizeListing(testCase.name)
 		if (nameError == nil) != testCase.isNameAllowed || (listingError == nil) != testCase.isListingAllowed {
 			t.Errorf("errors = %v, %v; expected %+v", nameError, listingError, testCase)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -67,18 +69,18 @@ func TestVerifyToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authority := createTestAuthority(t)
 		credentials := issueTestNode(t, authority, KindServer)
-		token, id, err := authority.IssueToken(access.RoleAppend, "lab 1/é", time.Hour)
+		token, id, err := authority.IssueToken(access.RoleAppend, []string{"lab 1/é"}, time.Hour)
 		testutil.RequireNoError(t, err)
 		actual, err := credentials.VerifyToken(token)
-		if err != nil || actual.Role != access.RoleAppend || actual.Scope != "lab 1/é" || actual.TokenID != id || !IsTokenID(id) {
+		if err != nil || actual.Role != access.RoleAppend || !slices.Equal(actual.Scopes, []string{"lab 1/é"}) || actual.TokenID != id || !IsTokenID(id) {
 			t.Errorf("principal = %+v, %v; expected role append, the scope and ID %s", actual, err, id)
 		}
 
 		// The other authority has the same cluster ID, so only the signature differs.
-		foreignToken, _, _ := createTestAuthority(t).IssueToken(access.RoleAdmin, "", 0)
+		foreignToken, _, _ := createTestAuthority(t).IssueToken(access.RoleAdmin, nil, 0)
 		otherClusterToken, _ := signClaims(Claims{ID: id, ClusterID: "other", Role: access.RoleAdmin}, authority.tokenKey)
 		memberToken, _ := signClaims(Claims{ID: id, ClusterID: "test", Role: access.RoleMember}, authority.tokenKey)
-		lastingToken, _, _ := authority.IssueToken(access.RoleRead, "", 0)
+		lastingToken, _, _ := authority.IssueToken(access.RoleRead, nil, 0)
 		time.Sleep(time.Hour)
 		for name, invalid := range map[string]string{
 			"expired":         token,
@@ -90,7 +92,7 @@ func TestVerifyToken(t *testing.T) {
 			"truncated":       lastingToken[:len(lastingToken)-1],
 		} {
 			actual, err := credentials.VerifyToken(invalid)
-			if !errors.Is(err, protocol.Unauthenticated) || actual != (access.Principal{}) || strings.Contains(err.Error(), invalid[len(invalid)-20:]) {
+			if !errors.Is(err, protocol.Unauthenticated) || !reflect.DeepEqual(actual, access.Principal{}) || strings.Contains(err.Error(), invalid[len(invalid)-20:]) {
 				t.Errorf("%s: result = %+v, %v; expected unauthenticated without the token's text", name, actual, err)
 			}
 		}
@@ -100,20 +102,47 @@ func TestVerifyToken(t *testing.T) {
 	})
 }
 
+// A server that knows only version 1 ignores the claim "scopes", so it must never accept a token that has it.
+func TestTokenWithSeveralScopesHasVersion2(t *testing.T) {
+	authority := createTestAuthority(t)
+	credentials := issueTestNode(t, authority, KindServer)
+	for scopes, expected := range map[string]struct{ prefix, scopes string }{
+		"":               {"cst1.", ""},
+		"lab1 lab1":      {"cst1.", "lab1"},
+		"lab2 lab1 lab2": {"cst2.", "lab1 lab2"},
+	} {
+		token, _, err := authority.IssueToken(access.RoleRead, strings.Fields(scopes), 0)
+		testutil.RequireNoError(t, err)
+		actual, err := credentials.VerifyToken(token)
+		if err != nil || token[:5] != expected.prefix || strings.Join(actual.Scopes, " ") != expected.scopes || RedactTokens(token) != "[redacted token]" {
+			t.Errorf("scopes=%q: prefix = %q, principal = %+v, %v; expected %+v", scopes, token[:5], actual, err, expected)
+		}
+		for _, prefix := range []string{"cst1.", "cst2.", "cst3.", "."} {
+			if _, err := credentials.VerifyToken(prefix + token[5:]); (err == nil) != (prefix == expected.prefix) {
+				t.Errorf("scopes=%q prefix=%q: error = %v", scopes, prefix, err)
+			}
+		}
+	}
+}
+
 func TestIssueTokenValidatesArguments(t *testing.T) {
 	authority := createTestAuthority(t)
 	for _, testCase := range []struct {
 		role     access.Role
-		scope    string
+		scopes   []string
 		lifetime time.Duration
 		isValid  bool
 	}{
-		{access.RoleRead, strings.Repeat("<", record.MaxNameBytes), 0, true},
-		{access.RoleMember, "", 0, false},
-		{access.RoleRead, "lab1/", 0, false},
-		{access.RoleRead, "", -time.Second, false},
+		{access.RoleRead, []string{strings.Repeat("<", record.MaxNameBytes)}, 0, true},
+		{access.RoleRead, []string{strings.Repeat("<", record.MaxNameBytes), strings.Repeat(">", record.MaxNameBytes)}, 0, false},
+		{access.RoleReadAppend, []string{"lab1", "lab2"}, 0, true},
+		{access.RoleRead, []string{"lab1", ""}, 0, false},
+		{access.RoleRead, []string{""}, 0, false},
+		{access.RoleMember, nil, 0, false},
+		{access.RoleRead, []string{"lab1/"}, 0, false},
+		{access.RoleRead, nil, -time.Second, false},
 	} {
-		token, _, err := authority.IssueToken(testCase.role, testCase.scope, testCase.lifetime)
+		token, _, err := authority.IssueToken(testCase.role, testCase.scopes, testCase.lifetime)
 		if err == nil {
 			_, err = ParseClaims(token)
 		}
@@ -124,7 +153,7 @@ func TestIssueTokenValidatesArguments(t *testing.T) {
 }
 
 func TestReadTokenFileAcceptsEditedFiles(t *testing.T) {
-	expected, _, _ := createTestAuthority(t).IssueToken(access.RoleRead, "", 0)
+	expected, _, _ := createTestAuthority(t).IssueToken(access.RoleRead, nil, 0)
 	path := filepath.Join(t.TempDir(), "token")
 	testutil.RequireNoError(t, WriteSecretFile(path, []byte("\ufeff\r\n "+expected+"\r\n\r\n")))
 	if actual, err := ReadTokenFile(path); err != nil || actual != expected {
@@ -135,12 +164,12 @@ func TestReadTokenFileAcceptsEditedFiles(t *testing.T) {
 func FuzzVerifyToken(f *testing.F) {
 	authority := createTestAuthority(f)
 	credentials := issueTestNode(f, authority, KindServer)
-	token, id, _ := authority.IssueToken(access.RoleRead, "lab1", 0)
+	token, id, _ := authority.IssueToken(access.RoleRead, []string{"lab1"}, 0)
 	for _, seed := range []string{token, "", "cst1.", "cst1..", token + ".", strings.ToUpper(token)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if actual, _ := credentials.VerifyToken(text); actual.Role != "" && (actual.TokenID != id || actual.Role != access.RoleRead || actual.Scope != "lab1") {
+		if actual, _ := credentials.VerifyToken(text); actual.Role != "" && (actual.TokenID != id || actual.Role != access.RoleRead || !slices.Equal(actual.Scopes, []string{"lab1"})) {
 			t.Errorf("principal = %+v, expected none or that of the issued token", actual)
 		}
 	})
@@ -176,7 +205,7 @@ func TestOnlyServerCertificateIsMember(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	foreign := issueTestNode(t, createTestAuthority(t), KindServer).ClientTLS()
 	foreign.RootCAs = anonymous.RootCAs
-	readToken, _, _ := authority.IssueToken(access.RoleRead, "", 0)
+	readToken, _, _ := authority.IssueToken(access.RoleRead, nil, 0)
 	for _, testCase := range []struct {
 		name      string
 		config    *tls.Config

@@ -21,21 +21,25 @@ import (
 // A token is "cst1.CLAIMS.SIGNATURE". The first part is the format version,
 // CLAIMS is JSON, and the Ed25519 signature covers the text before the last dot.
 // Both use base64url without padding.
+//
+// Version 2 adds the claim "scopes". A server that knows only version 1 would ignore it and
+// grant every name, so a token with several scopes has version 2. Other tokens keep version 1.
 const (
-	tokenVersionPrefix = "cst1."
-	tokenIDBytes       = 8
-	// maxTokenBytes holds the longest scope with every byte escaped in JSON.
+	tokenPrefixVersion1 = "cst1."
+	tokenPrefixVersion2 = "cst2."
+	tokenIDBytes        = 8
+	// maxTokenBytes holds the longest scope with every byte escaped in JSON, or about 300 scopes of 20 bytes.
 	maxTokenBytes = 10 << 10
 )
 
 var (
 	tokenEncoding = base64.RawURLEncoding.Strict()
-	tokenRoles    = []access.Role{access.RoleAppend, access.RoleRead, access.RoleAdmin}
+	tokenRoles    = []access.Role{access.RoleAppend, access.RoleRead, access.RoleReadAppend, access.RoleAdmin}
 
 	// tokenPattern also matches a truncated token. "eyJ" encodes the start of the claims.
-	tokenPattern = regexp.MustCompile(regexp.QuoteMeta(tokenVersionPrefix) + `eyJ[\w.-]{40,}`)
+	tokenPattern = regexp.MustCompile(`cst[12]\.eyJ[\w.-]{40,}`)
 
-	errMalformedToken = errors.New(`token is malformed: expected "` + tokenVersionPrefix + `CLAIMS.SIGNATURE"`)
+	errMalformedToken = errors.New(`token is malformed: expected "cst1.CLAIMS.SIGNATURE" or "cst2.CLAIMS.SIGNATURE"`)
 )
 
 // Claims is the signed content of a token. It is not secret.
@@ -43,32 +47,58 @@ type Claims struct {
 	ID        string      `json:"id"`
 	ClusterID string      `json:"cluster_id"`
 	Role      access.Role `json:"role"`
-	Scope     string      `json:"scope,omitempty"`
+	// Scope is set if there is one scope, and Scopes if there are several. ListScopes returns either.
+	Scope  string   `json:"scope,omitempty"`
+	Scopes []string `json:"scopes,omitempty"`
 	// Expiry is zero if the token is valid until it is revoked.
 	Expiry time.Time `json:"expiry,omitzero"`
 }
 
-// IssueToken returns a new token and its ID. An empty scope covers every name,
+// ListScopes returns the scopes of the token. None means every name.
+func (c Claims) ListScopes() []string {
+	if c.Scope != "" {
+		return []string{c.Scope}
+	}
+	return c.Scopes
+}
+
+func (c Claims) selectTokenPrefix() string {
+	if len(c.Scopes) > 0 {
+		return tokenPrefixVersion2
+	}
+	return tokenPrefixVersion1
+}
+
+// IssueToken returns a new token and its ID. Without scopes it covers every name,
 // and a zero lifetime never ends.
-func (a *Authority) IssueToken(role access.Role, scope string, lifetime time.Duration) (token, id string, err error) {
+func (a *Authority) IssueToken(role access.Role, scopes []string, lifetime time.Duration) (token, id string, err error) {
 	if !slices.Contains(tokenRoles, role) {
 		return "", "", fmt.Errorf("token role is %q, expected one of %q", role, tokenRoles)
 	}
 	if lifetime < 0 {
 		return "", "", fmt.Errorf("token lifetime %s is negative", lifetime)
 	}
-	if scope != "" {
+	scopes = slices.Compact(slices.Sorted(slices.Values(scopes)))
+	for _, scope := range scopes {
 		if err := protocol.ValidateName(scope); err != nil {
 			return "", "", fmt.Errorf("token scope: %w", err)
 		}
 	}
 	randomID := make([]byte, tokenIDBytes)
 	_, _ = rand.Read(randomID) // Never fails.
-	claims := Claims{ID: hex.EncodeToString(randomID), ClusterID: a.ClusterID(), Role: role, Scope: scope}
+	claims := Claims{ID: hex.EncodeToString(randomID), ClusterID: a.ClusterID(), Role: role}
+	if len(scopes) == 1 {
+		claims.Scope = scopes[0]
+	} else {
+		claims.Scopes = scopes
+	}
 	if lifetime > 0 {
 		claims.Expiry = time.Now().Add(lifetime).UTC().Truncate(time.Millisecond)
 	}
 	token, err = signClaims(claims, a.tokenKey)
+	if len(token) > maxTokenBytes {
+		return "", "", protocol.Errorf(protocol.InvalidArgument, "a token with these %d scopes has %d bytes, the limit is %d: use fewer or shorter scopes", len(scopes), len(token), maxTokenBytes)
+	}
 	return token, claims.ID, err
 }
 
@@ -77,7 +107,7 @@ func signClaims(claims Claims, key ed25519.PrivateKey) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("encode claims of token %s: %w", claims.ID, err)
 	}
-	signedText := tokenVersionPrefix + tokenEncoding.EncodeToString(encoded)
+	signedText := claims.selectTokenPrefix() + tokenEncoding.EncodeToString(encoded)
 	return signedText + "." + tokenEncoding.EncodeToString(ed25519.Sign(key, []byte(signedText))), nil
 }
 
@@ -102,8 +132,8 @@ func ParseClaims(token string) (Claims, error) {
 }
 
 func splitToken(token string) (claims Claims, signedText string, signature []byte, err error) {
-	body, hasVersion := strings.CutPrefix(token, tokenVersionPrefix)
-	if !hasVersion || len(token) > maxTokenBytes {
+	_, body, _ := strings.Cut(token, ".")
+	if len(token) > maxTokenBytes {
 		return Claims{}, "", nil, errMalformedToken
 	}
 	claimsText, signatureText, _ := strings.Cut(body, ".")
@@ -112,7 +142,11 @@ func splitToken(token string) (claims Claims, signedText string, signature []byt
 	if claimsErr != nil || signatureErr != nil || len(signature) != ed25519.SignatureSize || json.Unmarshal(encoded, &claims) != nil {
 		return Claims{}, "", nil, errMalformedToken
 	}
-	return claims, tokenVersionPrefix + claimsText, signature, nil
+	signedText = claims.selectTokenPrefix() + claimsText
+	if !strings.HasPrefix(token, signedText) {
+		return Claims{}, "", nil, errMalformedToken
+	}
+	return claims, signedText, signature, nil
 }
 
 // VerifyToken returns the principal of a token, or an Unauthenticated error. An
@@ -135,7 +169,7 @@ func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 	if err != nil {
 		return access.Principal{}, protocol.Errorf(protocol.Unauthenticated, "%v", err)
 	}
-	return access.Principal{Role: claims.Role, Scope: claims.Scope, TokenID: claims.ID, Expiry: claims.Expiry}, nil
+	return access.Principal{Role: claims.Role, Scopes: claims.ListScopes(), TokenID: claims.ID, Expiry: claims.Expiry}, nil
 }
 
 // ReadTokenFile returns the token in path, without surrounding white space.
