@@ -51,7 +51,7 @@ func (r *Replica) streamDownstream(address string) error {
 	if err != nil {
 		return err
 	}
-	conn := transport.NewConn(r.Runtime, stream)
+	conn := transport.NewBulkConn(r.Runtime, stream)
 	defer conn.Close()
 	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: protocol.AppendEpoch(nil, r.log)})
 	_ = stream.SetReadDeadline(r.Runtime.Now().Add(handshakeTimeout)) // Fails only if the read does.

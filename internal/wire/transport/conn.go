@@ -37,9 +37,12 @@ const (
 	readBufferBytes = 4864
 	// immediateBytes bounds the frames that Send writes itself.
 	immediateBytes = 128 << 10
-	// writeTimeout closes a connection whose peer does not accept one write of at most maxWriteBytes.
-	maxWriteBytes = 128 << 10
-	writeTimeout  = 20 * time.Second
+	// writeTimeout closes a connection whose peer does not accept one write of at most Conn.maxWriteBytes.
+	writeTimeout = 20 * time.Second
+	// Short writes show a client's progress on a slow link. Each one wakes the receiver, so
+	// splitting a batch that way cost a chain 12% of its throughput.
+	defaultWriteBytes = 128 << 10
+	bulkWriteBytes    = 2 << 20
 )
 
 // Header is the fixed part of a frame.
@@ -148,8 +151,9 @@ type Conn struct {
 	// nonblocking is stream, or nil if it has no such method.
 	nonblocking platform.NonblockingWriter
 	// flush writes queue until it is empty, and then clears isFlushing.
-	flush        func()
-	writeTimeout time.Duration
+	flush         func()
+	writeTimeout  time.Duration
+	maxWriteBytes int
 
 	mutex      sync.Mutex
 	queue      []queuedFrame
@@ -170,8 +174,15 @@ type Conn struct {
 // NewConn returns a Conn that owns stream.
 func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	nonblocking, _ := stream.(platform.NonblockingWriter)
-	c := &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking, writeTimeout: writeTimeout}
+	c := &Conn{runtime: runtime, stream: stream, reader: bufio.NewReaderSize(stream, readBufferBytes), nonblocking: nonblocking, writeTimeout: writeTimeout, maxWriteBytes: defaultWriteBytes}
 	c.flush = c.flushFrames
+	return c
+}
+
+// NewBulkConn is NewConn for a stream between servers, which gets fewer and larger writes.
+func NewBulkConn(runtime platform.Runtime, stream platform.Conn) *Conn {
+	c := NewConn(runtime, stream)
+	c.maxWriteBytes = bulkWriteBytes
 	return c
 }
 
@@ -291,7 +302,7 @@ func (c *Conn) takeFrames() bool {
 	count := 0
 	for sizeBytes := 0; count < len(c.queue); count++ {
 		sizeBytes += c.queue[count].end - c.queue[count].start
-		if sizeBytes > maxWriteBytes && !c.isClosed {
+		if sizeBytes > c.maxWriteBytes && !c.isClosed {
 			break
 		}
 	}
@@ -307,7 +318,7 @@ func (c *Conn) takeFrames() bool {
 		if c.queue[0].start > 0 {
 			c.lastPartialWrite = c.runtime.Now()
 		}
-		c.flushQueue = append(c.flushQueue, c.queue[0].splitOff(maxWriteBytes))
+		c.flushQueue = append(c.flushQueue, c.queue[0].splitOff(c.maxWriteBytes))
 	}
 	return c.isFlushing
 }
