@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -85,6 +86,12 @@ func (m *Map) ValidateSuccessor(next *Map) error {
 	}
 	if !slices.Equal(next.RevocationLists, m.RevocationLists) {
 		return fmt.Errorf("revocation_lists cannot change from %d to %d lists; upgrade the command", len(m.RevocationLists), len(next.RevocationLists))
+	}
+	if !reflect.DeepEqual(next.Handovers, m.Handovers) {
+		return fmt.Errorf("handovers cannot change from %d to %d entries; upgrade the command", len(m.Handovers), len(next.Handovers))
+	}
+	if next.MinimumFormat < m.MinimumFormat || next.MinimumFormat > LatestFormat {
+		return fmt.Errorf("minimum_format is %d, expected %d to %d; use the command of the servers' release", next.MinimumFormat, m.MinimumFormat, LatestFormat)
 	}
 	expectedChainsVersion := m.ChainsVersion
 	for _, chain := range next.Chains[len(m.Chains):] {

@@ -13,8 +13,10 @@ const (
 	initialFormat = 1
 	// RevocationListFormat added revocation lists.
 	RevocationListFormat = 2
+	// HandoverFormat added the handover of slots.
+	HandoverFormat = 3
 	// LatestFormat is the newest format that this release reads.
-	LatestFormat = RevocationListFormat
+	LatestFormat = HandoverFormat
 )
 
 // envelope is the encoding of a projection or a cluster map in the registry, on

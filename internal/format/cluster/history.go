@@ -20,6 +20,8 @@ type History struct {
 	seals       []Seal
 	// sealedBytes is the sum of the lengths in seals.
 	sealedBytes uint64
+	// handovers has one entry for each projection with grants.
+	handovers []Handover
 }
 
 // Latest returns the last projection, or nil.
@@ -54,6 +56,9 @@ func (h *History) Seals() []Seal { return h.seals }
 
 // SealedBytes returns the visible length of all logs but the last.
 func (h *History) SealedBytes() uint64 { return h.sealedBytes }
+
+// HasHandover reports whether the chain has ever given slots away.
+func (h *History) HasHandover() bool { return len(h.handovers) > 0 }
 
 // IsFinal reports whether log has a final seal.
 func (h *History) IsFinal(log EpochID) bool {
@@ -94,7 +99,7 @@ func (h *History) FinalLengths() map[EpochID]uint64 {
 // Extend returns h followed by those of projections, which are in epoch order,
 // that it lacks. The error wraps ErrConflict if one of them contradicts h.
 func (h *History) Extend(projections []*Projection) (*History, error) {
-	next := &History{slices.Clone(h.projections), slices.Clone(h.seals), h.sealedBytes}
+	next := &History{slices.Clone(h.projections), slices.Clone(h.seals), h.sealedBytes, slices.Clip(h.handovers)}
 	for _, projection := range projections {
 		switch {
 		case next.Contains(projection.ID()):
@@ -116,6 +121,9 @@ func (h *History) Extend(projections []*Projection) (*History, error) {
 			}
 			next.sealedBytes += seal.Length - next.seals[seal.Epoch-1].Length
 			next.seals[seal.Epoch-1] = seal
+		}
+		if len(projection.Grants) > 0 {
+			next.handovers = append(next.handovers, Handover{projection.Chain, projection.ID(), projection.Grants})
 		}
 		next.projections = append(next.projections, projection)
 	}

@@ -49,8 +49,7 @@ type Server struct {
 	LostDisks []string `json:"lost_disks,omitempty"`
 }
 
-// SlotRange is the half-open range of hash slots that a chain owns. It never
-// changes, and it is empty for a chain that was added later.
+// SlotRange is a half-open range of hash slots.
 type SlotRange struct {
 	Start uint32 `json:"start"`
 	End   uint32 `json:"end"`
@@ -76,8 +75,9 @@ type Chain struct {
 	// Servers are in the preferred chain order.
 	Servers []Server `json:"servers"`
 	// Weight is the chain's relative share of prefixes. It is positive.
-	Weight float64   `json:"weight"`
-	Slots  SlotRange `json:"slots"`
+	Weight float64 `json:"weight"`
+	// Slots is what the chain owned before any handover. It is empty for a chain that was added later.
+	Slots SlotRange `json:"slots"`
 	// SinceVersion is the map version that added the chain.
 	SinceVersion uint64      `json:"since_version"`
 	LostRanges   []LostRange `json:"lost_ranges,omitempty"`
@@ -123,6 +123,10 @@ type Map struct {
 	// lists of all earlier ones. Only unscoped admin tokens and servers receive these fields.
 	RevokedTokens   []string `json:"revoked_tokens,omitempty"`
 	RevocationLists []string `json:"revocation_lists,omitempty"`
+	// Handovers are in the order of their publication.
+	Handovers []Handover `json:"handovers,omitempty"`
+	// MinimumFormat keeps the servers of older releases from changing epochs. It never decreases.
+	MinimumFormat int `json:"minimum_format,omitempty"`
 
 	// attachedLists is empty, or the content of RevocationLists.
 	attachedLists []*RevocationList
@@ -143,10 +147,14 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 
 // SelectFormat returns the oldest format that can hold m.
 func (m *Map) SelectFormat() int {
-	if len(m.RevocationLists) > 0 {
-		return RevocationListFormat
+	format := initialFormat
+	switch {
+	case len(m.Handovers) > 0:
+		format = HandoverFormat
+	case len(m.RevocationLists) > 0:
+		format = RevocationListFormat
 	}
-	return initialFormat
+	return max(format, m.MinimumFormat)
 }
 
 // Encode returns the stored form of m.
@@ -195,7 +203,8 @@ func (m *Map) Validate() error {
 	if nextSlot != SlotCount {
 		return fmt.Errorf("chains own %d slots, expected %d", nextSlot, SlotCount)
 	}
-	return errors.Join(validateServers(servers), m.validateRevocationLists())
+	_, err := m.replayHandovers()
+	return errors.Join(err, validateServers(servers), m.validateRevocationLists())
 }
 
 func validateServers(servers []Server) error {
@@ -229,9 +238,4 @@ func (m *Map) FindChain(name string) *Chain {
 		}
 	}
 	return nil
-}
-
-// SlotOwner returns the ID of the chain that owns slot. m must be valid.
-func (m *Map) SlotOwner(slot uint32) uint32 {
-	return uint32(slices.IndexFunc(m.Chains, func(chain Chain) bool { return chain.Slots.Contains(slot) }))
 }

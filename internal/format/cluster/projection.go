@@ -58,9 +58,12 @@ type Configuration struct {
 	// parent, in epoch order.
 	Seals []Seal `json:"seals,omitempty"`
 	// MapVersion is the Map.ChainsVersion that the proposer knew.
-	MapVersion uint64    `json:"map_version"`
-	Slots      SlotRange `json:"slots"`
-	Reason     string    `json:"reason"`
+	MapVersion uint64 `json:"map_version"`
+	// Slots is read only by the servers of releases without handovers.
+	Slots SlotRange `json:"slots"`
+	// Grants are the slots that the chain gives away from this epoch on. Every seal is then final.
+	Grants []Grant `json:"grants,omitempty"`
+	Reason string  `json:"reason"`
 	// Time is the proposer's wall clock. It is only displayed.
 	Time time.Time `json:"time"`
 }
@@ -101,6 +104,9 @@ func (c *Configuration) validate() error {
 	for _, seal := range c.Seals {
 		if seal.Epoch == 0 || seal.Epoch >= c.Epoch {
 			return fmt.Errorf("epoch %d seals epoch %d", c.Epoch, seal.Epoch)
+		}
+		if len(c.Grants) > 0 && !seal.IsFinal() {
+			return fmt.Errorf("epoch %d hands slots over, but the seal of epoch %d is provisional", c.Epoch, seal.Epoch)
 		}
 	}
 	return nil

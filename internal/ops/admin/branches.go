@@ -107,6 +107,7 @@ func padHistory(history *cluster.History, length uint64) (padded *cluster.Histor
 		next.Parent = parent.ID()
 		next.Seals = seal.ListOpenSeals(padded)
 		next.Members = []cluster.Member{{Name: parent.Head().Name, Address: parent.Head().Address}}
+		next.Grants = nil
 		next.Reason = "a discarded epoch had this number"
 		padded, err = padded.Extend([]*cluster.Projection{cluster.NewProjection(next)})
 	}
