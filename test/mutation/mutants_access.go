@@ -7,13 +7,13 @@ var _ = registerMutants([]mutant{
 		{"gateway/httpapi/digest.go", "!bytes.Equal(actual, stated.value)", "false && !bytes.Equal(actual, stated.value)"},
 	}},
 	{"R1", "An HTTP body without a length is stored as empty", uploadTest, []edit{
-		{"gateway/httpapi/upload.go", "x.request.ContentLength == 0 &&", "false &&"},
+		{"gateway/httpapi/upload.go", "x.Request.ContentLength == 0 &&", "false &&"},
 	}},
 	{"R1", "An HTTP write ignores its query", uploadTest, []edit{
 		{"gateway/httpapi/routes.go", "accepted == nil && route.permission == access.Write", "false"},
 	}},
 	{"access", "An expired token continues an HTTP transfer", testID{"internal/gateway/httpapi", "TestExpiryEndsRunningDownload"}, []edit{
-		{"gateway/httpapi/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
+		{"gateway/frontend/authorization.go", "CheckExpiry(time.Now())", "CheckExpiry(time.Time{})"},
 	}},
 	{"access", "An append token gets inline content", testID{"test/security", "TestAppendTokenRepeatsPutButReadsNoObject"}, []edit{
 		{"format/manifest/withhold.go", "return withheld", "return m"},

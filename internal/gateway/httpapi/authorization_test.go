@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 )
 
@@ -31,7 +32,7 @@ func newAdmissionHandler() *handler {
 	h := newTestHandler(nil)
 	h.routes = slices.Clone(apiRoutes)
 	for index := range h.routes {
-		h.routes[index].serve = func(_ *handler, x *exchange) error { return x.sendBody("text/plain", []byte(x.name)) }
+		h.routes[index].serve = func(_ *handler, x *exchange) error { return x.SendBody("text/plain", []byte(x.Name)) }
 	}
 	return h
 }
@@ -142,7 +143,7 @@ func TestOpenClusterRefusesPublicHostNamesOnLoopback(t *testing.T) {
 func TestNamesAreNeverRewritten(t *testing.T) {
 	server := startServer(t, newAdmissionHandler())
 	for _, expected := range []string{"a b/é+%41?#;<b>", "a./...", `a\b`, strings.Repeat("é", record.MaxNameBytes/2)} {
-		if actual := sendRequest(t, server, "GET", objectsPath+escapePath(expected), nil); string(actual.body) != expected {
+		if actual := sendRequest(t, server, "GET", objectsPath+frontend.EscapePath(expected), nil); string(actual.body) != expected {
 			t.Errorf("name = %q, expected %q", actual.body, expected)
 		}
 	}

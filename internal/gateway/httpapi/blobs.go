@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/client/timerange"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -20,23 +21,23 @@ const (
 	blobStreamBufferBytes = 64 << 10
 )
 
-// readBlobs streams the blobs of the prefix x.name in order, as one line of JSON each.
+// readBlobs streams the blobs of the prefix x.Name in order, as one line of JSON each.
 func (h *handler) readBlobs(x *exchange) error {
-	if !x.request.ProtoAtLeast(1, 1) {
-		return protocol.Errorf(protocol.InvalidArgument, "a blob stream needs HTTP/1.1: in %s an aborted response looks complete", x.request.Proto)
+	if !x.Request.ProtoAtLeast(1, 1) {
+		return protocol.Errorf(protocol.InvalidArgument, "a blob stream needs HTTP/1.1: in %s an aborted response looks complete", x.Request.Proto)
 	}
 	times, err := timerange.Parse(x.findQueryValue("since"), x.findQueryValue("until"), time.Now())
 	if err != nil {
 		return err
 	}
-	if err := x.memory.growTo(blobStreamBytes); err != nil {
+	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
 		return err
 	}
-	x.header.Set("Content-Type", "application/x-ndjson")
+	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
-	for blob, err := range h.BulkClient.Cat(x.ctx, x.name, client.AppendedBetween(times.Since, times.Until), client.LowMemory()) {
-		if err != nil || x.request.Method == http.MethodHead {
-			return classifyReadError(err)
+	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, client.AppendedBetween(times.Since, times.Until), client.LowMemory()) {
+		if err != nil || x.Request.Method == http.MethodHead {
+			return frontend.ClassifyReadError(err)
 		}
 		if err := writeBlobLine(output, blob); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -135,7 +136,7 @@ func newDigestVerifier(request *http.Request) (*digestVerifier, error) {
 		return nil, err
 	}
 	// net/http leaves Trailer in the header only if the body is not chunked.
-	if names := joinHeader(request, "Trailer"); names != "" {
+	if names := frontend.JoinHeader(request, "Trailer"); names != "" {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "Trailer announces %.100q, but only a chunked body has a trailer", names)
 	}
 	var algorithms []string

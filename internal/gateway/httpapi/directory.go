@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -40,37 +41,37 @@ var (
 func (h *handler) listDirectory(x *exchange) error {
 	format := htmlIndex
 	switch name := x.query.Get("format"); {
-	case name == "json", name == "" && strings.Contains(x.request.Header.Get("Accept"), "application/json"):
+	case name == "json", name == "" && strings.Contains(x.Request.Header.Get("Accept"), "application/json"):
 		format = jsonIndex
 	case name != "" && name != "html":
 		return protocol.Errorf(protocol.InvalidArgument, "query parameter format=%.100q is not html or json", name)
 	}
-	if err := x.memory.growTo(listingBytes); err != nil {
+	if err := x.Memory.GrowTo(frontend.ListingBytes); err != nil {
 		return err
 	}
-	return x.sendIndex(format, h.Client.ListObjects(x.ctx, x.name, client.Delimited()))
+	return x.sendIndex(format, h.Client.ListObjects(x.Context, x.Name, client.Delimited()))
 }
 
-// sendIndex streams the index of the directory x.name. It has no pages, because
+// sendIndex streams the index of the directory x.Name. It has no pages, because
 // tools would take the first page for the whole directory.
 func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object, error]) error {
-	if !x.request.ProtoAtLeast(1, 1) {
-		return protocol.Errorf(protocol.InvalidArgument, "a directory index needs HTTP/1.1: in %s an aborted response looks complete", x.request.Proto)
+	if !x.Request.ProtoAtLeast(1, 1) {
+		return protocol.Errorf(protocol.InvalidArgument, "a directory index needs HTTP/1.1: in %s an aborted response looks complete", x.Request.Proto)
 	}
-	x.header.Set("Content-Type", format.contentType)
-	x.header.Set("Content-Security-Policy", pagePolicy)
-	x.header.Set("Vary", "Accept")
+	x.Header.Set("Content-Type", format.contentType)
+	x.Header.Set("Content-Security-Policy", pagePolicy)
+	x.Header.Set("Vary", "Accept")
 
-	directory := indexedDirectory{x.name, computeLinkBase(x.request.URL.Path)}
+	directory := indexedDirectory{x.Name, computeLinkBase(x.Request.URL.Path)}
 
 	// A failure within the first buffer still gets a status code.
-	body := bufio.NewWriterSize(x, requestBytes)
+	body := bufio.NewWriterSize(x, frontend.RequestBytes)
 	if err := format.writeStart(body, directory); err != nil {
 		return err
 	}
 	isEmpty := true
 	for entry, err := range entries {
-		if err != nil || x.request.Method == http.MethodHead {
+		if err != nil || x.Request.Method == http.MethodHead {
 			return err
 		}
 		if !isEmpty {
@@ -81,8 +82,8 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 			return err
 		}
 	}
-	if isEmpty && x.name != "" {
-		return protocol.Errorf(protocol.NotFound, "no object's name starts with %q", x.name)
+	if isEmpty && x.Name != "" {
+		return protocol.Errorf(protocol.NotFound, "no object's name starts with %q", x.Name)
 	}
 	body.WriteString(format.ending) //nolint:errcheck // Flush repeats the error.
 	return body.Flush()
@@ -93,9 +94,9 @@ func computeLinkBase(requestedPath string) string {
 	case strings.Contains(requestedPath, "/./"):
 		// See colonGuardPattern. rclone silently drops a link that does not resolve
 		// to the path that it requested, and only an encoded dot survives resolution.
-		return strings.ReplaceAll(escapePath(strings.TrimSuffix(requestedPath, "/")+"/"), "/./", "/%2E/")
+		return strings.ReplaceAll(frontend.EscapePath(strings.TrimSuffix(requestedPath, "/")+"/"), "/./", "/%2E/")
 	case !strings.HasSuffix(requestedPath, "/"):
-		return escapePath(path.Base(requestedPath)) + "/"
+		return frontend.EscapePath(path.Base(requestedPath)) + "/"
 	}
 	return ""
 }
@@ -103,12 +104,12 @@ func computeLinkBase(requestedPath string) string {
 // redirectToDirectory adds a slash to the path. The redirect is temporary because
 // an object of that name may be created later.
 func (h *handler) redirectToDirectory(x *exchange) error {
-	location := escapePath(path.Base(x.request.URL.Path)) + "/"
+	location := frontend.EscapePath(path.Base(x.Request.URL.Path)) + "/"
 	if len(x.query) > 0 {
 		location += "?" + x.query.Encode()
 	}
-	x.header.Set("Location", location)
-	x.status = http.StatusTemporaryRedirect
+	x.Header.Set("Location", location)
+	x.Status = http.StatusTemporaryRedirect
 	return nil
 }
 
@@ -141,7 +142,7 @@ func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
 
 func writeHTMLEntry(w io.Writer, directory indexedDirectory, entry client.Object) error {
 	name := strings.TrimPrefix(entry.Name, directory.name)
-	link := directory.linkBase + escapePath(name)
+	link := directory.linkBase + frontend.EscapePath(name)
 	if strings.HasPrefix(link, "http") {
 		// fsspec takes such a link for an absolute URL and drops it from the listing.
 		link = "%68" + link[1:]

@@ -3,61 +3,60 @@ package httpapi
 import (
 	"net/http"
 
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Error codes that only HTTP has.
 const (
-	methodNotAllowed    protocol.Code = "method_not_allowed"
-	lengthRequired      protocol.Code = "length_required"
-	preconditionFailed  protocol.Code = "precondition_failed"
-	rangeNotSatisfiable protocol.Code = "range_not_satisfiable"
+	methodNotAllowed protocol.Code = "method_not_allowed"
+	lengthRequired   protocol.Code = "length_required"
 )
 
 var statusByCode = map[protocol.Code]int{
-	protocol.InvalidArgument:  http.StatusBadRequest,
-	protocol.ChecksumMismatch: http.StatusBadRequest,
-	protocol.Unauthenticated:  http.StatusUnauthorized,
-	protocol.PermissionDenied: http.StatusForbidden,
-	protocol.NotFound:         http.StatusNotFound,
-	methodNotAllowed:          http.StatusMethodNotAllowed,
-	protocol.Unwritten:        http.StatusConflict,
-	protocol.Written:          http.StatusConflict,
-	lengthRequired:            http.StatusLengthRequired,
-	preconditionFailed:        http.StatusPreconditionFailed,
-	protocol.TooLarge:         http.StatusRequestEntityTooLarge,
-	rangeNotSatisfiable:       http.StatusRequestedRangeNotSatisfiable,
-	protocol.Overloaded:       http.StatusTooManyRequests,
-	protocol.DataLost:         http.StatusInternalServerError,
-	protocol.WrongEpoch:       http.StatusServiceUnavailable,
-	protocol.Unavailable:      http.StatusServiceUnavailable,
-	protocol.NoSpace:          http.StatusInsufficientStorage,
+	protocol.InvalidArgument:     http.StatusBadRequest,
+	protocol.ChecksumMismatch:    http.StatusBadRequest,
+	protocol.Unauthenticated:     http.StatusUnauthorized,
+	protocol.PermissionDenied:    http.StatusForbidden,
+	protocol.NotFound:            http.StatusNotFound,
+	methodNotAllowed:             http.StatusMethodNotAllowed,
+	protocol.Unwritten:           http.StatusConflict,
+	protocol.Written:             http.StatusConflict,
+	lengthRequired:               http.StatusLengthRequired,
+	frontend.PreconditionFailed:  http.StatusPreconditionFailed,
+	protocol.TooLarge:            http.StatusRequestEntityTooLarge,
+	frontend.RangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
+	protocol.Overloaded:          http.StatusTooManyRequests,
+	protocol.DataLost:            http.StatusInternalServerError,
+	protocol.WrongEpoch:          http.StatusServiceUnavailable,
+	protocol.Unavailable:         http.StatusServiceUnavailable,
+	protocol.NoSpace:             http.StatusInsufficientStorage,
 }
 
 // contentHeaders describe a body that an error replaces.
 var contentHeaders = []string{"Accept-Ranges", "Etag", "Last-Modified", "Location", "Repr-Digest", checksumHeader}
 
 // sendError replaces an uncommitted response with err.
-func (x *exchange) sendError(err error) {
+func sendError(shared *frontend.Exchange, err error) {
+	x := exchange{Exchange: shared}
 	failure := protocol.AsError(err)
 	status, isKnown := statusByCode[failure.Code]
 	if !isKnown {
 		status = http.StatusInternalServerError
 	}
 	for _, name := range contentHeaders {
-		x.header.Del(name)
+		x.Header.Del(name)
 	}
 	if status != http.StatusRequestedRangeNotSatisfiable {
-		x.header.Del("Content-Range")
+		x.Header.Del("Content-Range")
 	}
 	switch status {
 	case http.StatusUnauthorized:
-		x.header["Www-Authenticate"] = []string{`Basic realm="chainstore", charset="UTF-8"`, `Bearer realm="chainstore"`}
+		x.Header["Www-Authenticate"] = []string{`Basic realm="chainstore", charset="UTF-8"`, `Bearer realm="chainstore"`}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		x.header.Set("Retry-After", "1")
+		x.Header.Set("Retry-After", "1")
 	}
-	x.header.Set("Cache-Control", "no-store")
-	x.reauthorize = nil
+	x.Header.Set("Cache-Control", "no-store")
 	// A write error means that the caller has disconnected, so it cannot be reported.
 	_ = x.sendJSON(status, protocol.Error{Code: failure.Code, Message: failure.Message})
 }

@@ -9,19 +9,18 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	// maxPageLength is the default and the largest number of files in one response.
 	maxPageLength = 1000
-	// listingBytes is the memory charge for a listing: one page of the longest names.
-	listingBytes = 2 << 20
 )
 
 func (h *handler) appendBlob(x *exchange) error {
 	var options []client.AppendOption
-	if keys := x.request.Header.Values("Idempotency-Key"); len(keys) > 0 {
+	if keys := x.Request.Header.Values("Idempotency-Key"); len(keys) > 0 {
 		if keys[0] == "" {
 			return protocol.Errorf(protocol.InvalidArgument, "Idempotency-Key is empty; send a key or omit the header")
 		}
@@ -31,7 +30,7 @@ func (h *handler) appendBlob(x *exchange) error {
 		options = append(options, client.WithIdempotencyKey(keys[0]))
 	}
 	// The target of a POST request has no representation, so no If-Match holds.
-	if _, err := checkPreconditions(x.request, nil); err != nil {
+	if _, err := frontend.CheckPreconditions(x.Request, nil); err != nil {
 		return err
 	}
 	blob, err := x.readBlob()
@@ -39,7 +38,7 @@ func (h *handler) appendBlob(x *exchange) error {
 		return err
 	}
 	defer blob.Release()
-	return x.sendReceipt(h.selectClient(int64(len(blob.Bytes))).Append(x.ctx, x.name, blob.Bytes, options...))
+	return x.sendReceipt(h.SelectClient(int64(len(blob.Bytes))).Append(x.Context, x.Name, blob.Bytes, options...))
 }
 
 func (h *handler) reserveRange(x *exchange) error {
@@ -47,10 +46,10 @@ func (h *handler) reserveRange(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if hasHeader(x.request, "Idempotency-Key") {
+	if frontend.HasHeader(x.Request, "Idempotency-Key") {
 		return protocol.Errorf(protocol.InvalidArgument, "a reservation takes no Idempotency-Key: every request reserves a new range")
 	}
-	if _, err := checkPreconditions(x.request, nil); err != nil {
+	if _, err := frontend.CheckPreconditions(x.Request, nil); err != nil {
 		return err
 	}
 	if count, err := io.CopyN(io.Discard, x, 1); count > 0 {
@@ -58,7 +57,7 @@ func (h *handler) reserveRange(x *exchange) error {
 	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
-	return x.sendReceipt(h.Client.Reserve(x.ctx, x.name, length))
+	return x.sendReceipt(h.Client.Reserve(x.Context, x.Name, length))
 }
 
 func (h *handler) writeFile(x *exchange) error {
@@ -67,7 +66,7 @@ func (h *handler) writeFile(x *exchange) error {
 		return err
 	}
 	// A write succeeds only in a file that exists, and a file has no validators.
-	if _, err := checkPreconditions(x.request, &validators{}); err != nil {
+	if _, err := frontend.CheckPreconditions(x.Request, &frontend.Validators{}); err != nil {
 		return err
 	}
 	blob, err := x.readBlob()
@@ -75,7 +74,7 @@ func (h *handler) writeFile(x *exchange) error {
 		return err
 	}
 	defer blob.Release()
-	return x.sendReceipt(h.selectClient(int64(len(blob.Bytes))).Write(x.ctx, x.name, offset, blob.Bytes))
+	return x.sendReceipt(h.SelectClient(int64(len(blob.Bytes))).Write(x.Context, x.Name, offset, blob.Bytes))
 }
 
 // sendReceipt answers with the result of a write.
@@ -83,25 +82,24 @@ func (x *exchange) sendReceipt(receipt client.Receipt, err error) error {
 	if err != nil {
 		return err
 	}
-	return x.sendCreated(filesPath+escapePath(receipt.File), receipt)
+	return x.sendCreated(filesPath+frontend.EscapePath(receipt.File), receipt)
 }
 
 // sendCreated answers a committed write.
 func (x *exchange) sendCreated(location string, value any) error {
-	// The write is stored, so the end of the token must no longer turn the answer into a refusal.
-	x.reauthorize = nil
-	x.header.Set("Location", location)
+	x.EndTokenChecks()
+	x.Header.Set("Location", location)
 	return x.sendJSON(http.StatusCreated, value)
 }
 
 // readFile serves ranges of a file. Unlike an object's, they are never clamped:
 // a range that is not wholly written is Unwritten.
 func (h *handler) readFile(x *exchange) error {
-	if _, err := protocol.ParseFileName(x.name); err != nil {
+	if _, err := protocol.ParseFileName(x.Name); err != nil {
 		// No server can ever create this file, which proves that it is unwritten.
 		return protocol.Errorf(protocol.Unwritten, "%s", protocol.AsError(err).Message)
 	}
-	specs, err := selectRanges(x.request, validators{})
+	specs, err := selectRanges(x.Request, frontend.Validators{})
 	if err != nil {
 		return err
 	}
@@ -111,8 +109,8 @@ func (h *handler) readFile(x *exchange) error {
 	}
 
 	// A file has no validators, so only "*" matches. Unwritten takes precedence (RFC 9110, 13.2.1).
-	isNotModified, preconditionError := checkPreconditions(x.request, &validators{})
-	hasBody := x.request.Method == http.MethodGet && !isNotModified && preconditionError == nil
+	isNotModified, preconditionError := frontend.CheckPreconditions(x.Request, &frontend.Validators{})
+	hasBody := x.Request.Method == http.MethodGet && !isNotModified && preconditionError == nil
 	// ReadTo checks its own range, which covers the common case of one range.
 	if len(parts) > 1 || !hasBody {
 		if err := h.checkFileRanges(x, size, parts); err != nil {
@@ -123,21 +121,21 @@ func (h *handler) readFile(x *exchange) error {
 		return preconditionError
 	}
 	if isNotModified {
-		x.status = http.StatusNotModified
+		x.Status = http.StatusNotModified
 		return nil
 	}
-	return x.sendContent(size, parts, func(destination io.Writer, part byteRange, windowBytes int) error {
-		return h.selectClient(part.length).ReadTo(x.ctx, destination, x.name, part.offset, part.length, client.BufferBytes(windowBytes))
+	return x.SendContent(size, parts, func(destination io.Writer, part frontend.ByteRange, windowBytes int) error {
+		return h.SelectClient(part.Length).ReadTo(x.Context, destination, x.Name, part.Offset, part.Length, client.BufferBytes(windowBytes))
 	})
 }
 
 // checkFileRanges checks that parts are written, or all size bytes if there are none.
-func (h *handler) checkFileRanges(x *exchange, size int64, parts []byteRange) error {
+func (h *handler) checkFileRanges(x *exchange, size int64, parts []frontend.ByteRange) error {
 	if len(parts) == 0 {
-		parts = []byteRange{{0, size}}
+		parts = []frontend.ByteRange{{Length: size}}
 	}
 	for _, part := range parts {
-		if err := h.Client.CheckRange(x.ctx, x.name, part.offset, part.length); err != nil {
+		if err := h.Client.CheckRange(x.Context, x.Name, part.Offset, part.Length); err != nil {
 			return err
 		}
 	}
@@ -145,27 +143,27 @@ func (h *handler) checkFileRanges(x *exchange, size int64, parts []byteRange) er
 }
 
 // resolveFileRanges looks up the file's size only if the answer depends on it.
-func (h *handler) resolveFileRanges(x *exchange, specs []rangeSpec) (size int64, parts []byteRange, err error) {
-	size = unknownSize
-	if len(specs) == 0 || slices.ContainsFunc(specs, func(spec rangeSpec) bool { return !spec.isClosed() }) {
-		if size, err = h.Client.FileSize(x.ctx, x.name); err != nil {
+func (h *handler) resolveFileRanges(x *exchange, specs []frontend.RangeSpec) (size int64, parts []frontend.ByteRange, err error) {
+	size = frontend.UnknownSize
+	if len(specs) == 0 || slices.ContainsFunc(specs, func(spec frontend.RangeSpec) bool { return !spec.IsClosed() }) {
+		if size, err = h.Client.FileSize(x.Context, x.Name); err != nil {
 			return 0, nil, err
 		}
 		if size == 0 {
-			return 0, nil, protocol.Errorf(protocol.Unwritten, "file %q has no written bytes", x.name)
+			return 0, nil, protocol.Errorf(protocol.Unwritten, "file %q has no written bytes", x.Name)
 		}
 	}
 	for _, spec := range specs {
-		part := spec.clamp(size)
-		if spec.isClosed() {
-			if err := protocol.ValidateRange(uint64(spec.first), uint64(spec.last-spec.first)+1); err != nil {
+		part := spec.Clamp(size)
+		if spec.IsClosed() {
+			if err := protocol.ValidateRange(uint64(spec.First), uint64(spec.Last-spec.First)+1); err != nil {
 				// No file can extend that far, which proves that the range is unwritten.
 				return 0, nil, protocol.Errorf(protocol.Unwritten, "%s", protocol.AsError(err).Message)
 			}
-			part = byteRange{spec.first, spec.last - spec.first + 1}
+			part = frontend.ByteRange{Offset: spec.First, Length: spec.Last - spec.First + 1}
 		}
-		if part.length == 0 || size != unknownSize && part.offset+part.length > size {
-			return 0, nil, protocol.Errorf(protocol.Unwritten, "range %.100q is not within the %d bytes of file %q", x.request.Header.Get("Range"), size, x.name)
+		if part.Length == 0 || size != frontend.UnknownSize && part.Offset+part.Length > size {
+			return 0, nil, protocol.Errorf(protocol.Unwritten, "range %.100q is not within the %d bytes of file %q", x.Request.Header.Get("Range"), size, x.Name)
 		}
 		parts = append(parts, part)
 	}
@@ -184,7 +182,7 @@ func (h *handler) listFiles(x *exchange) (err error) {
 	if len(prefix) > 1 {
 		prefix = strings.TrimSuffix(prefix, "/")
 	}
-	if err := x.principal.AuthorizeName(prefix); err != nil {
+	if err := x.Principal.AuthorizeName(prefix); err != nil {
 		return err
 	}
 	limit := int64(maxPageLength)
@@ -193,12 +191,12 @@ func (h *handler) listFiles(x *exchange) (err error) {
 			return err
 		}
 	}
-	if err := x.memory.growTo(listingBytes); err != nil {
+	if err := x.Memory.GrowTo(frontend.ListingBytes); err != nil {
 		return err
 	}
 
 	page := filePage{Files: []client.File{}}
-	for file, err := range h.Client.ListFiles(x.ctx, prefix, client.StartAfter(x.query.Get("after"))) {
+	for file, err := range h.Client.ListFiles(x.Context, prefix, client.StartAfter(x.query.Get("after"))) {
 		if err != nil {
 			return err
 		}

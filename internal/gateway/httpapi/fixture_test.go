@@ -15,6 +15,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -25,12 +27,14 @@ const testTimeout = 30 * time.Second
 // newTestHandler returns a handler without a cluster. If serve is not nil, it
 // answers GET and PUT requests for /test/NAME in place of the real routes.
 func newTestHandler(serve func(x *exchange) error) *handler {
-	h := newHandler(Config{
-		Admission:  admission.NewController(platform.System{}, 1),
-		Status:     func() protocol.ServerStatus { return protocol.ServerStatus{Name: "server-0"} },
-		ClusterMap: func() *cluster.Map { return &cluster.Map{} },
-		Logger:     slog.New(slog.DiscardHandler),
-	})
+	gateway := &frontend.Gateway{
+		Admission:    admission.NewController(platform.System{}, 1),
+		Metrics:      metrics.NewRequests(),
+		StallTimeout: time.Minute,
+		ClusterMap:   func() *cluster.Map { return &cluster.Map{} },
+		Logger:       slog.New(slog.DiscardHandler),
+	}
+	h := newHandler(Config{Gateway: gateway, Status: func() protocol.ServerStatus { return protocol.ServerStatus{Name: "server-0"} }})
 	if serve != nil {
 		serveRoute := func(_ *handler, x *exchange) error { return serve(x) }
 		h.routes = []route{
@@ -44,7 +48,7 @@ func newTestHandler(serve func(x *exchange) error) *handler {
 func startServer(t *testing.T, h *handler) *httptest.Server {
 	t.Helper()
 	server := httptest.NewUnstartedServer(h)
-	server.Listener = stallListener{server.Listener, h.stallTimeout}
+	server.Listener = frontend.DetectStalls(server.Listener, h.StallTimeout)
 	server.Start()
 	t.Cleanup(server.Close)
 	return server

@@ -17,7 +17,7 @@ func TestSteadySlowReaderIsNotDropped(t *testing.T) {
 		results <- err
 		return err
 	})
-	h.stallTimeout = stallTimeout
+	h.StallTimeout = stallTimeout
 	conn := sendRaw(t, startServer(t, h), "GET /test/a HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	for range readCount {
 		_, err := io.CopyN(io.Discard, conn, readBytes)

@@ -17,23 +17,23 @@ func (h *handler) serveHealth(x *exchange) error {
 }
 
 func (h *handler) serveMetrics(x *exchange) error {
-	h.metricsHandler.ServeHTTP(responseAdapter{x}, x.request)
+	h.metricsHandler.ServeHTTP(responseAdapter{x}, x.Request)
 	return nil
 }
 
 // responseAdapter lets an http.Handler answer through an exchange.
 type responseAdapter struct{ *exchange }
 
-func (a responseAdapter) Header() http.Header    { return a.header }
-func (a responseAdapter) WriteHeader(status int) { a.status = status }
+func (a responseAdapter) Header() http.Header    { return a.exchange.Header }
+func (a responseAdapter) WriteHeader(status int) { a.Status = status }
 
 func (h *handler) serveStatusPage(x *exchange) error {
 	page, err := h.renderStatusPage(x)
 	if err != nil {
 		return err
 	}
-	x.header.Set("Content-Security-Policy", pagePolicy)
-	return x.sendBody(htmlContentType, page)
+	x.Header.Set("Content-Security-Policy", pagePolicy)
+	return x.SendBody(htmlContentType, page)
 }
 
 func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
@@ -44,8 +44,8 @@ func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := x.memory.growTo(chainPageBytes); err != nil {
+	if err := x.Memory.GrowTo(chainPageBytes); err != nil {
 		return nil, err
 	}
-	return h.statusPage.RenderChain(x.ctx, int(chain))
+	return h.statusPage.RenderChain(x.Context, int(chain))
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -22,7 +23,7 @@ var testObject = client.Object{Name: "a", Size: 1 << 40, Checksum: 1, Time: time
 // serveFailingObject serves testObject, and fails each range after goodBytes.
 func serveFailingObject(goodBytes int, failure error) func(*exchange) error {
 	return func(x *exchange) error {
-		return x.sendObject(testObject, func(destination io.Writer, _ byteRange, _ int) error {
+		return x.sendObject(testObject, func(destination io.Writer, _ frontend.ByteRange, _ int) error {
 			if goodBytes > 0 {
 				if _, err := destination.Write(make([]byte, goodBytes)); err != nil {
 					return err
@@ -82,9 +83,9 @@ func TestAbandonedRequestIsCanceled(t *testing.T) {
 	results := make(chan error, 1)
 	server := startServer(t, newTestHandler(func(x *exchange) error {
 		close(started)
-		<-x.ctx.Done()
-		results <- x.ctx.Err()
-		return x.ctx.Err()
+		<-x.Context.Done()
+		results <- x.Context.Err()
+		return x.Context.Err()
 	}))
 	conn := sendRaw(t, server, "GET /test/a HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	waitForValue(t, started)
@@ -101,7 +102,7 @@ func TestStalledReaderTimesOut(t *testing.T) {
 		results <- err
 		return err
 	})
-	h.stallTimeout = 200 * time.Millisecond
+	h.StallTimeout = 200 * time.Millisecond
 	sendRaw(t, startServer(t, h), "GET /test/a HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	if err := waitForValue(t, results); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("write error = %v, expected a timeout", err)
@@ -122,9 +123,9 @@ func TestSlowClusterDoesNotTriggerStallTimeout(t *testing.T) {
 				return err
 			}
 		}
-		return x.ctx.Err()
+		return x.Context.Err()
 	})
-	h.stallTimeout = stallTimeout
+	h.StallTimeout = stallTimeout
 	actual := sendRequest(t, startServer(t, h), "PUT", "/test/a", strings.NewReader("abc"))
 	if actual.bodyError != nil || len(actual.body) != 60_000 {
 		t.Errorf("read %d bytes with error %v, expected 60000", len(actual.body), actual.bodyError)

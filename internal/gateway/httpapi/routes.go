@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -67,8 +67,9 @@ var apiRoutes = []route{
 var colonGuardPattern = regexp.MustCompile(`/\.(/[^/]*:)`)
 
 // dispatchRequest routes, checks and serves one request.
-func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
-	x.isAnonymous = h.VerifyToken != nil
+func (h *handler) dispatchRequest(shared *frontend.Exchange) (operation string, err error) {
+	x := &exchange{Exchange: shared}
+	x.IsAnonymous = h.VerifyToken != nil
 	route, err := findRoute(h.routes, x)
 	if err != nil {
 		return "unknown", err
@@ -79,10 +80,10 @@ func (h *handler) dispatchRequest(x *exchange) (operation string, err error) {
 	return route.operation, route.serve(h, x)
 }
 
-// findRoute returns the route of x's request and sets x.name.
+// findRoute returns the route of x's request and sets x.Name.
 func findRoute(routes []route, x *exchange) (*route, error) {
-	method := x.request.Method
-	path := x.request.URL.Path
+	method := x.Request.Method
+	path := x.Request.URL.Path
 	if (method == http.MethodGet || method == http.MethodHead || method == methodPropfind) && strings.Contains(path, "/./") {
 		path = colonGuardPattern.ReplaceAllString(path, "$1")
 	}
@@ -94,7 +95,7 @@ func findRoute(routes []route, x *exchange) (*route, error) {
 		case !isMatch, route.target == targetNone && name != "":
 		case route.target == targetDirectory && !strings.HasSuffix(path, "/"):
 		case route.method == method, route.method == http.MethodGet && method == http.MethodHead:
-			x.name = name
+			x.Name = name
 			return route, nil
 		case route.method == http.MethodGet:
 			allowedMethods = append(allowedMethods, http.MethodGet, http.MethodHead)
@@ -109,7 +110,7 @@ func findRoute(routes []route, x *exchange) (*route, error) {
 	}
 	slices.Sort(allowedMethods)
 	allow := strings.Join(slices.Compact(allowedMethods), ", ")
-	x.header.Set("Allow", allow)
+	x.Header.Set("Allow", allow)
 	return nil, protocol.Errorf(methodNotAllowed, "method %.20q is not one of %s", method, allow)
 }
 
@@ -121,20 +122,17 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 	if err := h.authorizeRequest(x, route.permission); err != nil {
 		return err
 	}
-	if err := checkTarget(route.target, x.name, x.principal); err != nil {
+	if err := checkTarget(route.target, x.Name, x.Principal); err != nil {
 		return err
 	}
-	if x.query, err = parseQuery(x.request.URL, route); err != nil {
+	if x.query, err = parseQuery(x.Request.URL, route); err != nil {
 		return err
 	}
 	if route.permission == access.Monitor {
 		// Monitoring must work during an overload.
 		return nil
 	}
-	tag := x.identifyCaller()
-	x.ctx = admission.WithTag(x.ctx, tag)
-	x.memory.caller.ID = admission.ClientID(tag)
-	return x.memory.growTo(requestBytes)
+	return x.Admit()
 }
 
 // queryParameters is indexed by operation. A write, a file listing or a blob stream takes only
@@ -191,11 +189,3 @@ func checkTarget(kind target, name string, principal access.Principal) error {
 	}
 	return principal.AuthorizeName(name)
 }
-
-// escapePath percent-encodes every byte of name but "/" and the unreserved
-// characters, so the result needs no further escaping in HTML or in a header.
-func escapePath(name string) string {
-	return pathReplacer.Replace(url.QueryEscape(name))
-}
-
-var pathReplacer = strings.NewReplacer("+", "%20", "%2F", "/")

@@ -15,7 +15,7 @@ import (
 func TestExpiryEndsRunningDownload(t *testing.T) {
 	h := newTestHandler(func(x *exchange) error {
 		_, err := x.Write(make([]byte, 100_000))
-		x.principal.Expiry = time.Now().Add(-time.Second)
+		x.Principal.Expiry = time.Now().Add(-time.Second)
 		_, laterError := x.Write([]byte("secret"))
 		return errors.Join(err, laterError)
 	})
@@ -40,13 +40,13 @@ func (b hookedBody) Read(destination []byte) (int, error) {
 func TestTokenThatEndsDuringLastReadStoresNothing(t *testing.T) {
 	var clusterMap atomic.Pointer[cluster.Map]
 	for name, endToken := range map[string]func(x *exchange){
-		"expiry":     func(x *exchange) { x.principal.Expiry = time.Now().Add(-time.Second) },
+		"expiry":     func(x *exchange) { x.Principal.Expiry = time.Now().Add(-time.Second) },
 		"revocation": func(*exchange) { clusterMap.Store(&cluster.Map{RevokedTokens: []string{"append"}}) },
 	} {
 		clusterMap.Store(&cluster.Map{})
 		h := newTestHandler(func(x *exchange) error {
-			x.request = x.request.Clone(x.ctx)
-			x.request.Body = hookedBody{x.request.Body, func() { endToken(x) }}
+			x.Request = x.Request.Clone(x.Context)
+			x.Request.Body = hookedBody{x.Request.Body, func() { endToken(x) }}
 			blob, err := x.readBlob()
 			if err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -32,14 +33,14 @@ type upload struct {
 // openUpload refuses a request whose body is not the bytes to store.
 func (x *exchange) openUpload() (*upload, error) {
 	// net/http takes such a body for an empty one. It includes a chunked body in HTTP/1.0.
-	if x.request.ContentLength == 0 && x.request.Header.Get("Content-Length") == "" {
-		x.closeAfterResponse()
+	if x.Request.ContentLength == 0 && x.Request.Header.Get("Content-Length") == "" {
+		x.CloseAfterResponse()
 		return nil, protocol.Errorf(lengthRequired, "an upload needs Content-Length, or HTTP/1.1 with Transfer-Encoding: chunked")
 	}
-	if err := checkContentHeaders(x.request.Header); err != nil {
+	if err := checkContentHeaders(x.Request.Header); err != nil {
 		return nil, err
 	}
-	digests, err := newDigestVerifier(x.request)
+	digests, err := newDigestVerifier(x.Request)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +67,7 @@ func checkContentHeaders(header http.Header) error {
 }
 
 func (u *upload) Read(destination []byte) (int, error) {
-	request := u.exchange.request
+	request := u.exchange.Request
 	count, err := u.exchange.Read(destination)
 	u.digests.hashData(destination[:count])
 	if !request.ProtoAtLeast(1, 1) {
@@ -78,7 +79,7 @@ func (u *upload) Read(destination []byte) (int, error) {
 	// In HTTP/1.0, net/http deletes Transfer-Encoding and follows Content-Length, so
 	// only the bytes show the faulty framing of RFC 9112, 6.1.
 	if hasChunkedFraming(u.framingSample) {
-		u.exchange.closeAfterResponse()
+		u.exchange.CloseAfterResponse()
 		return count, protocol.Errorf(protocol.InvalidArgument, "the %s body starts like the chunked transfer coding; send it with HTTP/1.1", request.Proto)
 	}
 	if err := u.digests.verifyBody(request.Trailer); err != nil {
@@ -104,7 +105,7 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 	if err != nil {
 		return nil, err
 	}
-	declaredBytes := x.request.ContentLength
+	declaredBytes := x.Request.ContentLength
 	if declaredBytes > record.MaxBlobBytes {
 		return nil, protocol.Errorf(protocol.TooLarge, "the blob has %d bytes, the limit is %d; store larger data as an object", declaredBytes, record.MaxBlobBytes)
 	}
@@ -116,14 +117,14 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 
 	startBytes := limitBytes
 	if limitBytes > admission.SmallBytes {
-		startBytes = requestBytes
+		startBytes = frontend.RequestBytes
 	}
 	blob, isComplete, err := x.readBlobStart(body, startBytes)
 	if isComplete || err != nil {
 		return blob, err
 	}
 	defer blob.Release()
-	whole, err := x.receiveBlob(io.MultiReader(bytes.NewReader(blob.Bytes), body), limitBytes)
+	whole, err := x.ReceiveBlob(io.MultiReader(bytes.NewReader(blob.Bytes), body), limitBytes)
 	if err == nil && len(whole.Bytes) == limitBytes {
 		whole.Release()
 		return nil, protocol.Errorf(protocol.TooLarge, "the blob has more than %d bytes; store larger data as an object", record.MaxBlobBytes)
@@ -133,7 +134,7 @@ func (x *exchange) readBlob() (*buffer.Buffer, error) {
 
 // readBlobStart reads until the end of body, or until it has sizeBytes.
 func (x *exchange) readBlobStart(body io.Reader, sizeBytes int) (start *buffer.Buffer, isComplete bool, err error) {
-	if err := x.memory.growTo(sizeBytes); err != nil {
+	if err := x.Memory.GrowTo(sizeBytes); err != nil {
 		return nil, false, err
 	}
 	start = buffer.Get(sizeBytes)

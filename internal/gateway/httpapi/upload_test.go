@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -25,7 +27,7 @@ func echoBlob(x *exchange) error {
 		return err
 	}
 	defer blob.Release()
-	return x.sendBody(storedContentType, blob.Bytes)
+	return x.SendBody(frontend.StoredContentType, blob.Bytes)
 }
 
 func formatUploadHead(declaredBytes int) string {
@@ -36,7 +38,7 @@ func TestBlobSurvivesBufferGrowth(t *testing.T) {
 	server := startServer(t, newTestHandler(echoBlob))
 	data := make([]byte, record.MaxBlobBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	for _, size := range []int{1, requestBytes - 1, requestBytes, requestBytes + 1, admission.SmallBytes, record.MaxBlobBytes} {
+	for _, size := range []int{1, frontend.RequestBytes - 1, frontend.RequestBytes, frontend.RequestBytes + 1, admission.SmallBytes, record.MaxBlobBytes} {
 		expected := data[:size]
 		// net/http knows the length of a bytes.Reader only, so the second body is chunked.
 		for _, body := range []io.Reader{bytes.NewReader(expected), io.MultiReader(bytes.NewReader(expected))} {
@@ -79,19 +81,19 @@ func TestIncompleteBodyIsNeverEndOfFile(t *testing.T) {
 		results <- err
 		return err
 	})
-	h.stallTimeout = 200 * time.Millisecond
+	h.StallTimeout = 200 * time.Millisecond
 	server := startServer(t, h)
 	for _, text := range []string{
 		formatUploadHead(10) + "abc",
 		"PUT /test/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n",
 	} {
-		for _, isClosed := range []bool{true, false} {
+		for _, IsClosed := range []bool{true, false} {
 			conn := sendRaw(t, server, text)
-			if isClosed {
+			if IsClosed {
 				_ = conn.CloseWrite()
 			}
 			if err := waitForValue(t, results); !errors.Is(err, protocol.InvalidArgument) || errors.Is(err, io.ErrUnexpectedEOF) {
-				t.Errorf("request %q, closed=%t: read error = %v, expected only %v", text, isClosed, err, protocol.InvalidArgument)
+				t.Errorf("request %q, closed=%t: read error = %v, expected only %v", text, IsClosed, err, protocol.InvalidArgument)
 			}
 		}
 	}
@@ -99,11 +101,11 @@ func TestIncompleteBodyIsNeverEndOfFile(t *testing.T) {
 
 func TestSlowUploadOutlastsStallTimeout(t *testing.T) {
 	h := newTestHandler(echoBlob)
-	h.stallTimeout = time.Second
+	h.StallTimeout = time.Second
 	const expected = "0123456789abcdefghijklmno"
 	conn := sendRaw(t, startServer(t, h), formatUploadHead(len(expected)))
 	for index := range len(expected) {
-		time.Sleep(h.stallTimeout / 10)
+		time.Sleep(h.StallTimeout / 10)
 		if _, err := conn.Write([]byte{expected[index]}); err != nil {
 			t.Fatal(err)
 		}
@@ -138,22 +140,25 @@ func TestStalledUploadsHoldOnlyTheirBytes(t *testing.T) {
 
 func TestStreamsOfOneCallerLeaveRoomForOthers(t *testing.T) {
 	h := newTestHandler(func(x *exchange) error {
-		if x.name == "blob" {
+		if x.Name == "blob" {
 			return echoBlob(x)
 		}
-		if x.name == "same-caller" {
-			x.memory.caller.ID = 1
+		if x.Name == "same-caller" {
+			x.Memory.Caller.ID = 1
 		}
-		_, err := x.memory.acquireWindow(1 << 40)
+		_, err := x.Memory.AcquireWindow(1 << 40)
 		return err
 	})
 	server := startServer(t, h)
-	var leases []*memoryLease
+	var leases []*frontend.MemoryLease
+	var firstWindowBytes int
 	for {
-		lease := &memoryLease{controller: h.Admission, caller: admission.Caller{ID: 1}}
-		if _, err := lease.acquireWindow(1 << 40); err != nil {
+		lease := &frontend.MemoryLease{Controller: h.Admission, Caller: admission.Caller{ID: 1}}
+		windowBytes, err := lease.AcquireWindow(1 << 40)
+		if err != nil {
 			break
 		}
+		firstWindowBytes = cmp.Or(firstWindowBytes, windowBytes)
 		leases = append(leases, lease)
 	}
 	if status := h.Admission.Streams.Status(); len(leases) < 200 || status.UsedBytes > status.LimitBytes {
@@ -171,15 +176,14 @@ func TestStreamsOfOneCallerLeaveRoomForOthers(t *testing.T) {
 
 	server.CloseClientConnections()
 	server.Close() // Close waits for the handlers.
-	firstWindowBytes := leases[0].stream.SizeBytes()
 	for _, lease := range leases {
-		lease.release()
+		lease.Release()
 	}
 	if actual := h.Admission.SumStatus().UsedBytes; actual != 0 {
 		t.Errorf("idle pools use %d bytes, expected 0", actual)
 	}
 	// A stream that is still counted would shrink the next one's share.
-	if actual, err := leases[0].acquireWindow(1 << 40); err != nil || actual != firstWindowBytes {
+	if actual, err := leases[0].AcquireWindow(1 << 40); err != nil || actual != firstWindowBytes {
 		t.Errorf("window of the only stream = %d bytes, %v; expected %d", actual, err, firstWindowBytes)
 	}
 }

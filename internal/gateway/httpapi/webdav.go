@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -27,21 +28,21 @@ var webdavIndex = indexFormat{"application/xml; charset=utf-8", writeWebDAVStart
 
 // findDirectoryProperties ignores the request's body, and sends every property.
 func (h *handler) findDirectoryProperties(x *exchange) error {
-	depth := x.request.Header.Get("Depth")
+	depth := x.Request.Header.Get("Depth")
 	if depth != "0" && depth != "1" {
 		return protocol.Errorf(protocol.InvalidArgument, "header Depth=%.100q is not 0 or 1", depth)
 	}
-	if err := x.memory.growTo(listingBytes); err != nil {
+	if err := x.Memory.GrowTo(frontend.ListingBytes); err != nil {
 		return err
 	}
 	format := webdavIndex
-	entries := h.Client.ListObjects(x.ctx, x.name, client.Delimited())
+	entries := h.Client.ListObjects(x.Context, x.Name, client.Delimited())
 	if depth == "0" {
 		// The first entry proves that the directory exists.
 		format.writeEntry = func(io.Writer, indexedDirectory, client.Object) error { return nil }
 		entries = takeFirst(entries)
 	}
-	x.status = http.StatusMultiStatus
+	x.Status = http.StatusMultiStatus
 	return x.sendIndex(format, entries)
 }
 
@@ -55,10 +56,10 @@ func takeFirst(entries iter.Seq2[client.Object, error]) iter.Seq2[client.Object,
 }
 
 func (h *handler) findObjectProperties(x *exchange) error {
-	object, err := h.Client.StatObject(x.ctx, x.name)
+	object, err := h.Client.StatObject(x.Context, x.Name)
 	if errors.Is(err, protocol.NotFound) {
 		// rclone follows no redirect to the name with a slash.
-		x.name += "/"
+		x.Name += "/"
 		return h.findDirectoryProperties(x)
 	}
 	if err != nil {
@@ -66,12 +67,12 @@ func (h *handler) findObjectProperties(x *exchange) error {
 	}
 	var body strings.Builder
 	body.WriteString(multistatusStart)
-	if err := writeProperties(&body, escapePath(path.Base(x.name)), object); err != nil {
+	if err := writeProperties(&body, frontend.EscapePath(path.Base(x.Name)), object); err != nil {
 		return err
 	}
 	body.WriteString(multistatusEnd)
-	x.status = http.StatusMultiStatus
-	return x.sendBody(webdavIndex.contentType, []byte(body.String()))
+	x.Status = http.StatusMultiStatus
+	return x.SendBody(webdavIndex.contentType, []byte(body.String()))
 }
 
 func writeWebDAVStart(w io.Writer, directory indexedDirectory) error {
@@ -82,7 +83,7 @@ func writeWebDAVStart(w io.Writer, directory indexedDirectory) error {
 }
 
 func writeWebDAVEntry(w io.Writer, directory indexedDirectory, entry client.Object) error {
-	return writeProperties(w, directory.linkBase+escapePath(strings.TrimPrefix(entry.Name, directory.name)), entry)
+	return writeProperties(w, directory.linkBase+frontend.EscapePath(strings.TrimPrefix(entry.Name, directory.name)), entry)
 }
 
 // writeProperties writes one response element. link needs no escaping in XML.

@@ -13,10 +13,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/gateway/httpapi"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -148,12 +146,8 @@ func startServices(config Config, serve func(task func() error)) error {
 	if err != nil {
 		return err
 	}
-	if config.HTTPAddress != "" {
-		serveHTTP, err := listenHTTP(config, storageServer, registryClient, descriptors)
-		if err != nil {
-			return fmt.Errorf("--http: %w", err)
-		}
-		serve(serveHTTP)
+	if err := startGateways(config, storageServer, registryClient, descriptors, serve); err != nil {
+		return err
 	}
 	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "tls", config.Credentials != nil)
 	go adjustMemoryLimit(storageServer.ConnectionCount, storageServer.Admission())
@@ -188,33 +182,4 @@ func openStore(config Config) (*storage.Store, error) {
 		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, ReserveBytes: config.ReserveBytes,
 	})
-}
-
-// listenHTTP binds the HTTP address and returns the function that serves it.
-func listenHTTP(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (serve func() error, err error) {
-	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
-	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
-	store, err := client.New(clientConfig)
-	if err != nil {
-		return nil, err
-	}
-	bulkStore, err := client.New(clientConfig)
-	if err != nil {
-		return nil, err
-	}
-	listener, err := httpapi.Listen(config.HTTPAddress)
-	if err != nil {
-		return nil, err
-	}
-	httpConfig := httpapi.Config{
-		Client: store, BulkClient: bulkStore, Admission: storageServer.Admission(), Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum,
-		ClusterMap: storageServer.ClusterMap, Logger: config.Logger,
-	}
-	if config.Credentials != nil {
-		httpConfig.VerifyToken, httpConfig.CertificateExpiry = config.Credentials.VerifyToken, config.Credentials.Expiry
-		listener = tls.NewListener(listener, config.Credentials.ServerTLS())
-	}
-	httpServer := httpapi.NewServer(httpConfig)
-	httpServer.ConnState = limitConnections(descriptors)
-	return func() error { return httpServer.Serve(listener) }, nil
 }

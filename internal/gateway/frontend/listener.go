@@ -1,4 +1,4 @@
-package httpapi
+package frontend
 
 import (
 	"errors"
@@ -18,7 +18,12 @@ func Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return stallListener{listener, defaultStallTimeout}, nil
+	return DetectStalls(listener, defaultStallTimeout), nil
+}
+
+// DetectStalls wraps a TCP listener as Listen does.
+func DetectStalls(listener net.Listener, stallTimeout time.Duration) net.Listener {
+	return stallListener{listener, stallTimeout}
 }
 
 // stallListener wraps a TCP listener.

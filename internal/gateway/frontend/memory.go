@@ -1,4 +1,4 @@
-package httpapi
+package frontend
 
 import (
 	"errors"
@@ -12,59 +12,67 @@ import (
 )
 
 const (
-	// requestBytes is the charge for any admitted request.
-	requestBytes = 16 << 10
-	// chainPageBytes is the charge for the status page of one chain.
-	chainPageBytes = 256 << 10
+	// RequestBytes is the charge for any admitted request.
+	RequestBytes = 16 << 10
+	// ListingBytes is the memory charge for a listing: one page of the longest names.
+	ListingBytes = 2 << 20
 	// relayBytes is the unit in which a large blob passes from net/http to its buffer.
 	relayBytes = 64 << 10
 )
 
-// memoryLease is the memory of one request. It is not safe for concurrent use.
-type memoryLease struct {
-	controller *admission.Controller
-	caller     admission.Caller
+// MemoryLease is the memory of one request. It is not safe for concurrent use.
+type MemoryLease struct {
+	Controller *admission.Controller
+	Caller     admission.Caller
 
 	request, blob admission.Reservation
 	stream        admission.Stream
 }
 
-// identifyCaller returns the tag of x's token, or else of its connection.
-func (x *exchange) identifyCaller() admission.Tag {
-	if x.principal.TokenID != "" {
-		return admission.ComputeTag(x.principal.TokenID)
-	}
-	return admission.ComputeTag(x.request.RemoteAddr)
+// Admit charges an authorized request to its caller, or returns Overloaded.
+func (x *Exchange) Admit() error {
+	tag := x.identifyCaller()
+	x.Context = admission.WithTag(x.Context, tag)
+	x.Memory.Caller.ID = admission.ClientID(tag)
+	return x.Memory.GrowTo(RequestBytes)
 }
 
-// growTo raises the request's memory to sizeBytes, or returns Overloaded. It releases what
+// identifyCaller returns the tag of x's token, or else of its connection.
+func (x *Exchange) identifyCaller() admission.Tag {
+	if x.Principal.TokenID != "" {
+		return admission.ComputeTag(x.Principal.TokenID)
+	}
+	return admission.ComputeTag(x.Request.RemoteAddr)
+}
+
+// GrowTo raises the request's memory to sizeBytes, or returns Overloaded. It releases what
 // the request holds first, so that requests do not wait for each other's memory.
-func (l *memoryLease) growTo(sizeBytes int) (err error) {
+func (l *MemoryLease) GrowTo(sizeBytes int) (err error) {
 	if sizeBytes <= l.request.SizeBytes() {
 		return nil
 	}
-	pool := l.controller.Gateway.Small
+	pool := l.Controller.Gateway.Small
 	if sizeBytes > admission.SmallBytes {
 		// The memory is held until the caller has read the response.
-		pool = l.controller.Streams
+		pool = l.Controller.Streams
 	}
 	l.request.Release()
-	l.request, err = pool.Acquire(l.caller, sizeBytes, nil)
+	l.request, err = pool.Acquire(l.Caller, sizeBytes, nil)
 	return convertOverloadError(err)
 }
 
-// acquireWindow leases buffers for a transfer of transferBytes, and returns the bound
+// AcquireWindow leases buffers for a transfer of transferBytes, and returns the bound
 // that the transfer must observe. It is called at most once.
-func (l *memoryLease) acquireWindow(transferBytes int64) (windowBytes int, err error) {
+func (l *MemoryLease) AcquireWindow(transferBytes int64) (windowBytes int, err error) {
 	if transferBytes <= admission.MinStreamBytes {
-		return admission.MinStreamBytes, l.growTo(int(transferBytes))
+		return admission.MinStreamBytes, l.GrowTo(int(transferBytes))
 	}
-	l.stream, err = l.controller.AcquireStream(l.caller, transferBytes)
+	l.stream, err = l.Controller.AcquireStream(l.Caller, transferBytes)
 	return l.stream.SizeBytes(), convertOverloadError(err)
 }
 
-// receiveBlob reads body until its end, or until it has limitBytes.
-func (x *exchange) receiveBlob(body io.Reader, limitBytes int) (*buffer.Buffer, error) {
+// ReceiveBlob reads body until its end, or until it has limitBytes.
+func (x *Exchange) ReceiveBlob(body io.Reader, limitBytes int) (*buffer.Buffer, error) {
 	// A read of net/http cannot be resumed after a timeout, but one of a pipe can.
 	pipeReader, pipeWriter := net.Pipe()
 	source := &relayedBody{Conn: pipeReader}
@@ -76,11 +84,11 @@ func (x *exchange) receiveBlob(body io.Reader, limitBytes int) (*buffer.Buffer, 
 		defer storage.Release()
 		_, source.err = io.CopyBuffer(pipeWriter, body, storage.Bytes)
 	}()
-	blob, reservation, err := x.memory.controller.Receive(&admission.Body{
-		Source: source, Caller: x.memory.caller, SizeBytes: limitBytes, IsEndedByEOF: true,
-		Pool: x.memory.controller.Gateway.Large, StallTimeout: x.stallTimeout,
+	blob, reservation, err := x.Memory.Controller.Receive(&admission.Body{
+		Source: source, Caller: x.Memory.Caller, SizeBytes: limitBytes, IsEndedByEOF: true,
+		Pool: x.Memory.Controller.Gateway.Large, StallTimeout: x.stallTimeout,
 	})
-	x.memory.blob = reservation
+	x.Memory.blob = reservation
 	_ = pipeReader.Close()
 	if err != nil || len(blob.Bytes) == limitBytes {
 		x.interruptRead()
@@ -125,8 +133,8 @@ func convertOverloadError(err error) error {
 	return protocol.Errorf(protocol.Overloaded, "%v; retry, or use another server", err)
 }
 
-// release ends the lease.
-func (l *memoryLease) release() {
+// Release ends the lease.
+func (l *MemoryLease) Release() {
 	l.request.Release()
 	l.blob.Release()
 	l.stream.Release()

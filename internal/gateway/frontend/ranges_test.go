@@ -1,4 +1,4 @@
-package httpapi
+package frontend
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 
 func TestRangesAreClampedToSize(t *testing.T) {
 	const size = 100
-	for header, expected := range map[string][]byteRange{
+	for header, expected := range map[string][]ByteRange{
 		"":                                nil,
 		"items=0-1":                       nil,
 		"bytes=0-0":                       {{0, 1}},
@@ -33,10 +33,10 @@ func TestRangesAreClampedToSize(t *testing.T) {
 		"bytes=99999999999999999999999-":  {{100, 0}},
 		"bytes=5-6, ,\t-1,":               {{5, 2}, {99, 1}},
 	} {
-		specs, err := parseRanges(header)
-		var actual []byteRange
+		specs, err := ParseRanges(header)
+		var actual []ByteRange
 		for _, spec := range specs {
-			actual = append(actual, spec.clamp(size))
+			actual = append(actual, spec.Clamp(size))
 		}
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Errorf("Range %q = %v, %v; expected %v", header, actual, err, expected)
@@ -49,7 +49,7 @@ func TestMalformedRangesAreInvalid(t *testing.T) {
 		"0-5", "bytes", "bytes=", "bytes=-", "bytes=5", "bytes=5-4", "bytes=--5", "bytes=-1-5", "bytes=1-2-3", "bytes=+1-5",
 		"bytes=a-b", "bytes=1 - 5", "bytes=0-1,bytes=2-3", "bytes=" + strings.Repeat("0-1,", maxRangeCount+1),
 	} {
-		if specs, err := parseRanges(header); !errors.Is(err, protocol.InvalidArgument) {
+		if specs, err := ParseRanges(header); !errors.Is(err, protocol.InvalidArgument) {
 			t.Errorf("Range %q = %v, %v; expected %v", header, specs, err, protocol.InvalidArgument)
 		}
 	}
@@ -60,9 +60,9 @@ func FuzzParseRanges(f *testing.F) {
 	f.Add("bytes=9223372036854775807-9223372036854775808", int64(math.MaxInt64))
 	f.Fuzz(func(t *testing.T, header string, size int64) {
 		size &= math.MaxInt64
-		specs, _ := parseRanges(header)
+		specs, _ := ParseRanges(header)
 		for _, spec := range specs {
-			if part := spec.clamp(size); part.offset < 0 || part.length < 0 || part.length > size-part.offset {
+			if part := spec.Clamp(size); part.Offset < 0 || part.Length < 0 || part.Length > size-part.Offset {
 				t.Errorf("Range %q resolves to %+v, outside size=%d", header, part, size)
 			}
 		}
@@ -75,14 +75,14 @@ const (
 	laterTime   = "Thu, 07 Jan 2027 12:00:01 GMT"
 )
 
-var objectValidators = validators{`"a"`, time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)}
+var objectValidators = Validators{`"a"`, time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)}
 
 func TestPreconditions(t *testing.T) {
 	const proceed, notModified, failed = "proceed", "304", "412"
 	for _, testCase := range []struct {
 		method   string
 		header   http.Header
-		current  *validators
+		current  *Validators
 		expected string
 	}{
 		{"GET", http.Header{"If-Match": {`"b"`, `"a"`}}, &objectValidators, proceed},
@@ -99,9 +99,9 @@ func TestPreconditions(t *testing.T) {
 		{"PUT", http.Header{"If-None-Match": {"*"}}, nil, proceed},
 		{"PUT", http.Header{"If-Match": {"*"}}, nil, failed},
 	} {
-		isNotModified, err := checkPreconditions(&http.Request{Method: testCase.method, Header: testCase.header}, testCase.current)
+		isNotModified, err := CheckPreconditions(&http.Request{Method: testCase.method, Header: testCase.header}, testCase.current)
 		actual := proceed
-		if errors.Is(err, preconditionFailed) {
+		if errors.Is(err, PreconditionFailed) {
 			actual = failed
 		} else if isNotModified {
 			actual = notModified
@@ -116,7 +116,7 @@ func TestIfRangeNeedsExactValidator(t *testing.T) {
 	for condition, expected := range map[string]int{"": 1, `"a"`: 1, objectTime: 1, `"b"`: 0, `W/"a"`: 0, laterTime: 0} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		request.Header = http.Header{"Range": {"bytes=0-1"}, "If-Range": {condition}}
-		if specs, err := selectRanges(request, objectValidators); err != nil || len(specs) != expected {
+		if specs, err := SelectRanges(request, objectValidators); err != nil || len(specs) != expected {
 			t.Errorf("If-Range %q selects %v, %v; expected %d ranges", condition, specs, err, expected)
 		}
 	}

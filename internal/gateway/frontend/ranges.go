@@ -1,4 +1,4 @@
-package httpapi
+package frontend
 
 import (
 	"fmt"
@@ -12,27 +12,27 @@ import (
 const (
 	// maxRangeCount bounds the reads that one Range header causes.
 	maxRangeCount = 64
-	// omitted marks the side of a rangeSpec that the header leaves out.
+	// omitted marks the side of a RangeSpec that the header leaves out.
 	omitted = -1
-	// unknownSize is the size of a file whose end was not looked up.
-	unknownSize = -1
+	// UnknownSize is the size of a file whose end was not looked up.
+	UnknownSize = -1
 )
 
-// rangeSpec is one element of a Range header (RFC 9110, 14.1.2): first-last,
+// RangeSpec is one element of a Range header (RFC 9110, 14.1.2): first-last,
 // first-, or -last, in which last is the length of a suffix.
-type rangeSpec struct{ first, last int64 }
+type RangeSpec struct{ First, Last int64 }
 
-// byteRange is a resolved range of a representation.
-type byteRange struct{ offset, length int64 }
+// ByteRange is a resolved range of a representation.
+type ByteRange struct{ Offset, Length int64 }
 
-// parseRanges parses a Range header. It returns nothing for an empty header and
+// ParseRanges parses a Range header. It returns nothing for an empty header and
 // for a unit other than bytes, which a server must ignore.
-func parseRanges(header string) ([]rangeSpec, error) {
+func ParseRanges(header string) ([]RangeSpec, error) {
 	unit, list, hasList := strings.Cut(header, "=")
 	if header == "" || hasList && !strings.EqualFold(strings.TrimSpace(unit), "bytes") {
 		return nil, nil
 	}
-	var specs []rangeSpec
+	var specs []RangeSpec
 	for element := range strings.SplitSeq(list, ",") {
 		element = strings.Trim(element, " \t")
 		if element == "" {
@@ -50,13 +50,13 @@ func parseRanges(header string) ([]rangeSpec, error) {
 	return specs, nil
 }
 
-func parseRangeSpec(text string) (spec rangeSpec, isValid bool) {
+func parseRangeSpec(text string) (spec RangeSpec, isValid bool) {
 	firstText, lastText, hasDash := strings.Cut(text, "-")
 	if !hasDash || text == "-" || strings.Trim(firstText+lastText, "0123456789") != "" {
-		return rangeSpec{}, false
+		return RangeSpec{}, false
 	}
-	spec = rangeSpec{parsePosition(firstText), parsePosition(lastText)}
-	return spec, spec.last == omitted || spec.first <= spec.last
+	spec = RangeSpec{parsePosition(firstText), parsePosition(lastText)}
+	return spec, spec.Last == omitted || spec.First <= spec.Last
 }
 
 // parsePosition converts decimal digits. A number too large for an int64 is legal
@@ -72,26 +72,30 @@ func parsePosition(digits string) int64 {
 	return position
 }
 
-func (s rangeSpec) isClosed() bool { return s.first != omitted && s.last != omitted }
+// IsClosed reports whether s has both positions.
+func (s RangeSpec) IsClosed() bool { return s.First != omitted && s.Last != omitted }
 
-// clamp returns the part of s within size bytes. Its length is zero if there is none.
-func (s rangeSpec) clamp(size int64) byteRange {
-	start := min(s.first, size)
+// Clamp returns the part of s within size bytes. Its length is zero if there is none.
+func (s RangeSpec) Clamp(size int64) ByteRange {
+	start := min(s.First, size)
 	end := size
 	switch {
-	case s.first == omitted:
-		start = max(size-s.last, 0)
-	case s.last != omitted && s.last < size:
-		end = s.last + 1
+	case s.First == omitted:
+		start = max(size-s.Last, 0)
+	case s.Last != omitted && s.Last < size:
+		end = s.Last + 1
 	}
-	return byteRange{start, end - start}
+	return ByteRange{start, end - start}
 }
 
 // formatContentRange returns the Content-Range of r in a representation of size bytes.
-func (r byteRange) formatContentRange(size int64) string {
+func (r ByteRange) formatContentRange(size int64) string {
 	total := "*"
-	if size != unknownSize {
+	if size != UnknownSize {
 		total = strconv.FormatInt(size, 10)
 	}
-	return fmt.Sprintf("bytes %d-%d/%s", r.offset, r.offset+r.length-1, total)
+	return fmt.Sprintf("bytes %d-%d/%s", r.Offset, r.Offset+r.Length-1, total)
 }
+
+// RangeNotSatisfiable is the error code of a Range that selects no byte.
+const RangeNotSatisfiable protocol.Code = "range_not_satisfiable"

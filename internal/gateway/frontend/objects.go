@@ -1,0 +1,74 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// NewObjectCopier returns the source of reader's ranges. It checks only the CRC of a whole
+// object, because hashing would cost more than serving.
+func (g *Gateway) NewObjectCopier(ctx context.Context, reader *client.ObjectReader) RangeCopier {
+	owner := g.Client
+	return func(destination io.Writer, part ByteRange, windowBytes int) (err error) {
+		if owner == g.Client && g.SelectClient(part.Length) != owner {
+			owner = g.BulkClient
+			if reader, err = owner.OpenObject(ctx, reader.Name); err != nil {
+				return err
+			}
+		}
+		return reader.WithoutSHA256Check().WriteRange(ctx, destination, part.Offset, part.Length, client.BufferBytes(windowBytes))
+	}
+}
+
+// ClampRanges returns the parts of specs within an object of size bytes, or nothing for all of it.
+func (x *Exchange) ClampRanges(specs []RangeSpec, size int64) ([]ByteRange, error) {
+	var parts []ByteRange
+	for _, spec := range specs {
+		if part := spec.Clamp(size); part.Length > 0 {
+			parts = append(parts, part)
+		}
+	}
+	// An empty object ignores Range: tools open every object with "bytes=0-".
+	if len(specs) > 0 && len(parts) == 0 && size > 0 {
+		x.Header.Set("Content-Range", fmt.Sprintf("bytes */%d", size))
+		return nil, protocol.Errorf(RangeNotSatisfiable, "range %.100q selects none of the %d bytes of object %q", x.Request.Header.Get("Range"), size, x.Name)
+	}
+	return parts, nil
+}
+
+// NewValidators returns the validators of an object that was created at creationTime.
+func NewValidators(entityTag string, creationTime time.Time) Validators {
+	return Validators{entityTag, creationTime.UTC().Truncate(time.Second)}
+}
+
+// SetValidators sets the response headers that identify an object.
+func (x *Exchange) SetValidators(current Validators) {
+	x.Header.Set("Etag", current.EntityTag)
+	if !current.Modified.IsZero() {
+		x.Header.Set("Last-Modified", current.Modified.Format(http.TimeFormat))
+	}
+}
+
+// CheckPutPreconditions lets "If-None-Match: *" skip the upload of a stored object.
+// It need not be atomic with the write, because a name is written once anyway.
+func (x *Exchange) CheckPutPreconditions(name string, describe func(client.Object) Validators) error {
+	if !hasWritePreconditions(x.Request) {
+		return nil
+	}
+	var current *Validators
+	object, err := x.gateway.Client.StatObject(x.Context, name)
+	if err == nil {
+		current = new(describe(object))
+	} else if !errors.Is(err, protocol.NotFound) {
+		return err
+	}
+	_, err = CheckPreconditions(x.Request, current)
+	return err
+}

@@ -1,0 +1,65 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/gateway/httpapi"
+	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/server"
+)
+
+// startGateways binds the addresses of the enabled interfaces, and passes their servers to serve.
+func startGateways(config Config, storageServer *server.Server, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted, serve func(task func() error)) error {
+	gateway, err := newGateway(config, storageServer)
+	if err != nil {
+		return err
+	}
+	startServer := func(flag, address string, handler http.Handler) error {
+		if address == "" {
+			return nil
+		}
+		listener, err := frontend.Listen(address)
+		if err != nil {
+			return fmt.Errorf("%s: %w", flag, err)
+		}
+		if config.Credentials != nil {
+			listener = tls.NewListener(listener, config.Credentials.ServerTLS())
+		}
+		httpServer := gateway.NewServer(handler)
+		httpServer.ConnState = limitConnections(descriptors)
+		serve(func() error { return httpServer.Serve(listener) })
+		return nil
+	}
+	httpConfig := httpapi.Config{Gateway: gateway, Status: storageServer.Status, ProbeRegistry: registryClient.ProbeQuorum}
+	if config.Credentials != nil {
+		httpConfig.VerifyToken = config.Credentials.VerifyToken
+		httpConfig.CertificateExpiry = config.Credentials.Expiry
+	}
+	return startServer("--http", config.HTTPAddress, httpapi.NewHandler(httpConfig))
+}
+
+// newGateway returns a gateway whose clients connect on first use.
+func newGateway(config Config, storageServer *server.Server) (*frontend.Gateway, error) {
+	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
+	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
+	store, err := client.New(clientConfig)
+	if err != nil {
+		return nil, err
+	}
+	bulkStore, err := client.New(clientConfig)
+	if err != nil {
+		return nil, err
+	}
+	return &frontend.Gateway{
+		Client: store, BulkClient: bulkStore, Admission: storageServer.Admission(), ClusterMap: storageServer.ClusterMap,
+		Logger: config.Logger, Metrics: metrics.NewRequests(),
+	}, nil
+}
