@@ -44,6 +44,10 @@ type ChainStatus struct {
 	Reason string `json:"reason,omitempty"`
 	// Full is true if a member has no space for blobs.
 	Full bool `json:"full"`
+	// Weight is the operator's factor for the chain's share of new data. At 0 it takes none.
+	Weight float64 `json:"weight"`
+	// UsedPercent is the part of its capacity that the chain's data takes, within a few points.
+	UsedPercent int `json:"used_percent"`
 	// StoredBytes is the visible length of the chain's logs.
 	StoredBytes uint64 `json:"stored_bytes"`
 	// Absent names the chain's servers that are neither members nor lost.
@@ -83,7 +87,7 @@ type ProvisionalSeal struct {
 // summarizeChain derives the status of chain from its latest projection, which may be
 // nil, and from the reports of the servers that responded, by name.
 func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, reports map[string]*ServerStatus) ChainStatus {
-	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}}
+	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}, Weight: chain.NominalWeight(), UsedPercent: chain.UsedPercent}
 	for _, server := range chain.UsableServers() {
 		if projection.FindMember(server.Name) < 0 {
 			status.Absent = append(status.Absent, server.Name)

@@ -19,6 +19,7 @@ type adminCommands struct {
 		Drain           drainCommand           `cmd:"" help:"Take servers out of their chains for maintenance."`
 		Undrain         undrainCommand         `cmd:"" help:"Let drained servers rejoin their chains."`
 		DeclareLost     declareLostCommands    `cmd:"" help:"Declare a server, a disk or log ranges permanently lost."`
+		SetWeight       setWeightCommand       `cmd:"" help:"Set a chain's share of new data."`
 		SetSpareDelay   setSpareDelayCommand   `cmd:"" help:"Set how long a server is away before a spare replaces it."`
 		Map             mapCommand             `cmd:"" help:"Print the cluster map as JSON."`
 		Token           tokenCommands          `cmd:"" help:"Create, list and revoke access tokens."`
@@ -60,6 +61,16 @@ type undrainCommand drainCommand
 
 func (c *undrainCommand) Run(env *environment) error {
 	return c.applyPlan(env, c.Wait, func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanUndrain(s, c.Servers) })
+}
+
+type setWeightCommand struct {
+	Chain  uint32  `arg:"" help:"ID of the chain."`
+	Weight float64 `arg:"" help:"Relative to the default of 1. At 0 the chain takes no new data."`
+	changeFlags
+}
+
+func (c *setWeightCommand) Run(env *environment) error {
+	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanWeight(s, c.Chain, c.Weight) })
 }
 
 type setSpareDelayCommand struct {

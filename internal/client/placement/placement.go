@@ -17,19 +17,22 @@ const (
 	spreadBytes = 8 << 20
 )
 
-// Rank returns the IDs of all chains in the order in which name prefers them, by
-// weighted rendezvous hashing. A chain is first for a share of all names that is
-// proportional to its weight, and a new chain does not reorder the others.
+// Rank returns the IDs of the chains that take new data in the order in which name prefers them,
+// by weighted rendezvous hashing. A chain is first for a share of all names that is proportional to
+// its result in cluster.ComputeShares. Adding one of equal use does not reorder the others.
 func Rank(chains []cluster.Chain, name []byte) []uint32 {
 	nameHash := uint64(checksum.Compute(name))
-	ranking := make([]uint32, len(chains))
+	ranking := make([]uint32, 0, len(chains))
 	costs := make([]float64, len(chains))
-	for index := range chains {
+	for index, share := range cluster.ComputeShares(chains) {
+		if share == 0 {
+			continue
+		}
 		// The minimum of exponential variables with rates w(i) is the i-th with
 		// probability w(i) / sum(w).
 		uniform := (float64(mixBits(nameHash^mixBits(uint64(index)+1))>>12) + 0.5) / (1 << 52)
-		ranking[index] = uint32(index)
-		costs[index] = -math.Log(uniform) / chains[index].Weight
+		ranking = append(ranking, uint32(index))
+		costs[index] = -math.Log(uniform) / share
 	}
 	slices.SortFunc(ranking, func(a, b uint32) int { return cmp.Or(cmp.Compare(costs[a], costs[b]), cmp.Compare(a, b)) })
 	return ranking

@@ -74,8 +74,10 @@ type Chain struct {
 	ID uint32 `json:"id"`
 	// Servers are in the preferred chain order.
 	Servers []Server `json:"servers"`
-	// Weight is the chain's relative share of prefixes. It is positive.
+	// Weight is the operator's factor for the chain's share of prefixes. It is positive.
 	Weight float64 `json:"weight"`
+	// UsedPercent is the part of its capacity that the chain's data takes, as its head last published it.
+	UsedPercent int `json:"used_percent,omitempty"`
 	// Slots is what the chain owned before any handover. It is empty for a chain that was added later.
 	Slots SlotRange `json:"slots"`
 	// SinceVersion is the map version that added the chain.

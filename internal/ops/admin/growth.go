@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -110,5 +111,25 @@ func PlanSpareDelay(s Snapshot, delay time.Duration) (*Plan, error) {
 	} else {
 		plan.addEffect("a spare replaces a server that has been away for %s (spares: %d)", delay, len(s.Map.Spares))
 	}
+	return plan.finish(s.Map)
+}
+
+// PlanWeight sets the factor for a chain's share of new data.
+func PlanWeight(s Snapshot, chainID uint32, weight float64) (*Plan, error) {
+	const minWeight, maxWeight = 0.001, 1000
+	if int(chainID) >= len(s.Map.Chains) {
+		return nil, invalidf("chain is %d, expected 0 to %d", chainID, len(s.Map.Chains)-1)
+	}
+	isInRange := weight >= minWeight && weight <= maxWeight
+	if weight != 0 && !isInRange {
+		return nil, invalidf("weight is %g, expected 0, or %g to %d", weight, minWeight, maxWeight)
+	}
+	plan := &Plan{Next: s.Map.Next()}
+	chains := plan.Next.Chains
+	chains[chainID].Weight = max(weight, cluster.ZeroWeight)
+	if !slices.ContainsFunc(chains, func(chain cluster.Chain) bool { return !chain.IsClosed() }) {
+		return nil, refusef("chain %d is the last one with a weight above 0", chainID)
+	}
+	plan.addEffect("chain %d has weight %g, and gets %.0f%% of new data once clients have the map, within 75 s", chainID, weight, 100*cluster.ComputeShares(chains)[chainID])
 	return plan.finish(s.Map)
 }

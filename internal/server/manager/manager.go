@@ -42,6 +42,9 @@ type Manager struct {
 	monitor *membership.Monitor
 	// heartbeatSignals wakes the heartbeat task of each watched peer.
 	heartbeatSignals map[*topology.Peer]platform.Signal
+	peaks            stats.PeakMeter
+	// usageChangeTime is since when the map's UsedPercent has been out of date, or zero.
+	usageChangeTime time.Time
 }
 
 // New returns a manager that answers peers. Run makes it act.
@@ -122,7 +125,11 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	if plan := m.monitor.Decide(state); plan != nil {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
+	m.peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark)
 	if view.IsServing() && view.Replica.IsHead() {
+		if next := m.planUsageChange(snapshot, view, own); next != nil {
+			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
+		}
 		if next := m.monitor.PlanMapChange(snapshot.Map, view.History); next != nil {
 			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
 		}
@@ -144,7 +151,7 @@ func (m *Manager) changeMap(next *cluster.Map) {
 	if err == nil && m.Topology.Snapshot().MapVersion() == next.Version-1 {
 		var isCommitted bool
 		if isCommitted, err = m.Topology.CommitMap(next); isCommitted {
-			m.Logger.Info("servers of the chain changed in the cluster map", "version", next.Version)
+			m.Logger.Info("the chain changed in the cluster map", "version", next.Version)
 		}
 	}
 	if err != nil {

@@ -50,6 +50,12 @@ type Load struct {
 	QueueDelay time.Duration `json:"queue_delay_ns,omitempty"`
 }
 
+// PeakRate is the highest sustained rate of a log on one day, which counts from the Unix epoch.
+type PeakRate struct {
+	Day            int64  `json:"day"`
+	BytesPerSecond uint64 `json:"bytes_per_s"`
+}
+
 // MaxHistoryPage bounds the projections of one HistoryResponse.
 const MaxHistoryPage = 256
 
@@ -225,6 +231,8 @@ type ServerStatus struct {
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
 	// UnarchivedBytes are committed and not in a pack yet. It is nil without archive disks.
 	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
+	// PeakRates holds the highest rate of the chain's log that this process saw on each recent day.
+	PeakRates []PeakRate `json:"peak_rates,omitempty"`
 	// Memory has the usage of each pool of requests or responses.
 	Memory []admission.PoolStatus `json:"memory,omitempty"`
 	// HasConflict is true if a conflict of histories has halted the server.

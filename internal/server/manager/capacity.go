@@ -1,0 +1,61 @@
+package manager
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Every client downloads each version of the map. So a head publishes its chain's use only when that
+// has differed by usageStepPercent for usageDelay, which is about 33 times in the chain's life.
+const (
+	usageStepPercent = 3
+	usageDelay       = 5 * time.Second
+)
+
+// sumAvailableBytes counts the archive disks if there are any, and otherwise the log disks.
+func sumAvailableBytes(disks []protocol.DiskStatus) (availableBytes uint64) {
+	hasArchive := slices.ContainsFunc(disks, func(disk protocol.DiskStatus) bool { return disk.IsArchive })
+	for _, disk := range disks {
+		if disk.IsArchive == hasArchive {
+			availableBytes += disk.AvailableBytes
+		}
+	}
+	return availableBytes
+}
+
+// computeUsedPercent counts only the chain's own data as used, so other files on a disk lower its capacity.
+func computeUsedPercent(storedBytes, availableBytes uint64) int {
+	return int(100 * float64(storedBytes) / float64(max(storedBytes+availableBytes, 1)))
+}
+
+// planUsageChange returns the next map if the head should publish its chain's use, and nil otherwise.
+// The member with the least space decides. The caller holds mutex.
+func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat) *cluster.Map {
+	availableBytes := sumAvailableBytes(m.Store.Health().Disks)
+	usedPercent := computeUsedPercent(view.History.SealedBytes()+own.Watermark, availableBytes)
+	now := m.Runtime.Now()
+	switch difference := usedPercent - snapshot.Chain.UsedPercent; {
+	case max(difference, -difference) < usageStepPercent:
+		m.usageChangeTime = time.Time{}
+	case m.usageChangeTime.IsZero():
+		m.usageChangeTime = now
+	case now.Sub(m.usageChangeTime).Abs() >= usageDelay:
+		m.usageChangeTime = now
+		next := snapshot.Map.Next()
+		next.Chains[snapshot.Chain.ID].UsedPercent = usedPercent
+		return next
+	}
+	return nil
+}
+
+// ListPeakRates returns the recent daily peaks of the chain's log.
+func (m *Manager) ListPeakRates() []protocol.PeakRate {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peaks.ListPeaks()
+}
