@@ -78,7 +78,13 @@ func (s *simulation) probeChains() error {
 	s.runConcurrently(len(chains), func(index int) {
 		prefix := "probe"
 		c := pick(s.Scheduler, s.clients...)
-		for placement.Rank(chains, []byte(prefix))[0] != chains[index].ID {
+		// The client may have an older map, so the prefix must prefer the chain at any published use.
+		leastFavorable := slices.Clone(chains)
+		for other := range leastFavorable {
+			leastFavorable[other].UsedPercent = 0
+		}
+		leastFavorable[index].UsedPercent = 100
+		for placement.Rank(leastFavorable, []byte(prefix))[0] != chains[index].ID {
 			prefix += "+"
 		}
 		errs[index] = s.waitUntil(history.RecoveryTimeout, func() error {
