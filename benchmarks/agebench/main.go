@@ -105,4 +105,6 @@ func prepareSubject(ctx context.Context, clusterDirectory string, isAged bool) (
 	return startSubject(ctx, clusterDirectory, isAged)
 }
 
-func computeMedian(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+func computeMedian(values []float64) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2]
+}
