@@ -36,7 +36,12 @@ func computeUsedPercent(storedBytes, availableBytes uint64) int {
 // planUsageChange returns the next map if the head should publish its chain's use, and nil otherwise.
 // The member with the least space decides. The caller holds mutex.
 func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat) *cluster.Map {
-	availableBytes := sumAvailableBytes(m.Store.Health().Disks)
+	availableBytes := *own.AvailableBytes
+	for _, peer := range snapshot.Peers {
+		if peerBytes := peer.LastHeartbeat().AvailableBytes; peerBytes != nil && view.Projection.FindMember(peer.Name) >= 0 {
+			availableBytes = min(availableBytes, *peerBytes)
+		}
+	}
 	usedPercent := computeUsedPercent(view.History.SealedBytes()+own.Watermark, availableBytes)
 	now := m.Runtime.Now()
 	switch difference := usedPercent - snapshot.Chain.UsedPercent; {

@@ -62,6 +62,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
+	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))
 	heartbeat.IngestLimit = health.IngestLimit
 	m.ownIngestLimit.Store(health.IngestLimit)
 	if health.IsExhausted {

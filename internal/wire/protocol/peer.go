@@ -47,6 +47,8 @@ type Heartbeat struct {
 	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
 	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
 	Space        SpaceLevel `json:"space,omitempty"`
+	// AvailableBytes is the free space of the disks that keep blobs. Older releases omit it.
+	AvailableBytes *uint64 `json:"available_bytes,omitempty"`
 	// IngestLimit, if not nil, is the number of log bytes per second that the server can take until its archiver frees space.
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
