@@ -13,10 +13,13 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
 )
 
 const (
-	archiverInterval = 100 * time.Millisecond
+	// The archiver polls at archiverInterval while data waits for a commit, a disk or a repair.
+	archiverInterval     = 100 * time.Millisecond
+	idleArchiverInterval = 5 * time.Second
 	// A window is skipped for archiveRetryDelay after a failure, and for emptyWindowDelay if no batch starts in it.
 	archiveRetryDelay = time.Second
 	emptyWindowDelay  = time.Minute
@@ -30,6 +33,8 @@ type CommittedLength struct {
 	Bytes uint64
 	// IsFinal is true if the log has a final seal.
 	IsFinal bool
+	// Lost holds the ranges that an operator has declared lost, so that no repair supplies them.
+	Lost rangeset.Set
 }
 
 // excludes reports whether the byte at offset will never be visible.
@@ -40,11 +45,18 @@ func (c CommittedLength) excludes(offset uint64) bool { return c.IsFinal && offs
 type archiver struct {
 	*Store
 	findCommitted func(cluster.EpochID) CommittedLength
+	wakeup        task.Wakeup
 
 	// Store.mutex guards the fields below.
-	jobs       []*archiveJob
-	isPlanning bool
-	retryTimes map[logOffset]time.Time
+	// candidates has each log that may need the archiver.
+	candidates map[cluster.EpochID]bool
+	// misplacedPacks may be packs on a log disk.
+	misplacedPacks []*extent
+	// uninstalledPacks were written and read back, but the catalog does not name them.
+	uninstalledPacks []segment.Segment
+	jobs             []*archiveJob
+	isPlanning       bool
+	retryTimes       map[logOffset]time.Time
 	// progressTime is the latest time at which a job succeeded or the log disks had space.
 	progressTime time.Time
 	// recentDisks took the latest jobs, in that order.
@@ -83,60 +95,41 @@ func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLengt
 	if !s.disks.HasArchive() {
 		return
 	}
-	a := &archiver{Store: s, findCommitted: findCommitted, retryTimes: map[logOffset]time.Time{}, progressTime: s.runtime.Now()}
-	s.archiver.Store(a)
+	a := &archiver{
+		Store: s, findCommitted: findCommitted,
+		candidates: map[cluster.EpochID]bool{}, retryTimes: map[logOffset]time.Time{}, progressTime: s.runtime.Now(),
+	}
+	s.withMutex(func() {
+		s.archiver.Store(a)
+		for _, id := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
+			for _, e := range s.logs[id].extents {
+				s.notifyArchiver(e)
+			}
+		}
+	})
 	s.tasks.Start(s.runPendingReclamations)
-	s.tasks.Start(func() {
-		for !s.tasks.IsStopped() {
-			if headroomBytes, _ := s.disks.MeasureLogSpace(); headroomBytes > 0 {
-				s.withMutex(func() { a.progressTime = s.runtime.Now() })
-			}
-			if !a.startNextJob() {
-				s.tasks.Sleep(archiverInterval)
-			}
+	s.tasks.Start(a.run)
+}
+
+// WakeArchiver follows a new seal, which makes the rest of its log ready for the archiver.
+func (s *Store) WakeArchiver() {
+	if a := s.archiver.Load(); a != nil {
+		s.tasks.Notify(&a.wakeup)
+	}
+}
+
+func (a *archiver) run() {
+	for !a.tasks.IsStopped() {
+		logs := a.listUnarchivedLogs()
+		if a.startNextJob(logs) {
+			continue
 		}
-	})
-}
-
-// unarchivedLog is a log with Indexed ranges that are not in packs.
-type unarchivedLog struct {
-	id        cluster.EpochID
-	ranges    rangeset.Set
-	committed CommittedLength
-}
-
-func (l unarchivedLog) listCommitted() rangeset.Set {
-	return l.ranges.Intersect(rangeset.Set{}.Add(rangeset.Range{End: l.committed.Bytes}))
-}
-
-// listUnarchivedLogs returns the oldest log first.
-func (a *archiver) listUnarchivedLogs() (logs []unarchivedLog) {
-	a.withMutex(func() {
-		for id, table := range a.logs {
-			if !slices.Equal(table.Indexed, table.packed) {
-				logs = append(logs, unarchivedLog{id: id, ranges: table.Indexed.Subtract(table.packed)})
-			}
+		interval := archiverInterval
+		if !slices.ContainsFunc(logs, a.needsPolling) && !a.isLogSpaceLow() {
+			interval = idleArchiverInterval
 		}
-	})
-	slices.SortFunc(logs, func(x, y unarchivedLog) int { return compareLogs(x.id, y.id) })
-	for position := range logs {
-		logs[position].committed = a.findCommitted(logs[position].id)
+		a.tasks.WaitFor(&a.wakeup, interval)
 	}
-	return logs
-}
-
-// UnarchivedBytes returns the committed bytes that are in segments. It does no I/O, and
-// returns nil if the store does not archive.
-func (s *Store) UnarchivedBytes() *uint64 {
-	a := s.archiver.Load()
-	if a == nil {
-		return nil
-	}
-	var sizeBytes uint64
-	for _, log := range a.listUnarchivedLogs() {
-		sizeBytes += log.listCommitted().Length()
-	}
-	return &sizeBytes
 }
 
 // listActiveJobs omits the jobs on a disk that has failed, which may never end. It needs the mutex.
@@ -145,12 +138,11 @@ func (a *archiver) listActiveJobs() []*archiveJob {
 }
 
 // startNextJob reports whether there was work.
-func (a *archiver) startNextJob() bool {
+func (a *archiver) startNextJob(logs []unarchivedLog) bool {
 	if !a.catalog.IsReady() {
 		a.withMutex(func() { a.isPlanning = false })
 		return false
 	}
-	logs := a.listUnarchivedLogs()
 	var found *window
 	var isOverBudget bool
 	a.withMutex(func() {
@@ -158,6 +150,7 @@ func (a *archiver) startNextJob() bool {
 		maps.DeleteFunc(a.retryTimes, func(_ logOffset, retryTime time.Time) bool {
 			return !retryTime.After(now) || retryTime.Sub(now) > emptyWindowDelay
 		})
+		a.discardUninstalledPacks(a.isObsolete)
 		memoryBytes := 0
 		for _, job := range a.listActiveJobs() {
 			memoryBytes += job.memoryBytes
@@ -169,7 +162,7 @@ func (a *archiver) startNextJob() bool {
 		a.isPlanning = found != nil
 	})
 	if found == nil {
-		return !isOverBudget && a.startEviction(logs)
+		return !isOverBudget && (a.startEviction(logs) || a.startPackMove())
 	}
 	if err := a.startPack(found); err != nil {
 		a.recordFailure(logOffset{found.log, found.Start}, err)
@@ -192,7 +185,7 @@ func (a *archiver) delayRetry(start logOffset, delay time.Duration) {
 func (a *archiver) findWindow(log unarchivedLog) *window {
 	table := a.logs[log.id]
 	windowBytes := a.config.PackBytes
-	taken := table.packed
+	taken := table.packed.Union(log.lost)
 	for _, job := range a.listActiveJobs() {
 		if job.log == log.id && job.target.IsPack() {
 			taken = taken.Add(job.Range)
@@ -262,32 +255,84 @@ func (a *archiver) startPack(w *window) error {
 	job := &archiveJob{log: id.Log, Range: id.Range, memoryBytes: builder.IndexBytes() + writeBufferBytes}
 	layout := builder.Finish()
 	fileBytes := layout.Header.FileBytes()
+	if a.resumePack(job, id, fileBytes) {
+		a.runJob(job, w.Start, func() error { return a.finishPack(job, w, a.newPackWriter(job).readBack(job.target.Path())) })
+		return nil
+	}
 	if err := a.admitJob(job, fileBytes, 2*fileBytes); err != nil {
 		return err
 	}
-	writer := &packWriter{store: a.Store, class: diskqueue.Archive, target: segment.NewPack(a.runtime, job.disk, id, 0)}
-	writer.onProgress = func(sizeBytes uint64) { a.withMutex(func() { job.doneBytes += sizeBytes }) }
-	a.withMutex(func() { job.target = writer.target })
+	a.withMutex(func() { job.target = segment.NewPack(a.runtime, job.disk, id, 0) })
 	a.runJob(job, w.Start, func() error {
-		err := writer.write(func() error {
+		writer := a.newPackWriter(job)
+		return a.finishPack(job, w, writer.write(func() error {
 			err := writer.gather(layout, w.sources)
-			layout = nil // Reading back needs one chunk.
-			a.withMutex(func() { job.memoryBytes = packChunkBytes })
+			layout = nil // Reading back does not need it.
+			a.withMutex(func() { job.memoryBytes = packReadDepth * packChunkBytes })
 			return err
-		})
-		if err == nil {
-			err = a.installPack(writer.target)
-		}
-		if err == nil {
-			a.archivedBytes.Add(id.Length())
-			if w.committed.excludes(id.End) {
-				a.requestFinalReclamation(id.Log)
-			}
-			a.logger.Info("archived a pack", "log", id.Log, "range", id.Range, "path", writer.target.Path())
-		}
-		return err
+		}))
 	})
 	return nil
+}
+
+func (a *archiver) newPackWriter(job *archiveJob) *packWriter {
+	return &packWriter{store: a.Store, class: diskqueue.Archive, target: job.target, onProgress: func(sizeBytes uint64) {
+		a.withMutex(func() { job.doneBytes += sizeBytes })
+		job.disk.Queue.SetArchiveUrgent(a.isArchivingUrgent())
+	}}
+}
+
+// finishPack installs the file of job, unless writing it or reading it back has failed with err.
+func (a *archiver) finishPack(job *archiveJob, w *window, err error) error {
+	if err != nil {
+		return err
+	}
+	if err := a.installPack(job.target); err != nil {
+		// While the catalog fails, reclamation cannot delete the file, and each new attempt would add another.
+		a.withMutex(func() { a.uninstalledPacks = append(a.uninstalledPacks, job.target) })
+		return err
+	}
+	a.archivedBytes.Add(job.Length())
+	if w.committed.excludes(job.End) {
+		a.requestFinalReclamation(job.log)
+	}
+	a.logger.Info("archived a pack", "log", job.log, "range", job.Range, "path", job.target.Path())
+	return nil
+}
+
+// resumePack makes job continue with the uninstalled file of the pack id, and reports whether there is one.
+// isWritingPack has kept reclamation from that file since its creation.
+func (a *archiver) resumePack(job *archiveJob, id pack.ID, fileBytes uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.discardUninstalledPacks(func(file segment.Segment) bool {
+		return file.Log == id.Log && file.PackID().Overlaps(id.Range) && file.PackID() != id
+	})
+	position := slices.IndexFunc(a.uninstalledPacks, func(file segment.Segment) bool { return file.PackID() == id })
+	if position < 0 {
+		return false
+	}
+	job.target = a.uninstalledPacks[position]
+	job.disk = job.target.Disk
+	a.uninstalledPacks = slices.Delete(a.uninstalledPacks, position, position+1)
+	a.registerJob(job, fileBytes)
+	return true
+}
+
+// isObsolete reports whether no job will install file. It needs the mutex.
+func (a *archiver) isObsolete(file segment.Segment) bool {
+	return !file.Disk.IsUsable() || slices.ContainsFunc(a.logs[file.Log].packed, file.PackID().Overlaps)
+}
+
+// discardUninstalledPacks leaves the selected files to reclamation. It needs the mutex.
+func (a *archiver) discardUninstalledPacks(isSelected func(segment.Segment) bool) {
+	a.uninstalledPacks = slices.DeleteFunc(a.uninstalledPacks, func(file segment.Segment) bool {
+		if !isSelected(file) {
+			return false
+		}
+		a.requestReclamation(file.Disk, file.Log)
+		return true
+	})
 }
 
 // admitJob waits for an idle archive disk with sizeBytes of space, and assigns it to job.
@@ -303,10 +348,7 @@ func (a *archiver) admitJob(job *archiveJob, sizeBytes, transferredBytes uint64)
 			job.disk = a.selectIdleDisk(candidates)
 		}
 		if job.disk != nil {
-			job.startTime = a.runtime.Now()
-			job.totalBytes = transferredBytes
-			a.jobs = append(a.jobs, job)
-			a.recentDisks = append(slices.DeleteFunc(a.recentDisks, func(d *disk.Disk) bool { return d == job.disk }), job.disk)
+			a.registerJob(job, transferredBytes)
 		}
 		return err != nil || job.disk != nil
 	}
@@ -315,24 +357,43 @@ func (a *archiver) admitJob(job *archiveJob, sizeBytes, transferredBytes uint64)
 	return err
 }
 
-// selectIdleDisk avoids the half of the candidates that took the latest jobs, so that a long read
-// uses several disks. Among the rest, a disk with more space is more likely. It needs the mutex.
+// registerJob needs the mutex.
+func (a *archiver) registerJob(job *archiveJob, transferredBytes uint64) {
+	job.startTime = a.runtime.Now()
+	job.totalBytes = transferredBytes
+	a.jobs = append(a.jobs, job)
+	a.recentDisks = append(slices.DeleteFunc(a.recentDisks, func(d *disk.Disk) bool { return d == job.disk }), job.disk)
+}
+
+// selectIdleDisk avoids the disks that repair uses, and then the half of the candidates that took the latest
+// jobs, so that a long read uses several disks. Among the rest, a disk with more space is more likely. It needs the mutex.
 func (a *archiver) selectIdleDisk(candidates []*disk.Disk) *disk.Disk {
 	recent := a.recentDisks[max(0, len(a.recentDisks)-len(candidates)/2):]
-	idle := slices.DeleteFunc(candidates, func(d *disk.Disk) bool {
-		return slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.disk == d })
-	})
-	preferred := slices.DeleteFunc(slices.Clone(idle), func(d *disk.Disk) bool { return slices.Contains(recent, d) })
-	if len(preferred) == 0 {
-		return a.disks.SelectAmong(idle)
+	idle := slices.DeleteFunc(candidates, a.isArchivingTo)
+	idle = avoidDisks(idle, func(d *disk.Disk) bool { return d.Queue.Status().HasRepair })
+	return a.disks.SelectAmong(avoidDisks(idle, func(d *disk.Disk) bool { return slices.Contains(recent, d) }))
+}
+
+// avoidDisks returns the disks that are not avoided, or all if every one is.
+func avoidDisks(disks []*disk.Disk, isAvoided func(*disk.Disk) bool) []*disk.Disk {
+	if preferred := slices.DeleteFunc(slices.Clone(disks), isAvoided); len(preferred) > 0 {
+		return preferred
 	}
-	return a.disks.SelectAmong(preferred)
+	return disks
+}
+
+// isArchivingTo reports whether d has a job. It needs the mutex.
+func (s *Store) isArchivingTo(d *disk.Disk) bool {
+	a := s.archiver.Load()
+	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.disk == d })
 }
 
 // runJob runs work in the background. After a failure, the window at windowStart is delayed.
 func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error) {
 	a.tasks.Start(func() {
+		job.disk.Queue.SetArchiveUrgent(a.isArchivingUrgent())
 		err := work()
+		job.disk.Queue.SetArchiveUrgent(false)
 		if err != nil {
 			a.recordFailure(logOffset{job.log, windowStart}, err)
 		}
@@ -344,6 +405,7 @@ func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error
 				a.progressTime = a.runtime.Now()
 			}
 		})
+		a.WakeArchiver()
 	})
 }
 
@@ -353,5 +415,5 @@ func (s *Store) isWritingPack(file segment.Segment) bool {
 		return true
 	}
 	a := s.archiver.Load()
-	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.target == file })
+	return a != nil && (slices.Contains(a.uninstalledPacks, file) || slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.target == file }))
 }

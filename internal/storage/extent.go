@@ -35,12 +35,16 @@ type extent struct {
 	isLocked bool
 	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
+	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
+	packFileBytes uint64
 	// catalogGeneration identifies the latest catalog that has the rows of the index.
 	catalogGeneration uint32
 	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index.
 	needsRestoredIndex bool
 	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
 	isIndexSuspect bool
+	// isMisplaced is true while e is in archiver.misplacedPacks.
+	isMisplaced bool
 	// isDirty requests a pass of the maintenance task, which exists while hasTask is set.
 	isDirty, hasTask bool
 }
@@ -128,6 +132,7 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 	}
 	t.extents = slices.Insert(t.extents, len(t.extents)-len(t.listExtentsFrom(e.Start)), e)
 	t.addCoverage(e, watermark)
+	s.notifyArchiver(e)
 }
 
 // addCoverage follows the insertion or the growth of e.
@@ -217,7 +222,13 @@ func (s *Store) lockExtent(e *extent) (view extentView, isCurrent bool) {
 	return view, isCurrent
 }
 
-func (s *Store) unlockExtent(e *extent) { s.update(func() { e.isLocked = false }) }
+// unlockExtent follows the indexing of e and every replacement of its file.
+func (s *Store) unlockExtent(e *extent) {
+	s.update(func() {
+		e.isLocked = false
+		s.notifyArchiver(e)
+	})
+}
 
 // ReportDamage marks a batch as Damaged after a checksum mismatch or a read error.
 func (s *Store) ReportDamage(log cluster.EpochID, batchRange rangeset.Range) {

@@ -13,6 +13,8 @@ type Health struct {
 	// IngestLimit is nil unless the archive has space. It is then the number of bytes per second that
 	// the log disks can take until the archiver frees space.
 	IngestLimit *uint64
+	// ArchiveJobCount archive disks are taking data from the log disks.
+	ArchiveJobCount int
 	// ArchivedBytes is the length of log that was packed since Open.
 	ArchivedBytes uint64
 	// IsExhausted is true from a write that failed for lack of space, or a measurement that

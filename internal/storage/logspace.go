@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -20,6 +22,8 @@ const (
 	fullLogTimeout = 5 * time.Second
 	// assumedJobRate is the speed of a job, in bytes per second, before it has shown its own.
 	assumedJobRate = 150e6
+	// maxRepairDelay is the wait of each write of repair while appends may need the remaining log space.
+	maxRepairDelay = time.Second
 )
 
 // hasArchiveSpace reports whether an archive disk can take at least a segment.
@@ -34,6 +38,14 @@ func (s *Store) applyArchiveSpace(health *Health) {
 		return
 	}
 	jobs := a.listActiveJobs()
+	health.ArchiveJobCount = len(jobs)
+	headroomBytes, _ := s.disks.MeasureLogSpace()
+	if headroomBytes > 0 {
+		a.progressTime = s.runtime.Now()
+	}
+	if s.isLogSpaceLow() {
+		s.WakeArchiver()
+	}
 	isStuck := health.IsFull && len(jobs) == 0 && !a.isPlanning && s.runtime.Now().Sub(a.progressTime).Abs() > fullLogTimeout
 	health.IsFull = isStuck || !s.hasArchiveSpace()
 	if health.IsFull {
@@ -47,7 +59,6 @@ func (s *Store) applyArchiveSpace(health *Health) {
 		}
 		horizon += remaining
 	}
-	headroomBytes, _ := s.disks.MeasureLogSpace()
 	health.IngestLimit = new(uint64(float64(headroomBytes) / horizon.Seconds()))
 }
 
@@ -64,18 +75,28 @@ func (s *Store) isLogSpaceLow() bool {
 	return headroomBytes < min(totalBytes/4, max(s.config.PackBytes/2, 2*s.config.SegmentBytes))
 }
 
-// waitForLogSpace delays repair while log space is low and the archiver is freeing some.
+// isArchivingUrgent reports whether appends could fill the log disks during a job that gets only its normal
+// share of a disk. At the full share, a chain's peak load adds one pack during a job.
+func (s *Store) isArchivingUrgent() bool {
+	headroomBytes, _ := s.disks.MeasureLogSpace()
+	return headroomBytes < 3*s.config.PackBytes
+}
+
+// waitForLogSpace delays repair while the archiver is freeing log space that appends may need
+// before then. Repair stops if that space is low, and otherwise keeps a minimum rate.
 func (s *Store) waitForLogSpace() {
 	a := s.archiver.Load()
-	mayWrite := func() bool {
-		return a == nil || s.tasks.IsStopped() || !s.isLogSpaceLow() || !a.isPlanning && len(a.listActiveJobs()) == 0
-	}
-	for !s.waitUntil(archiverInterval, mayWrite) {
+	isArchiverIdle := func() bool { return a == nil || s.tasks.IsStopped() || !a.isPlanning && len(a.listActiveJobs()) == 0 }
+	s.waitUntil(maxRepairDelay, func() bool {
+		headroomBytes, totalBytes := s.disks.MeasureLogSpace()
+		return isArchiverIdle() || headroomBytes >= min(totalBytes/2, 2*s.config.PackBytes)
+	})
+	for !s.waitUntil(archiverInterval, func() bool { return isArchiverIdle() || !s.isLogSpaceLow() }) {
 	}
 }
 
 // startEviction moves a segment that cannot be packed to an archive disk, and reports whether it found
-// one. That is any beyond the final length of its log. While log space is low and no job will free some, it
+// one. That is any with a lost range or beyond the final length of its log. While log space is low and no job will free some, it
 // is any at all: its window may be damaged, incomplete or larger than the log disks.
 func (a *archiver) startEviction(logs []unarchivedLog) bool {
 	var view extentView
@@ -85,11 +106,12 @@ func (a *archiver) startEviction(logs []unarchivedLog) bool {
 		}
 		isLow := a.isLogSpaceLow()
 		for _, log := range logs {
-			for _, r := range log.ranges {
-				if !isLow && log.committed.IsFinal {
-					r.Start = max(r.Start, log.committed.Bytes)
-				}
-				if view.extent == nil && (isLow || log.committed.IsFinal) {
+			ranges := log.ranges
+			if !isLow {
+				ranges = log.listUnpackable()
+			}
+			for _, r := range ranges {
+				if view.extent == nil {
 					view = a.findEvictable(log, r)
 				}
 			}
@@ -108,9 +130,6 @@ func (a *archiver) startEviction(logs []unarchivedLog) bool {
 
 // findEvictable returns the first extent in r that is on a log disk, or nothing. It needs the mutex.
 func (a *archiver) findEvictable(log unarchivedLog, r rangeset.Range) extentView {
-	if r.IsEmpty() {
-		return extentView{}
-	}
 	extents := a.logs[log.id].listExtentsIn(r)
 	position := slices.IndexFunc(extents, func(e *extent) bool {
 		_, isDelayed := a.retryTimes[logOffset{log.id, e.Start}]
@@ -148,4 +167,55 @@ func (a *archiver) moveExtent(e *extent, job *archiveJob) error {
 	a.reclaimLog(view.Segment.Disk, view.Segment.Log, verifiedCopies{})
 	view.Segment.Disk.RefreshSpace()
 	return err
+}
+
+// startPackMove moves a pack from a log disk to an archive disk, and reports whether it found one.
+func (a *archiver) startPackMove() bool {
+	var view extentView
+	a.withMutex(func() {
+		a.misplacedPacks = slices.DeleteFunc(a.misplacedPacks, func(e *extent) bool {
+			e.isMisplaced = !e.segment.Disk.IsArchive && a.logs[e.segment.Log].findExtent(e.Start) == e
+			return !e.isMisplaced
+		})
+		position := slices.IndexFunc(a.misplacedPacks, func(e *extent) bool {
+			_, isDelayed := a.retryTimes[logOffset{e.segment.Log, e.Start}]
+			return !isDelayed && len(e.listDamage()) == 0 && len(a.disks.ListArchive(e.Length())) > 0
+		})
+		if position >= 0 && len(a.listActiveJobs()) == 0 {
+			view = a.misplacedPacks[position].view()
+		}
+	})
+	if view.extent == nil {
+		return false
+	}
+	job := &archiveJob{log: view.Segment.Log, Range: view.Range}
+	if err := a.admitJob(job, view.Length(), view.Length()); err != nil {
+		return false
+	}
+	id := view.Segment.PackID()
+	a.withMutex(func() { job.target = segment.NewPack(a.runtime, job.disk, id, view.Segment.Generation()+1) })
+	a.runJob(job, view.Start, func() error { return a.movePack(view.extent, job) })
+	return true
+}
+
+// movePack copies the file of e to job.target, and leaves the old one to reclamation, which reads the new one back.
+func (a *archiver) movePack(e *extent, job *archiveJob) error {
+	id := job.target.PackID()
+	fetch := func(blocks rangeset.Range) iter.Seq[*buffer.Buffer] {
+		return func(yield func(*buffer.Buffer) bool) {
+			if data, err := a.ReadPack(diskqueue.Requester{Class: diskqueue.Archive}, id, blocks); err == nil {
+				yield(data)
+			}
+		}
+	}
+	header, err := fetchHeader(id, fetch)
+	if err != nil {
+		return err
+	}
+	writer := a.newPackWriter(job)
+	writer.isReadBackDeferred = true
+	if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
+		return err
+	}
+	return a.switchPack(e, job.target)
 }

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -20,6 +22,9 @@ import (
 // packChunkBytes is the unit in which packs are written and verified. It gives a hard disk
 // that has other work 83% of its sequential rate.
 const packChunkBytes = 8 << 20
+
+// packReadDepth chunks of a long verification are outstanding, so that the disk's queue always has the next one.
+const packReadDepth = 2
 
 // errRunMoved reports that a catalog row was read while its extent was being replaced.
 var errRunMoved = errors.New("the extent of the run was replaced")
@@ -134,29 +139,74 @@ func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) 
 	return damaged, nil
 }
 
-// findInvalidBlocks reads a range of whole blocks, and calls onRead with the size of each part. A
-// part that cannot be read is invalid.
+// findInvalidBlocks reads a range of whole blocks, and calls onRead with the size of each part,
+// concurrently. A part that cannot be read is invalid.
 func (s *Store) findInvalidBlocks(reader pack.Reader, blocks rangeset.Range, onRead func(sizeBytes uint64)) (invalid rangeset.Set, err error) {
-	chunk := buffer.Get(int(min(blocks.Length(), packChunkBytes)))
-	defer chunk.Release()
-	for start := blocks.Start; start < blocks.End; start += packChunkBytes {
-		if s.tasks.IsStopped() {
-			return nil, errClosed
-		}
+	var mutex sync.Mutex
+	chunkCount := (blocks.Length() + packChunkBytes - 1) / packChunkBytes
+	platform.RunParallel(s.runtime, int(chunkCount), packReadDepth, func(number int) {
+		start := blocks.Start + uint64(number)*packChunkBytes
 		part := rangeset.Range{Start: start, End: min(start+packChunkBytes, blocks.End)}
-		data := chunk.Bytes[:part.Length()]
-		err := reader.ReadBlocks(data, start)
-		switch {
-		case err == nil:
-			invalid = invalid.Union(reader.ID.FindInvalidBlocks(data, start))
-		case isDamage(err):
-			invalid = invalid.Add(part)
-		default:
-			return nil, err
-		}
+		found, partErr := s.checkChunk(reader, part)
 		onRead(part.Length())
+		mutex.Lock()
+		defer mutex.Unlock()
+		invalid = invalid.Union(found)
+		err = cmp.Or(err, partErr)
+	})
+	if err != nil {
+		return nil, err
 	}
 	return invalid, nil
+}
+
+// checkChunk is findInvalidBlocks with one read.
+func (s *Store) checkChunk(reader pack.Reader, blocks rangeset.Range) (invalid rangeset.Set, err error) {
+	if s.tasks.IsStopped() {
+		return nil, errClosed
+	}
+	chunk := buffer.Get(int(blocks.Length()))
+	defer chunk.Release()
+	err = reader.ReadBlocks(chunk.Bytes, blocks.Start)
+	switch {
+	case err == nil:
+		return reader.ID.FindInvalidBlocks(chunk.Bytes, blocks.Start), nil
+	case isDamage(err):
+		return rangeset.Set{blocks}, nil
+	}
+	return nil, err
+}
+
+// areBlocksValid reports whether the device has valid copies of the blocks that selectBlocks
+// chooses. It marks nothing, so after false the caller must examine the pack.
+func (s *Store) areBlocksValid(view extentView, selectBlocks func(pack.Reader) (rangeset.Set, error)) bool {
+	return view.IsReadable && view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
+		blocks, err := selectBlocks(reader)
+		for _, r := range blocks {
+			if invalid, err := s.findInvalidBlocks(reader, r, func(uint64) {}); err != nil || len(invalid) > 0 {
+				return pack.ErrCorrupt
+			}
+		}
+		return err
+	}) == nil
+}
+
+// HasArchivedRecord reports whether a pack on the device has an intact copy of the record whose
+// payload is the range payload of the batch at batchRange. It reads none of the batch's other records, each of
+// which would cost two seeks. After false, the record may still be held.
+func (s *Store) HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool {
+	view, _ := s.viewExtent(log, batchRange.Start) // Without an extent the view is empty.
+	if !view.isPack || !view.Contains(batchRange) || batchRange.IsEmpty() || !view.Segment.Disk.IsUsable() {
+		return false
+	}
+	view.Requester.Class = diskqueue.SmallRead
+	var isValid bool
+	refusal := view.Segment.Disk.Queue.RunUnlessHung(func() {
+		isValid = s.areBlocksValid(view, func(reader pack.Reader) (rangeset.Set, error) {
+			return reader.ListRecordBlocks(batchRange.Start, payload)
+		})
+	})
+	return refusal == nil && isValid
 }
 
 // readSummary returns the verified catalog rows of an extent, from its pack or its index file.

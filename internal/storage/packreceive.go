@@ -57,7 +57,7 @@ func (s *Store) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool
 			obstacles = obstacles.Add(e.Range)
 		}
 	}
-	return obstacles, len(s.disks.ListArchive(id.Length())) > 0
+	return obstacles, len(s.disks.ListArchive(id.Length())) > 0 || s.canKeepPacksOnLogDisks(id.Length())
 }
 
 // ReceivePack makes the store hold the pack id, whose batches are committed. If it has that pack, it fetches
@@ -161,14 +161,18 @@ func newNoValidBlockError(id pack.ID, invalid rangeset.Set) error {
 	return fmt.Errorf("%w for range %v of the file of %v", errNoValidBlock, invalid[0], id)
 }
 
-// prepareReception fetches the header, and chooses the file.
-func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWriter, header pack.Header, err error) {
+func fetchHeader(id pack.ID, fetch FetchPack) (pack.Header, error) {
 	block, invalid := fetchValidBlocks(id, rangeset.Range{End: pack.BlockBytes}, fetch)
 	defer block.Release()
 	if len(invalid) > 0 {
-		return nil, header, newNoValidBlockError(id, invalid)
+		return pack.Header{}, newNoValidBlockError(id, invalid)
 	}
-	if header, err = id.DecodeHeader(block.Bytes); err != nil {
+	return id.DecodeHeader(block.Bytes)
+}
+
+// prepareReception fetches the header, and chooses the file.
+func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWriter, header pack.Header, err error) {
+	if header, err = fetchHeader(id, fetch); err != nil {
 		return nil, header, err
 	}
 	writer = &packWriter{store: s, class: diskqueue.Repair, onProgress: func(uint64) {}, isReadBackDeferred: true}
@@ -206,22 +210,19 @@ func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWrite
 
 // selectReceivingDisk draws one of the disks on which the fewest packs are being written. It needs the mutex.
 func (s *Store) selectReceivingDisk(sizeBytes uint64) *disk.Disk {
-	if !s.disks.HasArchive() {
+	candidates := s.disks.ListArchive(sizeBytes)
+	if len(candidates) == 0 {
 		return s.selectPackDisk(sizeBytes)
 	}
-	// The archiver needs a disk for a part of the time only, so sharing with it costs less.
+	// An urgent job of the archiver leaves repair less of a disk than another transfer does.
 	loads := map[*disk.Disk]int{}
 	for _, incoming := range s.incomingPacks {
-		loads[incoming.file.Disk] += 2
+		loads[incoming.file.Disk]++
 	}
 	if a := s.archiver.Load(); a != nil {
 		for _, job := range a.jobs {
-			loads[job.disk]++
+			loads[job.disk] += 2
 		}
-	}
-	candidates := s.disks.ListArchive(sizeBytes)
-	if len(candidates) == 0 {
-		return nil
 	}
 	lowest := loads[slices.MinFunc(candidates, func(a, b *disk.Disk) int { return loads[a] - loads[b] })]
 	return s.disks.SelectAmong(slices.DeleteFunc(candidates, func(d *disk.Disk) bool { return loads[d] > lowest }))

@@ -12,12 +12,32 @@ import (
 )
 
 // selectPackDisk returns a disk for a file of sizeBytes that replaces a pack, or nil. A
-// server whose archive disks were reclassified keeps its packs on log disks.
+// server whose archive disks were reclassified keeps its packs on log disks. It needs the mutex.
 func (s *Store) selectPackDisk(sizeBytes uint64) *disk.Disk {
-	if !s.disks.HasArchive() {
+	if !s.disks.HasArchive() || s.canKeepPacksOnLogDisks(sizeBytes) {
 		return s.disks.Select(sizeBytes + s.disks.MarginBytes())
 	}
 	return s.disks.SelectAmong(s.disks.ListArchive(sizeBytes))
+}
+
+// lockAndSelectPackDisk is selectPackDisk for a caller without the mutex.
+func (s *Store) lockAndSelectPackDisk(sizeBytes uint64) (selected *disk.Disk) {
+	s.withMutex(func() { selected = s.selectPackDisk(sizeBytes) })
+	return selected
+}
+
+// canKeepPacksOnLogDisks reports whether no archive disk works, and all packs fit in half of the
+// log disks. A part of them would not complete the server, and would take space from appends. It needs the mutex.
+func (s *Store) canKeepPacksOnLogDisks(addedBytes uint64) bool {
+	if !s.disks.HasArchive() || len(s.disks.ListArchive(0)) > 0 {
+		return false
+	}
+	var packedBytes uint64
+	for _, table := range s.logs {
+		packedBytes += table.packed.Length()
+	}
+	headroomBytes, totalBytes := s.disks.MeasureLogSpace()
+	return packedBytes <= totalBytes/2 && addedBytes <= headroomBytes/2
 }
 
 // replacePack copies the batches of a pack, its valid ones and fetched ones, to a segment, and
@@ -28,7 +48,7 @@ func (r *restorer) replacePack() (remaining rangeset.Set, err error) {
 	s := r.store
 	// The live log must not wait behind a copy of gigabytes.
 	r.view.Requester.Class = diskqueue.Repair
-	copied, err := r.copyToSegment(s.selectPackDisk(r.view.Length()))
+	copied, err := r.copyToSegment(s.lockAndSelectPackDisk(r.view.Length()))
 	if err != nil || len(r.remaining) > 0 {
 		return r.remaining, err
 	}
@@ -39,7 +59,7 @@ func (r *restorer) replacePack() (remaining rangeset.Set, err error) {
 		return nil, err
 	}
 	layout := builder.Finish()
-	selected := s.selectPackDisk(layout.Header.FileBytes())
+	selected := s.lockAndSelectPackDisk(layout.Header.FileBytes())
 	if selected == nil {
 		return nil, ErrNoSpace
 	}

@@ -23,7 +23,7 @@ func (s *Store) ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.Pac
 				return response
 			}
 			if e.isPack && e.Start >= listedEnd && e.segment.Disk.IsReadable() {
-				response.Packs = append(response.Packs, protocol.PackLocation{Range: e.Range, DiskID: e.segment.Disk.ID})
+				response.Packs = append(response.Packs, protocol.PackLocation{Range: e.Range, DiskID: e.segment.Disk.ID, IsDiskBusy: s.isArchivingTo(e.segment.Disk)})
 				listedEnd = e.End
 			}
 		}

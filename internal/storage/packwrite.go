@@ -72,9 +72,15 @@ type packWriter struct {
 	isReadBackDeferred bool
 
 	file filesystem.File
-	// writing is held while a chunk is written in the background, and guards err.
-	writing platform.Lock
-	err     error
+	// latestWrite is nil before the first chunk. err is the first failure of the writes that have been waited for.
+	latestWrite *chunkWrite
+	err         error
+}
+
+// chunkWrite has its result once lock is released.
+type chunkWrite struct {
+	lock platform.Lock
+	err  error
 }
 
 // write creates the pack from the chunks that produce passes to writeChunk in order. When it succeeds, the file
@@ -126,30 +132,36 @@ func (w *packWriter) openFile() (err error) {
 	})
 }
 
-// writeChunk starts to write chunk once the previous one is written, and releases it.
+// writeChunk starts to write chunk, which it releases, and waits for the previous one. The disk's
+// queue thus has the next chunk when one ends, and need not give that turn to another class.
 func (w *packWriter) writeChunk(chunk *buffer.Buffer, fileOffset uint64) error {
-	w.writing.Acquire(w.store.runtime)
 	if w.err == nil && w.store.tasks.IsStopped() {
 		w.err = errClosed
 	}
-	if err := w.err; err != nil {
+	if w.err != nil {
 		chunk.Release()
-		w.writing.Release()
-		return err
+		return w.err
 	}
+	write := &chunkWrite{}
+	write.lock.Acquire(w.store.runtime)
 	w.store.runtime.Go(func() {
 		sizeBytes := uint64(len(chunk.Bytes))
-		w.err = w.target.Disk.TrackWrite(w.class, sizeBytes, func() error { return w.file.WriteBuffers([][]byte{chunk.Bytes}, int64(fileOffset)) })
+		write.err = w.target.Disk.TrackWrite(w.class, sizeBytes, func() error { return w.file.WriteBuffers([][]byte{chunk.Bytes}, int64(fileOffset)) })
 		chunk.Release()
 		w.onProgress(sizeBytes)
-		w.writing.Release()
+		write.lock.Release()
 	})
-	return nil
+	err := w.waitForChunk()
+	w.latestWrite = write
+	return err
 }
 
 func (w *packWriter) waitForChunk() error {
-	w.writing.Acquire(w.store.runtime)
-	defer w.writing.Release()
+	if write := w.latestWrite; write != nil {
+		write.lock.Acquire(w.store.runtime)
+		write.lock.Release()
+		w.err = cmp.Or(w.err, write.err)
+	}
 	return w.err
 }
 

@@ -156,7 +156,7 @@ func (s *Store) ReadAt(requester diskqueue.Requester, log cluster.EpochID, posit
 	return nil
 }
 
-// ReadRaw reads unverified bytes from the device. It returns at most 16 MiB from
+// ReadRaw reads unverified bytes from the device, or for repair the valid blocks of a pack from the page cache. It returns at most 16 MiB from
 // r.Start up to the last Indexed byte, with zeros for gaps and for what is unreadable.
 // It fails only if r is not aligned, nothing in that range is Indexed, or the process lacks resources.
 func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error) {
@@ -171,7 +171,11 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 	result := buffer.Get(int(end - r.Start))
 	for offset := r.Start; offset < end; {
 		view, err := s.readExtent(diskqueue.Requester{Class: class}, log, offset, func(view extentView) error {
-			return s.newReader(view).ReadDevice(result.Bytes[offset-r.Start:min(end, view.End)-r.Start], offset)
+			part := result.Bytes[offset-r.Start : min(end, view.End)-r.Start]
+			if view.isPack && class == diskqueue.Repair && s.files.ReadPackedLog(view.Requester, view.Segment, part, offset) == nil {
+				return nil
+			}
+			return s.newReader(view).ReadDevice(part, offset)
 		})
 		switch {
 		case view.extent == nil:

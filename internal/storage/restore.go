@@ -212,7 +212,7 @@ func (r *restorer) replaceFile() (remaining rangeset.Set, err error) {
 	s := r.store
 	var selected *disk.Disk
 	if r.view.Segment.Disk.IsArchive {
-		selected = s.selectPackDisk(r.view.Length())
+		selected = s.lockAndSelectPackDisk(r.view.Length())
 	}
 	if selected == nil {
 		selected = s.disks.Select(r.view.Length() + s.disks.MarginBytes())

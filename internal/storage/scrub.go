@@ -86,12 +86,7 @@ func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubRe
 		start = request.Cursor.PackOffset
 	}
 	end := start + request.StepBytes/pack.BlockBytes*pack.BlockBytes
-	// If the header is unreadable, this step is the last one.
-	fileBytes := end
-	damaged, err := s.verifyPack(view, func(sizeBytes uint64) rangeset.Range {
-		fileBytes = sizeBytes
-		return rangeset.Range{Start: start, End: end}.Intersect(selectWholeFile(fileBytes))
-	})
+	fileBytes, damaged, err := s.verifyPackStep(view, rangeset.Range{Start: start, End: end})
 	if err != nil {
 		return ScrubResult{}, err
 	}
@@ -107,4 +102,24 @@ func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubRe
 	result.CheckedBytes = scaleOffset(end) - scaleOffset(start)
 	result.DamagedBytes = damaged.Length()
 	return result, nil
+}
+
+// verifyPackStep is verifyPack for the part of blocks that is in the file. If the header is unreadable,
+// fileBytes is blocks.End, so that the step is the last one.
+func (s *Store) verifyPackStep(view extentView, blocks rangeset.Range) (fileBytes uint64, damaged rangeset.Set, err error) {
+	// Reading the header for each step would cost a third seek.
+	s.withMutex(func() { fileBytes = view.extent.packFileBytes })
+	selectStored := func(pack.Reader) (rangeset.Set, error) {
+		return rangeset.Set{}.Add(blocks.Intersect(selectWholeFile(fileBytes))), nil
+	}
+	if fileBytes > 0 && s.areBlocksValid(view, selectStored) {
+		return fileBytes, nil, nil
+	}
+	fileBytes = blocks.End
+	damaged, err = s.verifyPack(view, func(sizeBytes uint64) rangeset.Range {
+		fileBytes = sizeBytes
+		s.withMutex(func() { view.extent.packFileBytes = sizeBytes })
+		return blocks.Intersect(selectWholeFile(fileBytes))
+	})
+	return fileBytes, damaged, err
 }

@@ -22,6 +22,12 @@ var _ = registerMutants([]mutant{
 	{"R17", "Reclamation trusts a pack that it has not read", testID{"internal/storage", "TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation"}, []edit{
 		{"storage/reclaim.go", "if damaged, err := s.verifyPack(view, selectWholeFile); err != nil || len(damaged) > 0 {", "if false {"},
 	}},
+	{"R17", "A pack whose installation is repeated is not read back again", testID{"internal/storage", "TestPackIsReadBackAgainBeforeALaterInstallation"}, []edit{
+		{"storage/archiver.go", "a.newPackWriter(job).readBack(job.target.Path())", "nil"},
+	}},
+	{"R4", "A record of a pack counts as held although its payload is damaged", testID{"internal/storage", "TestRecordOfAPackIsCheckedOnTheDevice"}, []edit{
+		{"storage/pack/repair.go", ".Add(LocateBlocks(candidate.payloadPositions()))", ""},
+	}},
 	{"R17", "A pack takes uncommitted batches", testID{"internal/storage", "TestPackHoldsOnlyCommittedBatches"}, []edit{
 		{"storage/archiver.go", "range log.listCommitted().Subtract(taken)", "range log.ranges.Subtract(taken)"},
 	}},

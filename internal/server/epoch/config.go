@@ -41,6 +41,7 @@ type Store interface {
 	State(log cluster.EpochID) storage.LogState
 	Write(batches []*batch.Batch) error
 	CloseSegments(log cluster.EpochID)
+	WakeArchiver()
 }
 
 // Topology provides the server's chain and peers, and takes newer cluster maps.

@@ -213,6 +213,7 @@ func (t *Tracker) storeAndPublish(projections []*cluster.Projection) error {
 	if previous.Projection != nil {
 		t.Store.CloseSegments(previous.Projection.ID())
 	}
+	t.Store.WakeArchiver()
 	return nil
 }
 

@@ -24,6 +24,7 @@ type fakeStore struct {
 func (*fakeStore) LoadProjections() [][]byte            { return nil }
 func (*fakeStore) Recover(map[cluster.EpochID]uint64)   {}
 func (*fakeStore) CloseSegments(cluster.EpochID)        {}
+func (*fakeStore) WakeArchiver()                        {}
 func (s *fakeStore) PutProjection(uint64, []byte) error { return s.putError }
 
 type fakeTopology struct {

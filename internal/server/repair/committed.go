@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
 )
@@ -12,8 +13,20 @@ func (r *Repairer) FindCommittedLength(log cluster.EpochID) storage.CommittedLen
 	case !view.History.Contains(log):
 		return storage.CommittedLength{}
 	case log.Number == view.History.Length():
-		return storage.CommittedLength{Bytes: r.findWatermark(view)}
+		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number)}
 	}
 	seal := view.History.Seals()[log.Number-1]
-	return storage.CommittedLength{Bytes: seal.Length, IsFinal: seal.IsFinal()}
+	return storage.CommittedLength{Bytes: seal.Length, IsFinal: seal.IsFinal(), Lost: r.listLostRanges(log.Number)}
+}
+
+// listLostRanges returns what an operator has declared lost of the log of epochNumber.
+func (r *Repairer) listLostRanges(epochNumber uint64) (ranges rangeset.Set) {
+	if chain := r.Topology.Snapshot().Chain; chain != nil {
+		for _, lost := range chain.LostRanges {
+			if lost.Epoch == epochNumber {
+				ranges = ranges.Add(lost.Range)
+			}
+		}
+	}
+	return ranges
 }

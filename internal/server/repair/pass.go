@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -97,7 +98,8 @@ func (p *pass) collectResults() {
 // startJobs starts the queued jobs for which a disk is idle.
 func (p *pass) startJobs() {
 	var diskCount, archiveCount int
-	for _, disk := range p.Store.Health().Disks {
+	health := p.Store.Health()
+	for _, disk := range health.Disks {
 		switch {
 		case disk.State != protocol.DiskHealthy:
 		case disk.IsArchive:
@@ -110,7 +112,7 @@ func (p *pass) startJobs() {
 		runningCount := p.countRunning(func(running *job) bool { return running.isPack == next.isPack })
 		var isReady bool
 		if next.isPack {
-			isReady = runningCount < min(max(archiveCount, 1), maxPackJobs) && p.selectSource(next)
+			isReady = runningCount < min(max(archiveCount-health.ArchiveJobCount, 1), maxPackJobs) && p.selectSource(next)
 		} else {
 			isReady = runningCount < min(max(diskCount, 1), maxBatchJobs) && p.err == nil
 		}
@@ -135,13 +137,20 @@ func (p *pass) countRunning(isCounted func(*job) bool) (count int) {
 	return count
 }
 
-// selectSource chooses an idle disk of the peer with the fewest jobs, if next has one.
+// selectSource chooses a disk without a job, if next has one. It prefers one that the archiver
+// does not use, and then the peer with the fewest jobs.
 func (p *pass) selectSource(next *job) (isFound bool) {
-	lowestCount := len(p.running) + 1
+	lowestLoad := math.MaxInt
 	for _, source := range next.sources {
-		count := p.countRunning(func(running *job) bool { return running.selected.peer == source.peer })
-		if count < lowestCount && p.countRunning(func(running *job) bool { return running.selected == source }) == 0 {
-			lowestCount = count
+		load := p.countRunning(func(running *job) bool { return running.selected.peer == source.peer })
+		if source.isBusy {
+			load += maxPackJobs
+		}
+		usesDisk := func(running *job) bool {
+			return running.selected.peer == source.peer && running.selected.diskID == source.diskID
+		}
+		if load < lowestLoad && p.countRunning(usesDisk) == 0 {
+			lowestLoad = load
 			next.selected = source
 			isFound = true
 		}

@@ -33,6 +33,7 @@ type job struct {
 type packSource struct {
 	peer   *topology.Peer
 	diskID string
+	isBusy bool
 }
 
 // packOffer is a pack that peers have.
@@ -123,7 +124,7 @@ func (p *pass) listOffers(log cluster.EpochID, ranges rangeset.Set) (offers []pa
 				index = len(offers)
 				offers = append(offers, packOffer{Range: location.Range})
 			}
-			offers[index].sources = append(offers[index].sources, packSource{peer, location.DiskID})
+			offers[index].sources = append(offers[index].sources, packSource{peer, location.DiskID, location.IsDiskBusy})
 		}
 		if count := len(response.Packs); count >= protocol.MaxListedPacks {
 			listedEnd = min(listedEnd, response.Packs[count-1].Range.End)

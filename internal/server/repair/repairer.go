@@ -82,12 +82,7 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	for _, number := range unsettled {
 		log := view.History.Find(number).ID()
 		length := view.History.VisibleLength(log, watermark)
-		missing := r.Held(log).Gaps(rangeset.Range{End: length})
-		for _, lost := range chain.LostRanges {
-			if lost.Epoch == number {
-				missing = missing.Subtract(rangeset.Set{lost.Range})
-			}
-		}
+		missing := r.Held(log).Gaps(rangeset.Range{End: length}).Subtract(r.listLostRanges(number))
 		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()
 			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})

@@ -11,9 +11,9 @@ import (
 const (
 	// A scrub step takes scrubStepDuration at the configured rate. Its limits keep a hard
 	// disk's seeks few, and the buffers of 80 disks small.
-	scrubStepDuration     = 400 * time.Millisecond
+	scrubStepDuration     = time.Second
 	minimumScrubStepBytes = 1 << 20
-	maximumScrubStepBytes = 4 << 20
+	maximumScrubStepBytes = 8 << 20
 	// scrubPassDelay separates passes, so that a small archive is not read constantly.
 	scrubPassDelay = 30 * time.Second
 	// maximumPassDuration raises the rate of a disk that stores more than the configured rate

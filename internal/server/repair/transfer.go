@@ -19,7 +19,7 @@ import (
 // network and the local writes overlap.
 const fetchDepth = 4
 
-// archivedChunkBytes of batches take a hard disk about a second to reproduce from a pack.
+// archivedChunkBytes of batches take a hard disk up to two seconds to reproduce from a pack that is not cached.
 const archivedChunkBytes = 1 << 20
 
 const (

@@ -8,7 +8,11 @@ import (
 )
 
 // sharePercents is the part of the time left by the live log that each class gets while all are busy.
-var sharePercents = [ClassCount]time.Duration{SmallRead: 30, Scan: 25, Archive: 25, Repair: 15, Scrub: 5}
+// urgentSharePercents replaces it while appends depend on the archiver for log space.
+var (
+	sharePercents       = [ClassCount]time.Duration{SmallRead: 30, Scan: 25, Archive: 25, Repair: 15, Scrub: 5}
+	urgentSharePercents = [ClassCount]time.Duration{SmallRead: 15, Scan: 8, Archive: 70, Repair: 6, Scrub: 1}
+)
 
 // maxLag bounds the virtual time that an idle class can save. It lets a class that submits
 // one operation at a time keep its share.
@@ -24,7 +28,8 @@ type fairQueue struct {
 	loads []*operation
 	count int
 	// virtualTime is the greatest virtual time at which an operation has started.
-	virtualTime time.Duration
+	virtualTime     time.Duration
+	isArchiveUrgent bool
 }
 
 type classQueue struct {
@@ -147,5 +152,9 @@ func (f *fairQueue) recordStart(class Class) {
 }
 
 func (f *fairQueue) charge(class Class, busyTime time.Duration) {
-	f.classes[class].virtualTime += busyTime * 100 / sharePercents[class]
+	sharePercent := sharePercents[class]
+	if f.isArchiveUrgent {
+		sharePercent = urgentSharePercents[class]
+	}
+	f.classes[class].virtualTime += busyTime * 100 / sharePercent
 }

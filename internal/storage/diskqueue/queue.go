@@ -81,8 +81,8 @@ const (
 	stallTimeout = 2 * time.Second
 	// pollInterval is how often a waiting request's cancellation and the disk's progress are checked.
 	pollInterval = 250 * time.Millisecond
-	// liveTimeout is how long after a Live operation the next one is expected.
-	liveTimeout = time.Second
+	// activityTimeout is how long after an operation the next one of its class is expected.
+	activityTimeout = time.Second
 	// maxPause bounds the time for which the device is left to the live log after a slow operation.
 	maxPause = 100 * time.Millisecond
 	// A client that already waits is refused if its class has maxBacklog of work. Any client
@@ -126,8 +126,8 @@ type Queue struct {
 	accountedTime time.Time
 	// progressTime is when activeCount last fell, or rose from zero.
 	progressTime time.Time
-	// liveEndTime is when a Live operation last ended.
-	liveEndTime time.Time
+	// endTimes has the time at which an operation of each class last ended.
+	endTimes [ClassCount]time.Time
 	// While pauseCount is positive, no operation starts beside one of class Live.
 	pauseCount int
 	// latestLoad is nil once it has ended.
@@ -149,7 +149,9 @@ type Status struct {
 	// IsSeekLimited is true if the disk currently serves at most a few hundred operations a second.
 	IsSeekLimited bool
 	// HasLiveLog is true if the disk has, or has just had, an operation of class Live.
-	HasLiveLog   bool
+	HasLiveLog bool
+	// HasRepair is true if the disk has just had an operation of class Repair.
+	HasRepair    bool
 	WaitingCount int
 	// BusyTimes is the disk time that each class has used.
 	BusyTimes [ClassCount]time.Duration
@@ -161,9 +163,17 @@ func (q *Queue) Status() Status {
 	defer q.mutex.Unlock()
 	now := q.runtime.Now()
 	return Status{
-		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(), HasLiveLog: q.hasLiveLog(now),
+		IsHung: q.isHung(now), IsSeekLimited: q.device.isSeekLimited(), HasLiveLog: q.hasLiveLog(now), HasRepair: q.wasRecentlyUsed(Repair, now),
 		WaitingCount: q.waiting.count, BusyTimes: q.busyTimes,
 	}
+}
+
+// SetArchiveUrgent gives the class Archive most of the disk's time, or returns it to its normal share.
+// To get more than half, the archiver must have two operations outstanding.
+func (q *Queue) SetArchiveUrgent(isUrgent bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiting.isArchiveUrgent = isUrgent
 }
 
 // Run calls execute, which transfers sizeBytes, on the caller's task when it is the
@@ -281,7 +291,11 @@ func (q *Queue) isHung(now time.Time) bool {
 }
 
 func (q *Queue) hasLiveLog(now time.Time) bool {
-	return q.liveCount > 0 || now.Sub(q.liveEndTime).Abs() < liveTimeout
+	return q.liveCount > 0 || q.wasRecentlyUsed(Live, now)
+}
+
+func (q *Queue) wasRecentlyUsed(class Class, now time.Time) bool {
+	return now.Sub(q.endTimes[class]).Abs() < activityTimeout
 }
 
 func (q *Queue) hasRoomFor(o *operation, now time.Time) bool {
@@ -352,9 +366,9 @@ func (q *Queue) complete(o *operation) {
 	q.accountedTime = now
 	q.busyTimes[o.Class] += busyTime
 	q.device.recordWork(busyTime, o.measuredCost)
+	q.endTimes[o.Class] = now
 	if o.Class == Live {
 		q.liveCount--
-		q.liveEndTime = now
 	} else {
 		q.activeCount--
 		q.activeCost -= o.cost

@@ -51,6 +51,25 @@ func TestEachClassGetsItsShareOfDiskTime(t *testing.T) {
 	})
 }
 
+func TestUrgentArchiverGetsMostOfTheDiskTime(t *testing.T) {
+	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
+		const duration = 60 * time.Second
+		f.queue.SetArchiveUrgent(true)
+		f.startReaders(newRequester(diskqueue.SmallRead), 100, pageBytes)
+		f.startReaders(newRequester(diskqueue.Scan), 30, 4*mebibyte)
+		for _, class := range []diskqueue.Class{diskqueue.Archive, diskqueue.Repair, diskqueue.Scrub} {
+			f.startReaders(diskqueue.Requester{Class: class}, 2, 8*mebibyte)
+		}
+		f.scheduler.Sleep(duration)
+		for class, expected := range []float64{0, 0.15, 0.08, 0.70, 0.06, 0.01} {
+			actual := float64(f.queue.Status().BusyTimes[class]) / float64(duration)
+			if math.Abs(actual-expected) > 0.01 {
+				t.Errorf("share of %v = %.3f, expected %.2f", diskqueue.Class(class), actual, expected)
+			}
+		}
+	})
+}
+
 func TestSmallReadPassesScans(t *testing.T) {
 	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
 		for range 64 {

@@ -36,6 +36,32 @@ func (r Reader) ListBlocks(header Header, logRange rangeset.Range) (blocks range
 	return blocks, nil
 }
 
+// ListRecordBlocks returns the file ranges that hold the index and the payload of each record
+// whose payload is the log range payload, in the batch at batchOffset. It fails if there is none.
+func (r Reader) ListRecordBlocks(batchOffset uint64, payload rangeset.Range) (blocks rangeset.Set, err error) {
+	header, err := r.ReadHeader()
+	if err != nil {
+		return nil, err
+	}
+	batches, err := r.readTable(header, rangeset.Range{Start: batchOffset, End: batchOffset + 1})
+	if err != nil {
+		return nil, err
+	}
+	b := &batches[0]
+	stored := rangeset.Range{End: b.Offset + b.metadataBytes}
+	for position := range b.records {
+		candidate := &b.records[position]
+		stored = rangeset.Range{Start: stored.End, End: stored.End + candidate.payloadBytes}
+		if stored == payload {
+			blocks = blocks.Add(LocateBlocks(candidate.indexPositions())).Add(LocateBlocks(candidate.payloadPositions()))
+		}
+	}
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("no record of the batch at offset %d of %v has the payload %v", batchOffset, r.ID, payload)
+	}
+	return blocks, nil
+}
+
 // LocatePayload returns the positions of logRange, which lies in one payload.
 func (r Reader) LocatePayload(header Header, logRange rangeset.Range) (positions rangeset.Range, err error) {
 	if logRange.IsEmpty() || !r.ID.Contains(logRange) {

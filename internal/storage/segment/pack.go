@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -106,6 +107,33 @@ func (c *FileCache) ReadLog(requester diskqueue.Requester, g Segment, destinatio
 	reader := logReader{pack: c.NewPackReader(requester, g, 0)}
 	_, err := reader.ReadAt(destination, int64(offset-g.Start))
 	return err
+}
+
+// sequentialReadAheadBytes take a hard disk less time than the seek before them, and cover 80 blobs of the mixed profile.
+const sequentialReadAheadBytes = 1 << 20
+
+// ReadPackedLog is ReadLog from the pack g, for a caller that continues with the following batches. Those
+// use the next bytes of the same runs, which it therefore loads too. It fails on any invalid block.
+func (c *FileCache) ReadPackedLog(requester diskqueue.Requester, g Segment, destination []byte, offset uint64) error {
+	reader := pack.Reader{ID: g.PackID(), File: readAheadPack{cachedPack{files: c, requester: requester, key: FileKey{Segment: g}}}}
+	header, err := reader.ReadHeader()
+	if err != nil {
+		return err
+	}
+	return reader.ReadLog(header, destination, offset)
+}
+
+// readAheadPack returns only valid blocks.
+type readAheadPack struct{ cachedPack }
+
+func (p readAheadPack) ReadAt(destination []byte, offset int64) (int, error) {
+	p.readAheadEnd = uint64(offset) + uint64(len(destination)) + sequentialReadAheadBytes
+	count, err := p.cachedPack.ReadAt(destination, offset)
+	if err != nil || len(p.key.Segment.PackID().FindInvalidBlocks(destination, uint64(offset))) > 0 {
+		// pack.Reader would turn io.EOF and pack.ErrCorrupt into zeros.
+		return 0, fmt.Errorf("%d bytes at offset %d of %s are invalid or unreadable: %v", len(destination), offset, p.key.Path(), err) //nolint:errorlint // See above.
+	}
+	return count, nil
 }
 
 // PackReader is the content.Reader of an extent in a pack.

@@ -74,6 +74,28 @@ func (g *Group) Sleep(delay time.Duration) (isRunning bool) {
 	return !g.changed.WaitUntil(g.runtime, &g.mutex, delay, func() bool { return g.isStopped })
 }
 
+// Wakeup interrupts one task's call of Group.WaitFor. The zero value is ready for use.
+type Wakeup struct{ isPending bool }
+
+// Notify ends the current wait for wakeup, or else the next one. It may be called under any lock.
+func (g *Group) Notify(wakeup *Wakeup) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !wakeup.isPending {
+		wakeup.isPending = true
+		g.changed.Broadcast()
+	}
+}
+
+// WaitFor is Sleep that Notify also ends.
+func (g *Group) WaitFor(wakeup *Wakeup, timeout time.Duration) (isRunning bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.changed.WaitUntil(g.runtime, &g.mutex, timeout, func() bool { return g.isStopped || wakeup.isPending })
+	wakeup.isPending = false
+	return !g.isStopped
+}
+
 // RetryUntilStopped repeats action with a backoff until it succeeds. It logs the first errors with message.
 func (g *Group) RetryUntilStopped(message string, action func() error) {
 	for delay := 10 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {

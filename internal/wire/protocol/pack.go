@@ -29,6 +29,8 @@ type PackListResponse struct {
 type PackLocation struct {
 	Range  rangeset.Range `json:"range"`
 	DiskID string         `json:"disk"`
+	// IsDiskBusy is true if the archiver is writing to the disk, so that another copy is faster.
+	IsDiskBusy bool `json:"is_disk_busy,omitempty"`
 }
 
 // PackFetchRequest asks for unverified blocks of a pack's file. It needs no membership.

@@ -1,0 +1,123 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func (m *machine) restartWithArchiveDirectories(directories []string) {
+	m.kill()
+	m.configureStore = func(config *storage.Config) {
+		config.ArchiveDirectories = directories
+		config.PackBytes = testPackBytes
+	}
+	m.startWithFormat()
+}
+
+func TestServerWithoutAWorkingArchiveDiskKeepsItsPacksOnLogDisks(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.a, s.b)
+		s.c.restartWithArchiveDirectories(archiveDirectories[:1])
+		s.waitForMembers(s.machines...)
+		keyed := s.newKeyedAppend("key", "archived")
+		receipt := s.sendWrite(keyed).expectReceipt()
+		s.appendNumbered(1, 20)
+		s.archiveEverything()
+		packCount := len(s.c.listFiles(dataDirectory, ".pack"))
+
+		s.c.kill()
+		s.c.disks.Delete(archiveDirectories[0])
+		s.c.start()
+		s.waitUntilComplete(s.c)
+		s.waitUntil("c is a full member", func() bool {
+			projection := s.readLatestProjection()
+			return !projection.Members[projection.FindMember(s.c.name)].Repairing
+		})
+		expectEqual(s, "receipt", s.sendWrite(keyed.asRetry()).expectReceipt(), receipt)
+		expectEqual(s, "packs on log disks", len(s.c.listFiles(dataDirectory, ".pack")), packCount)
+
+		s.c.restartWithArchiveDirectories(archiveDirectories[:1])
+		s.waitUntilComplete(s.c)
+		s.waitUntil("every pack is on the new disk only", func() bool {
+			return len(s.c.listFiles(archiveDirectories[0], ".pack")) == packCount && len(s.c.listFiles(dataDirectory, ".pack")) == packCount
+		})
+		s.expectIntact(s.c, 20)
+	})
+}
+
+func TestDeclaredLossLetsTheRestOfItsWindowBeArchived(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.appendNumbered(1, 2)
+		lost := s.appendBlob("destroyed")
+		s.appendNumbered(3, 20)
+		epoch := s.readLatestProjection().Epoch
+		s.restartAll()
+		s.sleep(time.Second)
+		for _, m := range s.machines {
+			m.corruptPayload("destroyed")
+		}
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.sleep(observationDuration)
+		s.sendRead(lost).expectError(protocol.DataLost)
+		expectEqual(s, "the window waits for repair", *s.a.getStatus().UnarchivedBytes > 0, true)
+
+		declared := cluster.LostRange{Epoch: epoch, Range: rangeset.Range{End: testPackBytes}}
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].LostRanges = []cluster.LostRange{declared} })
+		s.sleep(observationDuration)
+		for _, m := range s.machines {
+			expectEqual(s, "unarchived_bytes of "+m.name, *m.getStatus().UnarchivedBytes, 0)
+		}
+		s.sendRead(lost).expectError(protocol.DataLost)
+	})
+}
+
+// appendInterleaved sends blobCount blobs for each of fileCount files, one round of all files at a time.
+func (s *script) appendInterleaved(fileCount, blobCount, sizeBytes int) {
+	for range blobCount {
+		var calls []*call
+		for number := range fileCount {
+			w := s.newAppend(strings.Repeat("x", sizeBytes))
+			w.Name = fmt.Sprint("prefix-", number)
+			calls = append(calls, s.sendWrite(w))
+		}
+		for _, c := range calls {
+			c.expectReceipt()
+		}
+	}
+}
+
+func TestBatchesLeaveAPackWithAboutOneSeekPerRun(t *testing.T) {
+	const fileCount, blobCount, sizeBytes = 10, 40, 30_000
+	runScript(t, func(s *script) {
+		devices := hardDisks{}
+		for _, m := range []*machine{s.a, s.b} {
+			devices[m] = s.addHardDisks(m, archiveDirectories, false)
+		}
+		s.addArchiveDisks(16<<20, s.a, s.b)
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.appendInterleaved(fileCount, blobCount, sizeBytes)
+		s.reorderMembers(s.b, s.a)
+		s.sleep(5 * time.Second)
+		countRequests := func() (count int) {
+			for _, device := range append(devices[s.a], devices[s.b]...) {
+				count += device.RequestCount
+			}
+			return count
+		}
+		initialCount := countRequests()
+		s.c.start()
+		s.waitUntilComplete(s.c)
+		// Without read-ahead, each of the 12 chunks needs a request for each file.
+		if actual := countRequests() - initialCount; actual < fileCount || actual > 6*fileCount {
+			s.Fatalf("requests to the sources' disks = %d, expected %d to %d", actual, fileCount, 6*fileCount)
+		}
+	})
+}
