@@ -20,6 +20,8 @@ type contentHasher struct {
 	state   hash.Hash
 	// sizeBytes counts the bytes that were added.
 	sizeBytes uint64
+	// isDisabled makes add only count, for content whose digest nobody needs.
+	isDisabled bool
 	// background has at most one task, which owns state. It is nil before the first.
 	background *pipeline[*buffer.Buffer]
 }
@@ -32,6 +34,9 @@ func newContentHasher(runtime platform.Runtime) *contentHasher {
 func (h *contentHasher) add(data *buffer.Buffer) {
 	h.waitUntilIdle()
 	h.sizeBytes += uint64(len(data.Bytes))
+	if h.isDisabled {
+		return
+	}
 	if len(data.Bytes) < minBackgroundHashBytes {
 		h.state.Write(data.Bytes)
 		return

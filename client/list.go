@@ -53,6 +53,7 @@ type ListOption func(*listOptions)
 type listOptions struct {
 	after       string
 	isDelimited bool
+	pageEntries int
 	times       timerange.Range
 }
 
@@ -76,6 +77,10 @@ func StartAfter(name string) ListOption { return func(o *listOptions) { o.after 
 // the prefix collapse into one entry, whose name ends in that "/".
 func Delimited() ListOption { return func(o *listOptions) { o.isDelimited = true } }
 
+// PageEntries makes a listing fetch at most count entries of a chain at a time, for a caller
+// that is likely to stop there. It does not change the result.
+func PageEntries(count int) ListOption { return func(o *listOptions) { o.pageEntries = max(count, 1) } }
+
 func newNameQuery(kind protocol.QueryKind, namePrefix string, settings listOptions) (protocol.Query, error) {
 	if kind != protocol.QueryObjects && !settings.times.IsUnbounded() {
 		return protocol.Query{}, protocol.Errorf(ErrInvalidArgument, "a file has no time, so StoredBetween applies only to ListObjects")
@@ -89,7 +94,7 @@ func newNameQuery(kind protocol.QueryKind, namePrefix string, settings listOptio
 			return protocol.Query{}, protocol.Errorf(ErrInvalidArgument, "name %.1100q in a listing is too long or not valid UTF-8", name)
 		}
 	}
-	return protocol.Query{Kind: kind, Name: namePrefix, After: settings.after, Delimited: settings.isDelimited && kind == protocol.QueryObjects}, nil
+	return protocol.Query{Kind: kind, Name: namePrefix, After: settings.after, Limit: settings.pageEntries, Delimited: settings.isDelimited && kind == protocol.QueryObjects}, nil
 }
 
 // iterate adapts a function that emits values to an iterator that ends with its error.
@@ -243,6 +248,7 @@ type nameCursor struct {
 // mergeNames emits the entries of all cursors in name order, each name once.
 func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*nameCursor, emit func(*record.Entry) error) error {
 	limit := min(max(mergeBufferEntries/len(cursors), minPageEntries), protocol.MaxQueryLimit)
+	limit = min(limit, cmp.Or(cursors[0].query.Limit, limit))
 	for isFinished := false; !isFinished; {
 		due := slices.DeleteFunc(slices.Clone(cursors), func(cursor *nameCursor) bool { return cursor.isExhausted || len(cursor.entries) > limit/2 })
 		err := runParallel(ctx, c.runtime, len(due), listConcurrency, func(ctx context.Context, index int) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ type Object struct {
 	Time time.Time `json:"time,omitzero"`
 	// ModificationTime is that of the source file. It is zero if the uploader gave none.
 	ModificationTime time.Time `json:"modification_time,omitzero"`
+	// Tag is that of the uploader's Attributes. The S3 interface keeps its ETag there.
+	Tag string `json:"tag,omitempty"`
 }
 
 // IsDirectory reports whether o stands for the names below it in a Delimited
@@ -44,7 +47,7 @@ type Object struct {
 func (o Object) IsDirectory() bool { return strings.HasSuffix(o.Name, "/") }
 
 func newObject(name string, summary manifest.Summary) Object {
-	object := Object{Name: name, Size: int64(summary.Size), Checksum: summary.Checksum, SHA256: summary.SHA256, Time: time.Unix(0, summary.UnixNanos).UTC()}
+	object := Object{Name: name, Size: int64(summary.Size), Checksum: summary.Checksum, SHA256: summary.SHA256, Time: time.Unix(0, summary.UnixNanos).UTC(), Tag: summary.Tag}
 	if summary.HasSourceTime {
 		object.ModificationTime = time.Unix(0, summary.SourceUnixNanos).UTC()
 	}
@@ -75,7 +78,8 @@ func (c *Client) StatObject(ctx context.Context, name string) (Object, error) {
 }
 
 // ListObjects returns, in byte order, the objects whose names start with namePrefix.
-// It fails if a chain that could hold one is unreadable.
+// It fails if a chain that could hold one is unreadable. It omits SystemDirectory unless
+// namePrefix starts with it.
 func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...ListOption) iter.Seq2[Object, error] {
 	return iterate(func(emit func(Object) error) error {
 		settings := collectListOptions(options)
@@ -83,7 +87,7 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 		if err != nil {
 			return err
 		}
-		return c.listNames(ctx, query, func(entry *record.Entry) error {
+		return c.listVisibleNames(ctx, query, func(entry *record.Entry) error {
 			if directory := (Object{Name: entry.Name}); directory.IsDirectory() {
 				return emit(directory)
 			}
@@ -105,6 +109,7 @@ type ObjectReader struct {
 	Object
 	client          *Client
 	manifest        *manifest.Manifest
+	blobPrefix      string
 	isSHA256Skipped bool
 	// lastIndex saves nearby reads the request for their index blob.
 	lastIndex atomic.Pointer[indexBlob]
@@ -135,14 +140,17 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	if err != nil {
 		return nil, newManifestError(name, err)
 	}
-	return &ObjectReader{Object: newObject(name, decoded.Summary), client: c, manifest: decoded}, nil
+	return &ObjectReader{Object: newObject(name, decoded.Summary), client: c, manifest: decoded, blobPrefix: decoded.SelectBlobPrefix(name)}, nil
 }
+
+// Metadata returns a copy of that of the uploader's Attributes. It is empty for a token that may not read.
+func (r *ObjectReader) Metadata() map[string]string { return maps.Clone(r.manifest.Metadata) }
 
 // WithoutSHA256Check returns a reader that checks a whole object only against its
 // Checksum, and so is not limited to the hash rate of one core. It is for a caller that
 // passes the SHA256 on to the final recipient.
 func (r *ObjectReader) WithoutSHA256Check() *ObjectReader {
-	return &ObjectReader{Object: r.Object, client: r.client, manifest: r.manifest, isSHA256Skipped: true}
+	return &ObjectReader{Object: r.Object, client: r.client, manifest: r.manifest, blobPrefix: r.blobPrefix, isSHA256Skipped: true}
 }
 
 // WriteRange writes length bytes at offset to w, with parallel requests and bounded
@@ -224,7 +232,7 @@ func (r *ObjectReader) loadIndex(ctx context.Context, pointer manifest.BlobPoint
 }
 
 func (r *ObjectReader) formatFileName(pointer manifest.BlobPointer) string {
-	pointer.File.Prefix = r.manifest.SelectBlobPrefix(r.Name)
+	pointer.File.Prefix = r.blobPrefix
 	return pointer.File.String()
 }
 

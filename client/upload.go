@@ -59,6 +59,8 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 		}
 	}
 	switch existing, err := c.OpenObject(ctx, name); {
+	case err == nil && u.requiresNew:
+		return Object{}, u.newExistsError()
 	case err == nil:
 		return u.confirmExisting(ctx, existing)
 	case !errors.Is(err, ErrNotFound):
@@ -81,6 +83,10 @@ type upload struct {
 	checkpoint       checkpoint
 	rateLimit        func(ctx context.Context, sizeBytes int) error
 	copyCount        *int
+	layout           manifest.Layout
+	describe         func() Attributes
+	// requiresNew refuses an existing object of any content.
+	requiresNew bool
 	// isReadOnly forbids restoring the lost blobs of an existing object.
 	isReadOnly bool
 
@@ -93,14 +99,22 @@ type upload struct {
 	hasher *contentHasher
 }
 
-// startUpload returns an upload, which the caller closes. It is exhausted if the content fits into a manifest.
-func (c *Client) startUpload(ctx context.Context, name string, source io.Reader, options []PutOption) (*upload, error) {
+func (c *Client) newUpload(name string, source io.Reader, options []PutOption) (*upload, error) {
 	if err := protocol.ValidateName(name); err != nil {
 		return nil, err
 	}
-	u := &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, hasher: newContentHasher(c.runtime)}
+	u := &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, layout: c.objectLayout, hasher: newContentHasher(c.runtime)}
 	for _, option := range options {
 		option.applyToUpload(u)
+	}
+	return u, nil
+}
+
+// startUpload returns an upload, which the caller closes. It is exhausted if the content fits into a manifest.
+func (c *Client) startUpload(ctx context.Context, name string, source io.Reader, options []PutOption) (*upload, error) {
+	u, err := c.newUpload(name, source, options)
+	if err != nil {
+		return nil, err
 	}
 	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
 		u.close()
@@ -178,13 +192,17 @@ type storedBlob struct {
 	pointer manifest.BlobPointer
 }
 
-// storeBlobs appends the content and its index blobs, and returns the root of their tree.
-func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
-	builder := &manifest.Builder{Layout: u.client.objectLayout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
+func (u *upload) newBuilder(ctx context.Context) *manifest.Builder {
+	return &manifest.Builder{Layout: u.layout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
 		return u.appendBlob(ctx, u.newBlobRecord(), blob, 0)
 	}}
+}
+
+// storeBlobs appends the content and its index blobs, and returns the root of their tree.
+func (u *upload) storeBlobs(ctx context.Context) (manifest.Node, error) {
+	builder := u.newBuilder(ctx)
 	if err := u.appendContent(ctx, builder.Add); err != nil {
 		return manifest.Node{}, err
 	}
@@ -258,15 +276,26 @@ func (u *upload) commit(ctx context.Context, m *manifest.Manifest) (Object, erro
 		return Object{}, err
 	}
 	m.Summary = summary
+	return u.writeManifest(ctx, m)
+}
+
+// writeManifest creates the object from m, which lacks its time and its Attributes.
+func (u *upload) writeManifest(ctx context.Context, m *manifest.Manifest) (Object, error) {
+	if err := u.addAttributes(m); err != nil {
+		return Object{}, err
+	}
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
 	object := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
-	_, err = u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
+	_, err := u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
 	if err == nil {
 		u.reportCopies(m)
 		return newObject(u.name, m.Summary), nil
 	}
 	if !errors.Is(err, ErrWritten) {
 		return Object{}, err
+	}
+	if u.requiresNew {
+		return u.confirmOwn(ctx, m)
 	}
 	return u.confirmTaken(ctx)
 }

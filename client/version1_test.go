@@ -97,7 +97,7 @@ func TestWholeReadVerifiesStatedSHA256(t *testing.T) {
 
 func TestNewerManifestIsNotDataLoss(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
-		m.storeManifest(c, "future", []byte{3}, []byte{3})
+		m.storeManifest(c, "future", []byte{4}, []byte{4})
 		_, err := c.StatObject(t.Context(), "future")
 		expectCode(t, err, ErrUnavailable)
 		if err == nil || !strings.Contains(err.Error(), "newer release") {

@@ -25,6 +25,8 @@ func TestFormatsAreStable(t *testing.T) {
 	version2 := Summary{Size: 4, Checksum: 5, UnixNanos: 6, SHA256: sha256.Sum256(content)}
 	withSourceTime := version2
 	withSourceTime.HasSourceTime, withSourceTime.SourceUnixNanos = true, -2
+	version3 := withSourceTime
+	version3.Tag = "ab"
 	root := Node{1, []BlobPointer{{record.FileName{Chain: 1, Epoch: cluster.EpochID{Number: 2, Checksum: 3}, Counter: 4}, 7, 4, 5, 4}}}
 	testCases := []struct {
 		encoded    string
@@ -37,6 +39,10 @@ func TestFormatsAreStable(t *testing.T) {
 		{
 			"02" + summaryFixture + digestFixture + "01" + "feffffffffffffff" + "02" + "016100" + "01620163" + nodeFixture,
 			&Manifest{Summary: withSourceTime, Metadata: Metadata{"b": "c", "a": ""}, Root: root}, "name/.object-blobs",
+		},
+		{
+			"03" + summaryFixture + digestFixture + "01" + "feffffffffffffff" + "026162" + "01" + "01620163" + nodeFixture,
+			&Manifest{Summary: version3, Metadata: Metadata{"b": "c"}, Root: root}, "name/.object-blobs",
 		},
 	}
 	for _, testCase := range testCases {
@@ -54,7 +60,7 @@ func TestFormatsAreStable(t *testing.T) {
 	}
 }
 
-func TestDecodeRejectsMalformedVersion2(t *testing.T) {
+func TestDecodeRejectsMalformedFields(t *testing.T) {
 	const start, content = "02" + summaryFixture, "00" + "41434754"
 	for name, text := range map[string]string{
 		"zero SHA-256":  start + strings.Repeat("00", 32) + "00" + "00" + content,
@@ -62,6 +68,8 @@ func TestDecodeRejectsMalformedVersion2(t *testing.T) {
 		"empty key":     start + digestFixture + "00" + "01" + "0000" + content,
 		"repeated key":  start + digestFixture + "00" + "02" + "016100" + "016100" + content,
 		"invalid UTF-8": start + digestFixture + "00" + "01" + "016101ff" + content,
+		"empty tag":     "03" + summaryFixture + digestFixture + "00" + "00" + "00" + content,
+		"long tag":      "03" + summaryFixture + digestFixture + "00" + "39" + strings.Repeat("61", MaxTagBytes+1) + "00" + content,
 		"huge count":    start + digestFixture + "00" + "ffffffffffffffff7f" + content,
 	} {
 		encoded, _ := hex.DecodeString(text)

@@ -6,13 +6,15 @@
 // Integers are little-endian or LEB128 varints, and a string follows its length (varint).
 //
 //	Manifest  Summary, Metadata, then a zero byte and the content, or the root Node
-//	Summary   version (1 byte, value 2), size (varint), checksum (8), Unix nanoseconds (8),
-//	          SHA-256 (32), flags (1 byte), with bit 0 the source's Unix nanoseconds (8)
+//	Summary   version (1 byte, value 3), size (varint), checksum (8), Unix nanoseconds (8),
+//	          SHA-256 (32), flags (1 byte), with bit 0 the source's Unix nanoseconds (8),
+//	          tag (string)
 //	Metadata  pair count (varint), key and value (strings) of each pair in key order
 //	Node      height (1 byte), pointer count (varint), pointers
 //	Pointer   chain (varint), epoch (varint), epoch checksum (8), file counter (varint),
 //	          offset (varint), length (varint), checksum (8), span (varint)
 //
+// A Summary without a tag ends before it and has version 2, so that older programs read it.
 // In version 1 the Summary ends before the SHA-256, there is no Metadata, and the blobs
 // have the object's name as their prefix.
 package manifest
@@ -29,7 +31,9 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
+	// MaxTagBytes keeps a Summary within the attributes of a record.
+	MaxTagBytes = 56
 	// minPointerBytes is the size of a pointer whose varints have one byte each.
 	minPointerBytes = 22
 )
@@ -50,17 +54,27 @@ type Summary struct {
 	// It takes no part in the equality of content.
 	HasSourceTime   bool
 	SourceUnixNanos int64
+	// Tag is the writer's own label, of at most MaxTagBytes. It takes no part in the equality
+	// of content, and is empty exactly in versions 1 and 2.
+	Tag string
 }
 
 func (s Summary) isVersion1() bool { return s.SHA256.IsZero() }
 
+// selectVersion returns the oldest version that can hold s.
+func (s Summary) selectVersion() byte {
+	switch {
+	case s.isVersion1():
+		return 1
+	case s.Tag == "":
+		return 2
+	}
+	return formatVersion
+}
+
 // Append appends the binary form of s to data.
 func (s Summary) Append(data []byte) []byte {
-	version := byte(formatVersion)
-	if s.isVersion1() {
-		version = 1
-	}
-	data = codec.AppendVarint(append(data, version), s.Size)
+	data = codec.AppendVarint(append(data, s.selectVersion()), s.Size)
 	data = codec.AppendUint64(codec.AppendUint64(data, uint64(s.Checksum)), uint64(s.UnixNanos))
 	if s.isVersion1() {
 		return data
@@ -68,6 +82,9 @@ func (s Summary) Append(data []byte) []byte {
 	data = codec.AppendFlags(append(data, s.SHA256[:]...), s.HasSourceTime)
 	if s.HasSourceTime {
 		data = codec.AppendUint64(data, uint64(s.SourceUnixNanos))
+	}
+	if s.Tag != "" {
+		data = codec.AppendString(data, s.Tag)
 	}
 	return data
 }
@@ -95,6 +112,12 @@ func readSummary(decoder *codec.Decoder) Summary {
 	}
 	if s.HasSourceTime {
 		s.SourceUnixNanos = int64(decoder.ReadUint64())
+	}
+	if version > 2 {
+		s.Tag = decoder.ReadString()
+		if s.Tag == "" || len(s.Tag) > MaxTagBytes {
+			decoder.Fail(fmt.Errorf("tag has %d bytes, expected 1 to %d", len(s.Tag), MaxTagBytes))
+		}
 	}
 	if s.Size > record.MaxOffset {
 		decoder.Fail(fmt.Errorf("size %d exceeds %d", s.Size, uint64(record.MaxOffset)))

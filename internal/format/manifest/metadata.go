@@ -9,9 +9,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 )
 
-// MaxMetadataBytes bounds the binary form of Metadata: 2 KiB of text and its lengths.
-// With a root of at most 32 pointers, such a manifest still fits a full chain.
-const MaxMetadataBytes = 2304
+const (
+	// MaxMetadataBytes bounds the binary form of Metadata: 2 KiB of text and its lengths.
+	MaxMetadataBytes = 2304
+	// RootPointersWithMetadata bounds the root so that such a manifest still fits a full chain.
+	RootPointersWithMetadata = 32
+)
 
 // Metadata holds the writer's own attributes of an object. It takes no part in the
 // equality of content.
