@@ -204,9 +204,12 @@ func (c *revokeTokenCommand) warnOfUnknownIDs(env *environment, tokens []securit
 	for _, claims := range issued {
 		isIssued[claims.ID] = true
 	}
-	for _, claims := range tokens {
-		if claims.ClusterID == "" && !isIssued[claims.ID] {
-			fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, claims.ID)
-		}
+	const maxWarningCount = 20
+	unknown := slices.DeleteFunc(slices.Clone(tokens), func(claims security.Claims) bool { return claims.ClusterID != "" || isIssued[claims.ID] })
+	for _, claims := range unknown[:min(len(unknown), maxWarningCount)] {
+		fmt.Fprintf(env.stderr, "warning: %s has no record of token %s; compare the ID with `chainstore admin token list`\n", c.Deployment, claims.ID)
+	}
+	if len(unknown) > maxWarningCount {
+		fmt.Fprintf(env.stderr, "warning: nor has it of %d more tokens\n", len(unknown)-maxWarningCount)
 	}
 }

@@ -15,6 +15,7 @@ import (
 )
 
 func TestObjectIdentity(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"put and get tell equal checksums apart": testCollidingFiles,
 		"HTTP tells equal checksums apart":       testCollidingBodies,

@@ -18,6 +18,7 @@ import (
 )
 
 func TestObjectCommands(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"one file":                          testOneFile,
 		"existing local files":              testExistingLocalFiles,
@@ -235,6 +236,7 @@ func testInterruptedStream(s *shell) {
 }
 
 func TestLargeGetIsCompleteOrLeavesNoTarget(t *testing.T) {
+	t.Parallel()
 	s := newShell(t, startCluster(t, 1))
 	// The object is larger than what a download prefetches, and is written with direct I/O.
 	content := generateContent(1, 13*client.MaxBlobBytes+1)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestReaders(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"cat selects by time":     testCatSelectsByTime,
 		"ls selects by time":      testListSelectsByTime,

@@ -16,6 +16,7 @@ import (
 )
 
 func TestResumption(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"put after SIGKILL":       func(s *shell) { testKilledUpload(s, "put/file", "put", "run/file", "put/file") },
 		"sync after SIGKILL":      func(s *shell) { testKilledUpload(s, "sync/file", "sync", "run", "sync", "--settle", "0s") },

@@ -90,6 +90,7 @@ func (u *uploader) compare() *command {
 }
 
 func TestRunsAreSyncedThroughFailures(t *testing.T) {
+	t.Parallel()
 	cluster, servers := startClusterBehindLink(t)
 	s := newShell(t, cluster)
 	store := s.connect()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestSources(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"open for writing":   testSourceWithWriter,
 		"stdin at an offset": testStdinOffset,

@@ -23,6 +23,7 @@ import (
 )
 
 func TestSync(t *testing.T) {
+	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"finished tree":                 testSyncOfFinishedTree,
 		"incomplete files wait":         testIncompleteFilesWait,
