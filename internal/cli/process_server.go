@@ -27,6 +27,9 @@ type serverCommand struct {
 	ScrubRate   *byteCount `help:"Bytes verified per second in the background, by default 10MB for each disk; raised as needed for a pass every 28 days; 0 disables it."`
 	Pprof       string     `placeholder:"HOST:PORT" help:"Loopback address for Go's profiling endpoints."`
 
+	AuditLog    string `type:"path" placeholder:"PATH" help:"File for the audit log, as JSON lines (default: the log on stderr)."`
+	AuditAccess bool   `help:"Record every access in the audit log, besides refusals and administration."`
+
 	RegistryCAFile   string `name:"registry-ca-file" type:"path" placeholder:"PATH" help:"CA certificate of an existing etcd."`
 	RegistryCertFile string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Client certificate for an existing etcd."`
 	RegistryKeyFile  string `type:"path" placeholder:"PATH" and:"registry-key-pair" help:"Key of --registry-cert-file."`
@@ -38,6 +41,7 @@ func (c *serverCommand) Run(env *environment) (err error) {
 		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
+		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess,
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err

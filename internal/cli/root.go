@@ -126,7 +126,9 @@ func runCommand(env *environment, arguments []string) error {
 		}
 		return protocol.Errorf(protocol.InvalidArgument, "%v (see --help)", err)
 	}
-	return selected.Run(env)
+	err = selected.Run(env)
+	auditCommand(env, selected, err)
+	return err
 }
 
 // decodeString keeps an argument's bytes. The parser's own decoder replaces invalid

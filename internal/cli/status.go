@@ -14,6 +14,7 @@ import (
 type statusCommands struct {
 	Status statusCommand `cmd:"" group:"Health" help:"Show the state of every chain and of the registry."`
 	Epochs epochsCommand `cmd:"" group:"Health" help:"Show a chain's epochs and why each was made."`
+	Usage  usageCommand  `cmd:"" group:"Health" help:"Show the bytes and the last write of each top-level prefix and instrument."`
 	Verify verifyCommand `cmd:"" group:"Health" help:"Read and check every replica, and repair what is damaged."`
 }
 

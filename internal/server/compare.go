@@ -14,6 +14,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 		return err
 	}
 	name := compare.Name
+	session.setAuditTarget("", name)
 	if compare.NamesFile() {
 		name, _ = record.SplitFileName(name)
 	}
@@ -43,6 +44,7 @@ func (s *Server) handleIndex(session *session, request *transport.Request) error
 	if err := request.DecodeJSON(index); err != nil {
 		return err
 	}
+	session.setAuditTarget("", index.File)
 	prefix, _ := record.SplitFileName(index.File)
 	if err := session.principal.AuthorizeName(prefix); err != nil {
 		return err

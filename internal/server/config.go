@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
 
 // Authenticator identifies the caller of a connection from its certificate or
@@ -33,13 +34,17 @@ type Config struct {
 	Logger *slog.Logger
 	// Authenticate may be nil, which makes every caller a member.
 	Authenticate Authenticator
+	// Audit may be nil.
+	Audit *audit.Log
 
 	// Descriptors bounds the accepted connections, so that storage can still open
 	// files. Nil means no limit.
 	Descriptors *semaphore.Weighted
 	// ScrubBytesPerSecond paces background verification. Zero disables it.
 	ScrubBytesPerSecond uint64
-	Sizes               replication.Sizes
+	// CountsUsage starts the background count. Without it every answer about usage is incomplete.
+	CountsUsage bool
+	Sizes       replication.Sizes
 	// MemoryDivisor, unless zero, shrinks the memory pools of the clients, so that a test can fill them.
 	MemoryDivisor int
 }

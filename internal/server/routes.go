@@ -39,16 +39,17 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
 		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
+		protocol.TypeUsage:          {access.Read, smallRequestBytes, false, s.handleUsage},
 		protocol.TypeStatus:         {access.Monitor, smallRequestBytes, true, s.handleStatus},
 		protocol.TypeRegistryStatus: {access.Monitor, smallRequestBytes, false, s.handleRegistryStatus},
 		protocol.TypeHistory:        {access.Monitor, smallRequestBytes, true, answerJSON(s.pageHistory)},
 
-		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerJSONAsync(s.changeMap)},
-		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.repairer.Verify)},
+		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerAudited(s.changeMap, s.describeMapChange)},
+		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.repairer.Verify, describeVerification)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
-		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerJSONAsync(s.compactRevocations)},
+		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
 		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
-		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerJSONAsync(s.manager.Freeze)},
+		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.manager.Freeze, describeFreeze)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
@@ -99,6 +100,7 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 		return err
 	}
 	name := write.Name
+	session.setAuditTarget(selectWriteOperation(write.Kind), name)
 	if write.NamesFile() {
 		name, _ = record.SplitFileName(name)
 	}
@@ -115,6 +117,7 @@ func (s *Server) handleRead(session *session, request *transport.Request) error 
 		return err
 	}
 	name, readRefusal := read.Name, session.principal.Authorize(access.Read, nil)
+	session.setAuditTarget("", name)
 	if read.Mode != protocol.ReadManifest {
 		name, _ = record.SplitFileName(name)
 		if readRefusal != nil {
@@ -139,6 +142,7 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 		return protocol.Errorf(protocol.InvalidArgument, "a listing cannot have kind=%.20q limit=%d", query.Kind, query.Limit)
 	}
 	name := query.Name
+	session.setAuditTarget("", name)
 	if query.Kind == protocol.QueryChunks {
 		prefix, _ := record.SplitFileName(name)
 		name = prefix + "/"

@@ -5,7 +5,7 @@
 // components in later rows:
 //
 //	head, tail, manager
-//	lookup, repair
+//	lookup, repair, accounting
 //	epoch
 //	topology, replication
 //
@@ -13,7 +13,7 @@
 //
 // A task that holds a lock takes only locks in later rows:
 //
-//  1. head.Head.mutex; manager.Manager.mutex; epoch.Tracker.adoption
+//  1. head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex
 //  3. replication.Replica.mutex; head's claimTable.mutex
 //  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
@@ -33,6 +33,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/accounting"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -62,6 +63,7 @@ type Server struct {
 	manager   *manager.Manager
 	head      *head.Head
 	tail      *tail.Tail
+	usage     *accounting.Counter
 	transport *transport.Server
 	routes    map[protocol.Type]route
 
@@ -108,6 +110,7 @@ func New(config Config) (*Server, error) {
 		SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
 	})
 	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Reads: &s.reads})
+	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: config.Store, ListLogs: s.listCommittedLogs})
 	s.routes = s.buildRoutes()
 	return s, nil
 }
@@ -132,6 +135,9 @@ func (s *Server) Run() error {
 	s.config.Store.StartArchiver(s.repairer.FindCommittedLength)
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)
+	}
+	if s.config.CountsUsage {
+		s.tasks.Go(s.usage.Run)
 	}
 	err := s.transport.Serve(s.config.Listener, s.config.Descriptors, func(conn platform.Conn) transport.Session {
 		return &session{server: s, conn: conn}

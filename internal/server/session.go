@@ -32,6 +32,8 @@ type session struct {
 	// isRevoked is what checkedMap says of the token, so that a request costs no search.
 	checkedMap *cluster.Map
 	isRevoked  bool
+	// target is set only during Handle.
+	target auditTarget
 }
 
 // Deadline keeps a caller without a valid credential from holding a descriptor.
@@ -73,7 +75,10 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 	case !s.isAuthenticated:
 		s.authenticate("")
 	}
-	return route.isUrgent, s.authorize(route.permission)
+	if err = s.authorize(route.permission); err != nil {
+		s.auditRequest(header, err)
+	}
+	return route.isUrgent, err
 }
 
 // Identify schedules all connections of a token as one client. Only a server, whose HTTP
@@ -121,7 +126,10 @@ func (s *session) checkCredential(permission access.Permission) error {
 
 // Handle dispatches a request that Screen accepted.
 func (s *session) Handle(request *transport.Request) {
-	if err := s.server.routes[request.Type].handle(s, request); err != nil {
+	header := request.Header
+	err := s.server.routes[header.Type].handle(s, request)
+	s.auditRequest(header, err)
+	if err != nil {
 		request.Fail(err)
 	}
 }

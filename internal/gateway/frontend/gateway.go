@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
+	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
 
 const (
@@ -40,6 +41,8 @@ type Gateway struct {
 	ClusterMap func() *cluster.Map
 	Logger     *slog.Logger
 	Metrics    *metrics.Requests
+	// Audit may be nil.
+	Audit *audit.Log
 	// StallTimeout replaces defaultStallTimeout for request bodies unless it is zero.
 	StallTimeout time.Duration
 }
@@ -82,6 +85,7 @@ func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispa
 		sendError(x, err)
 	}
 	x.commitResponse()
+	g.auditRequest(x, operation, err)
 
 	outcome := strconv.Itoa(x.Status)
 	switch {

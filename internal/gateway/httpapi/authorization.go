@@ -28,7 +28,7 @@ func (h *handler) authenticateToken(request *http.Request) (access.Principal, er
 	}
 	principal, err := h.VerifyToken(token)
 	if err != nil {
-		return access.Principal{}, protocol.Errorf(protocol.Unauthenticated, "%s", protocol.AsError(err).Message)
+		return access.Principal{TokenID: principal.TokenID}, protocol.Errorf(protocol.Unauthenticated, "%s", protocol.AsError(err).Message)
 	}
 	return principal, nil
 }
@@ -40,6 +40,7 @@ func (h *handler) authorizeRequest(x *exchange, permission access.Permission) er
 	}
 	principal, err := h.authenticateToken(x.Request)
 	if err != nil {
+		x.Principal = principal // The audit log names an expired token.
 		return err
 	}
 	return x.Authorize(principal, permission)

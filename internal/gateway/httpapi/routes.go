@@ -56,6 +56,7 @@ var apiRoutes = []route{
 	{"list_objects", http.MethodGet, "/v1/objects", targetNone, access.Read, (*handler).redirectToDirectory},
 	{"list_objects", methodPropfind, objectsPath, targetDirectory, access.Read, (*handler).findDirectoryProperties},
 	{"stat_object", methodPropfind, objectsPath, targetName, access.Read, (*handler).findObjectProperties},
+	{"usage", http.MethodGet, "/v1/usage", targetNone, access.Read, (*handler).serveUsage},
 	{"status_page", http.MethodGet, "/", targetNone, access.Monitor, (*handler).serveStatusPage},
 	{"metrics", http.MethodGet, "/metrics", targetNone, access.Monitor, (*handler).serveMetrics},
 	{"health", http.MethodGet, "/healthz", targetNone, "", (*handler).serveHealth},
@@ -106,7 +107,7 @@ func findRoute(routes []route, x *exchange) (*route, error) {
 	if len(allowedMethods) == 0 {
 		// 404 would tell zarr that every chunk under a mistyped URL is zeros.
 		return nil, protocol.Errorf(protocol.InvalidArgument,
-			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/blobs/, /v1/files, /v1/objects/, /metrics, /healthz and /", path)
+			"path %.1100q is none of /v1/append/, /v1/reserve/, /v1/blobs/, /v1/files, /v1/objects/, /v1/usage, /metrics, /healthz and /", path)
 	}
 	slices.Sort(allowedMethods)
 	allow := strings.Join(slices.Compact(allowedMethods), ", ")
@@ -142,6 +143,7 @@ var queryParameters = map[string][]string{
 	"reserve":    {"length"},
 	"write":      {"offset"},
 	"read_blobs": {"since", "until"},
+	"usage":      {"prefix", "sort", "silent_for"},
 	"list_files": {"prefix", "after", "limit"},
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
+	"github.com/rivenmoor/chainstore/internal/wire/audit"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
@@ -46,6 +47,12 @@ type Config struct {
 	// Insecure permits listening beyond loopback without Credentials.
 	Insecure bool
 	Logger   *slog.Logger
+	// AuditFile, unless empty, takes the audit log instead of Logger. AuditsAccess adds every access to that log.
+	AuditFile    string
+	AuditsAccess bool
+
+	// auditLog is set by Run.
+	auditLog *audit.Log
 }
 
 // Validate checks the names and the listen addresses.
@@ -106,6 +113,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	configureRuntime()
+	auditLog, stopAuditLog, err := startAuditLog(config)
+	if err != nil {
+		return err
+	}
+	defer stopAuditLog()
+	config.auditLog = auditLog
 	failures := make(chan error, 1)
 	// serve runs a task that returns only on failure.
 	serve := func(task func() error) {
@@ -158,7 +171,7 @@ func startServices(config Config, serve func(task func() error)) error {
 func openServer(config Config, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (*server.Server, error) {
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
-		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond,
+		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond, Audit: config.auditLog, CountsUsage: true,
 	}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate

@@ -60,6 +60,6 @@ func newGateway(config Config, storageServer *server.Server) (*frontend.Gateway,
 	}
 	return &frontend.Gateway{
 		Client: store, BulkClient: bulkStore, Admission: storageServer.Admission(), ClusterMap: storageServer.ClusterMap,
-		Logger: config.Logger, Metrics: metrics.NewRequests(),
+		Logger: config.Logger, Audit: config.auditLog, Metrics: metrics.NewRequests(),
 	}, nil
 }

@@ -58,9 +58,11 @@ type fileSchema struct {
 
 // serverOptions are copied into every server's configuration.
 type serverOptions struct {
-	Reserve   string `toml:"reserve,omitempty"`
-	ScrubRate string `toml:"scrub-rate,omitempty"`
-	PackSize  string `toml:"pack-size,omitempty"`
+	Reserve     string `toml:"reserve,omitempty"`
+	ScrubRate   string `toml:"scrub-rate,omitempty"`
+	PackSize    string `toml:"pack-size,omitempty"`
+	AuditLog    string `toml:"audit-log,omitempty"`
+	AuditAccess bool   `toml:"audit-access,omitempty"`
 }
 
 type hostDefaults struct {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -34,14 +35,18 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 	if err != nil {
 		return err
 	}
+	auditLog := audit.NewLog(n.Logger.Handler(), false)
+	go auditLog.Run(ctx)
 	// Stop closes connections only after every handshake has ended, which may be after etcd has stopped.
-	refuseAfterStop := func(callContext context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	interceptRequest := func(callContext context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if ctx.Err() != nil {
 			return nil, rpctypes.ErrGRPCStopped
 		}
-		return handler(callContext, request)
+		response, err := handler(callContext, request)
+		auditWrite(callContext, auditLog, request, response, err)
+		return response, err
 	}
-	grpcServer := v3rpc.Server(server, n.serverTLS(), refuseAfterStop, grpc.ConnectionTimeout(handshakeTimeout),
+	grpcServer := v3rpc.Server(server, n.serverTLS(), interceptRequest, grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	context.AfterFunc(ctx, grpcServer.Stop)
 	return grpcServer.Serve(listener)

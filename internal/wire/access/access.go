@@ -86,10 +86,22 @@ func (p Principal) Authorize(permission Permission, isRevoked func(tokenID strin
 	return nil
 }
 
-// AuthorizeName checks that a prefix or an object name is in one of p's scopes. The scope
+// CoversName reports whether a prefix or an object name is in one of p's scopes. The scope
 // "lab1" contains "lab1" and "lab1/run", but not "lab10".
+func (p Principal) CoversName(name string) bool {
+	return slices.Contains(p.Scopes, name) || p.coversListing(name)
+}
+
+func (p Principal) coversListing(namePrefix string) bool {
+	return len(p.Scopes) == 0 || slices.ContainsFunc(p.Scopes, func(scope string) bool {
+		rest, hasPrefix := strings.CutPrefix(namePrefix, scope)
+		return hasPrefix && strings.HasPrefix(rest, "/")
+	})
+}
+
+// AuthorizeName checks that p covers name.
 func (p Principal) AuthorizeName(name string) error {
-	if slices.Contains(p.Scopes, name) {
+	if p.CoversName(name) {
 		return nil
 	}
 	return p.AuthorizeListing(name)
@@ -97,11 +109,7 @@ func (p Principal) AuthorizeName(name string) error {
 
 // AuthorizeListing checks that every name that starts with namePrefix is in one of p's scopes.
 func (p Principal) AuthorizeListing(namePrefix string) error {
-	isAbove := func(scope string) bool {
-		rest, hasPrefix := strings.CutPrefix(namePrefix, scope)
-		return hasPrefix && strings.HasPrefix(rest, "/")
-	}
-	if len(p.Scopes) > 0 && !slices.ContainsFunc(p.Scopes, isAbove) {
+	if !p.coversListing(namePrefix) {
 		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's %s", namePrefix, p.describeScopes("/"))
 	}
 	return nil

@@ -23,6 +23,7 @@ const (
 	TypeCompare        Type = 19 // CompareRequest, Receipt
 	TypeIndex          Type = 20 // IndexRequest, checksum (8 bytes) and data
 	TypeCancel         Type = 21 // the call ID of an earlier request (8 bytes), no response
+	TypeUsage          Type = 25 // UsageRequest, UsageResponse
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.

@@ -92,7 +92,8 @@ func TestVerifyToken(t *testing.T) {
 			"truncated":       lastingToken[:len(lastingToken)-1],
 		} {
 			actual, err := credentials.VerifyToken(invalid)
-			if !errors.Is(err, protocol.Unauthenticated) || !reflect.DeepEqual(actual, access.Principal{}) || strings.Contains(err.Error(), invalid[len(invalid)-20:]) {
+			expected := map[string]access.Principal{"expired": {TokenID: id}}[name]
+			if !errors.Is(err, protocol.Unauthenticated) || !reflect.DeepEqual(actual, expected) || strings.Contains(err.Error(), invalid[len(invalid)-20:]) {
 				t.Errorf("%s: result = %+v, %v; expected unauthenticated without the token's text", name, actual, err)
 			}
 		}

@@ -150,7 +150,8 @@ func splitToken(token string) (claims Claims, signedText string, signature []byt
 }
 
 // VerifyToken returns the principal of a token, or an Unauthenticated error. An
-// empty token gives the zero Principal. Principal.Authorize checks revocation.
+// empty token gives the zero Principal. An expired one gives only its ID, for the audit
+// log. Principal.Authorize checks revocation.
 func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 	if token == "" {
 		return access.Principal{}, nil
@@ -164,7 +165,7 @@ func (c *Credentials) VerifyToken(token string) (access.Principal, error) {
 	case !slices.Contains(tokenRoles, claims.Role) || claims.ID == "":
 		err = fmt.Errorf("token has id=%q role=%q, expected an ID and one of %q", claims.ID, claims.Role, tokenRoles)
 	case !claims.Expiry.IsZero() && !time.Now().Before(claims.Expiry):
-		err = fmt.Errorf("token %s expired at %s", claims.ID, claims.Expiry.Format(time.RFC3339))
+		return access.Principal{TokenID: claims.ID}, protocol.Errorf(protocol.Unauthenticated, "token %s expired at %s", claims.ID, claims.Expiry.Format(time.RFC3339))
 	}
 	if err != nil {
 		return access.Principal{}, protocol.Errorf(protocol.Unauthenticated, "%v", err)

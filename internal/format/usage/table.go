@@ -1,0 +1,232 @@
+// Package usage sums the written bytes per top-level prefix and per instrument, in bounded memory.
+// An instrument is the first two segments of a prefix, or of an object's directory. The package does no I/O.
+//
+// A table is encoded as its root node. Integers are LEB128 varints, and a string follows its length.
+//
+//	node  bytes, Unix nanoseconds of the last write, flags (1 byte: is lower bound, is truncated),
+//	      child count, then each child's name segment (string) and node, in name order
+package usage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+)
+
+const (
+	// MaxTableBytes bounds the memory of a table and its encoding. It holds about 70,000 names.
+	MaxTableBytes = 8 << 20
+	// nodeBytes is the memory of a node and its map entry, without its name.
+	nodeBytes = 100
+	// Depth is the number of segments in an instrument's name.
+	Depth = 2
+)
+
+// Write is one or more records of a file or an object.
+type Write struct {
+	// Name is the file's, or the object's if IsObject.
+	Name          string
+	IsObject      bool
+	Bytes         uint64
+	LastUnixNanos int64
+}
+
+// splitName returns the segments that w counts for. instrument may be empty.
+func (w *Write) splitName() (topLevel, instrument string) {
+	name, isObject := w.Name, w.IsObject
+	if !isObject {
+		name, _ = record.SplitFileName(name)
+		isObject = manifest.IsBlobPrefix(name)
+		name, _ = manifest.ParseBlobPrefix(name)
+	}
+	topLevel, rest, _ := strings.Cut(name, "/")
+	instrument, _, isDirectory := strings.Cut(rest, "/")
+	if isObject && !isDirectory {
+		return topLevel, ""
+	}
+	return topLevel, instrument
+}
+
+// Node holds the totals of a name and of everything below it.
+type Node struct {
+	Bytes         uint64
+	LastUnixNanos int64
+	// IsLowerBound is true if writes to the name may be missing from the totals, because it may have been dropped.
+	IsLowerBound bool
+	// IsTruncated is true once children were dropped. Their writes stay in the node's totals.
+	IsTruncated bool
+	// Children are indexed by name segment. Callers must not modify them.
+	Children map[string]*Node
+
+	// childBytes is the memory of Children, without their own children.
+	childBytes int
+}
+
+func (n *Node) mayLackChildren() bool { return n.IsTruncated || n.IsLowerBound }
+
+func (n *Node) addTotals(sizeBytes uint64, unixNanos int64) {
+	n.Bytes += sizeBytes
+	n.LastUnixNanos = max(n.LastUnixNanos, unixNanos)
+}
+
+func (n *Node) markLowerBound() {
+	n.IsLowerBound = true
+	for _, child := range n.Children {
+		child.markLowerBound()
+	}
+}
+
+// Table is a tree of the top-level prefixes and their instruments. The zero value is empty.
+// It is not safe for concurrent use.
+//
+// A table that exceeds MaxTableBytes drops the smaller half of the children of the node that has
+// the most. A client that invents names below one top-level prefix thus affects no other prefix.
+type Table struct {
+	Root      Node
+	sizeBytes int
+}
+
+// Add counts write.
+func (t *Table) Add(write Write) {
+	topLevel, instrument := write.splitName()
+	t.Root.addTotals(write.Bytes, write.LastUnixNanos)
+	node := t.ensureChild(&t.Root, topLevel)
+	node.addTotals(write.Bytes, write.LastUnixNanos)
+	if instrument != "" {
+		t.ensureChild(node, instrument).addTotals(write.Bytes, write.LastUnixNanos)
+	}
+	t.enforceLimit()
+}
+
+func (t *Table) ensureChild(parent *Node, segment string) *Node {
+	child := parent.Children[segment]
+	if child != nil {
+		return child
+	}
+	if parent.Children == nil {
+		parent.Children = map[string]*Node{}
+	}
+	child = &Node{IsLowerBound: parent.mayLackChildren()}
+	parent.Children[strings.Clone(segment)] = child
+	parent.childBytes += nodeBytes + len(segment)
+	t.sizeBytes += nodeBytes + len(segment)
+	return child
+}
+
+func (t *Table) enforceLimit() {
+	for t.sizeBytes > MaxTableBytes {
+		largest, largestName := &t.Root, ""
+		for name, node := range t.Root.Children {
+			if cmp.Or(cmp.Compare(node.childBytes, largest.childBytes), strings.Compare(name, largestName)) > 0 {
+				largest, largestName = node, name
+			}
+		}
+		t.dropSmallerHalf(largest)
+	}
+}
+
+func (t *Table) dropSmallerHalf(parent *Node) {
+	type child struct {
+		name string
+		*Node
+	}
+	children := make([]child, 0, len(parent.Children))
+	for name, node := range parent.Children {
+		children = append(children, child{name, node})
+	}
+	slices.SortFunc(children, func(a, b child) int {
+		return cmp.Or(cmp.Compare(a.Bytes, b.Bytes), cmp.Compare(a.LastUnixNanos, b.LastUnixNanos), strings.Compare(a.name, b.name))
+	})
+	// A new map releases the memory of the dropped entries.
+	parent.Children, parent.IsTruncated = map[string]*Node{}, true
+	keptBytes := parent.childBytes / 2
+	for _, next := range children {
+		if parent.childBytes <= keptBytes {
+			parent.Children[next.name] = next.Node
+			continue
+		}
+		parent.childBytes -= nodeBytes + len(next.name)
+		t.sizeBytes -= nodeBytes + len(next.name) + next.childBytes
+	}
+}
+
+// Merge adds the totals of other, which counts different writes.
+func (t *Table) Merge(other *Table) {
+	t.mergeNode(&t.Root, &other.Root)
+	t.enforceLimit()
+}
+
+func (t *Table) mergeNode(node, other *Node) {
+	for name, child := range other.Children {
+		t.mergeNode(t.ensureChild(node, name), child)
+	}
+	if other.mayLackChildren() {
+		for name, child := range node.Children {
+			if other.Children[name] == nil {
+				child.markLowerBound()
+			}
+		}
+	}
+	node.addTotals(other.Bytes, other.LastUnixNanos)
+	node.IsLowerBound = node.IsLowerBound || other.IsLowerBound
+	node.IsTruncated = node.IsTruncated || other.IsTruncated
+}
+
+// Append appends the encoding of the names in scopes, or of all if there are none. The nodes
+// above a scope have no totals.
+func (t *Table) Append(data []byte, scopes []string) []byte {
+	return t.Root.selectScopes(scopes).appendTo(data)
+}
+
+func (n *Node) selectScopes(scopes []string) *Node {
+	if len(scopes) == 0 || slices.Contains(scopes, "") {
+		return n
+	}
+	scopesBySegment := map[string][]string{}
+	for _, scope := range scopes {
+		segment, rest, _ := strings.Cut(scope, "/")
+		scopesBySegment[segment] = append(scopesBySegment[segment], rest)
+	}
+	selected := &Node{IsLowerBound: n.IsLowerBound, IsTruncated: n.IsTruncated, Children: map[string]*Node{}}
+	for segment, childScopes := range scopesBySegment {
+		if child := n.Children[segment]; child != nil {
+			selected.Children[segment] = child.selectScopes(childScopes)
+		}
+	}
+	return selected
+}
+
+func (n *Node) appendTo(data []byte) []byte {
+	data = codec.AppendVarint(codec.AppendVarint(data, n.Bytes), uint64(n.LastUnixNanos))
+	data = codec.AppendVarint(codec.AppendFlags(data, n.IsLowerBound, n.IsTruncated), uint64(len(n.Children)))
+	for _, name := range slices.Sorted(maps.Keys(n.Children)) {
+		data = n.Children[name].appendTo(codec.AppendString(data, name))
+	}
+	return data
+}
+
+// ReadTable reads a field written by Table.Append.
+func ReadTable(decoder *codec.Decoder) *Table {
+	t := &Table{}
+	t.readNode(decoder, &t.Root, 0)
+	return t
+}
+
+func (t *Table) readNode(decoder *codec.Decoder, node *Node, depth int) {
+	node.Bytes = decoder.ReadVarint()
+	node.LastUnixNanos = int64(decoder.ReadVarint())
+	decoder.ReadFlags(&node.IsLowerBound, &node.IsTruncated)
+	for count := decoder.ReadVarint(); count > 0 && decoder.Err() == nil; count-- {
+		if depth == Depth || t.sizeBytes > MaxTableBytes {
+			decoder.Fail(errors.New("usage table is too deep or too large"))
+			return
+		}
+		t.readNode(decoder, t.ensureChild(node, decoder.ReadString()), depth+1)
+	}
+}

@@ -1,0 +1,24 @@
+package frontend
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/wire/audit"
+)
+
+// auditRequest records a refusal, or an authenticated request that does not only monitor.
+func (g *Gateway) auditRequest(x *Exchange, operation string, err error) {
+	isAccess := g.Audit.RecordsAccess() && x.Principal.Role != "" && operation != "metrics" && operation != "status_page"
+	if !isAccess && !audit.IsRefusal(err) {
+		return
+	}
+	record := audit.Record{
+		Protocol: "http", Operation: operation, Name: cmp.Or(x.Name, x.Request.URL.Query().Get("prefix")),
+		TokenID: x.Principal.TokenID, Peer: x.Request.RemoteAddr, Err: err,
+	}
+	if strings.HasPrefix(operation, "s3_") {
+		record.Protocol = "s3"
+	}
+	g.Audit.Record(record)
+}

@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/monitoring/usagequery"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	usageTimeout = 30 * time.Second
+	// usageBytes is the memory of a response with a full table.
+	usageBytes = 16 << 20
+)
+
+func (h *handler) serveUsage(x *exchange) error {
+	query, err := parseUsageQuery(x)
+	if err != nil {
+		return err
+	}
+	result, err := h.fetchUsage(x, query)
+	if err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, result)
+}
+
+func parseUsageQuery(x *exchange) (query usagequery.Query, err error) {
+	query = usagequery.Query{Prefix: x.query.Get("prefix"), Sort: x.query.Get("sort")}
+	if text := x.query.Get("silent_for"); text != "" {
+		if query.SilentFor, err = time.ParseDuration(text); err != nil {
+			return query, protocol.Errorf(protocol.InvalidArgument, "query parameter silent_for=%.100q is not a duration such as 2h", text)
+		}
+	}
+	if err := query.Validate(); err != nil {
+		return query, err
+	}
+	return query, x.Principal.AuthorizeUsage()
+}
+
+// fetchUsage returns what query selects in the caller's scopes. Concurrent callers share one survey of the chains.
+func (h *handler) fetchUsage(x *exchange, query usagequery.Query) (client.Usage, error) {
+	shared, err, _ := h.usageSurveys.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
+		defer cancel()
+		return h.BulkClient.Usage(ctx)
+	})
+	if err == nil {
+		err = x.Memory.GrowTo(usageBytes)
+	}
+	if err != nil {
+		return client.Usage{}, err
+	}
+	all, _ := shared.(client.Usage)
+	return query.Apply(all, x.Principal.Scopes, time.Now()), nil
+}

@@ -1,0 +1,201 @@
+// Package accounting counts the usage of a server's chain. A background task follows the committed
+// logs through their indexes, so the append path does nothing for it. Every member counts the same
+// logs. The result therefore depends neither on which was head, nor on how a server got its data.
+package accounting
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// A pass starts after passInterval, or after minPassInterval if a request waits for it.
+	passInterval    = 10 * time.Second
+	minPassInterval = 100 * time.Millisecond
+	// passTimeout is how long a request waits for the writes before it to be counted.
+	passTimeout = time.Second
+	// checkpointInterval bounds the work after a restart. An unreadable index is also retried at this interval.
+	checkpointInterval = 2 * time.Minute
+)
+
+// Store is the part of *storage.Store that the counter uses.
+type Store interface {
+	State(log cluster.EpochID) storage.LogState
+	ReadWrites(log cluster.EpochID, r rangeset.Range) (source storage.WriteSource, end uint64, err error)
+	LoadUsageCheckpoint() []byte
+	SaveUsageCheckpoint(number uint64, checkpoint []byte) error
+}
+
+// Logs says which ranges of a chain's logs are committed.
+type Logs struct {
+	History *cluster.History
+	// Watermark is that of the last epoch.
+	Watermark uint64
+	// LostRanges need no count.
+	LostRanges []cluster.LostRange
+}
+
+// Config holds the dependencies of a Counter.
+type Config struct {
+	Runtime *platform.TaskGroup
+	Logger  *slog.Logger
+	Store   Store
+	// ListLogs must not block.
+	ListLogs func() Logs
+}
+
+// Counter is safe for concurrent use.
+type Counter struct {
+	Config
+	requested platform.Signal
+
+	// mutex guards the fields below. Only Run changes tally, so it reads that without the mutex.
+	mutex sync.Mutex
+	tally tally
+	// endedPassCount is startedPassCount, or one less during a pass.
+	startedPassCount, endedPassCount uint64
+	passEnded                        platform.Condition
+
+	// Only Run uses the fields below.
+	checkpointTime time.Time
+	isUnsaved      bool
+	unreadable     map[cluster.EpochID]rangeset.Set
+}
+
+// New returns a counter that has counted nothing.
+func New(config Config) *Counter {
+	return &Counter{
+		Config: config, requested: config.Runtime.NewSignal(), tally: newTally(),
+		checkpointTime: config.Runtime.Now(), unreadable: map[cluster.EpochID]rangeset.Set{},
+	}
+}
+
+func (c *Counter) withMutex(action func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	action()
+}
+
+// Run counts until Runtime is stopped.
+func (c *Counter) Run() {
+	c.loadCheckpoint()
+	for !c.Runtime.IsStopped() {
+		c.withMutex(func() { c.startedPassCount++ })
+		c.countLogs(c.ListLogs())
+		c.withMutex(func() {
+			c.endedPassCount++
+			c.passEnded.Broadcast()
+		})
+		c.saveCheckpointIfDue()
+		c.Runtime.Sleep(minPassInterval)
+		c.requested.Wait(c.Runtime.Context(), passInterval)
+	}
+}
+
+func (c *Counter) loadCheckpoint() {
+	checkpoint := c.Store.LoadUsageCheckpoint()
+	if checkpoint == nil {
+		return
+	}
+	loaded, err := decodeTally(checkpoint)
+	if err != nil {
+		c.Logger.Warn("usage checkpoint is invalid, so the logs are counted again", "error", err)
+		return
+	}
+	c.withMutex(func() { c.tally = loaded })
+}
+
+func (c *Counter) saveCheckpointIfDue() {
+	now := c.Runtime.Now()
+	if now.Sub(c.checkpointTime) < checkpointInterval {
+		return
+	}
+	c.checkpointTime = now
+	clear(c.unreadable)
+	if !c.isUnsaved {
+		return
+	}
+	// Every checkpoint is consistent, so a clock that steps back only makes a restart count more.
+	err := c.Store.SaveUsageCheckpoint(uint64(now.UnixNano()), c.tally.encode())
+	c.isUnsaved = err != nil
+	if err != nil {
+		c.Logger.Warn("usage checkpoint was not saved", "error", err)
+	}
+}
+
+// countLogs counts what is committed and stored here, the latest epoch first.
+func (c *Counter) countLogs(logs Logs) {
+	if c.tally.isContradictedBy(logs.History) {
+		c.withMutex(func() { c.tally = newTally() })
+	}
+	for number := logs.History.Length(); number > 0; number-- {
+		log := logs.History.Find(number).ID()
+		uncounted := c.tally.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
+		if len(uncounted) == 0 {
+			continue
+		}
+		for _, r := range uncounted.Intersect(c.Store.State(log).Indexed).Subtract(c.unreadable[log]) {
+			for !r.IsEmpty() && !c.Runtime.IsStopped() {
+				r.Start = c.countPrefix(log, r)
+				c.saveCheckpointIfDue()
+			}
+		}
+	}
+}
+
+// countPrefix counts or skips a prefix of r, and returns its end.
+func (c *Counter) countPrefix(log cluster.EpochID, r rangeset.Range) (end uint64) {
+	source, end, err := c.Store.ReadWrites(log, r)
+	r.End = end
+	if err != nil {
+		c.Logger.Debug("usage of a log range was not counted", "log", log, "range", r, "error", err)
+		c.unreadable[log] = c.unreadable[log].Add(r)
+		return end
+	}
+	c.withMutex(func() {
+		source(c.tally.table.Add)
+		c.tally.counted[log] = c.tally.counted[log].Add(r)
+	})
+	c.isUnsaved = true
+	return end
+}
+
+// EncodeResponse returns the encoded protocol.UsageResponse for scopes. It is complete if it has every write that is
+// committed at the call. It waits up to passTimeout for that.
+func (c *Counter) EncodeResponse(scopes []string) []byte {
+	logs := c.ListLogs()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tally.measureUncounted(logs) > 0 || c.tally.isContradictedBy(logs.History) {
+		nextPass := c.startedPassCount + 1
+		c.requested.Notify()
+		c.passEnded.WaitUntil(c.Runtime, &c.mutex, passTimeout, func() bool { return c.endedPassCount >= nextPass })
+	}
+	current := c.tally
+	if current.isContradictedBy(logs.History) {
+		current = newTally()
+	}
+	response := protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table}
+	return response.Append(nil, scopes)
+}
+
+func (t tally) measureUncounted(logs Logs) (uncountedBytes uint64) {
+	for number := logs.History.Length(); number > 0; number-- {
+		log := logs.History.Find(number).ID()
+		uncounted := t.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
+		for _, lost := range logs.LostRanges {
+			if lost.Epoch == number {
+				uncounted = uncounted.Subtract(rangeset.Set{lost.Range})
+			}
+		}
+		uncountedBytes += uncounted.Length()
+	}
+	return uncountedBytes
+}

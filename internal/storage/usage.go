@@ -1,0 +1,144 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/usage"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+)
+
+// WriteSource passes writes to visit. It does no I/O and cannot fail.
+type WriteSource func(visit func(usage.Write))
+
+// ReadWrites returns the writes in a non-empty prefix of r, which consists of whole batches and starts at an
+// Indexed offset. It also returns the end of that prefix with an error. It reads indexes, and no payload.
+func (s *Store) ReadWrites(log cluster.EpochID, r rangeset.Range) (source WriteSource, end uint64, err error) {
+	end = r.End
+	view, err := s.viewExtent(log, r.Start)
+	if err != nil {
+		return nil, end, err
+	}
+	var builder *index.Builder
+	s.withMutex(func() { builder = view.extent.builder })
+	if builder != nil {
+		r = r.Intersect(view.Range)
+		return func(visit func(usage.Write)) { builder.VisitWrites(r, visit) }, r.End, nil
+	}
+	view, err = s.readExtent(diskqueue.Requester{Class: diskqueue.Scrub}, log, r.Start, func(view extentView) (err error) {
+		if view.isPack {
+			source, err = s.readPackWrites(view, r.Intersect(view.Range))
+		} else {
+			source, err = s.readIndexedWrites(view, r.Intersect(view.Range))
+		}
+		return err
+	})
+	if view.extent != nil {
+		end = min(end, view.End)
+	}
+	return source, end, err
+}
+
+func (s *Store) readIndexedWrites(view extentView, r rangeset.Range) (WriteSource, error) {
+	file, summary, err := readIndex(view.Slice)
+	if err != nil {
+		if isDamage(err) {
+			s.suspectIndex(view)
+		}
+		return nil, err
+	}
+	var writes []usage.Write
+	err = summary.VisitPayloadRuns(r, func(run *index.Run, _ usage.Write) error {
+		if run.Offset+run.Length > uint64(len(file)) {
+			return fmt.Errorf("%w: run at offset %d exceeds the file", index.ErrCorrupt, run.Offset)
+		}
+		write, err := run.SumWrites(file[run.Offset:][:run.Length], r)
+		writes = append(writes, write)
+		return err
+	})
+	return func(visit func(usage.Write)) { visitNonEmpty(writes, visit) }, err
+}
+
+func visitNonEmpty(writes []usage.Write, visit func(usage.Write)) {
+	for _, write := range writes {
+		if write.Bytes > 0 {
+			visit(write)
+		}
+	}
+}
+
+// readPackWrites reads the summary and the batch table. The runs are spread over the
+// whole file, so it reads only those that cross a bound of r.
+func (s *Store) readPackWrites(view extentView, r rangeset.Range) (WriteSource, error) {
+	var summary *index.Summary
+	var batchTimes map[uint64]int64
+	err := view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
+		header, err := reader.ReadHeader()
+		if err == nil {
+			summary, err = reader.ReadSummary(header)
+		}
+		if err == nil {
+			batchTimes, err = reader.ReadBatchTimes(header)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var partialWrites []usage.Write
+	err = summary.VisitPayloadRuns(r, func(run *index.Run, _ usage.Write) error {
+		if run.IsWithin(r) {
+			return nil
+		}
+		data, err := s.readRun(view.Requester, *run)
+		if err != nil {
+			return err
+		}
+		write, err := run.SumWrites(data, r)
+		partialWrites = append(partialWrites, write)
+		return err
+	})
+	return func(visit func(usage.Write)) {
+		visitNonEmpty(partialWrites, visit)
+		// The first pass has decoded every row.
+		_ = summary.VisitPayloadRuns(r, func(run *index.Run, write usage.Write) error {
+			if run.IsWithin(r) {
+				write.LastUnixNanos = batchTimes[run.LastBatchEnd]
+				visit(write)
+			}
+			return nil
+		})
+	}, err
+}
+
+// LoadUsageCheckpoint returns the valid checkpoint with the highest number, or nil.
+func (s *Store) LoadUsageCheckpoint() (checkpoint []byte) {
+	var highestNumber uint64
+	for _, d := range s.disks.ListUsable() {
+		if number, payload := d.LoadUsageCheckpoint(); payload != nil && number >= highestNumber {
+			highestNumber, checkpoint = number, payload
+		}
+	}
+	return checkpoint
+}
+
+// SaveUsageCheckpoint stores checkpoint on the first 2 disks that take it, so that the loss of one causes no recount.
+func (s *Store) SaveUsageCheckpoint(number uint64, checkpoint []byte) (err error) {
+	const copyCount = 2
+	savedCount := 0
+	for _, d := range s.disks.ListUsable() {
+		if failure := d.SaveUsageCheckpoint(number, checkpoint); failure != nil {
+			err = errors.Join(err, failure)
+			continue
+		}
+		savedCount++
+		if savedCount == copyCount {
+			return nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,18 @@
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/format/usage"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// AuthorizeUsage checks that one of p's scopes covers a whole instrument, the smallest unit of usage.
+func (p Principal) AuthorizeUsage() error {
+	coversInstrument := func(scope string) bool { return strings.Count(scope, "/") < usage.Depth }
+	if len(p.Scopes) > 0 && !slices.ContainsFunc(p.Scopes, coversInstrument) {
+		return protocol.Errorf(protocol.PermissionDenied, "usage is kept for names of up to %d segments, and none is in the token's %s", usage.Depth, p.describeScopes(""))
+	}
+	return nil
+}
