@@ -206,12 +206,16 @@ func (s *Server) handlePackFetch(_ *session, request *transport.Request, fetch p
 
 // handleReplicate occupies the connection's reader until the stream ends.
 func (s *Server) handleReplicate(_ *session, request *transport.Request) error {
-	id, err := protocol.DecodeEpoch(request.Body.Bytes)
-	if err != nil {
+	var stream protocol.ReplicateRequest
+	if err := stream.Decode(request.Body.Bytes); err != nil {
 		return err
 	}
-	view, err := s.epochs.Admit(id)
-	if err == nil {
+	view, err := s.epochs.Admit(stream.Epoch)
+	switch {
+	case err != nil:
+	case stream.IsDirect:
+		view.Replica.ServeDirect(request.Detach(), stream.MemberIndex)
+	default:
 		view.Replica.ServeUpstream(request.Detach())
 	}
 	return err

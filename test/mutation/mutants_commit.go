@@ -3,10 +3,10 @@ package main
 // Mutants of commits, receipts and write-once checks.
 var _ = registerMutants([]mutant{
 	{"R1", "The tail commits on its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"server/replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "r.progress.Durable"},
+		{"server/replication/replica.go", "min(r.progress.Durable, max(r.upstreamDurable, r.receiver.findDurable()))", "r.progress.Durable"},
 	}},
 	{"R1", "A member announces a batch before its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"server/replication/replica.go", "min(r.progress.Durable, r.upstreamDurable)", "min(r.received, r.upstreamDurable)"},
+		{"server/replication/replica.go", "min(r.progress.Durable, max(r.upstreamDurable,", "min(r.received, max(r.upstreamDurable,"},
 	}},
 	{"R1", "A segment is not synced", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
 		{"storage/write.go", "err := writer.file.Sync(); err != nil || !isNew", "!isNew"},

@@ -30,7 +30,7 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/confirmation.go", "t.clearedWedgeCount.Store(wedgeCount)", "_ = wedgeCount"},
 	}},
 	{"R6", "The epoch is not checked again at commit", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
-		{"server/replication/replica.go", "\tcase r.IsSealed():\n", ""},
+		{"server/replication/replica.go", "if r.IsSealed() {\n\t\treturn nil\n\t}\n\tdurable :=", "durable :="},
 		{"server/replication/replica.go", "r.IsSealed() || watermark <=", "watermark <="},
 	}},
 	{"R6", "Adopting an epoch leaves the previous one running", nameScript("TestR6WriteInFlightFailsWhenANewerEpochIsAdopted"), []edit{

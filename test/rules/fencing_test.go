@@ -48,10 +48,13 @@ func TestR6UnknownEpochWedgesUntilOneConfirmation(t *testing.T) {
 func TestR6WriteInFlightDoesNotCommitAfterASeal(t *testing.T) {
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.suspendEpochChanges()
+		// The middle has no part in a commit once it has announced its sync.
+		s.b.isSyncBlocked = member == s.b
 		s.c.isSyncBlocked = true
 		pending := s.sendWrite(s.newAppend("in flight")).expectPending()
 		sealing := s.sendSeal(member)
 		s.sleep(settleDuration)
+		s.b.isSyncBlocked = false
 		s.c.isSyncBlocked = false
 		report := sealing.expectReport().Logs[0]
 		expectEqual(s, "the report includes the write in flight", report.Held.Length() > 0, true)

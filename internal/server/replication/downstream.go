@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -17,26 +18,28 @@ const (
 	maximumRetryDelay = 250 * time.Millisecond
 )
 
-// runDownstream keeps a stream to the successor. A new stream resumes at the
-// successor's offset, so a broken connection needs no epoch change.
-func (r *Replica) runDownstream() {
-	successor := r.Projection.Members[r.Index+1]
+// errStreamUnsupported ends keepStream.
+var errStreamUnsupported = errors.New("the member does not support this stream version")
+
+// keepStream calls stream with member's address until the replica is sealed. A new stream
+// resumes at the member's offset, so a broken connection needs no epoch change.
+func (r *Replica) keepStream(member cluster.Member, stream func(address string) error) {
 	for delay := minimumRetryDelay; !r.IsSealed(); delay = min(2*delay, maximumRetryDelay) {
 		watermark := r.Watermark()
-		err := r.streamDownstream(successor.Address)
-		if r.IsSealed() {
+		err := stream(member.Address)
+		if r.IsSealed() || errors.Is(err, errStreamUnsupported) {
 			return
 		}
 		if r.Watermark() > watermark {
 			delay = minimumRetryDelay
 		}
-		r.Logger.Debug("replication stream ended", "epoch", r.log.Number, "successor", successor.Name, "error", err)
+		r.Logger.Debug("replication stream ended", "epoch", r.log.Number, "member", member.Name, "error", err)
 		r.OnDisconnect()
 		platform.Sleep(r.Runtime, delay)
 	}
 }
 
-// ResetLink drops the stream to the successor if that is the server called name.
+// ResetLink drops the streams that this member opened to the server called name.
 // After a partition a new connection recovers sooner than TCP's retransmission.
 func (r *Replica) ResetLink(name string) {
 	r.mutex.Lock()
@@ -44,25 +47,43 @@ func (r *Replica) ResetLink(name string) {
 	if r.Projection.FindMember(name) == r.Index+1 {
 		replaceConn(&r.downstream, nil)
 	}
+	if name == r.Projection.Tail().Name {
+		replaceConn(&r.sender.conn, nil)
+	}
+}
+
+// openStream returns a new stream, which the caller closes, and the offset in the reply to request.
+func (r *Replica) openStream(address string, request protocol.ReplicateRequest) (*transport.Conn, uint64, error) {
+	stream, err := r.Network.Dial(address, handshakeTimeout)
+	if err != nil {
+		return nil, 0, err
+	}
+	conn := transport.NewBulkConn(r.Runtime, stream)
+	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: request.Append(nil)})
+	_ = stream.SetReadDeadline(r.Runtime.Now().Add(handshakeTimeout)) // Fails only if the read does.
+	offset, err := readOffset(conn, protocol.TypeReply)
+	if err != nil {
+		conn.Close()
+		return nil, 0, err
+	}
+	_ = stream.SetReadDeadline(time.Time{})
+	return conn, offset, nil
 }
 
 func (r *Replica) streamDownstream(address string) error {
-	stream, err := r.Network.Dial(address, handshakeTimeout)
+	conn, resumeOffset, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log})
 	if err != nil {
 		return err
 	}
-	conn := transport.NewBulkConn(r.Runtime, stream)
 	defer conn.Close()
-	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: protocol.AppendEpoch(nil, r.log)})
-	_ = stream.SetReadDeadline(r.Runtime.Now().Add(handshakeTimeout)) // Fails only if the read does.
-	resumeOffset, err := readOffset(conn, protocol.TypeReply)
-	if err != nil {
-		return err
-	}
-	_ = stream.SetReadDeadline(time.Time{})
 	if err := r.attachDownstream(conn, resumeOffset); err != nil {
 		return err
 	}
+	return r.receiveWatermarks(conn)
+}
+
+// receiveWatermarks returns the error that ended the stream.
+func (r *Replica) receiveWatermarks(conn *transport.Conn) error {
 	for {
 		watermark, err := readOffset(conn, protocol.TypeWatermark)
 		if err != nil {
@@ -72,6 +93,9 @@ func (r *Replica) streamDownstream(address string) error {
 		if durable := r.progress.Durable; watermark > durable {
 			r.mutex.Unlock()
 			return fmt.Errorf("watermark %d exceeds the durable offset %d", watermark, durable)
+		}
+		if r.IsHead() && conn == r.sender.conn && watermark > r.progress.Watermark {
+			r.sender.isChainBypassed = true
 		}
 		committed := r.commitThrough(watermark)
 		r.mutex.Unlock()

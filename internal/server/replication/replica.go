@@ -3,6 +3,7 @@
 // The head builds batches. Every member forwards a batch while it writes it.
 // The offset that is durable on a member and all its predecessors flows down the
 // chain; at the last member it becomes the commit watermark, which flows back up.
+// Direct streams to the tail shorten both paths to one hop.
 package replication
 
 import (
@@ -109,8 +110,12 @@ type Replica struct {
 	relayed              partialBatch
 	// upstreamDurable is durable on every predecessor. announcedDurable was sent downstream.
 	upstreamDurable, announcedDurable uint64
-	smallWrites, largeWrites          writeQueue
-	writers                           writerCounter
+	// announcedWatermark was sent upstream.
+	announcedWatermark       uint64
+	sender                   directSender
+	receiver                 directReceiver
+	smallWrites, largeWrites writeQueue
+	writers                  writerCounter
 	// largeBatchCount counts the batches of window that came from largeWrites.
 	largeBatchCount int
 	groups          groupSizer
@@ -132,13 +137,14 @@ func Start(config Config) *Replica {
 	if !r.Projection.IsWritable() {
 		return r
 	}
-	r.Runtime.Go(r.runWriter)
 	if r.IsHead() {
 		r.upstreamDurable = ^uint64(0)
 		r.Runtime.Go(r.runBuilder)
 	}
+	r.startDirectStreams()
+	r.Runtime.Go(r.runWriter)
 	if !r.isLast() {
-		r.Runtime.Go(r.runDownstream)
+		r.Runtime.Go(func() { r.keepStream(r.Projection.Members[r.Index+1], r.streamDownstream) })
 	}
 	return r
 }
@@ -178,6 +184,7 @@ func (r *Replica) Seal() {
 	r.progress.PendingSince = time.Time{}
 	replaceConn(&r.upstream, nil)
 	replaceConn(&r.downstream, nil)
+	r.closeDirectStreams()
 	r.changed.Broadcast()
 	r.mutex.Unlock()
 
@@ -267,16 +274,29 @@ func (r *Replica) runWriter() {
 // advanceDurable announces what is durable here and upstream. On the last member
 // it commits that. The caller holds mutex.
 func (r *Replica) advanceDurable() (committed []pendingBatch) {
-	durable := min(r.progress.Durable, r.upstreamDurable)
-	switch {
-	case r.IsSealed():
-	case r.isLast():
-		return r.commitThrough(durable)
-	case r.downstream != nil && durable > r.announcedDurable:
+	if r.IsSealed() {
+		return nil
+	}
+	durable := min(r.progress.Durable, max(r.upstreamDurable, r.receiver.findDurable()))
+	if r.isLast() {
+		committed = r.commitThrough(durable)
+	}
+	r.sendDirectDurable()
+	if r.downstream != nil && durable > r.announcedDurable && !r.sender.isChainBypassed {
 		r.announcedDurable = durable
 		sendOffset(r.downstream, protocol.TypeDurable, durable)
 	}
-	return nil
+	r.announceWatermark()
+	return committed
+}
+
+// announceWatermark answers each durable offset on the path by which it came. The caller holds mutex.
+func (r *Replica) announceWatermark() {
+	r.sendDirectWatermarks()
+	if r.upstream != nil && min(r.progress.Watermark, r.upstreamDurable) > r.announcedWatermark {
+		r.announcedWatermark = r.progress.Watermark
+		sendOffset(r.upstream, protocol.TypeWatermark, r.progress.Watermark)
+	}
 }
 
 // commitThrough moves the watermark. The caller holds mutex, and passes the
@@ -287,9 +307,7 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 	}
 	r.progress.Watermark = watermark
 	r.watermark.Store(watermark)
-	if r.upstream != nil {
-		sendOffset(r.upstream, protocol.TypeWatermark, watermark)
-	}
+	r.announceWatermark()
 	now, count := r.Runtime.Now(), 0
 	r.stalls.recordInterval(max(0, now.Sub(r.progress.PendingSince)))
 	for ; count < len(r.window) && r.window[count].Offset < watermark; count++ {

@@ -99,6 +99,8 @@ func (r *Replica) receiveBatch(conn *transport.Conn, body *buffer.Buffer, offset
 		return errors.New("the stream was replaced or its epoch is sealed")
 	}
 	r.acceptBatch(pendingBatch{Batch: decoded, storage: body.Retain()})
+	// The head may have learned a watermark first. The one in memory never trails the log's.
+	r.commitThrough(min(decoded.Watermark, r.progress.Durable))
 	return nil
 }
 

@@ -51,7 +51,7 @@ type middleTest struct {
 
 func startMiddleTest(t *testing.T) *middleTest {
 	projection := &cluster.Projection{}
-	projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail"}}
+	projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail", Repairing: true}} // So there is no direct stream.
 	m := &middleTest{T: t, network: successorNetwork{accepted: make(chan *transport.Conn, 16)}}
 	m.replica = Start(Config{
 		Projection: projection, Index: 1, Runtime: platform.System{}, Network: m.network, Logger: slog.New(slog.DiscardHandler),

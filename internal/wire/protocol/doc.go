@@ -17,7 +17,8 @@
 //
 // After TypeReplicate, whose reply is the log offset at which to resume, a connection
 // carries only batches and durable offsets downstream, and watermarks upstream. Package
-// batch specifies a batch.
+// batch specifies a batch. A direct stream, from any member to the tail, carries no batches, and its
+// durable offsets are the sender's own. On other streams they cover its predecessors too.
 //
 // # Flow control
 //
@@ -55,7 +56,7 @@
 //	patch          epoch, start and end of the batch and position in the log (varints), bytes
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
-//	replicate      epoch
+//	replicate      epoch; for a direct stream also version (1, is 2) and the sender's index (1)
 //
 // A client must set the retry flag whenever an earlier attempt with that request ID may have
 // been stored on that chain. For the append role, a manifest has no metadata, and one extent with epoch 0

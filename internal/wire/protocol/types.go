@@ -49,7 +49,7 @@ const (
 	TypeAdopt     Type = 54 // cluster.Projection, empty
 	TypeLookup    Type = 55 // LookupRequest, LookupResponse
 	TypeFetch     Type = 56 // FetchRequest, log bytes
-	TypeReplicate Type = 57 // epoch, log offset; then the connection carries the frames below
+	TypeReplicate Type = 57 // ReplicateRequest, log offset; then the connection carries the frames below
 	TypeHoldings  Type = 58 // cluster.EpochID, the rangeset.Set of that log that the server holds
 	TypePatch     Type = 59 // PatchRequest, empty
 	TypeListPacks Type = 60 // PackListRequest, PackListResponse
