@@ -53,8 +53,8 @@ func TestFullerChainGetsLessNewData(t *testing.T) {
 		}
 		return err
 	})
-	if actual := f.countPrefixesOfFirstChain(); actual == 0 || actual > steeredPrefixCount*42/100 {
-		t.Errorf("chain 0 takes %d of %d prefixes, expected about a third", actual, steeredPrefixCount)
+	if actual := f.countPrefixesOfFirstChain(); actual == 0 || actual > steeredPrefixCount*35/100 {
+		t.Errorf("chain 0 takes %d of %d prefixes, expected about a quarter", actual, steeredPrefixCount)
 	}
 }
 

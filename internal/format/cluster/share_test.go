@@ -13,10 +13,10 @@ func TestComputeShares(t *testing.T) {
 	}{
 		"weights":      {[]Chain{{Weight: 1}, {Weight: 3}}, []float64{0.25, 0.75}},
 		"equal use":    {[]Chain{{Weight: 1, UsedPercent: 90}, {Weight: 1, UsedPercent: 90}}, []float64{0.5, 0.5}},
-		"free space":   {[]Chain{{Weight: 1, UsedPercent: 80}, {Weight: 1, UsedPercent: 20}}, []float64{0.2, 0.8}},
+		"free space":   {[]Chain{{Weight: 1, UsedPercent: 60}, {Weight: 1, UsedPercent: 20}}, []float64{0.2, 0.8}},
 		"closed":       {[]Chain{{Weight: ZeroWeight}, {Weight: 1, UsedPercent: 100}}, []float64{0, 1}},
 		"all closed":   {[]Chain{{Weight: ZeroWeight}, {Weight: ZeroWeight}}, []float64{0.5, 0.5}},
-		"full, not 0%": {[]Chain{{Weight: 1, UsedPercent: 100}, {Weight: 1}}, []float64{0.0155, 0.9845}},
+		"full, not 0%": {[]Chain{{Weight: 1, UsedPercent: 100}, {Weight: 1}}, []float64{0.0001, 0.9999}},
 	} {
 		actual := ComputeShares(testCase.chains)
 		isNear := func(a, b float64) bool { return math.Abs(a-b) < 0.001 && (a == 0) == (b == 0) }
@@ -28,8 +28,8 @@ func TestComputeShares(t *testing.T) {
 
 func TestNewChainGetsBoundedShare(t *testing.T) {
 	chains := append(slices.Repeat([]Chain{{Weight: 1, UsedPercent: 90}}, 20), Chain{Weight: 1})
-	if shares := ComputeShares(chains); shares[20] < 2*shares[0] || shares[20] > 3*shares[0] {
-		t.Errorf("the new chain has share %g and an old one %g, expected 2 to 3 times as much", shares[20], shares[0])
+	if shares := ComputeShares(chains); shares[20] < 2*shares[0] || shares[20] > 2.2*shares[0] {
+		t.Errorf("the new chain has share %g and an old one %g, expected about twice as much", shares[20], shares[0])
 	}
 }
 
@@ -50,7 +50,7 @@ func TestChainsFillTogetherDespiteUnevenSpeed(t *testing.T) {
 	}
 	// Without steering, it would be full when the cluster is 31% full.
 	t.Logf("the first chain is full at %d%%", 100*step/stepCount)
-	if step < stepCount*7/10 {
-		t.Errorf("the first chain is full after %d of %d steps, expected at least 70%%", step, stepCount)
+	if step < stepCount*9/10 {
+		t.Errorf("the first chain is full after %d of %d steps, expected at least 90%%", step, stepCount)
 	}
 }

@@ -84,8 +84,8 @@ func (s *simulation) probeChains() error {
 			leastFavorable[other].UsedPercent = 0
 		}
 		leastFavorable[index].UsedPercent = 100
-		for placement.Rank(leastFavorable, []byte(prefix))[0] != chains[index].ID {
-			prefix += "+"
+		for number := 0; placement.Rank(leastFavorable, []byte(prefix))[0] != chains[index].ID; number++ {
+			prefix = fmt.Sprint("probe-", number)
 		}
 		errs[index] = s.waitUntil(history.RecoveryTimeout, func() error {
 			if o := c.recorded.Append(context.Background(), prefix, s.Random.Uint64(), 100, true, ""); o.Error != "" {
