@@ -17,15 +17,14 @@ import (
 type keyedAppend struct {
 	*operation
 	request *writeRequest
-	// chainID is the chain that the blob was last sent to.
+	// chainID is the chain of the current hop.
 	chainID     uint32
 	isAmbiguous bool
 }
 
-func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bool, err error) {
+func (o *operation) appendKeyed(r *writeRequest) (isAmbiguous bool, err error) {
 	k := keyedAppend{operation: o, request: r}
-	owner := m.SlotOwner(cluster.ComputeSlot(r.Key[:]))
-	if err := k.storeBlob(owner); err != nil {
+	if err := k.storeBlob(); err != nil {
 		if bound := protocol.AsError(err).BoundBlob; bound != nil {
 			return k.isAmbiguous, k.adoptBlob(*bound)
 		}
@@ -35,14 +34,14 @@ func (o *operation) appendKeyed(m *cluster.Map, r *writeRequest) (isAmbiguous bo
 		// During a rolling upgrade, an owner of the previous release answers from its redirect, without the bytes.
 		return k.isAmbiguous, k.adoptBlob(r.receipt)
 	}
-	if k.chainID == owner {
+	if r.Hop == 0 {
 		return false, nil
 	}
 	redirect := &writeRequest{WriteRequest: protocol.WriteRequest{Record: r.Record}}
 	redirect.Kind = record.KindRedirect
 	redirect.Name = r.receipt.File
 	redirect.Offset = r.receipt.Offset
-	_, err = o.callChain(owner, redirect)
+	_, _, err = o.callSlot(cluster.ComputeSlot(r.Key[:]), redirect)
 	if err == nil && !isSameBlob(redirect.receipt, r.receipt) {
 		err = k.adoptBlob(redirect.receipt)
 	}
@@ -63,20 +62,20 @@ func (k *keyedAppend) adoptBlob(bound protocol.Receipt) error {
 
 func isSameBlob(a, b protocol.Receipt) bool { return a.File == b.File && a.Offset == b.Offset }
 
-// storeBlob follows and creates forwards, from chainID to the chain that answers with a receipt.
-func (k *keyedAppend) storeBlob(chainID uint32) error {
+// storeBlob follows and creates forwards, from the key's owner to the chain that answers with a receipt.
+func (k *keyedAppend) storeBlob() error {
 	for ; ; k.request.Hop++ {
-		err := k.sendBlob(chainID)
+		err := k.sendBlob()
 		if needsForward(err) {
 			if err = k.forwardKey(); errors.Is(err, ErrInvalidArgument) {
-				// A competing append has stored a blob, which the head compares with this one.
-				err = k.sendBlob(chainID)
+				// A competing append has stored a blob, which the head compares with this one, or the slot has another owner.
+				err = k.sendBlob()
 			}
 		}
 		if !errors.Is(err, ErrNoSpace) || needsForward(err) || protocol.AsError(err).BoundBlob != nil {
 			return err
 		}
-		chainID = *protocol.AsError(err).NextChain
+		k.chainID = *protocol.AsError(err).NextChain
 	}
 }
 
@@ -85,9 +84,13 @@ func needsForward(err error) bool {
 	return errors.Is(err, ErrNoSpace) && protocol.AsError(err).NextChain == nil
 }
 
-func (k *keyedAppend) sendBlob(chainID uint32) error {
-	mayBeStored, err := k.callChain(chainID, k.request)
-	k.chainID = chainID
+func (k *keyedAppend) sendBlob() (err error) {
+	var mayBeStored bool
+	if k.request.Hop == 0 {
+		k.chainID, mayBeStored, err = k.callSlot(cluster.ComputeSlot(k.request.Key[:]), k.request)
+	} else {
+		mayBeStored, err = k.callChain(k.chainID, k.request)
+	}
 	k.isAmbiguous = k.isAmbiguous || mayBeStored
 	return err
 }
@@ -106,7 +109,7 @@ func (k *keyedAppend) forwardKey() error {
 		return err
 	}
 	// A head of the previous release may answer with the receipt of a competing append.
-	return k.sendBlob(k.chainID)
+	return k.sendBlob()
 }
 
 func (k *keyedAppend) rankChains() []uint32 {

@@ -222,17 +222,25 @@ func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map
 // listNames emits the union of all chains' results for query, in name order.
 func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(*record.Entry) error) error {
 	return c.runWithCurrentMap(ctx, func(m *cluster.Map) error {
-		var cursors []*nameCursor
-		for _, chain := range m.Chains {
-			// A chain without hash slots never holds an object.
-			if query.Kind != protocol.QueryObjects || chain.Slots != (cluster.SlotRange{}) {
-				cursors = append(cursors, &nameCursor{chain: chain.ID, query: query})
+		listChains := func(coversAllChains bool) error {
+			var cursors []*nameCursor
+			for _, chain := range m.Chains {
+				if coversAllChains || chain.Slots != (cluster.SlotRange{}) {
+					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains})
+				}
+			}
+			return c.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
+				query.After = entry.Name // A repetition resumes from here.
+				return emit(entry)
+			})
+		}
+		// Only the first owners of the slots hold objects, until one of them refuses because of a handover.
+		if query.Kind == protocol.QueryObjects && len(m.Handovers) == 0 {
+			if err := listChains(false); findReferral(err) == nil {
+				return err
 			}
 		}
-		return c.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
-			query.After = entry.Name // A newer map resumes from here.
-			return emit(entry)
-		})
+		return listChains(true)
 	})
 }
 
@@ -243,6 +251,8 @@ type nameCursor struct {
 	query       protocol.Query
 	entries     []record.Entry
 	isExhausted bool
+	// coversAllChains is true if every chain has a cursor.
+	coversAllChains bool
 }
 
 // mergeNames emits the entries of all cursors in name order, each name once.
@@ -254,7 +264,7 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 		err := runParallel(ctx, c.runtime, len(due), listConcurrency, func(ctx context.Context, index int) error {
 			cursor := due[index]
 			cursor.query.Limit = limit
-			page, err := c.listPage(ctx, cursor.chain, mapVersion, cursor.query)
+			page, err := c.requestPage(ctx, cursor.chain, protocol.ListRequest{MapVersion: mapVersion, CoversAllChains: cursor.coversAllChains, Query: cursor.query})
 			cursor.entries = append(cursor.entries, page...)
 			cursor.isExhausted = len(page) < limit
 			if len(page) > 0 {
@@ -298,7 +308,11 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 }
 
 func (c *Client) listPage(ctx context.Context, chainID uint32, mapVersion uint64, query protocol.Query) ([]record.Entry, error) {
-	r := &listRequest{ListRequest: protocol.ListRequest{MapVersion: mapVersion, Query: query}}
+	return c.requestPage(ctx, chainID, protocol.ListRequest{MapVersion: mapVersion, Query: query})
+}
+
+func (c *Client) requestPage(ctx context.Context, chainID uint32, request protocol.ListRequest) ([]record.Entry, error) {
+	r := &listRequest{ListRequest: request}
 	_, err := c.startOperation(ctx).callChain(chainID, r)
 	return r.response.Entries, err
 }

@@ -126,13 +126,8 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	if err := protocol.ValidateName(name); err != nil {
 		return nil, err
 	}
-	o := c.startOperation(ctx)
-	m, err := o.waitForMap(0)
-	if err != nil {
-		return nil, err
-	}
 	r := &readRequest{ReadRequest: protocol.ReadRequest{Mode: protocol.ReadManifest, Name: name}}
-	if _, err := o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(name))), r); err != nil {
+	if _, _, err := c.startOperation(ctx).callSlot(cluster.ComputeSlot([]byte(name)), r); err != nil {
 		return nil, err
 	}
 	defer r.data.Release()

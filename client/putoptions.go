@@ -49,7 +49,12 @@ func (u *upload) reportCopies(m *manifest.Manifest) {
 		return
 	}
 	clusterMap := u.client.topology.clusterMap.Load()
-	chainIDs := []uint32{clusterMap.SlotOwner(cluster.ComputeSlot([]byte(u.name)))}
+	// The manifest is on the slot's owner or on an earlier one.
+	owner, earlier := clusterMap.TraceSlot(cluster.ComputeSlot([]byte(u.name)))
+	chainIDs := []uint32{owner}
+	for _, tenure := range earlier {
+		chainIDs = append(chainIDs, tenure.Chain)
+	}
 	switch {
 	case m.Root.Height > 1:
 		// The root does not show the chains of the content blobs.

@@ -77,16 +77,11 @@ func (u *upload) compareInline(ctx context.Context) error {
 	if _, err := u.finishSummary(); err != nil {
 		return err
 	}
-	o := u.client.startOperation(ctx)
-	m, err := o.waitForMap(0)
-	if err != nil {
-		return err
-	}
 	r := &compareRequest{payload: u.pending}
 	r.Target = protocol.CompareInline
 	r.Name = u.name
 	r.Length = u.summary.Size
-	_, err = o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(u.name))), r)
+	_, _, err := u.client.startOperation(ctx).callSlot(cluster.ComputeSlot([]byte(u.name)), r)
 	if errors.Is(err, ErrWritten) {
 		return errOtherContent
 	}

@@ -48,6 +48,12 @@ type ChainStatus struct {
 	Weight float64 `json:"weight"`
 	// UsedPercent is the part of its capacity that the chain's data takes, within a few points.
 	UsedPercent int `json:"used_percent"`
+	// SlotCount is how many of the 65,536 slots of object names and idempotency keys the chain owns.
+	SlotCount uint64 `json:"slot_count"`
+	// IsEarlierOwner is true if the chain has handed slots over. Their new names and keys need one of its servers.
+	IsEarlierOwner bool `json:"earlier_owner,omitempty"`
+	// HandoverObstacle is why the chain keeps slots that it should hand over.
+	HandoverObstacle string `json:"handover_obstacle,omitempty"`
 	// StoredBytes is the visible length of the chain's logs.
 	StoredBytes uint64 `json:"stored_bytes"`
 	// Absent names the chain's servers that are neither members nor lost.
@@ -116,6 +122,16 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 	return status
 }
 
+// addSlots completes chains, which are those of m.
+func addSlots(chains []ChainStatus, m *cluster.Map) {
+	for id, owned := range m.ListOwnedSlots() {
+		chains[id].SlotCount = owned.Length()
+	}
+	for _, handover := range m.Handovers {
+		chains[handover.Chain].IsEarlierOwner = true
+	}
+}
+
 // addMember adds projection.Members[index]. report is nil if it did not respond.
 func (s *ChainStatus) addMember(projection *cluster.Projection, index int, report *ServerStatus) {
 	member := projection.Members[index]
@@ -126,6 +142,7 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 		added.MissingBytes = report.MissingBytes
 		added.UnarchivedBytes = report.UnarchivedBytes
 		s.Full = s.Full || report.IsFull
+		s.HandoverObstacle = cmp.Or(s.HandoverObstacle, report.HandoverObstacle)
 		s.StoredBytes = max(s.StoredBytes, report.StoredBytes)
 	}
 	if missing := added.MissingBytes; missing != nil && *missing > 0 && report.RepairBytesPerSecond > 0 {

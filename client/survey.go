@@ -149,6 +149,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		chain := &m.Chains[index]
 		status.Chains = append(status.Chains, summarizeChain(chain, c.topology.findChain(chain.ID).projection.Load(), reports))
 	}
+	addSlots(status.Chains, m)
 	return status, nil
 }
 

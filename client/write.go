@@ -158,9 +158,10 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 		file, _ := protocol.ParseFileName(r.Name) // Validate has parsed it.
 		return o.callChain(file.Chain, r)
 	case r.Kind == record.KindObject:
-		return o.callChain(m.SlotOwner(cluster.ComputeSlot([]byte(r.Name))), r)
+		_, isAmbiguous, err = o.callSlot(cluster.ComputeSlot([]byte(r.Name)), r)
+		return isAmbiguous, err
 	case r.Key != record.Digest{}:
-		return o.appendKeyed(m, r)
+		return o.appendKeyed(r)
 	}
 	ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
 	if settings.isPinned || len(ranking) == 1 {

@@ -57,6 +57,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeFill:      {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.fillRange)},
 		protocol.TypeAdopt:     {access.Replicate, configurationBytes, true, answerJSONAsync(s.adoptProjection)},
 		protocol.TypeLookup:    {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.answerLookup)},
+		protocol.TypeFrozen:    {access.Replicate, configurationBytes, true, s.handleFrozen},
 		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, handleJSON(s.handleFetch)},
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
 		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.Held)},
@@ -194,6 +195,15 @@ func (s *Server) answerLookup(request protocol.LookupRequest) (protocol.LookupRe
 		return protocol.LookupResponse{}, protocol.Errorf(protocol.InvalidArgument, "limit %d is invalid, or %s is in no chain", request.Query.Limit, s.config.Name)
 	}
 	return s.finder.Answer(diskqueue.Requester{Class: diskqueue.SmallRead}, s.epochs.View().History, request)
+}
+
+func (s *Server) handleFrozen(_ *session, request *transport.Request) error {
+	frozen := &protocol.FrozenRequest{}
+	err := frozen.Decode(request.Body.Bytes)
+	if err == nil {
+		s.config.Runtime.Go(func() { s.slots.Answer(request, frozen) })
+	}
+	return err
 }
 
 func (s *Server) handleFetch(_ *session, request *transport.Request, fetch protocol.FetchRequest) {

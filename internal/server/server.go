@@ -5,6 +5,7 @@
 // components in later rows:
 //
 //	head, tail, manager
+//	handover
 //	lookup, repair, accounting
 //	epoch
 //	topology, replication
@@ -14,7 +15,7 @@
 // A task that holds a lock takes only locks in later rows:
 //
 //  1. head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
-//  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex
+//  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
 //  3. replication.Replica.mutex; head's claimTable.mutex
 //  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
 //
@@ -35,6 +36,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/accounting"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/manager"
@@ -60,6 +62,8 @@ type Server struct {
 	finder    *lookup.Finder
 	repairer  *repair.Repairer
 	fills     fillGroup
+	slots     *handover.Resolver
+	handovers *handover.Coordinator
 	manager   *manager.Manager
 	head      *head.Head
 	tail      *tail.Tail
@@ -100,16 +104,22 @@ func New(config Config) (*Server, error) {
 	s.repairer = repair.New(repair.Config{
 		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Store: config.Store, Topology: s.topology, Epochs: s.epochs,
 	})
+	slotConfig := handover.Config{Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, Finder: s.finder}
+	s.slots = handover.NewResolver(slotConfig)
+	slotConfig.Runtime = s.tasks
+	s.handovers = handover.NewCoordinator(slotConfig)
 	s.manager = manager.New(manager.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
+		Handovers: s.handovers,
 	})
 	s.head = head.New(head.Config{
 		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,
 		SpaceLevel: s.manager.SpaceLevel, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,
+		Slots: s.slots, IsHandoverImminent: s.handovers.IsImminent,
 	})
-	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Reads: &s.reads})
+	s.tail = tail.New(tail.Config{Name: config.Name, Runtime: config.Runtime, Epochs: s.epochs, Finder: s.finder, Slots: s.slots, Reads: &s.reads})
 	s.usage = accounting.New(accounting.Config{Runtime: s.tasks, Logger: config.Logger, Store: config.Store, ListLogs: s.listCommittedLogs})
 	s.routes = s.buildRoutes()
 	return s, nil

@@ -32,6 +32,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	}
 	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
+	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = &deficit.MissingBytes
 	}

@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "h.confirmStored(w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
-		{"server/head/conflicts.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
+		{"server/lookup/search.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},

@@ -15,7 +15,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "case err != nil:\n\t\treturn nil, err\n", ""},
 	}},
 	{"R8", "Creating an object needs no proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
-		{"server/head/conflicts.go", "len(objects) == 0 {\n\t\treturn nil, err", "len(objects) == 0 {\n\t\treturn nil, nil"},
+		{"server/head/slots.go", "case err != nil:\n\t\treturn nil, err\n\tcase len(objects)", "case len(objects)"},
 	}},
 	{"R8", "A missing reservation needs no proof", nameScript("TestR8MissingReservationNeedsProof"), []edit{
 		{"server/head/conflicts.go", "err == nil && (len(reservations)", "(len(reservations)"},

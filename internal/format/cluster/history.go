@@ -57,8 +57,8 @@ func (h *History) Seals() []Seal { return h.seals }
 // SealedBytes returns the visible length of all logs but the last.
 func (h *History) SealedBytes() uint64 { return h.sealedBytes }
 
-// HasHandover reports whether the chain has ever given slots away.
-func (h *History) HasHandover() bool { return len(h.handovers) > 0 }
+// CountHandovers returns the number of epochs that gave slots away.
+func (h *History) CountHandovers() int { return len(h.handovers) }
 
 // IsFinal reports whether log has a final seal.
 func (h *History) IsFinal(log EpochID) bool {

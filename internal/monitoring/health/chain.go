@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,7 +64,9 @@ var chainConditions = []struct {
 	{Condition{"absent", SeverityWarning}, "", describeOtherAbsences},
 	{Condition{"low space", SeverityWarning}, "", describeLowSpace},
 	{Condition{"log disk filling", SeverityWarning}, "", func(c *Chain) []string { return c.fillingLogDisks }},
+	{Condition{"handover", SeverityWarning}, "", describeHandoverObstacle},
 	{Condition{StateRepairing, SeverityNotice}, StateRepairing, describeRepair},
+	{Condition{StateFull, SeverityNotice}, StateFull, describeFullWithoutSlots},
 }
 
 // AssessChain classifies status. reports is the result of IndexReports.
@@ -125,6 +128,9 @@ func describeUnavailable(c *Chain) []string {
 	if c.Epoch == 0 {
 		return []string{"no epoch is known"}
 	}
+	if c.IsEarlierOwner && !slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return member.Reachable }) {
+		return []string{fmt.Sprintf("no member of epoch %d answers; new objects and keyed appends in the slots that it handed over need one server", c.Epoch)}
+	}
 	hasSilentMember := slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return !member.Reachable })
 	return describeIf(!c.Writable && (hasSilentMember || !c.Full && len(c.Members) > 1), "not every member serves epoch %d", c.Epoch)
 }
@@ -134,7 +140,21 @@ func describeReadOnly(c *Chain) []string {
 }
 
 func describeFull(c *Chain) []string {
-	return describeIf(c.Full, "no space for blobs: add disks or chains")
+	outlook := cmp.Or(c.HandoverObstacle, "they pass to a chain with space; if there is none, add disks or chains")
+	return describeIf(c.Full && c.SlotCount > 0, "no space for blobs, and it owns %s: %s", formatSlots(c), outlook)
+}
+
+// describeFullWithoutSlots needs no operator. The chains that own the slots report when space runs out everywhere.
+func describeFullWithoutSlots(c *Chain) []string {
+	return describeIf(c.Full && c.SlotCount == 0, "no space for blobs; other chains take its share of new data")
+}
+
+func describeHandoverObstacle(c *Chain) []string {
+	return describeIf(!c.Full && c.HandoverObstacle != "", "it cannot hand over its %s: %s", formatSlots(c), c.HandoverObstacle)
+}
+
+func formatSlots(c *Chain) string {
+	return fmt.Sprintf("%.3g%% of the object names and idempotency keys", 100*float64(c.SlotCount)/cluster.SlotCount)
 }
 
 func describeSeals(c *Chain) (texts []string) {

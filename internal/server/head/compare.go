@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -103,9 +102,6 @@ func isRepeatable(blob *record.Entry, key record.Digest) bool {
 }
 
 func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*record.Entry, error) {
-	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
-	}
 	object, err := h.findObject(view, name)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -22,10 +23,13 @@ type Config struct {
 	Logger  *slog.Logger
 	Epochs  Epochs
 	Finder  Finder
+	Slots   handover.Slots
 	// Appends counts the receipts.
 	Appends *stats.Operations
 	// SpaceLevel returns the level of the member with the least space.
 	SpaceLevel func() protocol.SpaceLevel
+	// IsHandoverImminent reports whether the slots are likely to get another owner within seconds.
+	IsHandoverImminent func() bool
 	// FillMembers returns once every member of view holds a range of an earlier log.
 	FillMembers func(view *epoch.View, logRange protocol.LogRange) error
 	// PatchMembers returns once every member of view holds payload at location.

@@ -2,11 +2,9 @@ package head
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -100,52 +98,44 @@ func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
 	if err := w.view.Replica.WaitForSubmitted(); err != nil {
 		return nil, err
 	}
-	return h.findRequest(w, record.Digest{}, func(entry record.Entry) bool { return isInPrefix(entry, w.Name) && entry.Kind == w.Kind })
+	return h.findRequest(w, lookup.NewAttemptSearch(&w.Record))
 }
 
-// findOriginalOfKey returns the blob or the redirect of w's key, or else the forward of
+func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
+	if w.isForSlotOwner() {
+		return h.findKeyOfSlot(w)
+	}
+	return h.findKey(w, 0)
+}
+
+// findKey returns the blob or the redirect of w's key, or else the forward of
 // w's hop, or nil. A chain thus decides once per hop whether it stores the blob, so
 // that every attempt follows the same path, on which only the last chain stores it.
-func (h *Head) findOriginalOfKey(w *Write) (*record.Entry, error) {
-	prefix := w.Name
-	if w.NamesFile() {
-		prefix, _ = record.SplitFileName(w.Name)
-	}
-	original, err := h.findRequest(w, w.Key, func(entry record.Entry) bool { return isInPrefix(entry, prefix) })
+func (h *Head) findKey(w *Write, endEpoch uint64) (*record.Entry, error) {
+	prefix := w.selectPrefix()
+	original, err := h.findRequest(w, lookup.NewKeySearch(prefix, w.Key).Before(endEpoch))
 	if original != nil || err != nil || w.NamesFile() {
 		return original, err
 	}
-	return h.findRequest(w, record.ComputeForwardKey(w.Key, w.Hop), func(entry record.Entry) bool {
-		return entry.Kind == record.KindRedirect && entry.Name == prefix
-	})
+	return h.findRequest(w, lookup.NewForwardSearch(prefix, w.Key, w.Hop).Before(endEpoch))
 }
 
-func isInPrefix(entry record.Entry, prefix string) bool {
-	entryPrefix, _ := record.SplitFileName(entry.Name)
-	return entryPrefix == prefix
-}
-
-// findRequest returns the first visible record that matches and has key, or w's request ID
-// if key is zero. It returns nil if there is none, or if that is unprovable. It fails if the
-// local index was only too slow to answer, since a later attempt can find the record there.
-func (h *Head) findRequest(w *Write, key record.Digest, matches func(record.Entry) bool) (*record.Entry, error) {
-	isOriginal := func(entry record.Entry) bool { return entry.Key == key && matches(entry) }
-	entries, err := h.Finder.Find(w.view, lookup.Search{
-		Query:        protocol.Query{Kind: protocol.QueryRequest, Request: w.Record.Request, Key: key, Limit: protocol.MaxQueryLimit},
-		FromEpoch:    1,
-		IsSufficient: func(entries []record.Entry) bool { return slices.ContainsFunc(entries, isOriginal) },
-	})
+// findRequest returns the first visible record that search matches. It returns nil if there is none,
+// or if that is unprovable for a search of the live log. It fails if the local index was only too
+// slow to answer, since a later attempt can find the record there.
+func (h *Head) findRequest(w *Write, search lookup.Search) (*record.Entry, error) {
+	entries, err := h.Finder.Find(w.view, search)
 	if diskqueue.IsRefusal(err) {
+		return nil, err
+	}
+	if err != nil && search.EndEpoch > 0 {
 		return nil, err
 	}
 	if err != nil {
 		// Ingest goes on without proof, at the price of a possible second copy.
 		h.Logger.Debug("deduplication miss is unproven", "error", err)
 	}
-	if index := slices.IndexFunc(entries, isOriginal); index >= 0 {
-		return &entries[index], nil
-	}
-	return nil, nil
+	return search.SelectMatch(entries), nil
 }
 
 // findOriginalWrite returns the visible record of an earlier attempt of a write,
@@ -184,14 +174,4 @@ func (h *Head) findOriginalObject(w *Write) (*record.Entry, error) {
 		return object, err
 	}
 	return nil, protocol.Errorf(protocol.Written, "object %q exists", w.Name)
-}
-
-// findObject returns the visible record of an object, or nil if there is provably none.
-func (h *Head) findObject(view *epoch.View, name string) (*record.Entry, error) {
-	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
-	objects, err := h.Finder.Find(view, lookup.Search{Query: query, FromEpoch: 1, IsSufficient: lookup.HasEntry})
-	if err != nil || len(objects) == 0 {
-		return nil, err
-	}
-	return &objects[0], nil
 }

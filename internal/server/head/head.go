@@ -96,9 +96,6 @@ func (h *Head) admitWrite(w *Write) error {
 	if err := h.checkRole(w.view); err != nil {
 		return err
 	}
-	if err := checkSlot(w); err != nil {
-		return err
-	}
 	h.mutex.Lock()
 	h.attempts.recordAcknowledgment(&w.Record)
 	if w.needsLookup() {
@@ -123,25 +120,13 @@ func (h *Head) checkRole(view *epoch.View) error {
 	return nil
 }
 
-func checkSlot(w *Write) error {
-	var slot uint32
-	switch {
-	case w.Kind == record.KindObject:
-		slot = cluster.ComputeSlot([]byte(w.Name))
-	case w.hasKey() && (w.Hop == 0 || w.NamesFile()):
-		slot = cluster.ComputeSlot(w.Key[:])
-	default:
-		return nil
-	}
-	if !w.view.Projection.Slots.Contains(slot) {
-		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of the name or key", w.view.Projection.Chain, slot)
-	}
-	return nil
-}
-
 func (h *Head) submitWrite(w *Write) error {
 	isSmallMetadata := w.Kind == record.KindRedirect || w.Kind == record.KindObject && w.Length <= fullChainManifestBytes
 	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
+		// Clients retry this refusal, and so reach the slot's next owner.
+		if w.isForSlotOwner() && h.SpaceLevel() == protocol.SpaceExhausted && h.IsHandoverImminent() {
+			return protocol.Errorf(protocol.Overloaded, "chain %d has no disk space, and is handing its slots over", w.view.Projection.Chain)
+		}
 		return err
 	}
 	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
@@ -199,9 +184,7 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 	case err != nil:
 		w.Request.Fail(err)
 	case w.isForwardedBy(entry):
-		refusal := protocol.Errorf(protocol.NoSpace, "chain %d was full, and has forwarded the idempotency key to chain %d", w.view.Projection.Chain, entry.Offset)
-		refusal.NextChain = new(uint32(entry.Offset))
-		w.Request.Fail(refusal)
+		w.Request.Fail(newForwardError(w.view.Projection.Chain, uint32(entry.Offset)))
 	case entry.Kind == record.KindRedirect && w.Kind == record.KindAppend:
 		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
 	default:

@@ -48,6 +48,9 @@ func (f *fakeFinder) ComparePayload(*record.Entry, []byte, bool) (bool, error) {
 type fixture struct {
 	fakeEpochs
 	fakeFinder
+	fakeSlots
+	isHandoverImminent bool
+
 	t          *testing.T
 	write      Write
 	file       string
@@ -58,6 +61,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, fakeFinder: fakeFinder{entries: map[protocol.QueryKind][]record.Entry{}}}
+	f.role.IsOwner = true
 	f.serveAs("a", "a", "b")
 	f.file = record.FileName{Prefix: "prefix", Epoch: f.view.History.Find(1).ID(), Counter: 1}.String()
 	f.write.Payload = []byte("data")
@@ -66,6 +70,7 @@ func newFixture(t *testing.T) *fixture {
 		Name: "a", Runtime: platform.System{}, Logger: servertest.Logger, Epochs: &f.fakeEpochs, Finder: &f.fakeFinder, Appends: &stats.Operations{},
 		SpaceLevel:  func() protocol.SpaceLevel { return f.spaceLevel },
 		FillMembers: func(*epoch.View, protocol.LogRange) error { return f.fillError },
+		Slots:       &f.fakeSlots, IsHandoverImminent: func() bool { return f.isHandoverImminent },
 	})
 	return f
 }
@@ -136,7 +141,6 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		{"repeated object", func(f *fixture) { asObject(f); f.storeCopy(protocol.QueryObject) }, deduplicated},
 		{"existing object", func(f *fixture) { asObject(f); f.storeCopy(protocol.QueryObject).Request.Sequence++ }, protocol.Written},
 		{"object whose name is not provably free", func(f *fixture) { asObject(f); f.findError = protocol.Unavailable }, protocol.Unavailable},
-		{"object in another chain's slot", func(f *fixture) { asObject(f); f.view.Projection.Slots = cluster.SlotRange{} }, protocol.InvalidArgument},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			f := newFixture(t)

@@ -37,6 +37,8 @@ type Search struct {
 	Requester diskqueue.Requester
 	// FromEpoch is the first epoch whose log could hold a matching record.
 	FromEpoch uint64
+	// EndEpoch, unless zero, hides the logs from that epoch on. It is at most the latest epoch.
+	EndEpoch uint64
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
 	IsSufficient func(entries []record.Entry) bool
@@ -47,7 +49,7 @@ func HasEntry(entries []record.Entry) bool { return len(entries) > 0 }
 
 // Find returns entries that are sufficient or proven to be complete, as of a
 // time during the call. Otherwise it returns Unavailable or DataLost, which also wraps the
-// refusal of a local disk's queue. view must have a replica.
+// refusal of a local disk's queue. view must have a replica, unless search has an EndEpoch.
 func (f *Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
 	err = repeatAfterLoss(func() (err error) {
 		entries, err = f.findOnce(view, search)
@@ -66,22 +68,28 @@ func repeatAfterLoss(search func() error) error {
 }
 
 func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
-	request := protocol.LookupRequest{Epoch: view.Projection.ID(), Watermark: view.Replica.Watermark(), FromEpoch: search.FromEpoch, Query: search.Query}
+	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query}
+	if search.EndEpoch == 0 {
+		request.Watermark = view.Replica.Watermark()
+	}
 	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil {
 		// A positive answer needs no coverage.
 		entries, err := f.queryStore(search.Requester, view.History, request)
-		if err == nil && isSufficient(entries) {
-			return entries, nil
+		known := protocol.LookupResponse{Entries: entries}
+		search.restrictResponse(&known)
+		if err == nil && isSufficient(known.Entries) {
+			return known.Entries, nil
 		}
 		if refusal := convertRefusal(err); refusal != nil {
 			return nil, refusal
 		}
 	}
-	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return seal.Epoch < search.FromEpoch })
+	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return !search.coversEpoch(seal.Epoch) })
 	var responses []protocol.LookupResponse
 	local, localError := f.Answer(search.Requester, view.History, request)
 	for response := range f.queryServers(local, localError, request) {
+		search.restrictResponse(&response)
 		if isSufficient(response.Entries) || len(provisional) == 0 && len(response.Gaps) == 0 {
 			return response.Entries, nil
 		}

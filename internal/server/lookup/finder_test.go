@@ -24,6 +24,7 @@ type fakeServer struct {
 	Store
 	snapshot                               *topology.Snapshot
 	missing                                rangeset.Range
+	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
 }
 
@@ -43,7 +44,7 @@ func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.Ep
 	if !s.hasEntry {
 		return nil, nil
 	}
-	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object"}}}, nil
+	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object"}, Location: record.Location{Log: s.entryLog}}}, nil
 }
 
 func (s *fakeServer) newFinder(snapshot *topology.Snapshot) *Finder {
@@ -122,4 +123,17 @@ func TestCountUnattestedBytes(t *testing.T) {
 			t.Errorf("copies %q leave %d bytes unattested, expected %d", testCase.copies, actual, testCase.expected)
 		}
 	}
+}
+
+func TestSearchEndsAtTheFreeze(t *testing.T) {
+	servertest.RunCase(t, "entry, gap and provisional seal in epoch 2", func(t *testing.T) {
+		first := servertest.NewProjection(nil, nil, "a", "b")
+		freeze := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1}}, "a", "b")
+		third := servertest.NewProjection(freeze, []cluster.Seal{{Epoch: 2, Length: logBytes, PendingMembers: []string{"b"}}}, "a")
+		view := &epoch.View{History: servertest.NewHistory(t, first, freeze, third), Projection: third}
+		local := fakeServer{hasEntry: true, entryLog: freeze.ID(), missing: rangeset.Range{End: logBytes}}
+		if entries, err := local.newFinder(servertest.NewSnapshot()).Find(view, NewObjectSearch("object").Before(2)); len(entries) > 0 || err != nil {
+			t.Errorf("Find = %v, %v; expected a proven absence", entries, err)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
@@ -31,6 +32,8 @@ type Config struct {
 	Topology Topology
 	Epochs   Epochs
 	Repairer Repairer
+	// Handovers decides when the chain gives its slots away.
+	Handovers Handovers
 	// LogWrites has the timing of the replicas' writes.
 	LogWrites *stats.DiskTimer
 }
@@ -90,6 +93,12 @@ type EpochAdopter interface {
 	CatchUpFromPeer(peer *topology.Peer) error
 	SynchronizeWithRegistry() error
 	ReadLatestProjection(chain uint32) (*cluster.Projection, error)
+}
+
+// Handovers is the part of handover.Coordinator that epoch changes use.
+type Handovers interface {
+	Advance(view *epoch.View, own *protocol.Heartbeat) handover.Progress
+	PlanGrants(base *epoch.View) []cluster.Grant
 }
 
 // Repairer copies the log ranges that a seal includes. See repair.Repairer.

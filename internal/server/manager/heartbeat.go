@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
@@ -65,6 +66,8 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))
 	heartbeat.IngestLimit = health.IngestLimit
 	m.ownIngestLimit.Store(health.IngestLimit)
+	heartbeat.MapFormat = cluster.LatestFormat
+	heartbeat.IsSpaceLow = handover.IsSpaceLow(health.Disks)
 	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
 	} else if health.IsFull {
@@ -158,6 +161,9 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, membership.AnswerTimeout)
 	if err == nil && response.Name != peer.Name {
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
+	}
+	if err == nil {
+		err = m.checkRelease(peer.Name, response.MapFormat)
 	}
 	if err == nil {
 		err = verifier.verifyIfChanged(response.CertificateID)

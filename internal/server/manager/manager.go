@@ -122,6 +122,8 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	if !view.IsServing() || len(view.Projection.Members) <= len(snapshot.ListAnsweringPeers()) {
 		m.startExclusive(&m.isProbing, m.probeDisk)
 	}
+	progress := m.Handovers.Advance(view, &own)
+	state.IsHandoverDue = progress.IsDue
 	if plan := m.monitor.Decide(state); plan != nil {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
@@ -134,7 +136,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
 		}
 	}
-	return m.monitor.IsStable()
+	return m.monitor.IsStable() && !progress.IsBusy
 }
 
 func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {

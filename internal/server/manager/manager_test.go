@@ -14,13 +14,17 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
+	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/seal"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const heldBytes = 4096
@@ -73,7 +77,7 @@ func (s *fakeStore) ListFragments(cluster.EpochID, rangeset.Range, rangeset.Set)
 }
 
 type fakeTopology struct {
-	Topology
+	handover.Topology
 	snapshot atomic.Pointer[topology.Snapshot]
 }
 
@@ -100,6 +104,7 @@ func newFixture(t *testing.T, memberNames []string, peers ...*topology.Peer) *fi
 	f.manager = New(Config{
 		ClusterID: servertest.ClusterID, Name: "a", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
 		Store: &f.store, Topology: &f.topology, Epochs: &f.epochs, Repairer: fakeRepairer{}, LogWrites: &stats.DiskTimer{},
+		Handovers: handover.NewCoordinator(handover.Config{Runtime: platform.System{}, Topology: &f.topology}),
 	})
 	return f
 }
@@ -182,6 +187,27 @@ func TestPeerThatLeavesIsUnsubscribed(t *testing.T) {
 			subscriberCount := int(f.epochs.subscriberCount.Load())
 			if subscriberCount != expected || signalCount != expected {
 				t.Errorf("%d subscribers and %d heartbeat signals, expected %d of each", subscriberCount, signalCount, expected)
+			}
+		}
+	})
+}
+
+func TestHandoverNeedsFinalSealsAndUpgradedServers(t *testing.T) {
+	grants := []cluster.Grant{{To: 1}}
+	if actual := restrictGrants(grants, seal.Resolution{Seals: []cluster.Seal{{Epoch: 1, PendingMembers: []string{"c"}}, {Epoch: 2}}}); actual != nil {
+		t.Errorf("grants behind a provisional seal = %v, expected none", actual)
+	}
+	servertest.RunCase(t, "an older server reports", func(t *testing.T) {
+		older := servertest.NewPeer(t, "b", func(request *transport.Request) {
+			request.ReplyJSON(protocol.SealResponse{Name: "b", Logs: make([]protocol.LogReport, 1)}, nil)
+		})
+		f := newFixture(t, []string{"a", "b"}, older)
+		for format, expected := range map[int]int{0: 2, cluster.HandoverFormat: 1} {
+			snapshot := f.topology.Snapshot()
+			snapshot.Map.MinimumFormat = format
+			p := &proposal{Manager: f.manager, base: f.epochs.view, chain: snapshot.Chain, plan: &membership.Plan{Members: []string{"a", "b"}, Reporters: []string{"a", "b"}}}
+			if err := p.sealServers(); err != nil || len(p.members) != expected {
+				t.Errorf("minimum_format=%d: members = %+v, %v; expected %d", format, p.members, err, expected)
 			}
 		}
 	})

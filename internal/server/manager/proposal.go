@@ -67,6 +67,8 @@ func (p *proposal) changeEpoch() error {
 	if err := p.checkOlderChains(); err != nil {
 		return err
 	}
+	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
+	grants := p.Handovers.PlanGrants(p.base)
 	if err := p.sealServers(); err != nil {
 		return err
 	}
@@ -82,7 +84,8 @@ func (p *proposal) changeEpoch() error {
 	next := cluster.NewProjection(cluster.Configuration{
 		ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
-		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
+		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
+		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
 	isCommitted, err := p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, topology.RegistryTimeout)
 	if err != nil {
@@ -96,6 +99,23 @@ func (p *proposal) changeEpoch() error {
 		p.Runtime.Go(func() { _ = peer.Control.CallJSON(context.Background(), protocol.TypeAdopt, next, nil, adoptTimeout) })
 	}
 	return p.Epochs.Adopt([]*cluster.Projection{next})
+}
+
+// restrictGrants freezes slots only behind final seals, so that what the chain holds of them never changes.
+func restrictGrants(grants []cluster.Grant, resolution seal.Resolution) []cluster.Grant {
+	if slices.ContainsFunc(resolution.Seals, func(s cluster.Seal) bool { return !s.IsFinal() }) {
+		return nil
+	}
+	return grants
+}
+
+// checkRelease refuses a server that would serve slots that its chain has given away.
+func (m *Manager) checkRelease(name string, mapFormat int) error {
+	isRequired := m.Topology.Snapshot().Map.SelectFormat() >= cluster.HandoverFormat || m.Epochs.View().History.CountHandovers() > 0
+	if isRequired && mapFormat < cluster.HandoverFormat {
+		return fmt.Errorf("%s runs a release without the handover of slots; upgrade it", name)
+	}
+	return nil
 }
 
 func (p *proposal) selectMapVersion() uint64 {
@@ -139,6 +159,9 @@ func (p *proposal) sealServers() error {
 			errs[index] = peer.Control.CallJSON(context.Background(), protocol.TypeSeal, request, &reports[index], sealTimeout)
 		} else if names[index] == p.Name {
 			reports[index], errs[index] = p.Seal(request)
+		}
+		if errs[index] == nil {
+			errs[index] = p.checkRelease(names[index], reports[index].MapFormat)
 		}
 	})
 	for index, report := range reports {

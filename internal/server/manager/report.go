@@ -39,7 +39,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 
 	// A disk that is read completely only during the report may hold batches that the report omits.
 	initialHealth := m.Store.Health()
-	response, hasReadAll := protocol.SealResponse{Name: m.Name, Incarnation: m.Incarnation}, initialHealth.HasAllDisks && initialHealth.IsCatalogReady
+	response, hasReadAll := protocol.SealResponse{Name: m.Name, Incarnation: m.Incarnation, MapFormat: cluster.LatestFormat}, initialHealth.HasAllDisks && initialHealth.IsCatalogReady
 	for _, log := range request.Logs {
 		report, err := m.reportLog(log)
 		if err != nil {

@@ -36,6 +36,8 @@ type State struct {
 	History       *cluster.History
 	Chain         *cluster.Chain
 	ChainsVersion uint64
+	// IsHandoverDue is true if this server would propose grants.
+	IsHandoverDue bool
 	// SealedAt is when this server was sealed in the latest epoch, or zero.
 	SealedAt time.Time
 	// CommitPendingSince is when the watermark last moved while batches were
@@ -261,6 +263,9 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	}
 	if m.projection.MapVersion < state.ChainsVersion {
 		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
+	}
+	if state.IsHandoverDue {
+		return "names and keys pass to other chains"
 	}
 	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -19,6 +20,7 @@ type Config struct {
 	Runtime platform.Runtime
 	Epochs  Epochs
 	Finder  Finder
+	Slots   handover.Slots
 	// Reads counts the replies with data.
 	Reads *stats.Operations
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -83,13 +82,18 @@ func (t *Tail) newNotTailError(view *epoch.View) error {
 // a manifest is sent without the object's content.
 func (t *Tail) Read(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool) {
 	arrival := t.Runtime.Now()
+	if read.Mode == protocol.ReadManifest {
+		t.Runtime.Go(func() {
+			if err := t.readManifest(request, read, mayReadContent, arrival); err != nil {
+				request.Fail(err)
+			}
+		})
+		return
+	}
 	if read.Mode == protocol.ReadData {
 		request.ExpectResponse(int(read.Length))
 	}
 	t.serveConfirmed(request, read.Epoch, (*replication.Replica).MayServeBytes, func(view *epoch.View) error {
-		if read.Mode == protocol.ReadManifest {
-			return t.readManifest(request, view, read.Name, mayReadContent, arrival)
-		}
 		file, err := lookup.ResolveFile(view, read.Name)
 		if err != nil {
 			return err
@@ -170,33 +174,6 @@ func (t *Tail) readChunks(requester diskqueue.Requester, chunks []record.Entry, 
 	return t.Finder.ReadPayloads(requester, reads)
 }
 
-func (t *Tail) readManifest(request *transport.Request, view *epoch.View, name string, mayReadContent bool, arrival time.Time) error {
-	if slot := cluster.ComputeSlot([]byte(name)); !view.Projection.Slots.Contains(slot) {
-		return protocol.Errorf(protocol.InvalidArgument, "chain %d does not own slot %d of object %q", view.Projection.Chain, slot, name)
-	}
-	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
-	query := protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}
-	objects, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: 1, IsSufficient: lookup.HasEntry})
-	if err != nil {
-		return err
-	}
-	if len(objects) == 0 {
-		return protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
-	}
-	return t.replyWithBuffer(request, objects[0].Length, arrival, func(data *buffer.Buffer) error {
-		if err := t.Finder.ReadPayload(requester, &objects[0], 0, data.Bytes); err != nil || mayReadContent {
-			return err
-		}
-		decoded, err := manifest.Decode(data.Bytes)
-		if err != nil {
-			return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
-		}
-		// The placeholder can be longer than the content that it replaces.
-		data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
-		return nil
-	})
-}
-
 // List answers an authorized listing request. It does not block.
 func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 	request.ExpectResponse(list.Query.Limit * listedEntryBytes)
@@ -215,6 +192,9 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 			refusal := protocol.AsError(view.NewWrongEpochError("the listing names cluster map version %d, but version %d added a chain", list.MapVersion, required))
 			refusal.MapVersion = required
 			return refusal
+		}
+		if list.Query.Kind == protocol.QueryObjects && !list.CoversAllChains && view.History.CountHandovers() > 0 {
+			return t.Slots.ReferTo(view.Projection.Chain)
 		}
 		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
 			return err

@@ -37,7 +37,7 @@ func newFixture(t *testing.T, name string) (*fixture, *Tail) {
 		view: &epoch.View{History: servertest.NewHistory(t, projection), Projection: projection, Replica: servertest.StartReplica(t, projection, name)},
 		file: record.FileName{Prefix: "prefix", Epoch: projection.ID(), Counter: 1}.String(),
 	}
-	return f, New(Config{Name: name, Runtime: platform.System{}, Epochs: f, Finder: f, Reads: &stats.Operations{}})
+	return f, New(Config{Name: name, Runtime: platform.System{}, Epochs: f, Finder: f, Slots: &fakeSlots{}, Reads: &stats.Operations{}})
 }
 
 func (f *fixture) TryAdmit(cluster.EpochID) *epoch.View              { return nil }

@@ -48,11 +48,13 @@ type Tracker struct {
 	mutex sync.Mutex
 	// openPeers includes the peers that have left the map and are not closed yet.
 	openPeers []*Peer
+	// remotes holds the results of FindRemote by address.
+	remotes map[string]*Peer
 }
 
 // NewTracker returns a tracker without a map.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{Config: config}
+	t := &Tracker{Config: config, remotes: map[string]*Peer{}}
 	t.snapshot.Store(&Snapshot{})
 	return t
 }

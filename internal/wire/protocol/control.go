@@ -235,6 +235,8 @@ type ServerStatus struct {
 	PeakRates []PeakRate `json:"peak_rates,omitempty"`
 	// Memory has the usage of each pool of requests or responses.
 	Memory []admission.PoolStatus `json:"memory,omitempty"`
+	// HandoverObstacle is why the server, as head, cannot hand over slots that it should.
+	HandoverObstacle string `json:"handover_obstacle,omitempty"`
 	// HasConflict is true if a conflict of histories has halted the server.
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// Alarms are conditions that need an operator.

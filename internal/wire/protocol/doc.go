@@ -57,10 +57,19 @@
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
 //	replicate      epoch; for a direct stream also version (1, is 2) and the sender's index (1)
+//	frozen         epoch, flags (1: bit 0 needs manifest), per query: name (string), key (16)
+//	frozen reply   per query: FrozenOutcome (1), then for present a checksum (8) and the manifest
+//	               (string), for forwarded the chain (4), for failed the code and message (strings)
 //
 // A client must set the retry flag whenever an earlier attempt with that request ID may have
 // been stored on that chain. For the append role, a manifest has no metadata, and one extent with epoch 0
 // replaces inline content.
+//
+// # Slots
+//
+// A request for an object or for hop 0 of a key goes to the slot's owner in the cluster map. After
+// invalid_argument with slot_chain, send the same request to that chain, with a backoff if this repeats.
+// After a handover, a listing of objects asks every chain and sets covers_all_chains.
 //
 // # Keyed appends
 //
@@ -72,7 +81,7 @@
 //     with the same hop: a redirect whose name is the prefix and whose offset is that
 //     chain's ID. After invalid_argument, send the append again. Treat any other answer
 //     as the append's.
-//  3. If a chain other than the owner sent the receipt, send the owner a redirect with its
+//  3. If the receipt came after hop 0, send the owner a redirect with its
 //     file and offset. The owner's receipt is final; if it names another blob, compare with that.
 //
 // A redirect's receipt states 2 copies. The blob's chain states the exact number, in answer

@@ -39,8 +39,11 @@ type Error struct {
 	// Projection is the server's latest projection, if Code is WrongEpoch and it
 	// has one.
 	Projection *cluster.Projection `json:"projection,omitempty"`
-	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map.
+	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map. With SlotChain it is the server's.
 	MapVersion uint64 `json:"map_version,omitempty"`
+	// SlotChain is set, with InvalidArgument, if the request for a name or key must go to that chain instead.
+	// For a listing it means that CoversAllChains is required.
+	SlotChain *uint32 `json:"slot_chain,omitempty"`
 	// NextChain is set, with NoSpace, if a keyed append must go to that chain as its next hop.
 	NextChain *uint32 `json:"next_chain,omitempty"`
 	// BoundBlob is set, with NextChain, if the key is bound to that blob of the same length and checksum.

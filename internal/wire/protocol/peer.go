@@ -49,6 +49,10 @@ type Heartbeat struct {
 	Space        SpaceLevel `json:"space,omitempty"`
 	// AvailableBytes is the free space of the disks that keep blobs. Older releases omit it.
 	AvailableBytes *uint64 `json:"available_bytes,omitempty"`
+	// IsSpaceLow is true if the chain should hand its slots over before it is full.
+	IsSpaceLow bool `json:"is_space_low,omitempty"`
+	// MapFormat is the newest format of the map that the server understands. It is zero below cluster.HandoverFormat.
+	MapFormat int `json:"map_format,omitempty"`
 	// IngestLimit, if not nil, is the number of log bytes per second that the server can take until its archiver frees space.
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
@@ -155,6 +159,8 @@ type SealResponse struct {
 	Name        string `json:"name"`
 	Incarnation uint64 `json:"incarnation"`
 	HasAllDisks bool   `json:"has_all_disks"`
+	// MapFormat is as in Heartbeat.
+	MapFormat int `json:"map_format,omitempty"`
 	// MissingBytes counts what the server lacks of the logs with a final seal.
 	MissingBytes uint64 `json:"missing_bytes"`
 	// Logs correspond to SealRequest.Logs.

@@ -57,7 +57,10 @@ type ListRequest struct {
 	Epoch cluster.EpochID `json:"epoch"`
 	// MapVersion is the version of the client's cluster map. It is ignored for QueryChunks.
 	MapVersion uint64 `json:"map_version"`
-	Query      Query  `json:"query"`
+	// CoversAllChains states that a listing of objects also asks the chains that had no slots at first.
+	// A chain that has handed slots over requires it.
+	CoversAllChains bool  `json:"covers_all_chains,omitempty"`
+	Query           Query `json:"query"`
 }
 
 // ListResponse is a complete page. Its entries have no Location.

@@ -56,6 +56,9 @@ const (
 	TypeFetchPack Type = 61 // PackFetchRequest, blocks of the file
 )
 
+// TypeFrozen is a request from a later owner of the chain's slots.
+const TypeFrozen Type = 65 // FrozenRequest, a FrozenAnswer for each query
+
 // Frames of a replication stream. They have no response.
 const (
 	TypeBatch     Type = 70 // one batch, downstream

@@ -1,0 +1,82 @@
+package handover
+
+import (
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// queriesPerTask lets the cold lookups of a batch overlap, without a task for each cached one.
+const queriesPerTask = 16
+
+// Answer replies to a later owner of this chain's slots. It blocks.
+func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenRequest) {
+	platform.GrowStack()
+	view := r.Epochs.View()
+	if !view.History.Contains(frozen.End) {
+		r.Epochs.RequestCatchUp()
+		request.Fail(protocol.Errorf(protocol.Unavailable, "%s does not know epoch %v", r.Name, frozen.End))
+		return
+	}
+	answers := make([]protocol.FrozenAnswer, len(frozen.Queries))
+	taskCount := (len(answers) + queriesPerTask - 1) / queriesPerTask
+	platform.RunParallel(r.Runtime, taskCount, taskCount, func(task int) {
+		for index := task; index < len(answers); index += taskCount {
+			var err error
+			if query := frozen.Queries[index]; query.IsForKey() {
+				answers[index], err = r.answerKey(view, frozen.End.Number, query)
+			} else {
+				answers[index], err = r.answerObject(view, frozen, query.Name, request)
+			}
+			if err != nil {
+				answers[index] = protocol.FrozenAnswer{Outcome: protocol.FrozenFailed, Failure: protocol.AsError(err)}
+			}
+		}
+	})
+	var body []byte
+	for index := range answers {
+		body = answers[index].Append(body)
+	}
+	request.Reply(body, nil)
+}
+
+func (r *Resolver) findRecord(view *epoch.View, search lookup.Search) (*record.Entry, error) {
+	entries, err := r.Finder.Find(view, search)
+	return search.SelectMatch(entries), err
+}
+
+func (r *Resolver) answerKey(view *epoch.View, endEpoch uint64, query protocol.FrozenQuery) (protocol.FrozenAnswer, error) {
+	binding, err := r.findRecord(view, lookup.NewKeySearch(query.Name, query.Key).Before(endEpoch))
+	if binding != nil || err != nil {
+		return protocol.FrozenAnswer{Outcome: protocol.FrozenPresent}, err
+	}
+	forward, err := r.findRecord(view, lookup.NewForwardSearch(query.Name, query.Key, 0).Before(endEpoch))
+	if forward == nil {
+		return protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}, err
+	}
+	return protocol.FrozenAnswer{Outcome: protocol.FrozenForwarded, NextChain: uint32(forward.Offset)}, nil
+}
+
+func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest, name string, request *transport.Request) (protocol.FrozenAnswer, error) {
+	search := lookup.NewObjectSearch(name).Before(frozen.End.Number)
+	if frozen.NeedsManifest {
+		search.Requester = diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
+	}
+	object, err := r.findRecord(view, search)
+	if object == nil {
+		return protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}, err
+	}
+	answer := protocol.FrozenAnswer{Outcome: protocol.FrozenPresent}
+	if !frozen.NeedsManifest {
+		return answer, nil
+	}
+	if err := request.ReserveResponse(int(object.Length)); err != nil {
+		return answer, err
+	}
+	answer.Manifest = make([]byte, object.Length)
+	return answer, r.Finder.ReadPayload(search.Requester, object, 0, answer.Manifest)
+}

@@ -1,0 +1,152 @@
+package handover
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// consultTimeout covers a server that asks its own peers.
+	consultTimeout = 3 * time.Second
+	// maxSenderCount bounds the batches in flight to one tenure. The queries that arrive meanwhile form the next.
+	maxSenderCount = 2
+)
+
+// Slots tells a head or a tail what its chain is to a slot, and what the slot's earlier owners hold.
+type Slots interface {
+	ResolveSlot(view *epoch.View, slot uint32) cluster.SlotRole
+	Consult(tenures []cluster.Tenure, query protocol.FrozenQuery, needsManifest bool) (Finding, error)
+	ReferTo(chain uint32) error
+	ReferToOwner(role cluster.SlotRole) error
+}
+
+// Resolver implements Slots, and answers the resolvers of other chains. It is safe for concurrent use.
+type Resolver struct {
+	Config
+
+	// mutex guards links, and every link and consultation.
+	mutex sync.Mutex
+	links map[cluster.Tenure]*link
+}
+
+// NewResolver returns a resolver without connections.
+func NewResolver(config Config) *Resolver {
+	return &Resolver{Config: config, links: map[cluster.Tenure]*link{}}
+}
+
+// ResolveSlot returns the role of view's chain.
+func (r *Resolver) ResolveSlot(view *epoch.View, slot uint32) cluster.SlotRole {
+	return r.Topology.Snapshot().Map.ResolveSlot(view.History, slot)
+}
+
+// ReferTo returns the refusal that sends a request for a name or key to chain. The caller confirms its epoch.
+func (r *Resolver) ReferTo(chain uint32) error {
+	refusal := protocol.Errorf(protocol.InvalidArgument, "this client does not follow the handover of names and keys between chains; upgrade it")
+	refusal.SlotChain = &chain
+	refusal.MapVersion = r.Topology.Snapshot().MapVersion()
+	return refusal
+}
+
+// ReferToOwner is ReferTo for a chain that does not own the slot. It may only lack the latest map.
+func (r *Resolver) ReferToOwner(role cluster.SlotRole) error {
+	r.Epochs.RequestCatchUp()
+	return r.ReferTo(role.Owner)
+}
+
+// Finding is the answer of the tenure that decides a query.
+type Finding struct {
+	protocol.FrozenAnswer
+	cluster.Tenure
+}
+
+// consultation is one query to several tenures.
+type consultation struct {
+	query protocol.FrozenQuery
+	// findings has a zero Outcome for each tenure that has not answered.
+	findings []Finding
+	progress platform.Signal
+	isEnded  bool
+}
+
+// Consult asks tenures in parallel. Its outcome is absent only if each has proven that.
+// needsManifest is for an object only.
+func (r *Resolver) Consult(tenures []cluster.Tenure, query protocol.FrozenQuery, needsManifest bool) (Finding, error) {
+	if len(tenures) == 0 {
+		return Finding{FrozenAnswer: protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}}, nil
+	}
+	c := &consultation{query: query, findings: make([]Finding, len(tenures)), progress: r.Runtime.NewSignal()}
+	r.submitQuestions(c, tenures, needsManifest)
+	for start := r.Runtime.Now(); ; {
+		isExpired := !c.progress.Wait(context.Background(), consultTimeout-r.Runtime.Now().Sub(start))
+		r.mutex.Lock()
+		finding := c.selectFinding()
+		c.isEnded = finding.Outcome != 0 || isExpired
+		r.mutex.Unlock()
+		switch {
+		case finding.Outcome == protocol.FrozenFailed:
+			return Finding{}, describeFailure(finding.Chain, finding.Failure)
+		case finding.Outcome != 0:
+			return finding, nil
+		case isExpired:
+			return Finding{}, describeFailure(finding.Chain, protocol.Errorf(protocol.Unavailable, "no server answered within %v", consultTimeout))
+		}
+	}
+}
+
+func describeFailure(chain uint32, failure *protocol.Error) error {
+	code := protocol.Unavailable
+	if failure.Code == protocol.DataLost || failure.Code == protocol.Overloaded {
+		code = failure.Code
+	}
+	return protocol.Errorf(code, "chain %d owned the name or key earlier: %s", chain, failure.Message)
+}
+
+// selectFinding returns the finding that decides c, or one that it waits for.
+func (c *consultation) selectFinding() Finding {
+	findOutcome := func(outcomes ...protocol.FrozenOutcome) int {
+		return slices.IndexFunc(c.findings, func(finding Finding) bool { return slices.Contains(outcomes, finding.Outcome) })
+	}
+	// A name has one record. A key can have a stray blob on a later owner, which the first binding overrides.
+	if index := findOutcome(protocol.FrozenPresent); index >= 0 && !c.query.IsForKey() {
+		return c.findings[index]
+	}
+	if index := findOutcome(0); index >= 0 && !c.query.IsForKey() {
+		return c.findings[index]
+	}
+	if index := findOutcome(0, protocol.FrozenFailed, protocol.FrozenPresent); index >= 0 {
+		return c.findings[index]
+	}
+	return c.findings[max(findOutcome(protocol.FrozenForwarded), 0)]
+}
+
+// submitQuestions batches all but the reads of manifests, which can each wait for a disk.
+func (r *Resolver) submitQuestions(c *consultation, tenures []cluster.Tenure, needsManifest bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, tenure := range tenures {
+		c.findings[index].Tenure = tenure
+		l := r.links[tenure]
+		if l == nil {
+			l = &link{Resolver: r, tenure: tenure}
+			l.preferredIndex.Store(uint32(r.Runtime.Uint64() % cluster.ReplicaCount))
+			r.links[tenure] = l
+		}
+		if needsManifest {
+			r.Runtime.Go(func() { l.sendBatch([]question{{c, index}}, true) })
+			continue
+		}
+		l.queue = append(l.queue, question{c, index})
+		if l.senderCount < maxSenderCount && !l.isSenderStarting {
+			l.senderCount++
+			l.isSenderStarting = true
+			r.Runtime.Go(l.runSender)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package tail
+
+import (
+	"context"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// foundObject has either this chain's record of an object, or the manifest from an earlier owner of its slot.
+type foundObject struct {
+	entry    *record.Entry
+	manifest []byte
+}
+
+// readManifest replies unless it returns an error. It searches while the epoch is being confirmed,
+// so that the round trip to an earlier owner adds little latency.
+func (t *Tail) readManifest(request *transport.Request, read *protocol.ReadRequest, mayReadContent bool, arrival time.Time) error {
+	view, err := t.Epochs.Admit(read.Epoch)
+	if err != nil {
+		return err
+	}
+	if !view.Replica.MayServeBytes() {
+		return t.newNotTailError(view)
+	}
+	var confirmError error
+	confirmed := t.Runtime.NewSignal()
+	t.Epochs.StartConfirmation(view, func(result error) {
+		confirmError = result
+		confirmed.Notify()
+	})
+	platform.GrowStack()
+	requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
+	object, err := t.findObject(requester, view, read.Name)
+	confirmed.Wait(context.Background(), platform.NoTimeout)
+	if confirmError != nil {
+		return confirmError
+	}
+	if err == nil {
+		err = t.replyWithManifest(request, requester, read.Name, object, mayReadContent, arrival)
+	}
+	if err != nil && !view.Replica.IsTail() {
+		return t.newNotTailError(view)
+	}
+	return err
+}
+
+// findObject returns NotFound only if this chain owns the slot, and it and every earlier owner have proven the absence.
+func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name string) (foundObject, error) {
+	query := protocol.FrozenQuery{Name: name}
+	role := t.Slots.ResolveSlot(view, query.Slot())
+	if !role.HasTenure() {
+		return foundObject{}, t.Slots.ReferToOwner(role)
+	}
+	search := lookup.NewObjectSearch(name).Before(role.FreezeEpoch)
+	search.Requester = requester
+	objects, localError := t.Finder.Find(view, search)
+	switch {
+	case len(objects) > 0:
+		return foundObject{entry: &objects[0]}, nil
+	case !role.IsOwner:
+		return foundObject{}, t.Slots.ReferToOwner(role)
+	}
+	earlier, err := t.Slots.Consult(role.Earlier, query, true)
+	switch {
+	case earlier.Outcome == protocol.FrozenPresent:
+		return foundObject{manifest: earlier.Manifest}, nil
+	case localError != nil:
+		return foundObject{}, localError
+	case err != nil:
+		return foundObject{}, err
+	}
+	return foundObject{}, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+}
+
+func (t *Tail) replyWithManifest(request *transport.Request, requester diskqueue.Requester, name string, object foundObject, mayReadContent bool, arrival time.Time) error {
+	length := uint64(len(object.manifest))
+	if object.entry != nil {
+		length = object.entry.Length
+	}
+	return t.replyWithBuffer(request, length, arrival, func(data *buffer.Buffer) (err error) {
+		if object.entry != nil {
+			err = t.Finder.ReadPayload(requester, object.entry, 0, data.Bytes)
+		} else {
+			copy(data.Bytes, object.manifest)
+		}
+		if err != nil || mayReadContent {
+			return err
+		}
+		decoded, err := manifest.Decode(data.Bytes)
+		if err != nil {
+			return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
+		}
+		// The placeholder can be longer than the content that it replaces.
+		data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
+		return nil
+	})
+}
