@@ -38,7 +38,7 @@ var fourDisks = layout{hardDiskCount: 4}
 var cases = map[string]benchmarkCase{
 	"ingest":       defineCase("7,500 appends/s", fourDisks, runIngest),
 	"saturated":    defineCase("appends in a closed loop", fourDisks, runSaturatedIngest),
-	"no-ssd":       defineCase("7,500 appends/s with the log on one of the 4 hard disks", layout{hardDiskCount: 4, hasHardLogDisk: true}, runIngest),
+	"no-ssd":       defineCase("7,500 appends/s with the log on one of the 4 hard disks", layout{hardDiskCount: 4, hasHardLogDisk: true}, runIngestTwice),
 	"cat":          defineCase("one reader of whole prefixes", fourDisks, func(t *testbed) error { return runCat(t, 1) }),
 	"readers":      defineCase("1, 16 and 256 readers of different prefixes", fourDisks, func(t *testbed) error { return runCat(t, 1, 16, 256) }),
 	"get":          defineCase("read of one large object", fourDisks, runGet),
@@ -98,6 +98,19 @@ func runIngest(t *testbed) error {
 		return err
 	}
 	return t.printResult("appends", result)
+}
+
+// runIngestTwice measures a new server, and then one whose log overwrites the segments that the first step has freed.
+func runIngestTwice(t *testbed) error {
+	if err := runIngest(t); err != nil {
+		return err
+	}
+	t.keepsPageCache = true
+	result, err := t.measureAppends(appendRate, applyScale(*durationFlag, 3*time.Minute), runNoLoad)
+	if err != nil {
+		return err
+	}
+	return t.printResult("later-appends", result)
 }
 
 // measureArchiveRate returns the rate at which a server writes its hard disks. That is the sustained

@@ -38,6 +38,8 @@ type layout struct {
 
 // testbed is one chain and its disks. Nothing stops them but the runner's exit.
 type testbed struct {
+	// keepsPageCache makes a measurement continue the previous one.
+	keepsPageCache      bool
 	caseName, directory string
 	disks               *diskSet
 	hasArchive          bool

@@ -30,8 +30,10 @@ type load func(ctx context.Context) (figures, error)
 // measure runs work for at most duration, with a cold page cache and timing enabled.
 // It adds the disks' counters, the epoch changes and the servers' peak memory.
 func (t *testbed) measure(duration time.Duration, work load) (figures, error) {
-	if err := t.disks.evictPageCache(); err != nil {
-		return nil, err
+	if !t.keepsPageCache {
+		if err := t.disks.evictPageCache(); err != nil {
+			return nil, err
+		}
 	}
 	before, err := t.disks.setTiming(true)
 	if err != nil {

@@ -313,7 +313,7 @@ func TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation(t *testing.T) {
 	runArchiveMachine(t, 1, func(m *archiveMachine) {
 		m.writeUnarchived()
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
-			if operation == memoryfilesystem.OperationRemove && strings.HasSuffix(path, ".log") {
+			if operation == memoryfilesystem.OperationRemove && strings.HasSuffix(path, ".log") || strings.Contains(path, "/spare/") {
 				return syscall.EIO
 			}
 			return nil
@@ -503,8 +503,11 @@ func TestIdentityHasVersion2BeforeTheFirstPack(t *testing.T) {
 			t.Fatalf("versions without a pack = %v, expected 1", actual)
 		}
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
-			if operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, ".pack.tmp") && !bytes.Equal(listVersions(), []byte{2, 2, 2, 2}) {
-				t.Errorf("versions at the creation of %s = %v, expected 2", path, listVersions())
+			if operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, ".pack.tmp") && slices.Min(listVersions()) < 2 {
+				t.Errorf("versions at the creation of %s = %v, expected at least 2", path, listVersions())
+			}
+			if operation == memoryfilesystem.OperationRead && strings.Contains(path, "/spare/") && !bytes.Equal(listVersions(), []byte{3, 3, 3, 3}) {
+				t.Errorf("versions at the recycling of %s = %v, expected 3", path, listVersions())
 			}
 			return nil
 		})

@@ -76,6 +76,9 @@ func (s *Store) maintainExtent(e *extent) error {
 	case !isUsable && view.hasBuilder:
 		return fmt.Errorf("disk %s of %s is not usable", view.Segment.Disk.ID, view.Segment.Path())
 	case view.hasBuilder:
+		if err := s.trimSegment(view.Segment); err != nil {
+			return err
+		}
 		encoded = e.builder.Encode()
 	case isIndexSuspect && isUsable:
 		encoded = s.rebuildIndexIfDamaged(view)

@@ -129,6 +129,9 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 		unused.paths = append(unused.paths, filepath.Join(directory, name))
 		unused.end = max(unused.end, indexed.End, g.PackEnd)
 		if indexed.IsEmpty() && !g.IsPack() {
+			if err := s.trimUnlessOpen(g); err != nil {
+				return nil, err
+			}
 			size, err := segment.MeasureFile(d, filepath.Join(directory, name))
 			if err != nil {
 				return nil, err

@@ -173,6 +173,13 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 			continue
 		}
 		end, _ := files.MeasureForRecovery(true)
+		if !files.IsPack() {
+			files.Disk.CheckRecoveryError(s.trimUnlessOpen(files.Segment))
+			trimmedEnd, err := files.MeasureForRecovery(false)
+			if err == nil {
+				end = min(end, trimmedEnd)
+			}
+		}
 		r := rangeset.Range{Start: files.Start, End: end - end%batch.Alignment}
 		for _, indexed := range files.Indexes {
 			s.adoptIndex(handle, &extent{Range: indexed, segment: files.Segment, isWholeFile: indexed == r}, end)

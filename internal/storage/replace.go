@@ -246,7 +246,7 @@ func (s *Store) installPack(file segment.Segment) error {
 	for _, e := range removed {
 		s.removeFile(segment.FileKey{Segment: e.segment, Index: e.Range})
 		if e.isWholeFile {
-			s.removeFile(segment.FileKey{Segment: e.segment})
+			s.retireSegment(segment.Slice{Range: e.Range, Segment: e.segment})
 		}
 	}
 	// Other bytes in a file may be a last copy, so it is left to reclamation, which checks that.

@@ -13,7 +13,8 @@
 //
 // # Lock order
 //
-// A task acquires these in the order given. The first four may be held during I/O.
+// A task acquires these in the order given. The first four may be held during I/O, and so may
+// spareState.recycling, which precedes them all, and an entry of Store.trimming, which follows the second.
 //
 //  1. The lock of an extent (lockExtent), or that of metadata.Files.
 //  2. logTable.writeLock.
@@ -34,6 +35,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +140,10 @@ type Store struct {
 	incomingPacks []*incomingPack
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
+	// overwriters has the segments in spare files until they are closed, and trimming those that a task trims.
+	overwriters map[segment.Segment]*segmentWriter
+	trimming    map[segment.Segment]bool
+	spares      spareState
 	// builders holds the indexes that the catalog lacks. It is copied on write.
 	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.
@@ -152,14 +158,14 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
-		logs: map[cluster.EpochID]*logTable{},
+		logs: map[cluster.EpochID]*logTable{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
 		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
-		Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
+		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
 		// The current catalog was opened or created without a disk that is reopened.
-		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll},
+		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll, OnLowSpace: s.trimOverwriters},
 	})
 	s.Files = metadata.NewFiles(s.runtime, s.tasks, s.disks)
 	s.catalog = catalog.NewManager(catalog.Config{
@@ -174,12 +180,19 @@ func Open(config Config) (*Store, error) {
 // Close stops the background tasks and releases the directories. It writes nothing
 // that recovery needs. No other call may be in progress.
 func (s *Store) Close() error {
+	var writers []*segmentWriter
 	s.withMutex(func() {
+		writers = slices.Clone(s.writers)
 		s.tasks.Stop()
 		s.disks.Stop()
 		s.closeWriters(func(*segmentWriter) bool { return true })
 	})
 	s.tasks.Wait()
+	for _, writer := range writers {
+		if writer.overwritesSpare() {
+			_ = s.trimSegment(writer.extent.segment) // It only shortens the next recovery.
+		}
+	}
 	err := s.catalog.Close()
 	s.files.CloseAll()
 	return errors.Join(err, s.disks.Close())

@@ -35,13 +35,18 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment.Segment) Fetch {
 	}
 }
 
-// listCandidateSegments returns the files of log that may hold a part of r. It fails
+func (s *Store) computeMaxSegmentBytes() uint64 {
+	sizeBytes := s.config.SegmentBytes + batch.MaxBytes
+	if s.disks.HasArchive() || s.hasPacks.Load() {
+		sizeBytes += s.config.PackBytes // The restore of a pack copies it to a segment.
+	}
+	return sizeBytes
+}
+
+// listCandidateSegments returns the files of log that may hold a part of r, and no old content. It fails
 // unless it has listed every disk, and then returns the files of the others.
 func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment.Segment, listErr error) {
-	maxSegmentBytes := s.config.SegmentBytes + batch.MaxBytes
-	if s.disks.HasArchive() || s.hasPacks.Load() {
-		maxSegmentBytes += s.config.PackBytes // The restore of a pack copies it to a segment.
-	}
+	maxSegmentBytes := s.computeMaxSegmentBytes()
 	disks, hasAllDisks := s.disks.ListForProof()
 	if !hasAllDisks {
 		listErr = errors.New("a disk is missing, failed or not read completely")
@@ -53,9 +58,15 @@ func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (se
 		}
 		for _, name := range names {
 			g, indexed, isValid := segment.ParseFileName(d, log, name)
-			if isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < cmp.Or(g.PackEnd, g.Start+maxSegmentBytes) {
-				segments = append(segments, g)
+			isCandidate := isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < cmp.Or(g.PackEnd, g.Start+maxSegmentBytes)
+			if !isCandidate {
+				continue
 			}
+			if err := s.trimSegment(g); err != nil {
+				listErr = err
+				continue
+			}
+			segments = append(segments, g)
 		}
 	}
 	return segments, listErr

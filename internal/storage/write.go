@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,8 +28,17 @@ type segmentWriter struct {
 	extent *extent
 	// file is nil until the first write.
 	file filesystem.File
+	// spare is the file that the segment overwrites, or zero if it grows by appending.
+	spare disk.Spare
 	// A request to close a segment during a write sets isClosing.
 	isWriting, isClosing bool
+}
+
+func (w *segmentWriter) overwritesSpare() bool { return w.spare.Disk != nil }
+
+// fits reports whether the segment's file can take b.
+func (w *segmentWriter) fits(b *batch.Batch) bool {
+	return !w.overwritesSpare() || b.Range().End-w.extent.Start <= w.spare.CapacityBytes
 }
 
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
@@ -95,7 +105,9 @@ func (s *Store) appendMissing(class diskqueue.Class, batches []*batch.Batch, mar
 // appendToSegment stores or skips the first count batches with one write and one sync.
 func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches []*batch.Batch, marginBytes uint64) (count int, err error) {
 	var writer *segmentWriter
-	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches, marginBytes) })
+	// The short copies of an epoch change would waste a spare file.
+	isLiveLog := class == diskqueue.Live && marginBytes > 0
+	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches, marginBytes, isLiveLog) })
 	if writer == nil {
 		return count, err
 	}
@@ -107,7 +119,8 @@ func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches 
 		buffers[position] = b.Bytes
 		watermark = max(watermark, b.Watermark)
 	}
-	err = e.segment.Disk.TrackWrite(class, end-e.End, func() error { return s.writeAndSync(writer, buffers) })
+	sizeBytes := end - e.End
+	err = e.segment.Disk.TrackWrite(class, sizeBytes, func() error { return s.writeAndSync(writer, buffers) })
 	if err != nil {
 		s.logger.Warn("segment write failed", "path", e.segment.Path(), "error", err)
 		if e.IsEmpty() {
@@ -137,22 +150,27 @@ func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches 
 		} else {
 			table.addCoverage(e, watermark)
 		}
-		if writer.isClosing || s.isSegmentFull(e.Range, e.builder.RecordCount()) {
+		if isLiveLog {
+			s.recordLiveWrite(writer, sizeBytes)
+		}
+		if writer.isClosing || s.isSegmentFull(writer, e.End, e.builder.RecordCount()) {
 			s.closeWriter(writer)
 		}
 	})
 	return count, nil
 }
 
-func (s *Store) isSegmentFull(r rangeset.Range, recordCount int) bool {
+// isSegmentFull reports whether the segment of writer takes no batch after the log offset end.
+func (s *Store) isSegmentFull(writer *segmentWriter, end uint64, recordCount int) bool {
+	r := rangeset.Range{Start: writer.extent.Start, End: end}
 	// A segment that ends with its pack can be deleted as soon as that is recorded.
 	endsPack := s.disks.HasArchive() && r.End >= pack.FindWindowEnd(r.Start, s.config.PackBytes)
-	return r.Length() >= s.config.SegmentBytes || recordCount >= maxSegmentRecords || endsPack
+	return r.Length() >= cmp.Or(writer.spare.CapacityBytes, s.config.SegmentBytes) || recordCount >= maxSegmentRecords || endsPack
 }
 
 // reserveWriter returns the segment for the first count batches, or nil if those are
 // Indexed already. It needs the mutex.
-func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginBytes uint64) (writer *segmentWriter, count int, err error) {
+func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginBytes uint64, isLiveLog bool) (writer *segmentWriter, count int, err error) {
 	if s.tasks.IsStopped() {
 		return nil, 0, errClosed
 	}
@@ -171,9 +189,19 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 		if !hasSpace {
 			return nil, 0, ErrNoSpace
 		}
-		if !keepsFile {
+		if !keepsFile || !writer.fits(first) {
 			s.closeWriter(writer)
 			writer = nil
+		}
+	}
+	if isLiveLog {
+		if spare, isFound := s.takeSpare(first, writer); isFound {
+			if writer != nil {
+				s.closeWriter(writer)
+			}
+			writer = s.newWriter(segment.Segment{Disk: spare.Disk, Log: first.Log, Start: first.Offset, ID: spare.ID})
+			writer.spare = spare
+			s.overwriters[writer.extent.segment] = writer
 		}
 	}
 	if writer == nil {
@@ -181,20 +209,15 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 		if d == nil {
 			return nil, 0, ErrNoSpace
 		}
-		if len(s.writers) >= maxOpenSegments {
-			s.closeWriter(s.writers[0])
-		}
-		writer = &segmentWriter{extent: &extent{
-			Range: rangeset.Range{Start: first.Offset, End: first.Offset}, segment: segment.New(s.runtime, d, first.Log, first.Offset, 0),
-			builder: index.NewBuilder(first.Log, first.Offset), isOpen: true, isWholeFile: true,
-		}}
+		writer = s.newWriter(segment.New(s.runtime, d, first.Log, first.Offset, 0))
+		writer.extent.isTrimmed = true
 	}
 	s.writers = append(slices.DeleteFunc(s.writers, func(open *segmentWriter) bool { return open == writer }), writer)
 	writer.isWriting = true
 
 	for recordCount := writer.extent.builder.RecordCount(); count < len(batches); count++ {
 		next := batches[count]
-		if table.Indexed.Contains(next.Range()) || s.isSegmentFull(rangeset.Range{Start: writer.extent.Start, End: next.Offset}, recordCount) {
+		if table.Indexed.Contains(next.Range()) || s.isSegmentFull(writer, next.Offset, recordCount) || !writer.fits(next) {
 			break
 		}
 		recordCount += len(next.Entries)
@@ -202,11 +225,21 @@ func (s *Store) reserveWriter(table *logTable, batches []*batch.Batch, marginByt
 	return writer, count, nil
 }
 
+// newWriter makes room for another open segment. It needs the mutex.
+func (s *Store) newWriter(g segment.Segment) *segmentWriter {
+	if len(s.writers) >= maxOpenSegments {
+		s.closeWriter(s.writers[0])
+	}
+	return &segmentWriter{extent: &extent{
+		Range: rangeset.Range{Start: g.Start, End: g.Start}, segment: g, builder: index.NewBuilder(g.Log, g.Start), isOpen: true, isWholeFile: true,
+	}}
+}
+
 func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error) {
 	e := writer.extent
 	isNew := writer.file == nil
 	if isNew {
-		if writer.file, err = s.createSegment(e.segment); err != nil {
+		if writer.file, err = s.createSegment(writer); err != nil {
 			return err
 		}
 	}
@@ -219,12 +252,17 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 	return e.segment.Disk.FileSystem.SyncDirectory(e.segment.Directory())
 }
 
-func (s *Store) createSegment(g segment.Segment) (filesystem.File, error) {
+func (s *Store) createSegment(writer *segmentWriter) (filesystem.File, error) {
+	g := writer.extent.segment
+	flags := filesystem.Direct
 	// A hard disk that takes the live log has no time left for the archiver to read it.
 	if s.disks.HasArchive() && g.Disk.Queue.Status().IsSeekLimited {
-		return g.CreateCached()
+		flags = 0
 	}
-	return g.Create("")
+	if writer.overwritesSpare() {
+		return g.OpenSpare(writer.spare, flags)
+	}
+	return g.CreateWithFlags(flags)
 }
 
 // HasSeekLimitedWriter reports whether log has an open segment on a disk that is as slow to seek as a hard disk.
@@ -262,6 +300,7 @@ func (s *Store) closeWriter(writer *segmentWriter) {
 		_ = writer.file.Close() // Everything that is held was synced.
 	}
 	writer.extent.isOpen = false
+	delete(s.overwriters, writer.extent.segment)
 	if !writer.extent.IsEmpty() {
 		s.scheduleMaintenance(writer.extent)
 	}

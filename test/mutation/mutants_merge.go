@@ -20,7 +20,7 @@ var _ = registerMutants([]mutant{
 		{"format/batch/damage.go", "return bytes.Count(", "return false && bytes.Count("},
 	}},
 	{"R11", "A sector of stale bytes counts as corruption", nameScript("TestR11WriteThatIsTornEverywhereEndsTheLog"), []edit{
-		{"format/batch/damage.go", "equalCount <= sectorBytes/2", "equalCount < 0"},
+		{"format/batch/damage.go", "equalCount <= SectorBytes/2", "equalCount < 0"},
 	}},
 	{"R11", "The only member's corrupt batch ends the log", testID{"internal/server/seal", "TestResolveCoversACorruptBatchOnTheOnlyMemberLeft"}, []edit{
 		{"server/seal/seal.go", "if len(remaining) < 2 {", "if len(remaining) < 0 {"},

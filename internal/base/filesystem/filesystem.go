@@ -39,6 +39,8 @@ func IsResourceShortage(err error) bool {
 // Space is the capacity of the disk that holds a directory.
 type Space struct {
 	TotalBytes, AvailableBytes uint64
+	// IsInMemory is true for a filesystem without a device, whose syncs cost nothing.
+	IsInMemory bool
 }
 
 // FileSystem is safe for concurrent use. A change to a directory is durable only
@@ -52,7 +54,8 @@ type FileSystem interface {
 	List(directory string) ([]string, error)
 	// Remove deletes a file or a directory tree. An absent path is not an error.
 	Remove(path string) error
-	// Rename atomically replaces newPath, which is in the same directory as oldPath.
+	// Rename atomically replaces newPath, which is on the same disk as oldPath. Between two
+	// directories, each one's change is durable only after its own SyncDirectory.
 	Rename(oldPath, newPath string) error
 	SyncDirectory(directory string) error
 	// Lock takes an exclusive lock on directory, or fails with ErrLocked. The lock
@@ -70,6 +73,8 @@ type File interface {
 	WriteBuffers(buffers [][]byte, offset int64) error
 	// Allocate extends the file to sizeBytes and reserves that disk space.
 	Allocate(sizeBytes int64) error
+	// Truncate shortens the file to sizeBytes, which is at most its size.
+	Truncate(sizeBytes int64) error
 	// Sync makes the content and the size durable. After an error the unsynced bytes
 	// are lost, even if a later Sync succeeds and buffered reads return them.
 	Sync() error

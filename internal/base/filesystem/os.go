@@ -45,7 +45,7 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		}
 	}
 	file := osFile{os.NewFile(uintptr(descriptor), path)}
-	if flags == Create {
+	if flags == Create || flags == Update {
 		return writeBehindFile{file}, nil
 	}
 	if flags == 0 {
@@ -125,7 +125,8 @@ func (OS) MeasureSpace(directory string) (Space, error) {
 	if status.Files > 0 && status.Ffree < reservedInodeCount {
 		status.Bavail = 0
 	}
-	return Space{TotalBytes: status.Blocks * uint64(status.Bsize), AvailableBytes: status.Bavail * uint64(status.Bsize)}, err
+	blockBytes := uint64(status.Bsize)
+	return Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC}, err
 }
 
 type osFile struct{ *os.File }

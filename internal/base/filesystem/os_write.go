@@ -2,8 +2,9 @@ package filesystem
 
 import "golang.org/x/sys/unix"
 
-// writeBehindBytes is how much a buffered write copies before the device starts on it.
-const writeBehindBytes = 512 << 10
+// A buffered write starts the device at each multiple of writeBehindBytes, which no folio of the page cache
+// spans. The kernel skips a folio that it is still writing, and a hard disk would need a second pass for those.
+const writeBehindBytes = 2 << 20
 
 // writeBehindFile is written through the page cache. The device writes one part while the next
 // is copied, instead of idling until Sync. See journal/packs.md.
@@ -11,7 +12,7 @@ type writeBehindFile struct{ osFile }
 
 func (f writeBehindFile) WriteBuffers(buffers [][]byte, offset int64) error {
 	for len(buffers) > 0 {
-		part, sizeBytes, rest := SplitBuffers(buffers, writeBehindBytes)
+		part, sizeBytes, rest := SplitBuffers(buffers, int(writeBehindBytes-offset%writeBehindBytes))
 		if err := f.osFile.WriteBuffers(part, offset); err != nil {
 			return err
 		}

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
-// sectorBytes is the smallest unit in which a power loss tears a write.
-const sectorBytes = 512
+// SectorBytes is the smallest unit in which a power loss tears a write.
+const SectorBytes = 512
 
 // Damage describes a batch that Merge cannot reconstruct.
 type Damage struct {
@@ -63,12 +65,40 @@ func (d Damage) IsCorruption(source []byte, others [][]byte) bool {
 	return len(d.invalid) > 0
 }
 
+// ListTornRanges returns the log ranges of b that a torn write may have missed: the padding, and
+// the blocks that are neither valid nor have one flipped bit.
+func (b *Batch) ListTornRanges() (torn rangeset.Set) {
+	offset := b.Offset + uint64(b.metadataBytes)
+	for index := range b.Entries {
+		entry := &b.Entries[index]
+		blockIndex := uint64(0)
+		for block := range slices.Chunk(b.Payload(entry), record.BlockBytes) {
+			expected := entry.BlockChecksum(blockIndex)
+			if checksum.Compute(block) != expected && !checksum.HasOneFlippedBit(block, expected) {
+				torn = torn.Add(rangeset.Range{Start: offset, End: offset + uint64(len(block))})
+			}
+			offset += uint64(len(block))
+			blockIndex++
+		}
+	}
+	return torn.Add(rangeset.Range{Start: offset, End: b.Range().End})
+}
+
+// IsMisplacedHeader reports whether block, which is at offset of log, starts like a batch of any other position.
+func IsMisplacedHeader(block []byte, log cluster.EpochID, offset uint64) bool {
+	if !bytes.HasPrefix(block, []byte(magicAndVersion)) {
+		return false
+	}
+	_, err := decodeFixedHeader(block, log, offset)
+	return err != nil
+}
+
 // hasMatchingSectors reports whether each sector that overlaps r is not zero in either
 // copy, and is equal in more than half of its bytes.
 func (r region) hasMatchingSectors(first, second []byte) bool {
 	isZero := func(sector []byte) bool { return bytes.Count(sector, []byte{0}) == len(sector) }
-	for start := r.start / sectorBytes * sectorBytes; start < r.end; start += sectorBytes {
-		end := start + sectorBytes
+	for start := r.start / SectorBytes * SectorBytes; start < r.end; start += SectorBytes {
+		end := start + SectorBytes
 		if end > min(len(first), len(second)) || isZero(first[start:end]) || isZero(second[start:end]) {
 			return false
 		}
@@ -78,7 +108,7 @@ func (r region) hasMatchingSectors(first, second []byte) bool {
 				equalCount++
 			}
 		}
-		if equalCount <= sectorBytes/2 {
+		if equalCount <= SectorBytes/2 {
 			return false
 		}
 	}

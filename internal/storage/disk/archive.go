@@ -55,13 +55,20 @@ func (s *Set) MeasureLogSpace() (headroomBytes, totalBytes uint64) {
 
 // EnablePacks raises the format version in the identity files of target and of every usable log disk,
 // so that a release that would overlook packs refuses them. It must precede the first pack on target.
-func (s *Set) EnablePacks(target *Disk) error {
+func (s *Set) EnablePacks(target *Disk) error { return s.raiseFormatVersion(target, packFormatVersion) }
+
+// EnableRecycling is EnablePacks for a release that would take the old content of a segment for a torn write.
+func (s *Set) EnableRecycling(target *Disk) error {
+	return s.raiseFormatVersion(target, recyclingFormatVersion)
+}
+
+func (s *Set) raiseFormatVersion(target *Disk, version uint32) error {
 	var lagging *Disk
 	findLagging := func() {
-		s.hasPacks = true
+		s.formatVersion = max(s.formatVersion, version)
 		lagging = nil
 		for _, d := range s.disks {
-			if !d.hasPackIdentity && (d == target || d.isUsableLogDisk()) {
+			if d.identityVersion < version && (d == target || d.isUsableLogDisk()) {
 				lagging = d
 			}
 		}
@@ -73,7 +80,7 @@ func (s *Set) EnablePacks(target *Disk) error {
 	err := s.saveIdentities()
 	s.withMutex(findLagging)
 	if lagging != nil {
-		return errors.Join(fmt.Errorf("the identity of disk %s at %q could not be raised to format version %d", lagging.ID, lagging.Path, packFormatVersion), err)
+		return errors.Join(fmt.Errorf("the identity of disk %s at %q could not be raised to format version %d", lagging.ID, lagging.Path, version), err)
 	}
 	return nil
 }

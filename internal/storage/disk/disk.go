@@ -24,6 +24,7 @@ type Disk struct {
 	// A direct call is not delayed, so whatever the live log does not wait for goes through Queue.
 	FileSystem filesystem.FileSystem
 	Queue      *diskqueue.Queue
+	Pins       PinSet
 
 	set        *Set
 	formatPath string
@@ -38,9 +39,11 @@ type Disk struct {
 
 	// Set.mutex guards the fields below.
 	isLost bool
-	// hasPackIdentity is true if the identity files have packFormatVersion.
-	hasPackIdentity bool
-	space           filesystem.Space
+	// identityVersion is the format version of both identity files, or 0 if they differ.
+	identityVersion uint32
+	// space counts the spare files as available.
+	space  filesystem.Space
+	spares []*spareEntry
 	// isExhausted is set when the disk has no space for a batch. Since spaceSince, unless that
 	// is zero, every measurement has shown space.
 	isExhausted bool

@@ -15,6 +15,8 @@ const (
 	baseFormatVersion = 1
 	// packFormatVersion has the same layout. It marks the identity of a server that has packs.
 	packFormatVersion = 2
+	// recyclingFormatVersion marks that of a server that also overwrites archived segments.
+	recyclingFormatVersion = 3
 )
 
 // EncodeMetadata returns the content of an identity, projection or cluster map file:
@@ -37,8 +39,8 @@ func DecodeMetadata(data []byte) (number uint64, payload []byte, err error) {
 	if end < headerBytes || !bytes.HasPrefix(data, []byte(metadataMagic)) {
 		return 0, nil, fmt.Errorf("%d bytes have no header", len(data))
 	}
-	if version := binary.LittleEndian.Uint32(data[len(metadataMagic):]); version != baseFormatVersion && version != packFormatVersion {
-		return 0, nil, fmt.Errorf("format version is %d, expected %d or %d", version, baseFormatVersion, packFormatVersion)
+	if version := binary.LittleEndian.Uint32(data[len(metadataMagic):]); version < baseFormatVersion || version > recyclingFormatVersion {
+		return 0, nil, fmt.Errorf("format version is %d, expected %d to %d", version, baseFormatVersion, recyclingFormatVersion)
 	}
 	if uint64(checksum.Compute(data[:end])) != binary.LittleEndian.Uint64(data[end:]) {
 		return 0, nil, errors.New("checksum mismatch")

@@ -26,11 +26,16 @@ type identity struct {
 	FormatPath string          `json:"format_path,omitempty"`
 	Disks      []knownDisk     `json:"disks"`
 	Catalog    CatalogLocation `json:"catalog"`
-	// HasPacks is true if any disk of the server may hold a pack. The file then has packFormatVersion.
-	HasPacks bool `json:"has_packs,omitempty"`
+	// HasPacks is true if any disk of the server may hold a pack, and HasRecycling if a segment may
+	// have overwritten another. They select the file's format version.
+	HasPacks     bool `json:"has_packs,omitempty"`
+	HasRecycling bool `json:"has_recycling,omitempty"`
 }
 
 func (i *identity) selectFormatVersion() uint32 {
+	if i.HasRecycling {
+		return recyclingFormatVersion
+	}
 	if i.HasPacks {
 		return packFormatVersion
 	}
@@ -106,6 +111,7 @@ func (s *Set) openDisks() error {
 	}
 	for _, d := range s.disks {
 		if d.isUsable() {
+			d.removeStaleSpares()
 			d.RefreshSpace()
 		} else if !d.isLost {
 			s.logger.Warn("disk is missing", "disk", d.ID, "path", d.Path)
@@ -226,7 +232,7 @@ func (s *Set) readIdentity(d *Disk) (found *identity, err error) {
 	}
 	if bytes.Equal(copies[0], copies[1]) {
 		d.savedIdentity = copies[0]
-		d.hasPackIdentity = found.HasPacks
+		d.identityVersion = found.selectFormatVersion()
 	}
 	return found, nil
 }
@@ -235,7 +241,7 @@ func (s *Set) readIdentity(d *Disk) (found *identity, err error) {
 // records. After Open it needs identityLock and changeState.
 func (s *Set) mergeIdentities(identities []*identity) {
 	for _, found := range identities {
-		s.hasPacks = s.hasPacks || found.HasPacks
+		s.formatVersion = max(s.formatVersion, found.selectFormatVersion())
 		for _, known := range found.Disks {
 			d := s.findDisk(known.ID)
 			if d == nil {
@@ -260,7 +266,10 @@ func (s *Set) addDisk(known knownDisk) *Disk {
 
 // buildIdentity returns what the identity files of d should contain. It needs the mutex.
 func (s *Set) buildIdentity(d *Disk) *identity {
-	current := &identity{ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation, HasPacks: s.hasPacks}
+	current := &identity{
+		ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation,
+		HasPacks: s.formatVersion >= packFormatVersion, HasRecycling: s.formatVersion >= recyclingFormatVersion,
+	}
 	for _, other := range s.disks {
 		if other.ID != "" {
 			current.Disks = append(current.Disks, knownDisk{ID: other.ID, Path: other.Path, IsLost: other.isLost})
@@ -296,7 +305,7 @@ func (s *Set) saveIdentities() error {
 		case err == nil:
 			d.savedIdentity = encoded
 			d.isNew = false
-			s.withMutex(func() { d.hasPackIdentity = current.HasPacks })
+			s.withMutex(func() { d.identityVersion = current.selectFormatVersion() })
 		case d.isNew:
 			return fmt.Errorf("format data directory %q: %w", d.Path, err)
 		default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -26,8 +27,17 @@ const (
 // TrackWrite runs a write of sizeBytes to d when it is the turn of class, and updates the
 // disk's state from the result. write must not use d.Queue.
 func (d *Disk) TrackWrite(class diskqueue.Class, sizeBytes uint64, write func() error) error {
+	return d.scheduleWrite(class, sizeBytes, sizeBytes, write)
+}
+
+// TrackOverwrite is TrackWrite for bytes that take no available space.
+func (d *Disk) TrackOverwrite(class diskqueue.Class, sizeBytes uint64, write func() error) error {
+	return d.scheduleWrite(class, sizeBytes, 0, write)
+}
+
+func (d *Disk) scheduleWrite(class diskqueue.Class, sizeBytes, allocatedBytes uint64, write func() error) error {
 	// The wait in the queue is not part of the write, so a busy disk does not count as hung.
-	return d.Queue.Run(diskqueue.Requester{Class: class}, int(sizeBytes), func() error { return d.trackWrite(sizeBytes, write) })
+	return d.Queue.Run(diskqueue.Requester{Class: class}, int(sizeBytes), func() error { return d.trackWrite(allocatedBytes, write) })
 }
 
 func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
@@ -56,6 +66,9 @@ func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
 			isFailing = d.failureCount >= AttemptCount
 		}
 	})
+	if filesystem.IsNoSpace(err) {
+		d.releaseSpares(math.MaxUint64) // The measured space does not show a quota.
+	}
 	if isFailing {
 		d.set.changeState(func() { d.set.failDisk(d, err) })
 	}
@@ -126,7 +139,7 @@ func (s *Set) inspectDisk(d *Disk) {
 
 // RefreshSpace measures d, and creates or releases its main reserve.
 func (d *Disk) RefreshSpace() {
-	space, err := RetryTransient(func() (filesystem.Space, error) { return d.FileSystem.MeasureSpace(d.Path) })
+	space, err := d.measureSpace()
 	if err != nil {
 		return
 	}

@@ -112,6 +112,7 @@ func (s *Set) prepareAndAttach(opened *Disk, found *identity) (err error) {
 		return err
 	}
 	s.config.Owner.BeforeReopen(opened)
+	opened.removeStaleSpares()
 	if opened.space, err = opened.FileSystem.MeasureSpace(opened.Path); err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (s *Set) attachDisk(opened *Disk, found *identity) {
 	d.lock = opened.lock
 	d.formatPath = opened.formatPath
 	d.savedIdentity = opened.savedIdentity
-	d.hasPackIdentity = opened.hasPackIdentity
+	d.identityVersion = opened.identityVersion
 	d.space = opened.space
 	d.isReopening = true
 	s.mergeIdentities(identities)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,8 +54,9 @@ func (d *Disk) listMetadataReserves() []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, metadataReservePrefix) })
 }
 
-// ReleaseMainReserve deletes the main reserve, to free its space.
+// ReleaseMainReserve deletes the main reserve and the spare files, to free their space.
 func (d *Disk) ReleaseMainReserve() {
+	d.releaseSpares(math.MaxUint64)
 	d.reserveLock.Acquire(d.set.runtime)
 	defer d.reserveLock.Release()
 	err := d.FileSystem.Remove(filepath.Join(d.Path, mainReserveName))

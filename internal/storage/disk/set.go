@@ -22,7 +22,7 @@ type Config struct {
 	ClusterID, ServerName           string
 	Directories, ArchiveDirectories []string
 	FormatEmpty, IsFormatUnchecked  bool
-	ReserveBytes                    uint64
+	ReserveBytes, SegmentBytes      uint64
 
 	Runtime    platform.Runtime
 	FileSystem filesystem.FileSystem
@@ -45,6 +45,8 @@ type Owner struct {
 	OnUnread func(d *Disk)
 	// BeforeReopen is called without a lock before a disk that was missing joins the set.
 	BeforeReopen func(d *Disk)
+	// OnLowSpace, unless nil, is called without a lock when d has no room for spare files. It frees what segments have left of theirs.
+	OnLowSpace func(d *Disk)
 }
 
 // Set is the disks of one server. It is safe for concurrent use.
@@ -65,13 +67,13 @@ type Set struct {
 	// callbacks are the calls to the owner that the current changeState has yet to make.
 	callbacks []func()
 	isStopped bool
-	// hasPacks is true once any disk may hold a pack.
-	hasPacks bool
+	// formatVersion is what the identity files should have. It never decreases.
+	formatVersion uint32
 }
 
 // NewSet does no I/O. Open must follow.
 func NewSet(config Config) *Set {
-	return &Set{config: config, runtime: config.Runtime, logger: config.Logger, tasks: config.Tasks}
+	return &Set{config: config, runtime: config.Runtime, logger: config.Logger, tasks: config.Tasks, formatVersion: baseFormatVersion}
 }
 
 // Open locks the directories, checks their identities and starts to monitor them.

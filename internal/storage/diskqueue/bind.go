@@ -83,4 +83,8 @@ func (f *boundFile) Allocate(sizeBytes int64) error {
 	return f.run(func() error { return f.File.Allocate(sizeBytes) })
 }
 
+func (f *boundFile) Truncate(sizeBytes int64) error {
+	return f.run(func() error { return f.File.Truncate(sizeBytes) })
+}
+
 func (f *boundFile) Sync() error { return f.run(f.File.Sync) }

@@ -41,11 +41,13 @@ type FileCache struct {
 type sharedFile struct {
 	filesystem.File
 	referenceCount atomic.Int32
+	unpin          func()
 }
 
 func (f *sharedFile) release() {
 	if f.referenceCount.Add(-1) == 0 {
 		_ = f.Close() // It was only read.
+		f.unpin()
 	}
 }
 
@@ -67,11 +69,13 @@ func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*shared
 		return shared, nil
 	}
 	d := key.Segment.Disk
+	unpin := d.Pins.Add(key.Segment.ID)
 	file, err := d.Queue.Open(requester, d.FileSystem, key.Path())
 	if err != nil {
+		unpin()
 		return nil, err
 	}
-	shared = &sharedFile{File: file}
+	shared = &sharedFile{File: file, unpin: unpin}
 	shared.referenceCount.Store(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -1,5 +1,5 @@
 // Package segment names, opens, scans and reads segments: append-only files of consecutive
-// batches of one log. It keeps no state apart from FileCache, whose mutex is a leaf.
+// batches of one log. It keeps no state apart from FileCache, whose mutex precedes only that of a disk.PinSet.
 package segment
 
 import (
@@ -42,7 +42,11 @@ type Segment struct {
 
 // New draws the ID of a new file. generation is 0, or above that of the file that it replaces.
 func New(runtime platform.Runtime, d *disk.Disk, log cluster.EpochID, start, generation uint64) Segment {
-	return Segment{Disk: d, Log: log, Start: start, ID: generation<<generationShift | runtime.Uint64()>>(64-generationShift)}
+	return Segment{Disk: d, Log: log, Start: start, ID: drawID(runtime, generation)}
+}
+
+func drawID(runtime platform.Runtime, generation uint64) uint64 {
+	return generation<<generationShift | runtime.Uint64()>>(64-generationShift)
 }
 
 // NewPack is New for the pack id.
@@ -117,9 +121,26 @@ func (g Segment) open(class diskqueue.Class, flags filesystem.Flags) (filesystem
 }
 
 func (g Segment) openRaw(class diskqueue.Class, flags filesystem.Flags) (filesystem.File, error) {
-	return disk.ConfirmAbsence(g.Disk, func() (filesystem.File, error) {
+	unpin := g.Disk.Pins.Add(g.ID)
+	file, err := disk.ConfirmAbsence(g.Disk, func() (filesystem.File, error) {
 		return disk.RetryTransient(func() (filesystem.File, error) { return g.Disk.Bind(class).Open(g.Path(), flags) })
 	})
+	if err != nil {
+		unpin()
+		return nil, err
+	}
+	return pinnedFile{file, unpin}, nil
+}
+
+// pinnedFile is not overwritten by another segment until it is closed.
+type pinnedFile struct {
+	filesystem.File
+	unpin func()
+}
+
+func (f pinnedFile) Close() error {
+	defer f.unpin()
+	return f.File.Close()
 }
 
 // Create creates the file Path()+suffix, for direct writes, and its directory.
@@ -127,11 +148,17 @@ func (g Segment) Create(suffix string) (filesystem.File, error) {
 	return g.create(suffix, filesystem.Direct)
 }
 
-// CreateCached is Create for a file whose content stays in the page cache.
-func (g Segment) CreateCached() (filesystem.File, error) { return g.create("", 0) }
+// CreateWithFlags is Create for the file Path(). Without filesystem.Direct its content stays in the page cache.
+func (g Segment) CreateWithFlags(flags filesystem.Flags) (filesystem.File, error) {
+	return g.create("", flags)
+}
+
+func (g Segment) makeDirectory() error {
+	return g.Disk.MakeDirectory(LogsDirectory, formatLogName(g.Log))
+}
 
 func (g Segment) create(suffix string, flags filesystem.Flags) (filesystem.File, error) {
-	if err := g.Disk.MakeDirectory(LogsDirectory, formatLogName(g.Log)); err != nil {
+	if err := g.makeDirectory(); err != nil {
 		return nil, err
 	}
 	return g.Disk.FileSystem.Open(g.Path()+suffix, filesystem.Create|flags)

@@ -23,7 +23,7 @@ func (f *FileSystem) endProcess() {
 	clear(f.locks)
 }
 
-// Crash simulates a power loss. Each unsynced directory operation and sector is kept
+// Crash simulates a power loss. Each unsynced directory operation, truncation and sector is kept
 // or dropped, and a file that grew may end in zeros or random bytes. If random is nil,
 // everything unsynced is dropped.
 func (f *FileSystem) Crash(random *rand.Rand) {
@@ -55,6 +55,10 @@ func (n *node) crash(random *rand.Rand) {
 }
 
 func (c *content) crashContent(random *rand.Rand) {
+	if tail := c.truncated; len(tail) > 0 && !newSelector(random)() {
+		defer func() { c.replace(slices.Concat(c.durable, tail)) }()
+	}
+	c.truncated = nil
 	syncedLength := len(c.durable)
 	if len(c.dirty) == 0 && len(c.lost) == 0 && syncedLength == len(c.data) {
 		return

@@ -24,6 +24,8 @@ type content struct {
 	// lost, from where they never do.
 	dirty, lost    rangeset.Set
 	allocatedBytes int64
+	// truncated followed durable until a truncation that is not synced. A later write makes that durable.
+	truncated []byte
 }
 
 func (c *content) size() int64 { return max(int64(len(c.data)), c.allocatedBytes) }
@@ -40,6 +42,7 @@ func (c *content) write(data []byte, offset int64) {
 	written := rangeset.Range{Start: uint64(offset), End: uint64(offset) + uint64(len(data))}
 	c.data = extendWithZeros(c.data, int(written.End))
 	copy(c.data[offset:], data)
+	c.truncated = nil
 	c.dirty = c.dirty.Add(written)
 	c.lost = c.lost.Subtract(rangeset.Set{written})
 }
@@ -50,6 +53,19 @@ func (c *content) sync() {
 		copy(c.durable[r.Start:r.End], c.data[r.Start:r.End])
 	}
 	c.dirty = nil
+	c.truncated = nil
+}
+
+func (c *content) truncate(sizeBytes int) {
+	if sizeBytes < len(c.durable) {
+		c.truncated = slices.Concat(c.durable[sizeBytes:], c.truncated)
+		c.durable = c.durable[:sizeBytes]
+	}
+	removed := rangeset.Set{}.Add(rangeset.Range{Start: uint64(sizeBytes), End: uint64(len(c.data))})
+	c.data = c.data[:min(sizeBytes, len(c.data))]
+	c.dirty = c.dirty.Subtract(removed)
+	c.lost = c.lost.Subtract(removed)
+	c.allocatedBytes = min(c.allocatedBytes, int64(sizeBytes))
 }
 
 // readFromDevice replaces the lost bytes in destination, which was read at offset.
@@ -155,6 +171,18 @@ func (f *file) Allocate(sizeBytes int64) error {
 		}
 		f.node.allocatedBytes = max(f.node.allocatedBytes, sizeBytes)
 		return nil
+	})
+}
+
+func (f *file) Truncate(sizeBytes int64) error {
+	return f.run(OperationTruncate, func(injected error) error {
+		if f.flags&(filesystem.Create|filesystem.Update) == 0 {
+			return syscall.EINVAL
+		}
+		if injected == nil {
+			f.node.truncate(int(sizeBytes))
+		}
+		return injected
 	})
 }
 

@@ -25,6 +25,7 @@ const (
 	OperationRead          Operation = "read"
 	OperationWrite         Operation = "write"
 	OperationAllocate      Operation = "allocate"
+	OperationTruncate      Operation = "truncate"
 	OperationSync          Operation = "sync"
 	OperationSize          Operation = "size"
 	OperationMakeDirectory Operation = "mkdir"
@@ -219,13 +220,16 @@ func (f *FileSystem) Remove(path string) error {
 func (f *FileSystem) Rename(oldPath, newPath string) error {
 	return f.runInDirectory(OperationRename, newPath, filepath.Dir(newPath), func(directory *node) error {
 		renamed := f.findNode(oldPath)
-		switch {
-		case filepath.Dir(oldPath) != filepath.Dir(newPath):
-			return syscall.EXDEV
-		case renamed == nil:
+		if renamed == nil {
 			return syscall.ENOENT
 		}
-		directory.applyChange(change{filepath.Base(oldPath), filepath.Base(newPath), renamed})
+		renaming := change{filepath.Base(oldPath), filepath.Base(newPath), renamed}
+		// A power loss can leave a file that moves to another directory with both names, or with neither.
+		if source := f.findNode(filepath.Dir(oldPath)); source != directory {
+			source.applyChange(change{removedName: renaming.removedName})
+			renaming.removedName = ""
+		}
+		directory.applyChange(renaming)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -70,14 +71,14 @@ type archiveProgress struct {
 
 // observeStep announces the step that operation starts, if any.
 func (s *simulation) observeStep(m *machine, operation memoryfilesystem.Operation, path string) {
-	if len(m.archiveDirectories) == 0 {
-		return
+	events := []event{m.classifyReuseStep(operation, path)}
+	if len(m.archiveDirectories) > 0 {
+		events = append(events, cmp.Or(m.advanceActivity(operation, path), m.classifyOtherStep(operation, path)))
 	}
-	e := m.advanceActivity(operation, path)
-	if e == "" {
-		e = m.classifyOtherStep(operation, path)
-	}
-	if e != "" {
+	for _, e := range events {
+		if e == "" {
+			continue
+		}
 		s.counters["step: "+string(e)]++
 		m.progress.operation = operation
 		m.progress.path = path
@@ -109,7 +110,7 @@ func (m *machine) advanceActivity(operation memoryfilesystem.Operation, path str
 		return advance(stepRecord)
 	case p.nextStep == stepRecord && operation == memoryfilesystem.OperationSync && class == "catalog":
 		return advance(stepDelete)
-	case p.nextStep == stepDelete && operation == memoryfilesystem.OperationRemove && holdsBatches(path):
+	case p.nextStep == stepDelete && (operation == memoryfilesystem.OperationRemove && holdsBatches(path) || operation == memoryfilesystem.OperationRename && isSpare(path)):
 		return advance(stepDelete)
 	}
 	return ""

@@ -238,7 +238,13 @@ func (s *simulation) admitSegmentDamage(target *machine, path string, damaged ra
 	})
 	log, start := parseSegmentPath(path)
 	seal, isSealed := s.registry.findSeal(chain.ID, log.Number)
-	mayBeOpen := target.process != nil && syncedBytes < s.profile.segmentBytes && (!isSealed || !seal.IsFinal())
+	mayGrow := syncedBytes < s.profile.segmentBytes
+	// The size of a reused file exceeds its batches until it is closed.
+	if written := target.overwrites[path]; written != nil && syncedBytes > written.writtenBytes {
+		mayGrow = true
+		syncedBytes = written.syncedBytes
+	}
+	mayBeOpen := target.process != nil && mayGrow && (!isSealed || !seal.IsFinal())
 	if mayBeOpen && damaged.End > syncedBytes && log.Number <= s.injection.lossEpochs[chain.ID] {
 		return false
 	}

@@ -22,7 +22,7 @@ var (
 	repairStepFault    = fault{name: "fault at a step of pack repair", probability: 0.2, areas: areaArchive, isAllowed: hasLossyArchive, inject: (*simulation).failPackRepair}
 	upgradeFault       = fault{name: "archive disks added", inject: (*simulation).addArchiveDisks}
 
-	archiveFaults = []*fault{&archivingStepFault, &repairStepFault}
+	archiveFaults = []*fault{&archivingStepFault, &repairStepFault, &reuseStepFault, &imitationFault}
 
 	// backgroundFaults must neither change an epoch nor fail an operation.
 	backgroundFaults = []*fault{
@@ -52,9 +52,22 @@ type stepFault struct {
 	inject  func(s *simulation, at step)
 }
 
+// powerLossFaults are those of a profile that favors them.
+var powerLossFaults = []stepFault{
+	{"power loss", false, func(s *simulation, at step) { s.interruptServer(at.machine, true, func() {}) }},
+	{"power loss of the chain", false, func(s *simulation, at step) {
+		s.claimServers(s.pickGroup(at.machine, maxMachineCount), func(group []*machine) {
+			for _, m := range group {
+				s.stopServer(m, true)
+			}
+			s.hold()
+		})
+	}},
+}
+
 var stepFaults = []stepFault{
 	{"kill", false, func(s *simulation, at step) { s.interruptServer(at.machine, false, func() {}) }},
-	{"power loss", false, func(s *simulation, at step) { s.interruptServer(at.machine, true, func() {}) }},
+	powerLossFaults[0],
 	{"restart of the chain", false, func(s *simulation, at step) { newOutage(3, nil)(s, at.machine) }},
 	{"restart of a peer", false, func(s *simulation, at step) {
 		group := s.pickGroup(at.machine, 2)
@@ -122,6 +135,9 @@ func (s *simulation) interruptServer(m *machine, isPowerLoss bool, modifyDisks f
 // failAtStep injects a fault when a server next reaches e.
 func (s *simulation) failAtStep(e event) {
 	f := pick(s.Scheduler, slices.DeleteFunc(slices.Clone(stepFaults), func(f stepFault) bool { return f.isLossy && !s.profile.isLossy })...)
+	if s.profile.favorsPowerLoss && s.DrawBool(0.7) {
+		f = pick(s.Scheduler, powerLossFaults...)
+	}
 	m := s.waitForEvent(e, stepTimeout)
 	if m == nil || m.isDestroyed {
 		return

@@ -18,7 +18,7 @@ var (
 	allOperations = []memoryfilesystem.Operation{
 		memoryfilesystem.OperationWrite, memoryfilesystem.OperationSync, memoryfilesystem.OperationRead, memoryfilesystem.OperationOpen, memoryfilesystem.OperationCreate, memoryfilesystem.OperationSize,
 		memoryfilesystem.OperationRename, memoryfilesystem.OperationRemove, memoryfilesystem.OperationList, memoryfilesystem.OperationSyncDirectory, memoryfilesystem.OperationMakeDirectory,
-		memoryfilesystem.OperationAllocate, memoryfilesystem.OperationMeasureSpace,
+		memoryfilesystem.OperationAllocate, memoryfilesystem.OperationTruncate, memoryfilesystem.OperationMeasureSpace,
 	}
 	// fileClasses are the results of classifyFile, in the proportion in which faults hit them.
 	fileClasses = []string{"segment", "segment", "segment", "pack", "pack", "index", "catalog", "projection"}

@@ -55,6 +55,9 @@ func (s *simulation) checkSealReport(sender *machine, request sealRequest, respo
 		return nil
 	}
 	for index, log := range report.Logs {
+		if err := sender.checkFragments(request.logs[index], log.Fragments); err != nil {
+			return err
+		}
 		if !report.HasAllDisks && !log.IsWitness {
 			continue
 		}

@@ -75,6 +75,7 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 		return
 	}
 	s.records.batches[id] = checksum.Compute(b.Bytes)
+	s.imitation.observeBatch(b)
 	for _, entry := range b.Entries {
 		receipt := history.Descriptor{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)

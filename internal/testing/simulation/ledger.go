@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -99,22 +100,44 @@ type observedDisks struct {
 }
 
 func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
+	written := d.machine.overwrites[path]
+	isWriter := flags&filesystem.Create != 0 || written != nil && !written.isOpened && flags&filesystem.Update != 0
 	file, err := d.FileSystem.Open(path, flags)
 	if err == nil && classifyFile(path) == "temporary pack" {
 		return temporaryPack{file}, nil
 	}
 	segmentPath := strings.TrimSuffix(path, ".tmp")
-	if err != nil || flags&filesystem.Create == 0 || classifyFile(segmentPath) != "segment" {
+	if err == nil && !isWriter && written != nil && flags&filesystem.Update != 0 {
+		return trimmedSegment{file, d.simulation}, nil
+	}
+	if err != nil || !isWriter || classifyFile(segmentPath) != "segment" {
 		return file, err
 	}
-	return &observedSegment{File: file, disks: d, path: segmentPath}, nil
+	return &observedSegment{File: file, disks: d, path: segmentPath, written: cmp.Or(written, &overwrite{})}, nil
 }
 
 func (d *observedDisks) Rename(oldPath, newPath string) error {
 	if classifyFile(oldPath) == "temporary pack" {
 		d.simulation.observeNewPack(d.machine, oldPath)
 	}
+	if isSpare(newPath) {
+		d.machine.retiredPaths[newPath] = oldPath
+	}
+	if isSpare(oldPath) {
+		d.simulation.observeTakenSpare(d.machine, oldPath, newPath)
+	}
 	return d.FileSystem.Rename(oldPath, newPath)
+}
+
+// trimmedSegment was a spare file, and is open for its trimming or a repair.
+type trimmedSegment struct {
+	filesystem.File
+	simulation *simulation
+}
+
+func (g trimmedSegment) WriteBuffers(buffers [][]byte, offset int64) error {
+	g.simulation.counters["reuse: closed segment written"]++
+	return g.File.WriteBuffers(buffers, offset)
 }
 
 // temporaryPack is a pack that has no final name yet.
@@ -134,10 +157,13 @@ type observedSegment struct {
 	// path is the segment's final one, also while it has a temporary name.
 	path     string
 	unsynced []storedBatch
+	written  *overwrite
 }
 
 func (g *observedSegment) WriteBuffers(buffers [][]byte, offset int64) error {
-	visitBatches(g.path, bytes.Join(buffers, nil), uint64(offset), func(stored storedBatch, b *batch.Batch) {
+	data := bytes.Join(buffers, nil)
+	g.written.writtenBytes = uint64(offset) + uint64(len(data))
+	visitBatches(g.path, data, uint64(offset), func(stored storedBatch, b *batch.Batch) {
 		g.unsynced = append(g.unsynced, stored)
 		g.disks.simulation.observeBatch(b)
 	})
@@ -152,6 +178,7 @@ func (g *observedSegment) Sync() error {
 		g.disks.machine.ledger.addCopy(b, g.disks.simulation.Now())
 	}
 	g.unsynced = nil
+	g.written.syncedBytes = g.written.writtenBytes
 	return nil
 }
 

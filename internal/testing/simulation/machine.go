@@ -67,6 +67,9 @@ type machine struct {
 	// A segment leaves both once it is opened for reading, which precedes every other deletion.
 	newestSegments map[string]string
 	failedSegments map[string]bool
+	// overwrites has, by path, the segments that were spare files. retiredPaths has the former path of each spare file.
+	overwrites   map[string]*overwrite
+	retiredPaths map[string]string
 	// corruptedPacks holds, by temporary path, the batches of the packs that corruptPack has damaged.
 	corruptedPacks map[string][]packedBatch
 	// backup is an earlier state of the disks, or nil.
@@ -99,6 +102,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 		m := &machine{
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
 			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
+			overwrites: map[string]*overwrite{}, retiredPaths: map[string]string{},
 			corruptedPacks: map[string][]packedBatch{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
 		}
 		m.host.BytesPerSecond = s.profile.serverBytesPerSecond
@@ -167,6 +171,9 @@ func (s *simulation) startServer(m *machine) {
 	m.progress.nextStep = ""
 	m.replicatedLogs = map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
+	for _, written := range m.overwrites {
+		written.isOpened = true
+	}
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
 		if m.process != process {
@@ -248,6 +255,11 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
 		m.newestSegments[filepath.Dir(path)] = path
+	case operation == memoryfilesystem.OperationOpen && m.overwrites[path] != nil && !m.overwrites[path].isOpened:
+		m.overwrites[path].isOpened = true
+		m.newestSegments[filepath.Dir(path)] = path
+	case operation == memoryfilesystem.OperationRename && err == nil && isSpare(path):
+		return s.checkRemoval(m, m.retiredPaths[path])
 	case operation == memoryfilesystem.OperationOpen && classifyFile(path) == "segment":
 		delete(m.failedSegments, path)
 		if m.newestSegments[filepath.Dir(path)] == path {

@@ -65,6 +65,7 @@ type simulation struct {
 	injection injectionState
 	monitor   monitor
 	records   recordIndex
+	imitation imitationState
 }
 
 // clientHost is one client instance on its own host.

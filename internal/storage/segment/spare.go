@@ -1,0 +1,201 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+)
+
+// A segment may overwrite a spare file, so that its syncs change no metadata of the filesystem. Until
+// it is trimmed (see trim.go) such a file describes its own old content. Layout, little-endian:
+//
+//	size                       field
+//	capacity                   the batches, and after them old content: `recycled` bytes of an archived segment, then zeros
+//	4 per 512 bytes recycled   the CRC-32C of each sector of that segment, padded with zeros to a multiple of 4,096
+//	4,096                      the footer: "CSRU", the format version 1 (4 bytes), the segment's ID, capacity and
+//	                           recycled (8 each), the CRC-64/NVME of all that (8), and zeros
+//
+// No payload can imitate the footer, because the ID is random. Invariant: no block of the old content
+// starts like a batch, except a batch of the archived segment at its own offset.
+const (
+	footerMagicAndVersion = "CSRU\x01\x00\x00\x00"
+	footerBytes           = batch.Alignment
+	fingerprintBytes      = 4
+	// SpareChunkBytes is the unit in which a spare file is read and written.
+	SpareChunkBytes = 512 << 10
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+	// ErrImitation reports a segment whose payloads could pass for batches in a later one.
+	ErrImitation = errors.New("a block starts like a batch of another position")
+	errUncached  = errors.New("the file has left the page cache, and its disk has no time to read it")
+)
+
+func computeFingerprint(sector []byte) uint32 { return crc32.Checksum(sector, castagnoliTable) }
+
+// footer is the last block of a spare file.
+type footer struct{ id, capacityBytes, recycledBytes uint64 }
+
+func (f footer) computeTableBytes() uint64 {
+	return alignUp(f.recycledBytes / batch.SectorBytes * fingerprintBytes)
+}
+
+func alignUp(sizeBytes uint64) uint64 {
+	return (sizeBytes + batch.Alignment - 1) / batch.Alignment * batch.Alignment
+}
+
+func (f footer) encode() []byte {
+	data := []byte(footerMagicAndVersion)
+	for _, field := range [...]uint64{f.id, f.capacityBytes, f.recycledBytes} {
+		data = codec.AppendUint64(data, field)
+	}
+	return codec.AppendUint64(data, uint64(checksum.Compute(data)))
+}
+
+// decodeFooter examines block, which ends the file of fileBytes of the segment with this ID.
+func decodeFooter(block []byte, id, fileBytes uint64) (f footer, isValid bool) {
+	decoder := codec.NewDecoder(block[len(footerMagicAndVersion)+8:])
+	f = footer{id: id, capacityBytes: decoder.ReadUint64(), recycledBytes: decoder.ReadUint64()}
+	isConsistent := f.recycledBytes <= f.capacityBytes && f.capacityBytes < fileBytes && f.capacityBytes+f.computeTableBytes()+footerBytes == fileBytes
+	return f, isConsistent && bytes.HasPrefix(block, f.encode())
+}
+
+// NewSpare draws the ID of a spare file.
+func NewSpare(runtime platform.Runtime, d *disk.Disk, capacityBytes uint64, isZeroed bool) disk.Spare {
+	return disk.Spare{Disk: d, ID: drawID(runtime, 0), CapacityBytes: alignUp(capacityBytes), IsZeroed: isZeroed}
+}
+
+// OpenSpare gives spare, whose ID is that of g, the name of g, and opens it for writes.
+func (g Segment) OpenSpare(spare disk.Spare, flags filesystem.Flags) (filesystem.File, error) {
+	err := g.makeDirectory()
+	if err == nil {
+		err = g.Disk.FileSystem.Rename(spare.Path(), g.Path())
+	}
+	if err != nil {
+		spare.Discard()
+		return nil, err
+	}
+	return g.Disk.FileSystem.Open(g.Path(), filesystem.Update|flags)
+}
+
+// SpareWriter prepares a registered spare file.
+type SpareWriter struct {
+	Spare disk.Spare
+	// AwaitTurn precedes each chunk with the number of bytes that exist. Its error ends the preparation.
+	AwaitTurn func(sizeBytes uint64) error
+}
+
+// WriteZeros creates the file.
+func (w SpareWriter) WriteZeros() error {
+	var file filesystem.File
+	err := w.Spare.Create(func() (err error) {
+		file, err = w.Spare.Disk.FileSystem.Open(w.Spare.Path(), filesystem.Create|filesystem.Direct)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return w.completeFile(file, 0, nil)
+}
+
+// Recycle prepares a file that has exactly the batches of old, no reader, and durably lost its old name.
+func (w SpareWriter) Recycle(old Slice) error {
+	table, err := w.computeFingerprints(old)
+	if err != nil {
+		return err
+	}
+	file, err := w.Spare.Disk.FileSystem.Open(w.Spare.Path(), filesystem.Update|filesystem.Direct)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return w.completeFile(file, old.Length(), table)
+}
+
+// computeFingerprints also establishes that no payload of old imitates a batch. The archiver has
+// just read the file, so this normally needs only the page cache.
+func (w SpareWriter) computeFingerprints(old Slice) (table []byte, err error) {
+	d := w.Spare.Disk
+	file, err := d.FileSystem.Open(w.Spare.Path(), 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	if uint64(sizeBytes) != old.Length() {
+		return nil, fmt.Errorf("the file has %d bytes, expected %d", sizeBytes, old.Length())
+	}
+	queue := d.Queue.Status()
+	if cached, hasCache := file.(filesystem.CachedFile); hasCache && queue.IsSeekLimited && queue.HasLiveLog && !cached.IsCached(rangeset.Range{End: old.Length()}) {
+		return nil, errUncached
+	}
+	storage := buffer.Get(int(min(SpareChunkBytes, old.Length())))
+	defer storage.Release()
+	table = make([]byte, 0, old.Length()/batch.SectorBytes*fingerprintBytes)
+	for offset := old.Start; offset < old.End; {
+		if err := w.AwaitTurn(old.Length()); err != nil {
+			return nil, err
+		}
+		chunk := storage.Bytes[:min(SpareChunkBytes, old.End-offset)]
+		if _, err := d.Queue.ReadAt(diskqueue.Requester{Class: diskqueue.Archive}, file, chunk, int64(offset-old.Start)); err != nil {
+			return nil, err
+		}
+		for block := range slices.Chunk(chunk, batch.Alignment) {
+			if batch.IsMisplacedHeader(block, old.Segment.Log, offset) {
+				return nil, fmt.Errorf("offset %d of log %v: %w", offset, old.Segment.Log, ErrImitation)
+			}
+			for sector := range slices.Chunk(block, batch.SectorBytes) {
+				table = binary.LittleEndian.AppendUint32(table, computeFingerprint(sector))
+			}
+			offset += batch.Alignment
+		}
+	}
+	return table, nil
+}
+
+// completeFile writes and syncs everything that follows the first recycledBytes.
+func (w SpareWriter) completeFile(file filesystem.File, recycledBytes uint64, table []byte) error {
+	f := footer{w.Spare.ID, w.Spare.CapacityBytes, recycledBytes}
+	write := func(data []byte, offset uint64) error {
+		if err := w.AwaitTurn(offset); err != nil {
+			return err
+		}
+		// The space of a spare file stays available, so the disk's measurement is not reduced.
+		return w.Spare.Disk.TrackOverwrite(diskqueue.Archive, uint64(len(data)), func() error { return file.WriteBuffers([][]byte{data}, int64(offset)) })
+	}
+	zeros := buffer.Get(int(min(SpareChunkBytes, f.capacityBytes)))
+	defer zeros.Release()
+	clear(zeros.Bytes)
+	for offset := recycledBytes; offset < f.capacityBytes; offset += SpareChunkBytes {
+		if err := write(zeros.Bytes[:min(SpareChunkBytes, f.capacityBytes-offset)], offset); err != nil {
+			return err
+		}
+	}
+	trailer := buffer.Get(int(f.computeTableBytes() + footerBytes))
+	defer trailer.Release()
+	clear(trailer.Bytes[copy(trailer.Bytes, table):])
+	copy(trailer.Bytes[f.computeTableBytes():], f.encode())
+	if err := write(trailer.Bytes, f.capacityBytes); err != nil {
+		return err
+	}
+	return w.Spare.Disk.TrackWrite(diskqueue.Archive, 0, file.Sync)
+}
