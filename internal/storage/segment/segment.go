@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -65,8 +67,11 @@ func formatLogName(log cluster.EpochID) string {
 
 // ParseLogName decodes a name in LogsDirectory.
 func ParseLogName(name string) (log cluster.EpochID, isValid bool) {
-	_, err := fmt.Sscanf(name, "%d-%x", &log.Number, &log.Checksum)
-	return log, err == nil && name == formatLogName(log)
+	// An invalid part yields a number that is formatted differently.
+	number, checksum, _ := strings.Cut(name, "-")
+	log.Number, _ = strconv.ParseUint(number, 10, 64)
+	log.Checksum, _ = strconv.ParseUint(checksum, 16, 64)
+	return log, name == formatLogName(log)
 }
 
 // ParseFileName decodes the name of a segment or pack, or of an index, whose range is not empty.
