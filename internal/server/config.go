@@ -45,6 +45,8 @@ type Config struct {
 	// CountsUsage starts the background count. Without it every answer about usage is incomplete.
 	CountsUsage bool
 	Sizes       replication.Sizes
+	// BundleEpochCount is that of epoch.Config.
+	BundleEpochCount int
 	// MemoryDivisor, unless zero, shrinks the memory pools of the clients, so that a test can fill them.
 	MemoryDivisor int
 }

@@ -89,7 +89,7 @@ func New(config Config) (*Server, error) {
 	})
 	var err error
 	s.epochs, err = epoch.Open(epoch.Config{
-		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes,
+		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation, Sizes: config.Sizes, BundleEpochCount: config.BundleEpochCount,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, LogWrites: &s.logWrites,
 		IngestLimit: func() *uint64 { return s.manager.IngestLimit() },

@@ -410,7 +410,7 @@ func TestLostLogDiskCostsOnlyUnarchivedData(t *testing.T) {
 		if actual := m.State(m.log.id).Indexed; !slices.Equal(actual, m.log.acknowledged) || readCount.Load() != int64(2*len(packs)) {
 			t.Errorf("indexed = %v after %d reads, expected %v after two reads of each of %d packs", actual, readCount.Load(), m.log.acknowledged, len(packs))
 		}
-		if actual := m.LoadProjections(); len(actual) != 1 {
+		if _, actual := m.LoadProjections(); len(actual) != 1 {
 			t.Errorf("projections = %q, expected the copy of an archive disk", actual)
 		}
 		m.check(m.expected.compare(m.Store))

@@ -218,7 +218,8 @@ func measureStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	finalLengths := map[cluster.EpochID]uint64{}
-	for number, encoded := range store.LoadProjections() {
+	_, entries := store.LoadProjections()
+	for number, encoded := range entries {
 		finalLengths[newLogID(uint64(number+1))], _ = strconv.ParseUint(strings.TrimSpace(string(encoded)), 10, 64)
 	}
 	store.Recover(finalLengths)

@@ -118,7 +118,7 @@ func checkDurability(m *machine) error {
 		if err := m.tryStart(map[cluster.EpochID]uint64{log.id: log.length()}); err != nil {
 			return err
 		}
-		if actual := m.LoadProjections(); len(actual) != 1 || !bytes.Equal(actual[0], projection) {
+		if _, actual := m.LoadProjections(); len(actual) != 1 || !bytes.Equal(actual[0], projection) {
 			return fmt.Errorf("projections = %q, expected %q", actual, projection)
 		}
 		if err := expected.compare(m.Store); err != nil {

@@ -304,7 +304,7 @@ func TestProjectionsAreWriteOnceAndRepaired(t *testing.T) {
 		checkLoad := func(expected [][]byte) {
 			m.t.Helper()
 			m.restart()
-			if actual := m.LoadProjections(); !slices.EqualFunc(actual, expected, bytes.Equal) {
+			if _, actual := m.LoadProjections(); !slices.EqualFunc(actual, expected, bytes.Equal) {
 				m.t.Fatalf("projections = %q, expected %q", actual, expected)
 			}
 		}

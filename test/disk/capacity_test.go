@@ -94,7 +94,7 @@ func generateArchive(t *testing.T, clusterID string, server localcluster.Node) {
 		Runtime: platform.System{}, FileSystem: filesystem.OS{}, OpenCatalog: pebblecatalog.Open,
 	})
 	testutil.RequireNoError(t, err)
-	stored := store.LoadProjections()
+	_, stored := store.LoadProjections()
 	latest, err := cluster.DecodeProjection(stored[len(stored)-1])
 	testutil.RequireNoError(t, err)
 	store.Recover(nil)

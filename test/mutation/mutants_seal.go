@@ -46,7 +46,7 @@ var _ = registerMutants([]mutant{
 		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "for _, part := range held { extension.End = max(extension.End, part.End) }"},
 	}},
 	{"R11", "A history accepts a shorter seal", testID{"internal/format/cluster", "TestHistoryExtend"}, []edit{
-		{"format/cluster/history.go", " || seal.Length < previous.Length", ""},
+		{"format/cluster/history.go", " || seal.Length < previous.Bytes", ""},
 	}},
 	{"R11", "The extension is not copied", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
 		{"server/manager/proposal.go", "!member.Logs[logIndex].Held.Contains(part)", "false && !member.Logs[logIndex].Held.Contains(part)"},
@@ -64,7 +64,7 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/tracker.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
 	}},
 	{"R11", "The parent checksum is not checked", nameScript("TestR11ProjectionWithAnotherParentIsRefused"), []edit{
-		{"format/cluster/history.go", "projection.Parent != next.Latest().ID()", "projection.Parent.Number != next.Length()"},
+		{"format/cluster/history.go", "projection.Parent != next.FindID(next.Length())", "projection.Parent.Number != next.Length()"},
 	}},
 
 	{"R12", "Two reports make a seal final", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{

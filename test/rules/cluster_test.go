@@ -232,8 +232,15 @@ func (s *script) runWithoutC(steps func()) (resumeRepair func()) {
 // expectPendingMembers checks who the latest seal of epoch still waits for. A final seal has no names.
 func (s *script) expectPendingMembers(epoch uint64, expected ...string) {
 	s.Helper()
-	if actual := s.readHistory().Seals()[epoch-1]; !slices.Equal(actual.PendingMembers, expected) {
-		s.Fatalf("seal = %+v, expected pending members %q", actual, expected)
+	history := s.readHistory()
+	var actual []string
+	for _, seal := range history.ProvisionalSeals() {
+		if seal.Epoch == epoch {
+			actual = seal.PendingMembers
+		}
+	}
+	if !slices.Equal(actual, expected) || history.FindSeal(epoch).IsFinal != (len(expected) == 0) {
+		s.Fatalf("seal %+v waits for %q, expected %q", history.FindSeal(epoch), actual, expected)
 	}
 }
 

@@ -102,7 +102,7 @@ func TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
 		s.sleep(observationDuration)
 		s.sendRead(receipt).expectError(protocol.DataLost)
 
-		lost := cluster.LostRange{Epoch: 2, Range: rangeset.Range{End: s.readHistory().Seals()[1].Length}}
+		lost := cluster.LostRange{Epoch: 2, Range: rangeset.Range{End: s.readHistory().FindSeal(2).Bytes}}
 		for _, expected := range []protocol.Code{protocol.DataLost, protocol.Unwritten} {
 			lost.WaiveProof = expected == protocol.Unwritten
 			s.changeMap(func(next *cluster.Map) { next.Chains[0].LostRanges = []cluster.LostRange{lost} })

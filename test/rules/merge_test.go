@@ -174,7 +174,7 @@ func TestR12MemberWithADamagedCopyReportsAgain(t *testing.T) {
 			absentIndex := (slices.Index(s.machines, firstAbsent) + round) % len(s.machines)
 			s.startMembers(slices.Delete(slices.Clone(s.machines), absentIndex, absentIndex+1)...)
 			s.sendRead(blob.receipt).expectError(protocol.Unavailable)
-			expectEqual(s, "the first seal is final", s.readHistory().Seals()[0].IsFinal(), false)
+			expectEqual(s, "the first seal is final", s.readHistory().FindSeal(1).IsFinal, false)
 			s.killAll()
 		}
 		s.startMembers(s.machines...)
@@ -190,7 +190,7 @@ func TestR12MemberWhoseDamagedCopyIsNotFetchedIsNotHeard(t *testing.T) {
 			m.dropFrames(protocol.TypeFetch)
 		}
 		s.startMembers(s.machines...)
-		expectEqual(s, "the first seal is final", s.readHistory().Seals()[0].IsFinal(), false)
+		expectEqual(s, "the first seal is final", s.readHistory().FindSeal(1).IsFinal, false)
 		for _, m := range s.machines {
 			m.filterFrame = nil
 		}

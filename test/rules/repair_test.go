@@ -62,7 +62,7 @@ func TestVerifyIgnoresDamageBeyondTheSeal(t *testing.T) {
 		s.waitForMembers(s.a, s.b, s.c)
 		// Without their headers, the last visible batch and the one beyond the seal are one damaged range.
 		path, _ := s.a.findPayload("uncommitted")
-		s.a.disks.Truncate(path, int64(s.readHistory().Seals()[0].Length-batch.Alignment))
+		s.a.disks.Truncate(path, int64(s.readHistory().FindSeal(1).Bytes-batch.Alignment))
 		response := s.a.verifyReplica()
 		expectEqual(s, "damaged_bytes", response.DamagedBytes, batch.Alignment)
 		expectEqual(s, "unrepaired_bytes", response.UnrepairedBytes, 0)

@@ -238,7 +238,7 @@ func checkMembersThatNeverReportTogether(t *testing.T, damagePayload func(m *mac
 			s.waitForMembers(present...)
 			s.killAll()
 		}
-		expectEqual(s, "the first seal is final", s.readHistory().Seals()[0].IsFinal(), true)
+		expectEqual(s, "the first seal is final", s.readHistory().FindSeal(1).IsFinal, true)
 		for _, m := range s.machines {
 			m.start()
 		}

@@ -87,7 +87,7 @@ func (b branch) findLastEpochWithReceipts(branches []branch) cluster.EpochID {
 		isMemberWithoutEpoch := func(other branch) bool {
 			return projection.FindMember(other.server.Name) >= 0 && !other.history.Contains(projection.ID())
 		}
-		hasSealedBytes := projection.Epoch < b.history.Length() && b.history.Seals()[projection.Epoch-1].Length > 0
+		hasSealedBytes := projection.Epoch < b.history.Length() && b.history.FindSeal(projection.Epoch).Bytes > 0
 		hasCommit := hasSealedBytes || slices.Contains(b.committedEpochs, projection.Epoch)
 		if hasCommit || projection.IsWritable() && !slices.ContainsFunc(branches, isMemberWithoutEpoch) {
 			return projection.ID()

@@ -59,7 +59,7 @@ func TestPlanRestorationKeepsEveryReceipt(t *testing.T) {
 			if err != nil {
 				return
 			}
-			if last := testCase.expected.Latest().ID(); actual.history.Find(last.Number).ID() != last || actual.history.Length() != expectedLength {
+			if last := testCase.expected.Latest().ID(); actual.history.FindID(last.Number) != last || actual.history.Length() != expectedLength {
 				t.Errorf("history ends in %v, expected %d epochs that include %v", actual.history.Latest().ID(), expectedLength, last)
 			}
 			actualReplacements := map[string]uint64{}

@@ -136,7 +136,7 @@ func (c *Counter) countLogs(logs Logs) {
 		c.withMutex(func() { c.tally = newTally() })
 	}
 	for number := logs.History.Length(); number > 0; number-- {
-		log := logs.History.Find(number).ID()
+		log := logs.History.FindID(number)
 		uncounted := c.tally.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
 		if len(uncounted) == 0 {
 			continue
@@ -188,7 +188,7 @@ func (c *Counter) EncodeResponse(scopes []string) []byte {
 
 func (t tally) measureUncounted(logs Logs) (uncountedBytes uint64) {
 	for number := logs.History.Length(); number > 0; number-- {
-		log := logs.History.Find(number).ID()
+		log := logs.History.FindID(number)
 		uncounted := t.counted[log].Gaps(rangeset.Range{End: logs.History.VisibleLength(log, logs.Watermark)})
 		for _, lost := range logs.LostRanges {
 			if lost.Epoch == number {

@@ -19,6 +19,8 @@ type Config struct {
 	// Incarnation identifies this process, which serves only in the epochs that name it.
 	Incarnation uint64
 	Sizes       replication.Sizes
+	// BundleEpochCount is the number of old projections per file. Zero selects the default.
+	BundleEpochCount int
 
 	Runtime  *platform.TaskGroup
 	Network  platform.Network
@@ -34,7 +36,8 @@ type Config struct {
 
 // Store holds the projections and the logs.
 type Store interface {
-	LoadProjections() [][]byte
+	LoadProjections() (bundles, entries [][]byte)
+	PutProjectionBundle(first, last uint64, encoded []byte, newEntries [][]byte) error
 	PutProjection(number uint64, encoded []byte) error
 	DiscardProjections(fromNumber uint64) error
 	Recover(finalLengths map[cluster.EpochID]uint64)

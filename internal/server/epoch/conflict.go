@@ -37,7 +37,7 @@ func (t *Tracker) ReplaceBranch(replacement *cluster.Projection) error {
 	if !previous.Contradicts(replacement.ID()) {
 		return nil
 	}
-	history, err := new(cluster.History).Extend(previous.Page(1, int(replacement.Epoch-1)))
+	history, err := previous.Truncate(replacement.Epoch - 1)
 	if err == nil {
 		history, err = history.Extend([]*cluster.Projection{replacement})
 	}
@@ -52,7 +52,9 @@ func (t *Tracker) ReplaceBranch(replacement *cluster.Projection) error {
 	if err := t.Store.DiscardProjections(replacement.Epoch); err != nil {
 		return err
 	}
-	if err := t.Store.PutProjection(replacement.Epoch, replacement.Encoded()); err != nil {
+	// A discarded bundle may have held earlier epochs too.
+	history, err = t.storeHistory(history, history.BundledLength())
+	if err != nil {
 		return err
 	}
 	t.forgetReplicasOutside(history)

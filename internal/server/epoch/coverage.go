@@ -34,7 +34,7 @@ func (c *CoverageCache) ListUnsettled(history *cluster.History, regressionCount 
 		known = &coverage{}
 	}
 	isSettled := func(number uint64) bool {
-		log := history.Find(number).ID()
+		log := history.FindID(number)
 		return history.IsFinal(log) && findCovered(log).Contains(rangeset.Range{End: history.VisibleLength(log, 0)})
 	}
 	if known.lastEpoch.Number == history.Length() && !slices.ContainsFunc(known.unsettled, isSettled) {

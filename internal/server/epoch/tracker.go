@@ -64,18 +64,11 @@ type Tracker struct {
 
 // Open loads the projection store and recovers the logs.
 func Open(config Config) (*Tracker, error) {
-	var projections []*cluster.Projection
-	for _, encoded := range config.Store.LoadProjections() {
-		projection, err := cluster.DecodeProjection(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("load epoch %d: %w", len(projections)+1, err)
-		}
-		projections = append(projections, projection)
-	}
-	history, err := new(cluster.History).Extend(projections)
+	history, err := loadHistory(config.Store)
 	if err != nil {
 		return nil, fmt.Errorf("load the projection store: %w", err)
 	}
+	history = config.storeBundles(history, history.Length())
 	config.Store.Recover(history.FinalLengths())
 	t := &Tracker{Config: config, catchUpSignal: config.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	t.view.Store(&View{History: history, Projection: history.Latest()})
@@ -199,12 +192,10 @@ func (t *Tracker) storeAndPublish(projections []*cluster.Projection) error {
 	if err != nil || history.Length() == previous.History.Length() {
 		return err
 	}
-	for _, projection := range history.Page(previous.History.Length()+1, len(projections)) {
-		err := t.Store.PutProjection(projection.Epoch, projection.Encoded())
-		t.isAdoptionFailing.Store(err != nil)
-		if err != nil {
-			return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)
-		}
+	history, err = t.storeHistory(history, previous.History.Length())
+	t.isAdoptionFailing.Store(err != nil)
+	if err != nil {
+		return err
 	}
 	view := t.publishView(history)
 	t.Logger.Info("epoch adopted", "epoch", view.Projection.Epoch, "reason", view.Projection.Reason,
@@ -222,7 +213,7 @@ func (t *Tracker) publishView(history *cluster.History) *View {
 	defer t.mutex.Unlock()
 	view := &View{History: history, Projection: history.Latest()}
 	for log := range t.replicas {
-		if history.Seals()[log.Number-1].IsFinal() {
+		if history.FindSeal(log.Number).IsFinal {
 			delete(t.replicas, log)
 		}
 	}

@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, fakeFinder: fakeFinder{entries: map[protocol.QueryKind][]record.Entry{}}}
 	f.role.IsOwner = true
 	f.serveAs("a", "a", "b")
-	f.file = record.FileName{Prefix: "prefix", Epoch: f.view.History.Find(1).ID(), Counter: 1}.String()
+	f.file = record.FileName{Prefix: "prefix", Epoch: f.view.History.FindID(1), Counter: 1}.String()
 	f.write.Payload = []byte("data")
 	f.write.Record = record.Record{Kind: record.KindAppend, Name: "prefix", Length: 4, Checksum: checksum.Compute(f.write.Payload), Request: record.RequestID{Sequence: 5}}
 	f.head = New(Config{
@@ -83,7 +83,7 @@ func (f *fixture) serveAs(name string, memberNames ...string) {
 
 // storeCopy makes queries of kind find a record like the write's, in epoch 1.
 func (f *fixture) storeCopy(kind protocol.QueryKind) *record.Entry {
-	entry := record.Entry{Record: f.write.Record, Location: record.Location{Log: f.view.History.Find(1).ID()}}
+	entry := record.Entry{Record: f.write.Record, Location: record.Location{Log: f.view.History.FindID(1)}}
 	entry.Name = f.file
 	f.entries[kind] = []record.Entry{entry}
 	return &f.entries[kind][0]

@@ -190,7 +190,7 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		if number < request.FromEpoch {
 			continue
 		}
-		log := history.Find(number).ID()
+		log := history.FindID(number)
 		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
 		for _, lost := range f.Topology.Snapshot().Chain.LostRanges {
 			if lost.Epoch == number && lost.WaiveProof {

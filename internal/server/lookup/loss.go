@@ -18,7 +18,7 @@ func (f *Finder) ListLosses(history *cluster.History, watermark uint64, cursor p
 	response := protocol.LossResponse{}
 	cursor.Epoch = max(cursor.Epoch, 1)
 	for start := f.Runtime.Now(); cursor.Epoch <= history.Length() && f.Runtime.Now().Sub(start) < lossStepDuration; {
-		log := history.Find(cursor.Epoch).ID()
+		log := history.FindID(cursor.Epoch)
 		state, length := f.Store.State(log), history.VisibleLength(log, watermark)
 		gaps := state.Indexed.Subtract(state.Damaged).Gaps(rangeset.Range{Start: min(cursor.Offset, length), End: length})
 		if len(gaps) == 0 {

@@ -21,7 +21,7 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 		for index, report := range p.reports {
 			sources[index] = repair.FragmentSource{Name: report.Name, Fragments: report.Logs[logIndex].Fragments}
 		}
-		merged, err := p.Repairer.MergeFragments(p.base.History.Find(open.Epoch).ID(), ranges, sources)
+		merged, err := p.Repairer.MergeFragments(p.base.History.FindID(open.Epoch), ranges, sources)
 		if len(merged) > 0 {
 			p.Logger.Warn("batches merged from damaged copies", "epoch", open.Epoch, "ranges", merged)
 			own.Logs[logIndex].Held = own.Logs[logIndex].Held.Union(merged)
@@ -41,7 +41,7 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 // resolution includes. A member that fails here adopts them at its next start.
 func (p *proposal) adoptCorruptRanges(resolution seal.Resolution) {
 	for logIndex, ranges := range resolution.Corrupt {
-		log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
+		log := p.base.History.FindID(resolution.Seals[logIndex].Epoch)
 		for _, r := range ranges {
 			p.Logger.Error("the seal includes batches that are corrupt on every server", "epoch", log.Number, "range", r)
 			for _, member := range p.members {

@@ -133,7 +133,7 @@ func (m *Manager) runHeartbeats(peer *topology.Peer, signal platform.Signal) {
 				signal.Notify()
 			}
 		} else if view := m.Epochs.View(); view.History.Contradicts(heartbeat.Epoch) {
-			m.Epochs.Halt(fmt.Errorf("%w: %s has epoch %v, this server has %v", cluster.ErrConflict, peer.Name, heartbeat.Epoch, view.History.Find(heartbeat.Epoch.Number).ID()))
+			m.Epochs.Halt(fmt.Errorf("%w: %s has epoch %v, this server has %v", cluster.ErrConflict, peer.Name, heartbeat.Epoch, view.History.FindID(heartbeat.Epoch.Number)))
 		} else if heartbeat.Epoch.Number > view.History.Length() || heartbeat.MapVersion > m.Topology.Snapshot().MapVersion() {
 			m.startExclusive(&isCatchingUp, func() {
 				if err := m.Epochs.CatchUpFromPeer(peer); err != nil {

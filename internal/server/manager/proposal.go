@@ -150,7 +150,7 @@ func (p *proposal) checkOlderChains() error {
 func (p *proposal) sealServers() error {
 	request := protocol.SealRequest{ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
 	for _, open := range seal.ListOpenSeals(p.base.History) {
-		request.Logs = append(request.Logs, p.base.History.Find(open.Epoch).ID())
+		request.Logs = append(request.Logs, p.base.History.FindID(open.Epoch))
 	}
 	names := p.plan.Reporters
 	reports, errs := make([]protocol.SealResponse, len(names)), make([]error, len(names))
@@ -218,7 +218,7 @@ func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, 
 		for logIndex, extension := range resolution.Extensions {
 			for _, part := range resolution.Corrupt[logIndex].Gaps(extension) {
 				if errs[index] == nil && !member.Logs[logIndex].Held.Contains(part) {
-					log := p.base.History.Find(resolution.Seals[logIndex].Epoch).ID()
+					log := p.base.History.FindID(resolution.Seals[logIndex].Epoch)
 					errs[index] = p.Repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
 					p.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
 				}

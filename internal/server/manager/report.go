@@ -63,7 +63,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
 	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {
-		if !slices.Contains(request.Logs, view.History.Find(missing.Epoch).ID()) {
+		if !slices.Contains(request.Logs, view.History.FindID(missing.Epoch)) {
 			response.MissingBytes += missing.Ranges.Length()
 		}
 	}

@@ -15,8 +15,8 @@ func (r *Repairer) FindCommittedLength(log cluster.EpochID) storage.CommittedLen
 	case log.Number == view.History.Length():
 		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number)}
 	}
-	seal := view.History.Seals()[log.Number-1]
-	return storage.CommittedLength{Bytes: seal.Length, IsFinal: seal.IsFinal(), Lost: r.listLostRanges(log.Number)}
+	seal := view.History.FindSeal(log.Number)
+	return storage.CommittedLength{Bytes: seal.Bytes, IsFinal: seal.IsFinal, Lost: r.listLostRanges(log.Number)}
 }
 
 // listLostRanges returns what an operator has declared lost of the log of epochNumber.

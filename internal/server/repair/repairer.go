@@ -80,7 +80,7 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 		deficit.VisibleBytes = view.History.SealedBytes() + watermark
 	}
 	for _, number := range unsettled {
-		log := view.History.Find(number).ID()
+		log := view.History.FindID(number)
 		length := view.History.VisibleLength(log, watermark)
 		missing := r.Held(log).Gaps(rangeset.Range{End: length}).Subtract(r.listLostRanges(number))
 		if len(missing) > 0 {
@@ -123,7 +123,7 @@ func (r *Repairer) repairDeficit() (hasProgress bool) {
 	hasProgress, err := r.runPass(r.pacer, func() (logs []missingLog) {
 		view := r.Epochs.View()
 		for _, missing := range r.MeasureDeficit(view).Missing {
-			logs = append(logs, r.newMissingLog(view, view.History.Find(missing.Epoch).ID(), missing.Ranges))
+			logs = append(logs, r.newMissingLog(view, view.History.FindID(missing.Epoch), missing.Ranges))
 		}
 		return logs
 	})

@@ -33,7 +33,7 @@ func (r *Repairer) checkDisk(diskID string, cursor protocol.DiskCursor, stepByte
 	view := r.Epochs.View()
 	watermark := r.findWatermark(view)
 	for number := max(cursor.Epoch, 1); number <= view.History.Length(); number++ {
-		log := view.History.Find(number).ID()
+		log := view.History.FindID(number)
 		result, err := r.Store.Scrub(storage.ScrubRequest{
 			DiskID: diskID, Log: log, Cursor: cursor, Length: view.History.VisibleLength(log, watermark), StepBytes: stepBytes,
 		})

@@ -126,7 +126,7 @@ func (r *Repairer) findNextRange(cursor protocol.LogPosition) (target protocol.L
 	view := r.Epochs.View()
 	watermark := r.findWatermark(view)
 	for cursor.Epoch = max(cursor.Epoch, 1); cursor.Epoch <= view.History.Length(); cursor = (protocol.LogPosition{Epoch: cursor.Epoch + 1}) {
-		log := view.History.Find(cursor.Epoch).ID()
+		log := view.History.FindID(cursor.Epoch)
 		rest := rangeset.Range{Start: cursor.Offset, End: view.History.VisibleLength(log, watermark)}
 		if rest.IsEmpty() {
 			continue

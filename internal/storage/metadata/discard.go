@@ -9,7 +9,7 @@ import (
 )
 
 // DiscardProjections durably deletes the entries of epoch fromNumber and all later
-// ones. It deletes no log. After a failure or a crash, some of the entries remain.
+// ones, and every bundle that has one of them. It deletes no log. After a failure or a crash, some of the entries remain.
 func (f *Files) DiscardProjections(fromNumber uint64) error {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
@@ -41,8 +41,8 @@ func discardProjectionFiles(d *disk.Disk, fromNumber uint64) error {
 	// The names have a fixed width, so their order is that of the epochs.
 	firstName := filepath.Base(formatProjectionPath(fromNumber))
 	for _, name := range slices.Backward(names) {
-		if name < firstName {
-			break
+		if bundle, isBundle := parseBundleName(name); name < firstName && (!isBundle || bundle.last < fromNumber) {
+			continue
 		}
 		if err := d.FileSystem.Remove(filepath.Join(directory, name)); err != nil {
 			return err

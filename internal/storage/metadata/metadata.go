@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -100,11 +101,11 @@ func formatProjectionPath(number uint64) string {
 	return filepath.Join(projectionsDirectory, fmt.Sprintf("%010d", number))
 }
 
-// readProjection returns the valid copies' content, which must be expected unless that
-// is nil, and the disks that hold them.
-func (f *Files) readProjection(disks []*disk.Disk, number uint64, expected []byte) (encoded []byte, holders []*disk.Disk, err error) {
+// readCopies returns the content of the valid copies of a projection or a bundle, and the disks that
+// hold them. number is its last epoch. The content must be expected unless that is nil.
+func readCopies(disks []*disk.Disk, name string, number uint64, expected []byte) (encoded []byte, holders []*disk.Disk, err error) {
 	for _, d := range disks {
-		storedNumber, stored, err := d.ReadMetadataFile(filepath.Join(d.Path, formatProjectionPath(number)))
+		storedNumber, stored, err := d.ReadMetadataFile(filepath.Join(d.Path, name))
 		if err != nil || storedNumber != number {
 			continue
 		}
@@ -117,30 +118,41 @@ func (f *Files) readProjection(disks []*disk.Disk, number uint64, expected []byt
 	return expected, holders, nil
 }
 
-// LoadProjections returns the entries of epochs 1 to n, up to the first one without a
-// valid copy, and rewrites their missing and damaged copies.
-func (f *Files) LoadProjections() [][]byte {
+// loadCopies returns the result of readCopies, or nil, and rewrites the missing and damaged copies.
+func (f *Files) loadCopies(disks []*disk.Disk, name string, number uint64) []byte {
+	encoded, holders, _ := readCopies(disks, name, number, nil)
+	if encoded != nil && len(holders) < min(targetCopyCount, len(f.disks.ListUsable())) {
+		_ = f.writeCopies(holders, name, disk.EncodeMetadata(number, encoded)) // One copy exists.
+	}
+	return encoded
+}
+
+// LoadProjections returns consecutive bundles from epoch 1 on, and the entries that follow them, up to
+// the first epoch without a valid copy. It rewrites their missing and damaged copies.
+func (f *Files) LoadProjections() (bundles, entries [][]byte) {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
 	var disks []*disk.Disk
-	var fileCount int
+	var names []string
 	for _, d := range f.disks.ListUsable() {
-		if names, _ := d.ListDurably(filepath.Join(d.Path, projectionsDirectory)); len(names) > 0 {
+		if listed, _ := d.ListDurably(filepath.Join(d.Path, projectionsDirectory)); len(listed) > 0 {
 			disks = append(disks, d)
-			fileCount += len(names)
+			names = append(names, listed...)
 		}
 	}
-	entries := make([][]byte, fileCount+1)
-	platform.RunParallel(f.runtime, fileCount, readConcurrency, func(index int) {
-		number := uint64(index + 1)
-		if encoded, holders, _ := f.readProjection(disks, number, nil); encoded != nil {
-			entries[index] = encoded
-			_ = f.writeCopies(holders, formatProjectionPath(number), disk.EncodeMetadata(number, encoded)) // One copy exists.
+	slices.Sort(names)
+	names = slices.Compact(names)
+	bundles, bundledLength := f.loadBundles(disks, names)
+	entries = make([][]byte, len(names)+1)
+	platform.RunParallel(f.runtime, len(names), readConcurrency, func(index int) {
+		number := bundledLength + uint64(index+1)
+		if hasEntryIn(names, number, number) {
+			entries[index] = f.loadCopies(disks, formatProjectionPath(number), number)
 		}
 	})
 	entries = entries[:slices.IndexFunc(entries, func(encoded []byte) bool { return encoded == nil })]
-	f.nextProjection.Store(uint64(len(entries)) + 1)
-	return entries
+	f.nextProjection.Store(bundledLength + uint64(len(entries)) + 1)
+	return bundles, entries
 }
 
 // CheckProjectionsLoaded fails if d may have an epoch that LoadProjections could not
@@ -150,12 +162,24 @@ func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
 	if number == 0 {
 		return nil
 	}
-	data, err := disk.ConfirmAbsence(d, func() ([]byte, error) { return d.ReadFile(filepath.Join(d.Path, formatProjectionPath(number))) })
+	names, err := disk.ConfirmAbsence(d, func() ([]string, error) { return d.FileSystem.List(filepath.Join(d.Path, projectionsDirectory)) })
 	if err != nil && !disk.IsAbsent(err) {
 		return err
 	}
-	if storedNumber, _, err := disk.DecodeMetadata(data); err == nil && storedNumber == number {
-		return fmt.Errorf("it has the projection of epoch %d, which this process has not loaded", number)
+	lastEpochs := map[string]uint64{formatProjectionPath(number): number}
+	for _, bundle := range parseBundleNames(names) {
+		if bundle.first <= number && number <= bundle.last {
+			lastEpochs[bundle.formatPath()] = bundle.last
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(lastEpochs)) {
+		data, err := disk.ConfirmAbsence(d, func() ([]byte, error) { return d.ReadFile(filepath.Join(d.Path, name)) })
+		if err != nil && !disk.IsAbsent(err) {
+			return err
+		}
+		if storedNumber, _, err := disk.DecodeMetadata(data); err == nil && storedNumber == lastEpochs[name] {
+			return fmt.Errorf("it has the projection of epoch %d, which this process has not loaded", number)
+		}
 	}
 	return nil
 }
@@ -165,7 +189,7 @@ func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
 func (f *Files) PutProjection(number uint64, encoded []byte) error {
 	f.lock.Acquire(f.runtime)
 	defer f.lock.Release()
-	_, _, err := f.readProjection(f.listPromptDisks(), number, encoded)
+	_, _, err := readCopies(f.listPromptDisks(), formatProjectionPath(number), number, encoded)
 	if err != nil {
 		return err
 	}

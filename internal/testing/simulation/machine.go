@@ -213,6 +213,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
 		ScrubBytesPerSecond: s.profile.scrubBytesPerSecond, Sizes: s.profile.sizes, MemoryDivisor: s.profile.memoryDivisor,
+		BundleEpochCount: bundleEpochCount,
 	})
 	if err != nil {
 		return err
@@ -330,3 +331,6 @@ func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operati
 func (f *diskFault) covers(path string) bool {
 	return f.directory != "" && strings.HasPrefix(path, f.directory) && (f.fileClass == "" || classifyFile(path) == f.fileClass)
 }
+
+// bundleEpochCount is small, so that most seeds store and load bundles of projections.
+const bundleEpochCount = 3

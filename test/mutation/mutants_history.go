@@ -1,0 +1,19 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"R16", "A bundle overwrites a conflicting projection", testID{"internal/storage", "TestBundleReplacesItsEntriesAndIsRepaired"}, []edit{
+		{"storage/metadata/bundle.go", "formatProjectionPath(number), number, entry); err != nil", "formatProjectionPath(number), number, entry); false && err != nil"},
+	}},
+	{"R16", "A disk without the bundle loses its projections", testID{"internal/storage", "TestDiskWithoutTheBundleKeepsItsEntries"}, []edit{
+		{"storage/metadata/bundle.go", "for _, d := range holders {", "for _, d := range append(holders, f.disks.ListUsable()...) {"},
+	}},
+	{"R16", "A bundle outlives a discarded epoch", testID{"internal/storage", "TestDiscardDeletesTheBundlesWithADiscardedEpoch"}, []edit{
+		{"storage/metadata/discard.go", "bundle.last < fromNumber", "bundle.first < fromNumber"},
+	}},
+	{"R12", "A disk with an unloaded bundle counts as read", testID{"internal/storage", "TestDiskWithAnUnloadedBundleDoesNotCount"}, []edit{
+		{"storage/metadata/metadata.go", "bundle.first <= number && number <= bundle.last", "bundle.first == number"},
+	}},
+	{"R8", "A bundle forgets a handover", testID{"internal/format/cluster", "TestBundlesChangeNoAnswerOfAHistory"}, []edit{
+		{"format/cluster/history.go", "if hasGrants {", "if false && hasGrants {"},
+	}},
+})
