@@ -21,9 +21,10 @@ import (
 )
 
 type tokenCommands struct {
-	Create createTokenCommand `cmd:"" help:"Issue a token into a new file with mode 0600."`
-	List   listTokensCommand  `cmd:"" help:"List the ID, role, scope and expiry of the issued tokens."`
-	Revoke revokeTokenCommand `cmd:"" help:"Make every server refuse tokens."`
+	Create   createTokenCommand `cmd:"" help:"Issue a token into a new file with mode 0600."`
+	List     listTokensCommand  `cmd:"" help:"List the ID, role, scope and expiry of the issued tokens."`
+	ExportS3 exportS3Command    `cmd:"" name:"export-s3" help:"Write the S3 credentials of a token into a new file with mode 0600."`
+	Revoke   revokeTokenCommand `cmd:"" help:"Make every server refuse tokens."`
 }
 
 type createTokenCommand struct {

@@ -25,10 +25,11 @@ type devCommand struct {
 	ArchiveDisks int    `placeholder:"N" help:"Archive directories per server. A reopened cluster can get more."`
 	Spares       int    `placeholder:"N" help:"Servers that belong to no chain."`
 	Secure       bool   `help:"Use TLS and tokens."`
+	S3           bool   `name:"s3" help:"Serve S3 too, on one more port per server."`
 }
 
 func (c *devCommand) Run(env *environment) error {
-	config := localcluster.Config{Directory: c.Dir, ArchiveDisks: c.ArchiveDisks, Spares: c.Spares, Secure: c.Secure, Progress: env.stderr}
+	config := localcluster.Config{Directory: c.Dir, ArchiveDisks: c.ArchiveDisks, Spares: c.Spares, Secure: c.Secure, S3: c.S3, Progress: env.stderr}
 	if !localcluster.Exists(c.Dir) {
 		config.BasePort = defaultBasePort
 	}
@@ -77,9 +78,21 @@ func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
   %[1]s cat greetings
   %[1]s status
   %[2]s --data-binary hello %[3]s/v1/append/greetings
-
+%[4]s
 The status page is at %[3]s/. Press Ctrl-C to stop.
-`, program, curl, origin)
+`, program, curl, origin, formatS3Instructions(local))
+}
+
+func formatS3Instructions(local *localcluster.Cluster) string {
+	address := local.Nodes()[0].S3Address
+	if address == "" {
+		return ""
+	}
+	settings := "AWS_ENDPOINT_URL=http://" + address + " AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any"
+	if local.ClientConfig().TLS != nil {
+		settings = fmt.Sprintf("AWS_ENDPOINT_URL=https://%s AWS_CA_BUNDLE=%s AWS_SHARED_CREDENTIALS_FILE=%s", address, quoteShellWord(local.CAFile()), quoteShellWord(local.S3CredentialsFile()))
+	}
+	return "  export " + settings + " AWS_DEFAULT_REGION=us-east-1\n  echo hello | aws s3 cp - s3://lab1/greeting\n"
 }
 
 var plainShellWordPattern = regexp.MustCompile(`^[\w./:-]+$`)

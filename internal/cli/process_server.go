@@ -16,6 +16,7 @@ type serverCommand struct {
 	ClusterID   string     `name:"cluster-id" required:"" placeholder:"ID" help:"The cluster's ID."`
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Listen address for clients and other servers."`
 	HTTP        string     `name:"http" placeholder:"HOST:PORT" help:"Listen address for HTTP, metrics and the status page."`
+	S3          string     `name:"s3" placeholder:"HOST:PORT" help:"Listen address for the S3 API."`
 	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
 	ArchiveDir  []string   `type:"path" sep:"none" placeholder:"DIR" help:"Directory on an archive disk, which takes committed data in packs; repeat it for each disk."`
 	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
@@ -37,7 +38,7 @@ type serverCommand struct {
 
 func (c *serverCommand) Run(env *environment) (err error) {
 	config := daemon.Config{
-		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, ProfileAddress: c.Pprof,
+		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, S3Address: c.S3, ProfileAddress: c.Pprof,
 		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
 		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),

@@ -7,7 +7,7 @@ var _ = registerMutants([]mutant{
 		{"gateway/httpapi/digest.go", "!bytes.Equal(actual, stated.value)", "false && !bytes.Equal(actual, stated.value)"},
 	}},
 	{"R1", "An HTTP body without a length is stored as empty", uploadTest, []edit{
-		{"gateway/httpapi/upload.go", "x.Request.ContentLength == 0 &&", "false &&"},
+		{"gateway/frontend/upload.go", "x.Request.ContentLength == 0 &&", "false &&"},
 	}},
 	{"R1", "An HTTP write ignores its query", uploadTest, []edit{
 		{"gateway/httpapi/routes.go", "accepted == nil && route.permission == access.Write", "false"},

@@ -130,6 +130,11 @@ func (x *Exchange) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, nil
 }
 
+// Flush sends what Write has buffered.
+func (x *Exchange) Flush() {
+	_ = x.controller.Flush() // Fails only if the next Write does.
+}
+
 // SendBody sends a complete response body.
 func (x *Exchange) SendBody(contentType string, body []byte) error {
 	x.Header.Set("Content-Type", contentType)
@@ -164,3 +169,14 @@ func EscapePath(name string) string {
 }
 
 var pathReplacer = strings.NewReplacer("+", "%20", "%2F", "/")
+
+// ParseQueryInteger returns the query parameter called name, which must be from
+// minimum to maximum.
+func ParseQueryInteger(query url.Values, name string, minimum, maximum int64) (int64, error) {
+	text := query.Get(name)
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, protocol.Errorf(protocol.InvalidArgument, "query parameter %s=%.100q is not an integer from %d to %d", name, text, minimum, maximum)
+	}
+	return value, nil
+}

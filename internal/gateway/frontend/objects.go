@@ -72,3 +72,12 @@ func (x *Exchange) CheckPutPreconditions(name string, describe func(client.Objec
 	_, err = CheckPreconditions(x.Request, current)
 	return err
 }
+
+// FormatContentTag returns a tag that objects with different content do not share. Size and
+// checksum cannot ensure that, so an object without a SHA-256 adds its creation time.
+func FormatContentTag(object client.Object) string {
+	if object.SHA256.IsZero() {
+		return fmt.Sprintf(`"%016x-%x-%x"`, uint64(object.Checksum), object.Size, uint64(object.Time.UnixNano()))
+	}
+	return fmt.Sprintf(`"%v"`, object.SHA256)
+}

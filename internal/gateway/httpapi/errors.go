@@ -7,11 +7,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// Error codes that only HTTP has.
-const (
-	methodNotAllowed protocol.Code = "method_not_allowed"
-	lengthRequired   protocol.Code = "length_required"
-)
+// methodNotAllowed is an error code that only this interface has.
+const methodNotAllowed protocol.Code = "method_not_allowed"
 
 var statusByCode = map[protocol.Code]int{
 	protocol.InvalidArgument:     http.StatusBadRequest,
@@ -22,7 +19,7 @@ var statusByCode = map[protocol.Code]int{
 	methodNotAllowed:             http.StatusMethodNotAllowed,
 	protocol.Unwritten:           http.StatusConflict,
 	protocol.Written:             http.StatusConflict,
-	lengthRequired:               http.StatusLengthRequired,
+	frontend.LengthRequired:      http.StatusLengthRequired,
 	frontend.PreconditionFailed:  http.StatusPreconditionFailed,
 	protocol.TooLarge:            http.StatusRequestEntityTooLarge,
 	frontend.RangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,

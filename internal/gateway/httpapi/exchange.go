@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -33,15 +32,8 @@ func (x *exchange) sendJSON(status int, value any) error {
 	return x.SendBody("application/json", append(body, '\n'))
 }
 
-// parseQueryInteger returns the query parameter called name, which must be from
-// minimum to maximum.
 func (x *exchange) parseQueryInteger(name string, minimum, maximum int64) (int64, error) {
-	text := x.query.Get(name)
-	value, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || value < minimum || value > maximum {
-		return 0, protocol.Errorf(protocol.InvalidArgument, "query parameter %s=%.100q is not an integer from %d to %d", name, text, minimum, maximum)
-	}
-	return value, nil
+	return frontend.ParseQueryInteger(x.query, name, minimum, maximum)
 }
 
 // selectRanges returns the ranges to send, or nothing for the whole representation. Range applies only to GET.

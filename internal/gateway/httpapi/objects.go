@@ -3,7 +3,6 @@ package httpapi
 import (
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 
@@ -76,19 +75,10 @@ func (x *exchange) sendObject(object client.Object, copyRange frontend.RangeCopi
 
 // describeObject sets the response headers that identify object.
 func (x *exchange) describeObject(object client.Object) frontend.Validators {
-	current := frontend.NewValidators(formatEntityTag(object), object.Time)
+	current := frontend.NewValidators(frontend.FormatContentTag(object), object.Time)
 	x.SetValidators(current)
 	x.Header.Set(checksumHeader, object.Checksum.String())
 	return current
-}
-
-// formatEntityTag returns a tag that objects with different content do not share. Size and
-// checksum cannot ensure that, so an object without a SHA-256 adds its creation time.
-func formatEntityTag(object client.Object) string {
-	if object.SHA256.IsZero() {
-		return fmt.Sprintf(`"%016x-%x-%x"`, uint64(object.Checksum), object.Size, uint64(object.Time.UnixNano()))
-	}
-	return fmt.Sprintf(`"%v"`, object.SHA256)
 }
 
 func (h *handler) putObject(x *exchange) error {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -18,9 +19,6 @@ import (
 // framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
 const framingSampleBytes = 4 << 10
 
-// partialUploadHeaders mark a body as a part of something larger, in some protocol.
-var partialUploadHeaders = []string{"Content-Range", "Range", "X-Update-Range", "Upload-Offset", "Upload-Complete"}
-
 // upload reads a request body that is to be stored. It returns io.EOF only after a
 // complete body that matches every digest, because a wrong write cannot be undone.
 type upload struct {
@@ -32,12 +30,7 @@ type upload struct {
 
 // openUpload refuses a request whose body is not the bytes to store.
 func (x *exchange) openUpload() (*upload, error) {
-	// net/http takes such a body for an empty one. It includes a chunked body in HTTP/1.0.
-	if x.Request.ContentLength == 0 && x.Request.Header.Get("Content-Length") == "" {
-		x.CloseAfterResponse()
-		return nil, protocol.Errorf(lengthRequired, "an upload needs Content-Length, or HTTP/1.1 with Transfer-Encoding: chunked")
-	}
-	if err := checkContentHeaders(x.Request.Header); err != nil {
+	if err := cmp.Or(x.CheckWholeBody(), checkContentHeaders(x.Request.Header)); err != nil {
 		return nil, err
 	}
 	digests, err := newDigestVerifier(x.Request)
@@ -48,11 +41,6 @@ func (x *exchange) openUpload() (*upload, error) {
 }
 
 func checkContentHeaders(header http.Header) error {
-	for _, name := range partialUploadHeaders {
-		if value := strings.Join(header[name], ""); value != "" {
-			return protocol.Errorf(protocol.InvalidArgument, "%s %.100q: partial uploads are not supported", name, value)
-		}
-	}
 	for _, value := range header["Content-Encoding"] {
 		if value != "" && !strings.EqualFold(value, "identity") {
 			return protocol.Errorf(protocol.InvalidArgument, "Content-Encoding %.100q: the body is stored as it is sent", value)

@@ -28,8 +28,8 @@ type Config struct {
 	ClusterID, Name string
 	// Address is the listen address of the binary protocol.
 	Address string
-	// HTTPAddress and ProfileAddress may be empty, which disables that listener.
-	HTTPAddress, ProfileAddress string
+	// HTTPAddress, S3Address and ProfileAddress may be empty, which disables that listener.
+	HTTPAddress, S3Address, ProfileAddress string
 
 	// Directories are on log disks, and ArchiveDirectories on archive disks.
 	Directories, ArchiveDirectories []string
@@ -75,9 +75,12 @@ func (c *Config) Validate() error {
 	if c.ProfileAddress != "" && security.CheckListenAddress(c.ProfileAddress, false, false) != nil {
 		return fmt.Errorf("--pprof is %q, expected a loopback HOST:PORT", c.ProfileAddress)
 	}
-	if c.HTTPAddress != "" {
-		if err := security.CheckListenAddress(c.HTTPAddress, c.Credentials != nil, c.Insecure); err != nil {
-			return fmt.Errorf("--http: %w", err)
+	for _, listener := range []struct{ flag, address string }{{"--http", c.HTTPAddress}, {"--s3", c.S3Address}} {
+		if listener.address == "" {
+			continue
+		}
+		if err := security.CheckListenAddress(listener.address, c.Credentials != nil, c.Insecure); err != nil {
+			return fmt.Errorf("%s: %w", listener.flag, err)
 		}
 	}
 	if err := security.CheckListenAddress(c.Address, c.Credentials != nil, c.Insecure); err != nil {
@@ -162,7 +165,7 @@ func startServices(config Config, serve func(task func() error)) error {
 	if err := startGateways(config, storageServer, registryClient, descriptors, serve); err != nil {
 		return err
 	}
-	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "tls", config.Credentials != nil)
+	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "s3_address", config.S3Address, "tls", config.Credentials != nil)
 	go adjustMemoryLimit(storageServer.ConnectionCount, storageServer.Admission())
 	serve(storageServer.Run)
 	return nil

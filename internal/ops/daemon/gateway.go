@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/gateway/httpapi"
+	"github.com/rivenmoor/chainstore/internal/gateway/s3api"
 	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
@@ -43,7 +45,18 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 		httpConfig.VerifyToken = config.Credentials.VerifyToken
 		httpConfig.CertificateExpiry = config.Credentials.Expiry
 	}
-	return startServer("--http", config.HTTPAddress, httpapi.NewHandler(httpConfig))
+	s3Config := s3api.Config{Gateway: gateway}
+	if config.Credentials != nil && config.S3Address != "" {
+		verifier, err := config.Credentials.LoadS3Verifier()
+		if err != nil {
+			return fmt.Errorf("--s3: %w", err)
+		}
+		s3Config.VerifyAccessKey = verifier.VerifyAccessKey
+	}
+	return errors.Join(
+		startServer("--s3", config.S3Address, s3api.NewHandler(s3Config)),
+		startServer("--http", config.HTTPAddress, httpapi.NewHandler(httpConfig)),
+	)
 }
 
 // newGateway returns a gateway whose clients connect on first use.

@@ -33,6 +33,7 @@ type serverConfiguration struct {
 	ClusterID string `toml:"cluster-id"`
 	commonConfiguration
 	HTTP               string   `toml:"http"`
+	S3                 string   `toml:"s3,omitempty"`
 	DataDirectories    []string `toml:"data-dir,multiline"`
 	ArchiveDirectories []string `toml:"archive-dir,multiline,omitempty"`
 	Registry           []string `toml:"registry,multiline"`
@@ -81,6 +82,9 @@ func (d Directory) writeConfigurations(inventory *Inventory, options serverOptio
 			RegistryCertFile:    inventory.Registry.CertFile,
 			RegistryKeyFile:     inventory.Registry.KeyFile,
 			serverOptions:       options,
+		}
+		if node.S3Port != 0 {
+			configuration.S3 = formatListenAddress(node.Address, node.S3Port)
 		}
 		if err := d.writeConfiguration(node, ServerFileName, configuration, result); err != nil {
 			return err

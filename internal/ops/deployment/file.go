@@ -43,6 +43,8 @@ type host struct {
 	name, address, rack string
 	disks, archiveDisks []string
 	serverCount, port   int
+	// s3Port is that of the first server, or zero without S3.
+	s3Port int
 }
 
 // fileSchema is the TOML form of a cluster file.
@@ -70,6 +72,7 @@ type hostDefaults struct {
 	ArchiveDisks []string `toml:"archive-disks"`
 	Servers      *int     `toml:"servers"`
 	Port         *int     `toml:"port"`
+	S3Port       *int     `toml:"s3-port"`
 }
 
 type hostSchema struct {
@@ -171,6 +174,7 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 		rack:        strings.TrimSpace(group.Rack),
 		serverCount: *cmp.Or(group.Servers, defaults.Servers, new(1)),
 		port:        *cmp.Or(group.Port, defaults.Port, new(defaultServerPort)),
+		s3Port:      *cmp.Or(group.S3Port, defaults.S3Port, new(0)),
 	}
 	if template.serverCount < 0 || template.serverCount > maxRangeLength {
 		return p.errorf(findKey("servers"), "servers is %d, expected 0 to %d", template.serverCount, maxRangeLength)
@@ -219,7 +223,13 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 			return p.errorf(table+".address", "address is %q, expected the host's DNS name or IP address, without a port", template.address)
 		}
 		for serverIndex := range template.serverCount {
-			if err := p.claimPorts(findKey("port"), template.formatServerName(serverIndex), template.address, template.port+portsPerNode*serverIndex); err != nil {
+			if err := p.claimPorts(findKey("port"), template.formatServerName(serverIndex), template.address, template.port+portsPerNode*serverIndex, portsPerNode); err != nil {
+				return err
+			}
+			if template.s3Port == 0 {
+				continue
+			}
+			if err := p.claimPorts(findKey("s3-port"), template.formatServerName(serverIndex), template.address, template.selectS3Port(serverIndex), 1); err != nil {
 				return err
 			}
 		}
@@ -235,6 +245,13 @@ func isDNSName(text string) bool {
 
 func (h host) formatServerName(index int) string { return fmt.Sprintf("%s-s%d", h.name, index) }
 
+func (h host) selectS3Port(index int) int {
+	if h.s3Port == 0 {
+		return 0
+	}
+	return h.s3Port + index
+}
+
 func (p *fileParser) findHost(name string) *host {
 	if index := slices.IndexFunc(p.file.hosts, func(h host) bool { return strings.EqualFold(h.name, name) }); index >= 0 {
 		return &p.file.hosts[index]
@@ -242,11 +259,11 @@ func (p *fileParser) findHost(name string) *host {
 	return nil
 }
 
-func (p *fileParser) claimPorts(key, nodeName, address string, firstPort int) error {
-	if firstPort < 1 || firstPort > math.MaxUint16-portsPerNode+1 {
-		return p.errorf(key, "port of %s is %d, expected 1 to %d", nodeName, firstPort, math.MaxUint16-portsPerNode+1)
+func (p *fileParser) claimPorts(key, nodeName, address string, firstPort, portCount int) error {
+	if firstPort < 1 || firstPort > math.MaxUint16-portCount+1 {
+		return p.errorf(key, "port of %s is %d, expected 1 to %d", nodeName, firstPort, math.MaxUint16-portCount+1)
 	}
-	for offset := range portsPerNode {
+	for offset := range portCount {
 		hostPort := formatAddress(strings.ToLower(address), firstPort+offset)
 		if owner, isTaken := p.portOwners[hostPort]; isTaken {
 			return p.errorf(key, "%s and %s would both listen on %s: set another port or address", owner, nodeName, hostPort)
@@ -282,7 +299,7 @@ func (p *fileParser) addRegistry(schema registrySchema) error {
 			Port: *cmp.Or(schema.Port, new(defaultRegistryPort)) + portsPerNode*nodeCounts[host.address],
 		}
 		nodeCounts[host.address]++
-		if err := p.claimPorts("registry.port", name, node.Address, node.Port); err != nil {
+		if err := p.claimPorts("registry.port", name, node.Address, node.Port, portsPerNode); err != nil {
 			return err
 		}
 		p.file.registry.Nodes = append(p.file.registry.Nodes, node)

@@ -56,6 +56,9 @@ func (d Directory) Generate(file *File) (*Result, error) {
 		if err := d.issueCredentials(inventory, len(previous.Servers) == 0); err != nil {
 			return nil, err
 		}
+		if err := d.issueS3Keys(inventory); err != nil {
+			return nil, err
+		}
 	}
 	if err := d.writeConfigurations(inventory, file.options, result); err != nil {
 		return nil, err
@@ -110,7 +113,8 @@ func assignDisks(host host, previous []Node) []Node {
 	for index := range servers {
 		servers[index] = Node{
 			Name: host.formatServerName(index), Host: host.name, Rack: host.rack, Address: host.address, Port: host.port + portsPerNode*index,
-			Disks: logDisks[index], ArchiveDisks: archiveDisks[index],
+			S3Port: host.selectS3Port(index),
+			Disks:  logDisks[index], ArchiveDisks: archiveDisks[index],
 		}
 	}
 	return servers

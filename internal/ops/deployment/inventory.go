@@ -72,11 +72,13 @@ type Registry struct {
 // Node is one process. It listens on Port and Port+1, and keeps its data in the
 // subdirectory Name of each of its Disks and ArchiveDisks.
 type Node struct {
-	Name         string   `json:"name"`
-	Host         string   `json:"host"`
-	Rack         string   `json:"rack,omitempty"`
-	Address      string   `json:"address"`
-	Port         int      `json:"port"`
+	Name    string `json:"name"`
+	Host    string `json:"host"`
+	Rack    string `json:"rack,omitempty"`
+	Address string `json:"address"`
+	Port    int    `json:"port"`
+	// S3Port is zero unless the node is a server that serves S3.
+	S3Port       int      `json:"s3_port,omitempty"`
 	Disks        []string `json:"disks"`
 	ArchiveDisks []string `json:"archive_disks,omitempty"`
 }

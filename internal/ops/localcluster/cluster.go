@@ -39,6 +39,8 @@ type Config struct {
 	BasePort int
 	// Secure enables TLS and tokens.
 	Secure bool
+	// S3 gives every server an S3 port, after the ports of all nodes. A reopened cluster keeps it.
+	S3 bool
 	// ServerArguments are flags for every server's command, and replace its own.
 	ServerArguments []string
 	// Advertise, if not nil, returns the address at which other processes reach

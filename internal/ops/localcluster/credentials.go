@@ -24,6 +24,11 @@ func (c *Cluster) CAFile() string { return filepath.Join(c.AuthorityDirectory(),
 // TokenFile returns the admin token of a secure cluster.
 func (c *Cluster) TokenFile() string { return filepath.Join(c.config.Directory, "admin.token") }
 
+// S3CredentialsFile returns the AWS credentials file of the admin token, in a secure cluster with S3.
+func (c *Cluster) S3CredentialsFile() string {
+	return filepath.Join(c.config.Directory, "admin.s3-credentials")
+}
+
 // CredentialsDirectory returns the credentials of a node, or of OperatorName, in a secure cluster.
 func (c *Cluster) CredentialsDirectory(name string) string {
 	return filepath.Join(c.config.Directory, "credentials", name)
@@ -66,7 +71,23 @@ func (c *Cluster) prepareCredentials() error {
 		}
 	}
 	c.clientConfig.Token, err = security.ReadTokenFile(c.TokenFile())
-	return err
+	if err != nil || !c.layout.S3 {
+		return err
+	}
+	return c.prepareS3Credentials(authority)
+}
+
+func (c *Cluster) prepareS3Credentials(authority *security.Authority) error {
+	for _, node := range c.servers() {
+		if err := authority.WriteS3Keys(c.CredentialsDirectory(node.Name)); err != nil {
+			return err
+		}
+	}
+	credentials, err := authority.IssueS3Credentials(c.clientConfig.Token)
+	if err != nil {
+		return err
+	}
+	return security.WriteSecretFile(c.S3CredentialsFile(), credentials.FormatProfile())
 }
 
 func (c *Cluster) loadOrIssueCredentials(authority *security.Authority, name string, kind security.NodeKind, address string) (*security.Credentials, error) {

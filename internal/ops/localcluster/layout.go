@@ -32,6 +32,7 @@ type layout struct {
 	RegistryNodes int    `json:"registry_nodes"`
 	BasePort      int    `json:"base_port"`
 	Secure        bool   `json:"secure"`
+	S3            bool   `json:"s3,omitempty"`
 	// IsInitialized is set before the first server starts. From then on an empty
 	// registry must be rebuilt, not initialized.
 	IsInitialized bool `json:"is_initialized"`
@@ -51,7 +52,7 @@ func loadLayout(config Config) (layout, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		created := layout{
 			ClusterID: "dev-" + strings.ToLower(rand.Text()[:8]), Chains: cmp.Or(config.Chains, 2), Disks: cmp.Or(config.Disks, 1),
-			ArchiveDisks: config.ArchiveDisks, Spares: config.Spares, RegistryNodes: cmp.Or(config.RegistryNodes, 3), BasePort: config.BasePort, Secure: config.Secure,
+			ArchiveDisks: config.ArchiveDisks, Spares: config.Spares, RegistryNodes: cmp.Or(config.RegistryNodes, 3), BasePort: config.BasePort, Secure: config.Secure, S3: config.S3,
 		}
 		return created, created.validate()
 	}
@@ -66,6 +67,7 @@ func loadLayout(config Config) (layout, error) {
 		return layout{}, fmt.Errorf("read %s: %w", path, err)
 	}
 	stored.ArchiveDisks = max(stored.ArchiveDisks, config.ArchiveDisks)
+	stored.S3 = stored.S3 || config.S3
 	for _, setting := range []struct {
 		flag              string
 		requested, stored int
@@ -109,7 +111,14 @@ func (l layout) validate() error {
 
 func (l layout) countServers() int { return l.Chains*cluster.ReplicaCount + l.Spares }
 
-func (l layout) countPorts() int { return portsPerNode * (l.countServers() + l.RegistryNodes) }
+func (l layout) countNodePorts() int { return portsPerNode * (l.countServers() + l.RegistryNodes) }
+
+func (l layout) countPorts() int {
+	if l.S3 {
+		return l.countNodePorts() + l.countServers()
+	}
+	return l.countNodePorts()
+}
 
 // writeJSONFile replaces path atomically and durably.
 func writeJSONFile(path string, value any) error {

@@ -33,6 +33,8 @@ type Node struct {
 	Address string `json:"address"`
 	// HTTPAddress is empty for a registry node.
 	HTTPAddress string `json:"http_address"`
+	// S3Address is set only for a server of a cluster with S3.
+	S3Address string `json:"s3_address,omitempty"`
 	// PeerAddress is set only for a registry node.
 	PeerAddress     string   `json:"peer_address,omitempty"`
 	DataDirectories []string `json:"data_directories"`
@@ -55,6 +57,9 @@ func planNodes(config Config, l layout) []Node {
 			node.Name = fmt.Sprintf("server-%d", index)
 			node.Kind = KindServer
 			node.HTTPAddress = formatAddress(port + 1)
+			if l.S3 {
+				node.S3Address = formatAddress(l.BasePort + l.countNodePorts() + index)
+			}
 			if chain := index / cluster.ReplicaCount; chain < l.Chains {
 				node.Chain = chain
 			}
@@ -104,6 +109,9 @@ func (c *Cluster) buildCommand(node Node) []string {
 		command = append(command, "--registry", peer.Name+"="+peer.advertisedAddress)
 	}
 	command = append(command, "--cluster-id", c.layout.ClusterID, "--http", node.HTTPAddress, "--format-empty", "--reserve", serverReserve)
+	if node.S3Address != "" {
+		command = append(command, "--s3", node.S3Address)
+	}
 	return slices.Clip(OverrideFlags(command, c.config.ServerArguments))
 }
 

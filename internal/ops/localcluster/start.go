@@ -108,7 +108,7 @@ func (c *Cluster) saveLayout() error {
 // checkNode checks that a node's ports are free, or sets its PID if it was
 // restarted by hand and is still running.
 func (c *Cluster) checkNode(node *Node) error {
-	for _, address := range []string{node.Address, cmp.Or(node.HTTPAddress, node.PeerAddress)} {
+	for _, address := range []string{node.Address, cmp.Or(node.HTTPAddress, node.PeerAddress), cmp.Or(node.S3Address, node.Address)} {
 		err := checkAddress(address)
 		if err == nil {
 			continue

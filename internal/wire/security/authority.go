@@ -131,7 +131,7 @@ func (a *Authority) IssueNode(directory, name string, hosts []string, kind NodeK
 	return a.writeKeyPair(directory, template, time.Now().Add(DefaultNodeLifetime))
 }
 
-// writeTrustFiles writes the public parts of the trusted key sets.
+// writeTrustFiles writes the public parts of the trusted key sets, and updates the S3 keys if there are any.
 func (a *Authority) writeTrustFiles(directory string) error {
 	var certificates, tokenKeys []byte
 	for _, keys := range a.trusted {
@@ -141,6 +141,11 @@ func (a *Authority) writeTrustFiles(directory string) error {
 		}
 		certificates = append(certificates, encodeBlock(certificateBlockType, keys.certificate.Raw)...)
 		tokenKeys = append(tokenKeys, encodeBlock(publicKeyBlockType, tokenKey)...)
+	}
+	if HasS3Keys(directory) {
+		if err := a.WriteS3Keys(directory); err != nil {
+			return err
+		}
 	}
 	return errors.Join(
 		replaceFile(filepath.Join(directory, CAFileName), certificates, publicFileMode),

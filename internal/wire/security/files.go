@@ -16,6 +16,7 @@
 //	ca.crt     the CA certificate of each trusted key set
 //	node.pem   the node's certificate and private key
 //	token.pub  the Ed25519 key that verifies tokens, for each of them
+//	s3.key     the key that verifies S3 credentials, for each of them, if the node serves S3
 //
 // The certificate and its key share one file, so that one rename replaces both.
 // Files with a secret have mode 0600, and no error message contains a secret.

@@ -1,0 +1,104 @@
+package s3api
+
+import (
+	"cmp"
+	"encoding/xml"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Error codes that only S3 has. Each is the text that a client gets.
+const (
+	authorizationMalformed protocol.Code = "AuthorizationHeaderMalformed"
+	contentSHA256Mismatch  protocol.Code = "XAmzContentSHA256Mismatch"
+	incompleteBody         protocol.Code = "IncompleteBody"
+	invalidBucketName      protocol.Code = "InvalidBucketName"
+	invalidDigest          protocol.Code = "InvalidDigest"
+	invalidPart            protocol.Code = "InvalidPart"
+	invalidPartOrder       protocol.Code = "InvalidPartOrder"
+	invalidRequest         protocol.Code = "InvalidRequest"
+	keyTooLong             protocol.Code = "KeyTooLongError"
+	malformedXML           protocol.Code = "MalformedXML"
+	metadataTooLarge       protocol.Code = "MetadataTooLarge"
+	noSuchBucket           protocol.Code = "NoSuchBucket"
+	noSuchUpload           protocol.Code = "NoSuchUpload"
+	notImplemented         protocol.Code = "NotImplemented"
+	requestTimeTooSkewed   protocol.Code = "RequestTimeTooSkewed"
+	signatureDoesNotMatch  protocol.Code = "SignatureDoesNotMatch"
+)
+
+// lockedMessage starts the message with which S3 refuses to change a locked object.
+const lockedMessage = "Access Denied because object protected by object lock: "
+
+// errorAnswer is the response to one code. An empty name stands for the code itself.
+type errorAnswer struct {
+	status int
+	name   string
+}
+
+var answerByCode = map[protocol.Code]errorAnswer{
+	authorizationMalformed: {status: http.StatusBadRequest},
+	contentSHA256Mismatch:  {status: http.StatusBadRequest},
+	incompleteBody:         {status: http.StatusBadRequest},
+	invalidBucketName:      {status: http.StatusBadRequest},
+	invalidDigest:          {status: http.StatusBadRequest},
+	invalidPart:            {status: http.StatusBadRequest},
+	invalidPartOrder:       {status: http.StatusBadRequest},
+	invalidRequest:         {status: http.StatusBadRequest},
+	keyTooLong:             {status: http.StatusBadRequest},
+	malformedXML:           {status: http.StatusBadRequest},
+	metadataTooLarge:       {status: http.StatusBadRequest},
+	noSuchBucket:           {status: http.StatusNotFound},
+	noSuchUpload:           {status: http.StatusNotFound},
+	notImplemented:         {status: http.StatusNotImplemented},
+	requestTimeTooSkewed:   {status: http.StatusForbidden},
+	signatureDoesNotMatch:  {status: http.StatusForbidden},
+
+	protocol.InvalidArgument:     {http.StatusBadRequest, "InvalidArgument"},
+	protocol.ChecksumMismatch:    {http.StatusBadRequest, "BadDigest"},
+	protocol.TooLarge:            {http.StatusBadRequest, "EntityTooLarge"},
+	protocol.Unauthenticated:     {http.StatusForbidden, "AccessDenied"},
+	protocol.PermissionDenied:    {http.StatusForbidden, "AccessDenied"},
+	protocol.Written:             {http.StatusForbidden, "AccessDenied"},
+	protocol.NotFound:            {http.StatusNotFound, "NoSuchKey"},
+	frontend.LengthRequired:      {http.StatusLengthRequired, "MissingContentLength"},
+	frontend.PreconditionFailed:  {http.StatusPreconditionFailed, "PreconditionFailed"},
+	frontend.RangeNotSatisfiable: {http.StatusRequestedRangeNotSatisfiable, "InvalidRange"},
+	protocol.Overloaded:          {http.StatusServiceUnavailable, "SlowDown"},
+	protocol.WrongEpoch:          {http.StatusServiceUnavailable, "ServiceUnavailable"},
+	protocol.Unavailable:         {http.StatusServiceUnavailable, "ServiceUnavailable"},
+	protocol.NoSpace:             {http.StatusInsufficientStorage, "InsufficientStorage"},
+}
+
+// keptErrorHeaders do not describe the object that an error replaces.
+var keptErrorHeaders = []string{"Connection", "Content-Security-Policy", "Cross-Origin-Resource-Policy", "X-Content-Type-Options"}
+
+type errorDocument struct {
+	XMLName xml.Name `xml:"Error"`
+	Code    string
+	Message string
+}
+
+// sendError replaces an uncommitted response with err.
+func sendError(x *frontend.Exchange, err error) {
+	failure := protocol.AsError(err)
+	answer, isKnown := answerByCode[failure.Code]
+	document := errorDocument{Code: cmp.Or(answer.name, string(failure.Code)), Message: failure.Message}
+	if !isKnown {
+		answer.status = http.StatusInternalServerError
+		document = errorDocument{Code: "InternalError", Message: failure.Error()}
+	}
+	if failure.Code == protocol.Written {
+		document.Message = lockedMessage + failure.Message
+	}
+	maps.DeleteFunc(x.Header, func(name string, _ []string) bool {
+		return !slices.Contains(keptErrorHeaders, name) && (name != "Content-Range" || failure.Code != frontend.RangeNotSatisfiable)
+	})
+	x.Header.Set("Cache-Control", "no-store")
+	x.Status = answer.status
+	_ = sendXML(x, document) // A write error means that the caller has disconnected.
+}

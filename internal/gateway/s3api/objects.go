@@ -1,0 +1,165 @@
+package s3api
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// A key that ends in a slash is a directory marker. No name can end so, and the other interfaces
+// have no use for markers, so each is an empty object below markerDirectory. markerSuffix sorts
+// before every other segment, as the key sorts before every other key in its directory.
+const (
+	markerDirectory = client.SystemDirectory + "directories/"
+	markerSuffix    = " "
+)
+
+func isMarker(name string) bool { return strings.HasSuffix(name, "/") }
+
+// formatStoredName returns the name of the object that holds BUCKET/KEY.
+func formatStoredName(name string) string {
+	if isMarker(name) {
+		return markerDirectory + name + markerSuffix
+	}
+	return name
+}
+
+func (h *handler) openObject(x *exchange, name string) (*client.ObjectReader, error) {
+	reader, err := h.Client.OpenObject(x.Context, formatStoredName(name))
+	if errors.Is(err, protocol.NotFound) {
+		return nil, protocol.Errorf(protocol.NotFound, "The specified key does not exist.")
+	}
+	return reader, err
+}
+
+// getObject answers GET and HEAD.
+func (h *handler) getObject(x *exchange) error {
+	reader, err := h.openObject(x, x.Name)
+	if err != nil {
+		return err
+	}
+	if x.query.Has("partNumber") && (x.query.Get("partNumber") != "1" || strings.Contains(reader.Tag, "-")) {
+		return protocol.Errorf(notImplemented, "partNumber is not supported, because an object does not keep its parts' sizes; use Range")
+	}
+	current := newValidators(reader.Object)
+	x.SetValidators(current)
+	isNotModified, err := frontend.CheckPreconditions(x.quoteEntityTags(), &current)
+	if err != nil {
+		return err
+	}
+	if isNotModified {
+		x.Status = http.StatusNotModified
+		return nil
+	}
+	specs, err := frontend.SelectRanges(x.Request, current)
+	if err != nil {
+		return err
+	}
+	parts, err := x.ClampRanges(specs, reader.Size)
+	if err != nil {
+		return err
+	}
+	x.setMetadataHeaders(reader.Metadata())
+	// A client compares the checksum with the body, so a range has none.
+	if x.options["x-amz-checksum-mode"] != "" && len(parts) == 0 {
+		x.setObjectChecksum(findChecksum(reader))
+	}
+	return x.SendContent(reader.Size, parts, h.NewObjectCopier(x.Context, reader))
+}
+
+func (x *exchange) setObjectChecksum(checksum objectChecksum) {
+	if checksum.Value != "" {
+		checksum.setHeader(x.Header)
+		x.Header.Set(checksumTypeOption, checksum.formatType())
+	}
+}
+
+// quoteEntityTags returns the request with quotes around an ETag that lacks them, which S3 accepts.
+func (x *exchange) quoteEntityTags() *http.Request {
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		for index, value := range x.Request.Header[name] {
+			x.Request.Header[name][index] = quoteEntityTag(value)
+		}
+	}
+	return x.Request
+}
+
+func quoteEntityTag(value string) string {
+	if tagPattern.MatchString(value) {
+		return `"` + value + `"`
+	}
+	return value
+}
+
+func (h *handler) getTagging(x *exchange) error {
+	if _, err := h.openObject(x, x.Name); err != nil {
+		return err
+	}
+	return sendXML(x.Exchange, struct {
+		XMLName xml.Name
+		TagSet  struct{}
+	}{XMLName: formatRootName("Tagging")})
+}
+
+func (h *handler) putObject(x *exchange) error {
+	metadata, err := x.parseMetadata()
+	if err != nil {
+		return err
+	}
+	if err := x.checkWriteConditions(); err != nil {
+		return err
+	}
+	source, err := x.openContent("")
+	if err != nil {
+		return err
+	}
+	windowBytes, err := x.Memory.AcquireWindow(source.boundSize())
+	if err != nil {
+		return err
+	}
+	object, err := h.storeContent(x, source, metadata, windowBytes)
+	if err != nil {
+		return err
+	}
+	x.EndTokenChecks()
+	x.Header.Set("Etag", formatEntityTag(object))
+	x.setObjectChecksum(source.checksum)
+	return nil
+}
+
+// storeContent creates the object x.Name, or finds that it has the same bytes.
+func (h *handler) storeContent(x *exchange, source *content, metadata map[string]string, windowBytes int) (client.Object, error) {
+	if isMarker(x.Name) && source.size != 0 {
+		return client.Object{}, protocol.Errorf(protocol.InvalidArgument, "key %q ends in a slash, so it is a directory marker and must be empty", x.key)
+	}
+	options := []client.PutOption{
+		client.BufferBytes(windowBytes),
+		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum) }),
+	}
+	if x.requiresNew() {
+		options = append(options, client.RequireNew())
+	}
+	object, err := h.SelectClient(source.boundSize()).PutObject(x.Context, formatStoredName(x.Name), source, options...)
+	return object, x.classifyConflict(err)
+}
+
+// checkWriteConditions saves the upload of a request whose conditions fail.
+func (x *exchange) checkWriteConditions() error {
+	x.quoteEntityTags()
+	return x.CheckPutPreconditions(formatStoredName(x.Name), newValidators)
+}
+
+// requiresNew reports whether the write must fail if the object exists. Programs use that as a lock.
+func (x *exchange) requiresNew() bool { return x.Request.Header.Get("If-None-Match") == "*" }
+
+func (x *exchange) classifyConflict(err error) error {
+	if x.requiresNew() && errors.Is(err, protocol.Written) {
+		return protocol.Errorf(frontend.PreconditionFailed, `If-None-Match is "*", but object %q exists`, x.Name)
+	}
+	return err
+}

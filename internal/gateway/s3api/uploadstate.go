@@ -1,0 +1,207 @@
+package s3api
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// The state of a multipart upload is a set of small objects below uploadDirectory, so any server
+// can continue it. The parts' bytes are blobs of the final object from the start.
+//
+//	ID/start                      uploadRecord, as JSON
+//	ID/parts/NUMBER.TIME.RANDOM   partRecord, as JSON, with the part's MD5 as its tag
+//	ID/end                        endAborted or endCompleted; being write-once, it decides their race
+const (
+	uploadDirectory     = client.SystemDirectory + "uploads/"
+	uploadFormatVersion = 1
+	endAborted          = "aborted"
+	endCompleted        = "completed"
+
+	maxPartNumber = 10_000
+	// partNumberFormat makes the names of parts sort by number.
+	partNumberFormat = "%05d"
+	// recordConcurrency bounds the records that one request reads at a time.
+	recordConcurrency = 32
+)
+
+var uploadIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+
+// uploadRecord is what CreateMultipartUpload has stated.
+type uploadRecord struct {
+	Version  int               `json:"version"`
+	Name     string            `json:"name"`
+	Metadata map[string]string `json:"metadata,omitempty"`
+	// Algorithm and ChecksumType are both set or both empty.
+	Algorithm    string `json:"algorithm,omitempty"`
+	ChecksumType string `json:"checksum_type,omitempty"`
+}
+
+// multipartUpload is an upload that exists and was not aborted.
+type multipartUpload struct {
+	uploadRecord
+	id          string
+	isCompleted bool
+}
+
+func (u *multipartUpload) formatRecordName(suffix string) string {
+	return uploadDirectory + u.id + "/" + suffix
+}
+
+// partRecord is one attempt to upload a part.
+type partRecord struct {
+	// Location is the binary form of a client.Part.
+	Location []byte         `json:"location"`
+	Checksum objectChecksum `json:"checksum,omitzero"`
+}
+
+// storedPart is a listed partRecord. loadParts adds the fields after record.
+type storedPart struct {
+	number   int
+	record   client.Object
+	location client.Part
+	checksum objectChecksum
+}
+
+func (h *handler) writeRecord(ctx context.Context, name string, value any, options ...client.PutOption) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		_, err = h.Client.PutObject(ctx, name, bytes.NewReader(encoded), options...)
+	}
+	return err
+}
+
+func (h *handler) readRecord(ctx context.Context, name string, value any) error {
+	reader, err := h.Client.OpenObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	if reader.Size > admission.SmallBytes {
+		return protocol.Errorf(protocol.DataLost, "record %q has %d bytes, expected at most %d", name, reader.Size, admission.SmallBytes)
+	}
+	var encoded bytes.Buffer
+	if err := reader.WriteRange(ctx, &encoded, 0, reader.Size); err != nil {
+		return frontend.ClassifyReadError(err)
+	}
+	if err := json.Unmarshal(encoded.Bytes(), value); err != nil {
+		return protocol.Errorf(protocol.DataLost, "record %q is malformed: %v", name, err)
+	}
+	return nil
+}
+
+func newNoSuchUploadError(id string) error {
+	return protocol.Errorf(noSuchUpload, "upload %.100q does not exist for this key, or has ended", id)
+}
+
+// loadUpload returns the request's upload, which must be one of x.Name.
+func (h *handler) loadUpload(x *exchange) (*multipartUpload, error) {
+	upload := &multipartUpload{id: x.query.Get("uploadId")}
+	if !uploadIDPattern.MatchString(upload.id) {
+		return nil, newNoSuchUploadError(upload.id)
+	}
+	err := h.readRecord(x.Context, upload.formatRecordName("start"), &upload.uploadRecord)
+	switch {
+	case errors.Is(err, protocol.NotFound), err == nil && upload.Name != x.Name:
+		return nil, newNoSuchUploadError(upload.id)
+	case err != nil:
+		return nil, err
+	case upload.Version != uploadFormatVersion || upload.Algorithm != "" && hashConstructors[upload.Algorithm] == nil:
+		return nil, protocol.Errorf(protocol.Unavailable, "upload %s has version=%d algorithm=%q, which needs a newer server", upload.id, upload.Version, upload.Algorithm)
+	}
+	var end string
+	if err := h.readRecord(x.Context, upload.formatRecordName("end"), &end); err != nil && !errors.Is(err, protocol.NotFound) {
+		return nil, err
+	}
+	if end == endAborted {
+		return nil, newNoSuchUploadError(upload.id)
+	}
+	upload.isCompleted = end == endCompleted
+	return upload, nil
+}
+
+// loadOpenUpload is loadUpload for a request that a completed upload refuses.
+func (h *handler) loadOpenUpload(x *exchange) (*multipartUpload, error) {
+	upload, err := h.loadUpload(x)
+	if err == nil && upload.isCompleted {
+		return nil, newNoSuchUploadError(upload.id)
+	}
+	return upload, err
+}
+
+// endUpload fails if the upload has ended in the other way.
+func (h *handler) endUpload(ctx context.Context, upload *multipartUpload, end string) error {
+	err := h.writeRecord(ctx, upload.formatRecordName("end"), end)
+	if errors.Is(err, protocol.Written) {
+		return newNoSuchUploadError(upload.id)
+	}
+	return err
+}
+
+// storePart stores source and then its record.
+func (h *handler) storePart(x *exchange, upload *multipartUpload, number int, source *content, windowBytes int) error {
+	part, err := h.SelectClient(source.boundSize()).PutPart(x.Context, upload.Name, source, client.BufferBytes(windowBytes))
+	if err != nil {
+		return err
+	}
+	location, err := part.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	name := upload.formatRecordName(fmt.Sprintf("parts/"+partNumberFormat+".%016x.%s", number, time.Now().UnixNano(), rand.Text()[:8]))
+	describe := func() client.Attributes { return client.Attributes{Tag: source.formatTag()} }
+	if err := h.writeRecord(x.Context, name, partRecord{location, source.checksum}, client.WithAttributes(describe)); err != nil {
+		return err
+	}
+	h.prehasher.addPart(x, upload, number, part)
+	return nil
+}
+
+// listAttempts yields the records of the parts above afterNumber, by number and then by time.
+func (h *handler) listAttempts(ctx context.Context, upload *multipartUpload, afterNumber int) iter.Seq2[storedPart, error] {
+	directory := upload.formatRecordName("parts/")
+	return func(yield func(storedPart, error) bool) {
+		for object, err := range h.Client.ListObjects(ctx, directory, client.StartAfter(directory+fmt.Sprintf(partNumberFormat, afterNumber+1))) {
+			digits, _, _ := strings.Cut(strings.TrimPrefix(object.Name, directory), ".")
+			number, _ := strconv.Atoi(digits) // No request has the number 0.
+			if !yield(storedPart{number: number, record: object}, err) {
+				return
+			}
+		}
+	}
+}
+
+// loadParts reads the records of parts.
+func (h *handler) loadParts(ctx context.Context, parts []storedPart) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(recordConcurrency)
+	for index := range parts {
+		part := &parts[index]
+		group.Go(func() error {
+			var record partRecord
+			if err := h.readRecord(ctx, part.record.Name, &record); err != nil {
+				return frontend.ClassifyReadError(err)
+			}
+			part.checksum = record.Checksum
+			if err := part.location.UnmarshalBinary(record.Location); err != nil {
+				return protocol.Errorf(protocol.DataLost, "record %q is malformed: %v", part.record.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,182 @@
+package s3_test
+
+import (
+	"crypto/md5"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+// createUpload returns the path and the query that address a new upload.
+func (c caller) createUpload(t *testing.T, name string, headers ...string) (target string) {
+	t.Helper()
+	var result struct {
+		UploadID string `xml:"UploadId"`
+	}
+	c.send(t, "POST", name+"?uploads", nil, headers...).decode(t, &result)
+	return name + "?uploadId=" + result.UploadID
+}
+
+func formatPartElement(number int, content []byte) string {
+	return fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", number, formatMD5Tag(content))
+}
+
+// putPart returns the part's element for completeUpload.
+func (c caller) putPart(t *testing.T, target string, number int, content []byte) string {
+	t.Helper()
+	c.send(t, "PUT", fmt.Sprint(target, "&partNumber=", number), content).expect(t, "200").expectHeaders(t, "Etag", formatMD5Tag(content))
+	return formatPartElement(number, content)
+}
+
+func (c caller) completeUpload(t *testing.T, target, elements string, headers ...string) response {
+	t.Helper()
+	return c.send(t, "POST", target, []byte("<CompleteMultipartUpload>"+elements+"</CompleteMultipartUpload>"), headers...)
+}
+
+func testMultipart(t *testing.T, c caller, bucket string) {
+	name := bucket + "/a"
+	first := clustertest.GenerateContent(5 << 20)
+	second := clustertest.GenerateContent(100)
+	source := clustertest.GenerateContent(300_000)
+	c.cluster.PutObject(t, bucket+"/source", source)
+	target := c.withServer(3).createUpload(t, name, "X-Amz-Meta-A", "b")
+
+	// Server 0 hashes the first attempt of part 2 in advance, and must not use that.
+	elements := c.putPart(t, target, 1, first)
+	c.putPart(t, target, 2, make([]byte, len(second)))
+	elements += c.withServer(1).putPart(t, target, 2, second)
+	c.putPart(t, target, 3, []byte("never listed"))
+	elements += c.withServer(2).putPart(t, target, 7, nil)
+	c.withServer(4).send(t, "PUT", target+"&partNumber=10000", nil, "X-Amz-Copy-Source", bucket+"/source", "X-Amz-Copy-Source-Range", "bytes=5-200004").expect(t, "200")
+	elements += formatPartElement(10000, source[5:200_005])
+
+	var page struct {
+		IsTruncated bool
+		Part        []struct {
+			PartNumber, Size int
+			ETag             string
+		}
+	}
+	c.withServer(5).send(t, "GET", target+"&part-number-marker=1&max-parts=1", nil).decode(t, &page)
+	if actual, expected := fmt.Sprint(page), fmt.Sprintf("{true [{2 100 %s}]}", formatMD5Tag(second)); actual != expected {
+		t.Errorf("parts = %s, expected %s", actual, expected)
+	}
+	if actual, _ := c.listKeys(t, bucket, listQuery{}); !slices.Equal(actual, []string{"source"}) {
+		t.Errorf("the bucket lists %q during the upload, expected only the source", actual)
+	}
+	for object, err := range c.cluster.Client.ListObjects(t.Context(), ".") {
+		t.Errorf("the Go client lists %q, %v; expected no state of an upload", object.Name, err)
+	}
+	for file, err := range c.cluster.Client.ListFiles(t.Context(), bucket) {
+		t.Errorf("the Go client lists the file %q, %v; expected none", file.Name, err)
+	}
+
+	parts := [][]byte{first, second, nil, source[5:200_005]}
+	var digests []byte
+	for _, part := range parts {
+		digest := md5.Sum(part)
+		digests = append(digests, digest[:]...)
+	}
+	expectedTag := fmt.Sprintf(`"%x-4"`, md5.Sum(digests))
+	for serverIndex := range 2 {
+		var result struct{ ETag string }
+		c.withServer(serverIndex).completeUpload(t, target, elements).decode(t, &result)
+		if result.ETag != expectedTag {
+			t.Errorf("ETag = %s, expected %s", result.ETag, expectedTag)
+		}
+	}
+	content := slices.Concat(parts...)
+	c.expectContent(t, name, content)
+	c.send(t, "HEAD", name, nil).expectHeaders(t, "Etag", expectedTag, "X-Amz-Meta-A", "b")
+	c.send(t, "PUT", target+"&partNumber=1", nil).expect(t, "404 NoSuchUpload")
+	c.send(t, "DELETE", target, nil).expect(t, "404 NoSuchUpload")
+
+	// Equality is that of the content, however it was divided.
+	c.send(t, "PUT", name, content).expect(t, "200")
+	target = c.createUpload(t, name)
+	elements = c.putPart(t, target, 1, content[:10]) + c.putPart(t, target, 2, content[10:])
+	c.completeUpload(t, target, elements, "If-None-Match", "*").expect(t, "412 PreconditionFailed")
+	c.completeUpload(t, target, formatPartElement(1, content[:10])).expect(t, "403 AccessDenied")
+	c.completeUpload(t, target, c.putPart(t, target, 1, make([]byte, 10))+formatPartElement(2, content[10:])).expect(t, "403 AccessDenied")
+	c.completeUpload(t, target, elements).expect(t, "200")
+	c.expectContent(t, name, content)
+
+	target = c.createUpload(t, bucket+"/empty")
+	c.completeUpload(t, target, c.putPart(t, target, 1, nil)).expect(t, "200")
+	c.expectContent(t, bucket+"/empty", nil)
+}
+
+func testMultipartChecksums(t *testing.T, c caller, bucket string) {
+	parts := [][]byte{clustertest.GenerateContent(300_000), clustertest.GenerateContent(7)}
+	for _, algorithm := range checksumTypes {
+		var partChecksums []byte
+		for _, part := range parts {
+			partChecksums = append(partChecksums, algorithm.ChecksumBytes(part).Raw()...)
+		}
+		for checksumType, expected := range map[string]string{"COMPOSITE": algorithm.EncodeToString(partChecksums) + "-2", "FULL_OBJECT": algorithm.EncodeToString(slices.Concat(parts...))} {
+			name := bucket + "/" + algorithm.String() + checksumType
+			target := c.createUpload(t, name, "X-Amz-Checksum-Algorithm", algorithm.String(), "X-Amz-Checksum-Type", checksumType)
+			var elements string
+			for index, part := range parts {
+				checksum := fmt.Sprintf("<Checksum%[1]s>%[2]s</Checksum%[1]s></Part>", algorithm, algorithm.EncodeToString(part))
+				elements += strings.Replace(c.putPart(t, target, index+1, part), "</Part>", checksum, 1)
+			}
+			wrong := algorithm.EncodeToString([]byte("other"))
+			c.completeUpload(t, target, strings.Replace(elements, algorithm.EncodeToString(parts[1]), wrong, 1)).expect(t, "400 InvalidPart")
+			c.completeUpload(t, target, elements, algorithm.Key(), wrong).expect(t, "400 BadDigest")
+			c.expectAbsent(t, name)
+			c.completeUpload(t, target, elements, algorithm.Key(), expected).expect(t, "200")
+			c.send(t, "HEAD", name, nil, "X-Amz-Checksum-Mode", "ENABLED").expectHeaders(t, algorithm.Key(), expected, "X-Amz-Checksum-Type", checksumType)
+		}
+	}
+}
+
+func testMultipartRefusals(t *testing.T, c caller, bucket string) {
+	name := bucket + "/a"
+	target := c.createUpload(t, name)
+	first := c.putPart(t, target, 1, []byte("AC"))
+	second := c.putPart(t, target, 2, []byte("GT"))
+	for elements, expected := range map[string]string{
+		"": "400 MalformedXML", "<Part>": "400 MalformedXML", second + first: "400 InvalidPartOrder", first + first: "400 InvalidPartOrder",
+		formatPartElement(1, []byte("GT")): "400 InvalidPart", first + formatPartElement(3, nil): "400 InvalidPart",
+	} {
+		c.completeUpload(t, target, elements).expect(t, expected)
+	}
+	c.completeUpload(t, target, first+second, "X-Amz-Mp-Object-Size", "5").expect(t, "400 InvalidRequest")
+	c.send(t, "PUT", target+"&partNumber=0", nil).expect(t, "400 InvalidArgument")
+	c.send(t, "PUT", target+"&partNumber=10001", nil).expect(t, "400 InvalidArgument")
+	c.send(t, "PUT", target+"&partNumber=3", []byte("x"), "X-Amz-Checksum-Crc32", "AAAAAA==").expect(t, "400 BadDigest")
+	c.completeUpload(t, target, formatPartElement(3, []byte("x"))).expect(t, "400 InvalidPart")
+	for _, other := range []string{strings.Replace(target, "/a?", "/b?", 1), name + "?uploadId=" + strings.Repeat("A", 26), name + "?uploadId=../a"} {
+		c.send(t, "PUT", other+"&partNumber=1", nil).expect(t, "404 NoSuchUpload")
+		c.completeUpload(t, other, first).expect(t, "404 NoSuchUpload")
+	}
+	c.withServer(1).send(t, "DELETE", target, nil).expect(t, "204")
+	c.completeUpload(t, target, first+second).expect(t, "404 NoSuchUpload")
+	c.send(t, "GET", target, nil).expect(t, "404 NoSuchUpload")
+	c.expectAbsent(t, name)
+}
+
+// testStoredUploadRecords holds the stored records of version 1. A fixture is never changed.
+func testStoredUploadRecords(t *testing.T, c caller, bucket string) {
+	const id = "AAAAAAAAAAAAAAAAAAAAAAAAAB"
+	c.cluster.PutObject(t, ".chainstore/uploads/"+id+"/start", []byte(`{"version":1,"name":"`+bucket+`/a","metadata":{"a":"b",":content-type":"text/plain"},"algorithm":"crc32","checksum_type":"FULL_OBJECT"}`))
+	target := bucket + "/a?uploadId=" + id
+	elements := c.putPart(t, target, 1, []byte("ACGT"))
+	for object, err := range c.cluster.Client.ListObjects(t.Context(), ".chainstore/uploads/"+id+"/parts/") {
+		testutil.RequireNoError(t, err)
+		if !strings.Contains(object.Name, "/parts/00001.") || `"`+object.Tag+`"` != formatMD5Tag([]byte("ACGT")) {
+			t.Errorf("record = %+v, expected the part's number and MD5", object)
+		}
+	}
+	c.cluster.PutObject(t, ".chainstore/uploads/"+id+"/end", []byte(`"completed"`))
+	c.completeUpload(t, target, elements).expect(t, "200")
+	c.send(t, "HEAD", bucket+"/a", nil, "X-Amz-Checksum-Mode", "ENABLED").
+		expectHeaders(t, "X-Amz-Meta-A", "b", "Content-Type", "text/plain", "X-Amz-Checksum-Crc32", minio.ChecksumCRC32.EncodeToString([]byte("ACGT")))
+}
