@@ -243,10 +243,7 @@ func (s *Store) writeAndSync(writer *segmentWriter, buffers [][]byte) (err error
 			return err
 		}
 	}
-	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
-		return err
-	}
-	if err := writer.file.Sync(); err != nil || !isNew {
+	if err := filesystem.WriteAndSync(writer.file, buffers, int64(e.Length())); err != nil || !isNew {
 		return err
 	}
 	return e.segment.Disk.FileSystem.SyncDirectory(e.segment.Directory())

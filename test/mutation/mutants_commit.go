@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/replica.go", "min(r.progress.Durable, max(r.upstreamDurable,", "min(r.received, max(r.upstreamDurable,"},
 	}},
 	{"R1", "A segment is not synced", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"storage/write.go", "err := writer.file.Sync(); err != nil || !isNew", "!isNew"},
+		{"base/filesystem/durable.go", "return file.Sync()", "return nil"},
 	}},
 	{"R1", "Uncommitted records are visible", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
 		{"server/lookup/finder.go", "uint64 { return history.VisibleLength(log, request.Watermark) }", "uint64 { return history.VisibleLength(log, 1<<62) }"},

@@ -13,10 +13,10 @@ var _ = registerMutants([]mutant{
 `},
 	}},
 	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
-		{"storage/write.go", "	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {\n		return err\n	}\n", `	if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
-		return err
-	}
-	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && s.disks.HasLostDisk() {
+		{"storage/write.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && s.disks.HasLostDisk() {
+		if err := writer.file.WriteBuffers(buffers, int64(e.Length())); err != nil {
+			return err
+		}
 		s.runtime.Go(func() {
 			if file, err := s.config.FileSystem.Open(e.segment.Path(), 0); err == nil {
 				_, _ = file.Sync(), file.Close()
@@ -24,13 +24,13 @@ var _ = registerMutants([]mutant{
 		})
 		return nil
 	}
-`},
+	if err := filesystem.WriteAndSync(`},
 		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasLostDisk() bool { return len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
 		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},
 	}},
 	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
-		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { _ = writer.file.Sync() }; if err != nil || !isNew {"},
+		{"base/filesystem/durable.go", "return file.Sync()", "err := file.Sync(); if err != nil { _ = file.Sync() }; return err"},
 	}},
 })

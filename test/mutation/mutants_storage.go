@@ -3,13 +3,13 @@ package main
 // Mutants of disk errors and recovery.
 var _ = registerMutants([]mutant{
 	{"R5", "A failed sync is retried", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
-		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if err = writer.file.Sync(); err != nil { err = writer.file.Sync() }; if err != nil || !isNew {"},
+		{"base/filesystem/durable.go", "return file.Sync()", "if file.Sync() != nil { return file.Sync() }; return nil"},
 	}},
 	{"R5", "A file is written again after an error", testID{"internal/storage", "TestFailedSegmentIsNeverWrittenAgain"}, []edit{
 		{"storage/write.go", "e.isWholeFile = false\n\t\t\ts.closeWriter(writer)", "e.isWholeFile = false"},
 	}},
 	{"R5", "A record is acknowledged from the file whose sync failed", nameScript("TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError"), []edit{
-		{"storage/write.go", "if err := writer.file.Sync(); err != nil || !isNew {", "if _ = writer.file.Sync(); !isNew {"},
+		{"base/filesystem/durable.go", "return file.Sync()", "_ = file.Sync(); return nil"},
 	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
 		{"server/replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},

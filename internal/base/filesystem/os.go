@@ -37,6 +37,9 @@ func (OS) Open(path string, flags Flags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if flags&Update != 0 {
+		waitForEarlierProcesses(descriptor)
+	}
 	if flags&Direct != 0 {
 		// A filesystem without direct I/O returns EINVAL, and the file stays buffered. Its
 		// cached pages are dropped, because a failed sync leaves pages that the device lacks.
@@ -51,7 +54,7 @@ func (OS) Open(path string, flags Flags) (File, error) {
 	if flags == 0 {
 		return bufferedFile{file}, nil
 	}
-	return file, nil
+	return newDirectFile(file), nil
 }
 
 // MakeDirectory implements FileSystem.

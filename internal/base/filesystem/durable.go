@@ -1,0 +1,20 @@
+package filesystem
+
+// syncingWriter is a File that can write and sync in one step.
+type syncingWriter interface {
+	// tryWriteAndSync returns false if the caller must write and sync instead. No sync has failed then.
+	tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error)
+}
+
+// WriteAndSync is File.WriteBuffers and File.Sync, for a file that has no other unsynced write.
+func WriteAndSync(file File, buffers [][]byte, offset int64) error {
+	if writer, isSyncing := file.(syncingWriter); isSyncing {
+		if isDone, err := writer.tryWriteAndSync(buffers, offset); isDone {
+			return err
+		}
+	}
+	if err := file.WriteBuffers(buffers, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}

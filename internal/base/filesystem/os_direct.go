@@ -1,0 +1,105 @@
+package filesystem
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/iouring"
+)
+
+// A write through io_uring can outlast a killed process, and with it the lock of its directory. It
+// does keep its file open. So each process locks the byte at its own lockOffset of such a file, and
+// waits for the other bytes before it syncs or overwrites the file of an earlier process.
+var lockOffset = 1 + rand.Int64N(1<<62)
+
+// directFile is written with direct I/O.
+type directFile struct {
+	osFile
+	// prepareWrites reports whether a write with RWF_DSYNC can replace a sync.
+	prepareWrites func() (hasDurableOverwrites bool, err error)
+}
+
+func newDirectFile(file osFile) directFile {
+	return directFile{file, sync.OnceValues(func() (hasDurableOverwrites bool, err error) {
+		err = file.call("lock", func(descriptor int) error {
+			var status unix.Statfs_t
+			if err := unix.Fstatfs(descriptor, &status); err != nil {
+				return err
+			}
+			// FUSE, for one, sends no sync for an asynchronous direct write.
+			hasDurableOverwrites = status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC
+			return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: lockOffset, Len: 1})
+		})
+		return hasDurableOverwrites, err
+	})}
+}
+
+func (f directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
+	hasDurableOverwrites, err := f.prepareWrites()
+	if err != nil || len(buffers) == 0 || len(buffers) > maxWriteBuffers {
+		return false, nil
+	}
+	sizeBytes := 0
+	for _, data := range buffers {
+		sizeBytes += len(data)
+	}
+	var operations []iouring.Operation
+	err = f.call("write", func(descriptor int) error {
+		// Before Linux 6.7, ext4 did not sync the new size of a direct write with RWF_DSYNC.
+		if hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor) {
+			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, unix.RWF_DSYNC)}
+		} else {
+			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0), iouring.NewSync(descriptor)}
+		}
+		iouring.RunInOrder(operations)
+		return nil
+	})
+	if err != nil {
+		return true, err
+	}
+	count, err := operations[0].Result()
+	if errors.Is(err, unix.ECANCELED) || err == nil && count < sizeBytes {
+		return false, nil
+	}
+	if err != nil {
+		return true, &fs.PathError{Op: "write", Path: f.Name(), Err: err}
+	}
+	_, err = operations[len(operations)-1].Result()
+	if errors.Is(err, unix.ECANCELED) {
+		return true, f.Sync()
+	}
+	if err != nil {
+		return true, &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return true, nil
+}
+
+// readCachedSize returns the size of a file on ext4 or XFS, which needs no I/O, or zero after an error.
+// An ordinary system call would wake the runtime's monitor thread.
+func readCachedSize(descriptor int) int64 {
+	var status unix.Statx_t
+	var emptyPath byte
+	_, _, _ = unix.RawSyscall6(unix.SYS_STATX, uintptr(descriptor), uintptr(unsafe.Pointer(&emptyPath)), unix.AT_EMPTY_PATH, unix.STATX_SIZE, uintptr(unsafe.Pointer(&status)), 0)
+	return int64(status.Size)
+}
+
+// waitForEarlierProcesses returns once no other process has a write to the file in flight.
+func waitForEarlierProcesses(descriptor int) {
+	for _, lock := range []unix.Flock_t{{Type: unix.F_RDLCK, Len: lockOffset}, {Type: unix.F_RDLCK, Start: lockOffset + 1}, {Type: unix.F_UNLCK}} {
+		// A filesystem without these locks gets no write through io_uring.
+		_ = callSystem("lock", "", func() error { return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLKW, &lock) })
+	}
+}
+
+// Sync covers the last writes of a killed process too.
+func (f bufferedFile) Sync() error {
+	return f.call("sync", func(descriptor int) error {
+		waitForEarlierProcesses(descriptor)
+		return unix.Fdatasync(descriptor)
+	})
+}

@@ -1,0 +1,135 @@
+package filesystem
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+)
+
+func newBlock(value byte) []byte {
+	return buffer.Copy(bytes.Repeat([]byte{value}, buffer.Alignment)).Bytes
+}
+
+func openFile(t *testing.T, path string, flags Flags) File {
+	t.Helper()
+	file, err := OS{}.Open(path, flags)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	file := openFile(t, path, Create|Direct)
+	var expected []byte
+	for index, write := range []struct{ firstBlock, blockCount int }{{0, 3}, {3, 1}, {1, 2}, {3, 2}, {2, maxWriteBuffers + 1}, {0, 0}} {
+		var buffers [][]byte
+		for block := range write.blockCount {
+			buffers = append(buffers, newBlock(byte(16*index+block)))
+		}
+		offset, data := write.firstBlock*buffer.Alignment, bytes.Join(buffers, nil)
+		expected = append(expected, make([]byte, max(0, offset+len(data)-len(expected)))...)
+		copy(expected[offset:], data)
+		if err := WriteAndSync(file, buffers, int64(offset)); err != nil {
+			t.Fatalf("write %+v: %v", write, err)
+		}
+		if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("after write %+v the file has %d bytes, %v; expected the %d that were written", write, len(actual), err, len(expected))
+		}
+	}
+}
+
+// Without O_DIRECT, a missing sync leaves a dirty page.
+func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
+	// The default directory may be in memory, where no page is ever dirty.
+	raw, err := os.CreateTemp("/var/tmp", "chainstore-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.Remove(raw.Name())
+	defer raw.Close()
+	file := newDirectFile(osFile{raw})
+	for _, name := range []string{"append", "overwrite"} {
+		if err := WriteAndSync(file, [][]byte{newBlock(1)}, 0); err != nil {
+			t.Fatal(err)
+		}
+		var status unix.Cachestat_t
+		if err := unix.Cachestat(uint(raw.Fd()), &unix.CachestatRange{}, &status, 0); err != nil {
+			t.Skipf("cachestat: %v", err)
+		}
+		if status.Dirty+status.Writeback != 0 {
+			t.Errorf("after an %s the page cache has %+v, expected no dirty page", name, status)
+		}
+	}
+}
+
+func TestWriteAndSyncReportsAFailedWrite(t *testing.T) {
+	file := openFile(t, filepath.Join(t.TempDir(), "file"), Create|Direct)
+	if err := WriteAndSync(file, [][]byte{newBlock(1)}, 1<<63-buffer.Alignment); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EFBIG) {
+		t.Errorf("write beyond the largest offset: error = %v, expected EINVAL or EFBIG", err)
+	}
+}
+
+func TestRecoveryWaitsForTheWritesOfAnEarlierProcess(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		flags  Flags
+		offset int64
+	}{"sync": {0, lockOffset - 1}, "update": {Update, lockOffset + 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "file")
+			// This process's own lock makes nothing wait.
+			if err := WriteAndSync(openFile(t, path, Create|Direct), [][]byte{newBlock(1)}, 0); err != nil {
+				t.Fatal(err)
+			}
+			earlier, err := os.OpenFile(path, os.O_RDWR, 0)
+			if err == nil {
+				err = unix.FcntlFlock(earlier.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: testCase.offset, Len: 1})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			result := make(chan error, 1)
+			go func() {
+				file, err := OS{}.Open(path, testCase.flags)
+				if err == nil {
+					err = errors.Join(file.Sync(), file.Close())
+				}
+				result <- err
+			}()
+			select {
+			case err := <-result:
+				t.Fatalf("open and sync returned %v while another process had the file locked", err)
+			case <-time.After(100 * time.Millisecond):
+			}
+			if err := errors.Join(earlier.Close(), <-result); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestWriteAndSyncLocksTheFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := WriteAndSync(openFile(t, path, Create|Direct), [][]byte{newBlock(1)}, 0); err != nil {
+		t.Fatal(err)
+	}
+	other, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	if err := unix.FcntlFlock(other.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type != unix.F_WRLCK || lock.Start != lockOffset {
+		t.Errorf("lock = %+v, %v; expected a write lock at offset %d", lock, err, lockOffset)
+	}
+}

@@ -1,0 +1,13 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"R1", "An append through io_uring is not synced", testID{"internal/base/filesystem", "TestWriteAndSyncLeavesNoDirtyPage"}, []edit{
+		{"base/filesystem/os_direct.go", ", iouring.NewSync(descriptor)}", "}"},
+	}},
+	{"R1", "Recovery does not wait for the write of a killed process", testID{"internal/base/filesystem", "TestRecoveryWaitsForTheWritesOfAnEarlierProcess"}, []edit{
+		{"base/filesystem/os_direct.go", "\t\twaitForEarlierProcesses(descriptor)\n", ""},
+	}},
+	{"R1", "An overwrite through io_uring is not synced", testID{"internal/base/filesystem", "TestWriteAndSyncLeavesNoDirtyPage"}, []edit{
+		{"base/filesystem/os_direct.go", "offset, unix.RWF_DSYNC)", "offset, 0)"},
+	}},
+})
