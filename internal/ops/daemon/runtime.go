@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// maxProcessorCount keeps the scheduler and the collector of each server small
-	// on a host that runs many.
-	maxProcessorCount = 8
 	// The soft memory limit grows with the connections. Otherwise their stacks and buffers
 	// alone exceed it, and the collector runs continuously. See journal/many-connections.md.
 	memoryLimitBytes      = 400 << 20
@@ -39,8 +36,8 @@ const (
 
 // configureRuntime applies each default that the environment does not override.
 func configureRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcessorCount {
-		runtime.GOMAXPROCS(maxProcessorCount)
+	if os.Getenv("GOMAXPROCS") == "" {
+		go adjustProcessorCount(min(runtime.GOMAXPROCS(0), maxProcessorCount))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes)

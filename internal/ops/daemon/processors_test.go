@@ -1,0 +1,34 @@
+package daemon
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestProcessorCountFollowsTheLoad(t *testing.T) {
+	const sampleCount = int(shrinkDelay / busySampleInterval)
+	repeat := func(cores float64, count int) []float64 { return slices.Repeat([]float64{cores}, count) }
+	testCases := []struct {
+		name     string
+		count    int
+		samples  []float64
+		expected int
+	}{
+		{"idle", 8, repeat(0, sampleCount), 1},
+		{"short pause", 8, repeat(0, sampleCount-1), 8},
+		{"one peak", 8, append(repeat(0.1, sampleCount-1), 2), 4},
+		{"old peak", 8, append([]float64{2}, repeat(0.1, 2*sampleCount-1)...), 1},
+		{"burst", 1, []float64{0.8}, 8},
+		{"between the thresholds", 1, repeat(0.7, 3*sampleCount), 1},
+		{"burst restarts the delay", 1, slices.Concat(repeat(0, sampleCount-2), []float64{1}, repeat(0, sampleCount-1)), 8},
+	}
+	for _, testCase := range testCases {
+		sizer := processorSizer{count: testCase.count, maxCount: 8}
+		for _, cores := range testCase.samples {
+			sizer.recordUsage(cores, busySampleInterval)
+		}
+		if sizer.count != testCase.expected {
+			t.Errorf("%s: count = %d, expected %d", testCase.name, sizer.count, testCase.expected)
+		}
+	}
+}
