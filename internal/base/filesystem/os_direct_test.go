@@ -17,9 +17,24 @@ func newBlock(value byte) []byte {
 	return buffer.Copy(bytes.Repeat([]byte{value}, buffer.Alignment)).Bytes
 }
 
-func openFile(t *testing.T, path string, flags Flags) File {
+// makePathOnDisk avoids the default directory, which may be in memory.
+func makePathOnDisk(t *testing.T) string {
 	t.Helper()
-	file, err := OS{}.Open(path, flags)
+	var status unix.Statfs_t
+	if err := unix.Statfs("/var/tmp", &status); err != nil || status.Type == unix.TMPFS_MAGIC {
+		t.Skipf("/var/tmp is not on a disk: type=%#x error=%v", status.Type, err)
+	}
+	directory, err := os.MkdirTemp("/var/tmp", "chainstore-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
+	return filepath.Join(directory, "file")
+}
+
+func createDirectFile(t *testing.T, path string) File {
+	t.Helper()
+	file, err := OS{}.Open(path, Create|Direct)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,8 +43,8 @@ func openFile(t *testing.T, path string, flags Flags) File {
 }
 
 func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "file")
-	file := openFile(t, path, Create|Direct)
+	path := makePathOnDisk(t)
+	file := createDirectFile(t, path)
 	var expected []byte
 	for index, write := range []struct{ firstBlock, blockCount int }{{0, 3}, {3, 1}, {1, 2}, {3, 2}, {2, maxWriteBuffers + 1}, {0, 0}} {
 		var buffers [][]byte
@@ -50,12 +65,10 @@ func TestWriteAndSyncAppendsAndOverwrites(t *testing.T) {
 
 // Without O_DIRECT, a missing sync leaves a dirty page.
 func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
-	// The default directory may be in memory, where no page is ever dirty.
-	raw, err := os.CreateTemp("/var/tmp", "chainstore-test-")
+	raw, err := os.Create(makePathOnDisk(t))
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
-	defer os.Remove(raw.Name())
 	defer raw.Close()
 	file := newDirectFile(osFile{raw})
 	for _, name := range []string{"append", "overwrite"} {
@@ -73,7 +86,7 @@ func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
 }
 
 func TestWriteAndSyncReportsAFailedWrite(t *testing.T) {
-	file := openFile(t, filepath.Join(t.TempDir(), "file"), Create|Direct)
+	file := createDirectFile(t, makePathOnDisk(t))
 	if err := WriteAndSync(file, [][]byte{newBlock(1)}, 1<<63-buffer.Alignment); !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EFBIG) {
 		t.Errorf("write beyond the largest offset: error = %v, expected EINVAL or EFBIG", err)
 	}
@@ -86,9 +99,9 @@ func TestRecoveryWaitsForTheWritesOfAnEarlierProcess(t *testing.T) {
 	}{"sync": {0, lockOffset - 1}, "update": {Update, lockOffset + 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := filepath.Join(t.TempDir(), "file")
+			path := makePathOnDisk(t)
 			// This process's own lock makes nothing wait.
-			if err := WriteAndSync(openFile(t, path, Create|Direct), [][]byte{newBlock(1)}, 0); err != nil {
+			if err := WriteAndSync(createDirectFile(t, path), [][]byte{newBlock(1)}, 0); err != nil {
 				t.Fatal(err)
 			}
 			earlier, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -119,8 +132,8 @@ func TestRecoveryWaitsForTheWritesOfAnEarlierProcess(t *testing.T) {
 }
 
 func TestWriteAndSyncLocksTheFile(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "file")
-	if err := WriteAndSync(openFile(t, path, Create|Direct), [][]byte{newBlock(1)}, 0); err != nil {
+	path := makePathOnDisk(t)
+	if err := WriteAndSync(createDirectFile(t, path), [][]byte{newBlock(1)}, 0); err != nil {
 		t.Fatal(err)
 	}
 	other, err := os.Open(path)
