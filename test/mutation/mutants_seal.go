@@ -61,7 +61,7 @@ var _ = registerMutants([]mutant{
 		{"registry/etcdregistry/registry.go", "Key: key, RangeEnd: end, Target", "Key: end, RangeEnd: end, Target"},
 	}},
 	{"R11", "A projection is used although it was not stored", nameScript("TestR11ProjectionIsStoredBeforeItIsUsed"), []edit{
-		{"server/epoch/tracker.go", `return fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
+		{"server/epoch/store.go", `return nil, fmt.Errorf("store epoch %d: %w", projection.Epoch, err)`, ""},
 	}},
 	{"R11", "The parent checksum is not checked", nameScript("TestR11ProjectionWithAnotherParentIsRefused"), []edit{
 		{"format/cluster/history.go", "projection.Parent != next.FindID(next.Length())", "projection.Parent.Number != next.Length()"},
