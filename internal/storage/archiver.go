@@ -277,7 +277,7 @@ func (a *archiver) startPack(w *window) error {
 
 func (a *archiver) newPackWriter(job *archiveJob) *packWriter {
 	return &packWriter{store: a.Store, class: diskqueue.Archive, target: job.target, onProgress: func(sizeBytes uint64) {
-		a.withMutex(func() { job.doneBytes += sizeBytes })
+		a.update(func() { job.doneBytes += sizeBytes })
 		job.disk.Queue.SetArchiveUrgent(a.isArchivingUrgent())
 	}}
 }
@@ -382,10 +382,11 @@ func avoidDisks(disks []*disk.Disk, isAvoided func(*disk.Disk) bool) []*disk.Dis
 	return disks
 }
 
-// isArchivingTo reports whether d has a job. It needs the mutex.
+// isArchivingTo reports whether a job has bytes to transfer on d. One that only installs its
+// pack and deletes the segments leaves the disk to the next. It needs the mutex.
 func (s *Store) isArchivingTo(d *disk.Disk) bool {
 	a := s.archiver.Load()
-	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.disk == d })
+	return a != nil && slices.ContainsFunc(a.jobs, func(job *archiveJob) bool { return job.disk == d && job.doneBytes < job.totalBytes })
 }
 
 // runJob runs work in the background. After a failure, the window at windowStart is delayed.
@@ -393,12 +394,14 @@ func (a *archiver) runJob(job *archiveJob, windowStart uint64, work func() error
 	a.tasks.Start(func() {
 		job.disk.Queue.SetArchiveUrgent(a.isArchivingUrgent())
 		err := work()
-		job.disk.Queue.SetArchiveUrgent(false)
 		if err != nil {
 			a.recordFailure(logOffset{job.log, windowStart}, err)
 		}
 		a.update(func() {
 			a.jobs = slices.DeleteFunc(a.jobs, func(other *archiveJob) bool { return other == job })
+			if !a.isArchivingTo(job.disk) {
+				job.disk.Queue.SetArchiveUrgent(false)
+			}
 			if err != nil {
 				a.requestReclamation(job.disk, job.log)
 			} else {
