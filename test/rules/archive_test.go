@@ -73,6 +73,9 @@ func TestDeclaredLossLetsTheRestOfItsWindowBeArchived(t *testing.T) {
 		s.sleep(observationDuration)
 		for _, m := range s.machines {
 			expectEqual(s, "unarchived_bytes of "+m.name, *m.getStatus().UnarchivedBytes, 0)
+			for _, directory := range diskDirectories {
+				expectEqual(s, "segments in "+directory, strings.Join(m.listFiles(directory, ".log"), " "), "")
+			}
 		}
 		s.sendRead(lost).expectError(protocol.DataLost)
 	})
