@@ -134,7 +134,7 @@ func testPresignedURLs(t *testing.T, admin caller, bucket string) {
 	shown := c
 	shown.credentials.SecretAccessKey = c.credentials.AccessKeyID
 	shown.send(t, "GET", bucket+"/secret", nil).expect(t, "403 SignatureDoesNotMatch")
-	bearer, err := http.NewRequestWithContext(t.Context(), "GET", c.cluster.URL+"/v1/objects/"+bucket+"/secret", nil)
+	bearer, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.cluster.URL+"/v1/objects/"+bucket+"/secret", nil)
 	testutil.RequireNoError(t, err)
 	bearer.Header.Set("Authorization", "Bearer "+c.credentials.AccessKeyID)
 	c.roundTrip(t, bearer).expect(t, "401")

@@ -61,7 +61,7 @@ func (c *content) Read(destination []byte) (int, error) {
 	count, err := c.source.Read(destination)
 	c.readBytes += int64(count)
 	_, _ = c.hasher.Write(destination[:count]) // Never fails.
-	isEnd := err == io.EOF                     //nolint:errorlint // An error that wraps io.EOF is a failure.
+	isEnd := err == io.EOF                     // An error that wraps io.EOF is a failure.
 	if c.size != frontend.UnknownSize && (c.readBytes > c.size || isEnd && c.readBytes < c.size) {
 		return count, protocol.Errorf(incompleteBody, "the body does not have the %d bytes that the request states", c.size)
 	}
