@@ -51,6 +51,8 @@ type Config struct {
 	LargeBlobRate float64
 	// Pin keeps every append on its prefix's first chain.
 	Pin bool
+	// AppendTimeout, unless zero, gives the context of each timed append a deadline.
+	AppendTimeout time.Duration
 	// MaxBytes ends the timed interval once that much payload was sent. Zero
 	// means no limit.
 	MaxBytes uint64

@@ -42,6 +42,11 @@ func (c *connection) runOperation(ctx context.Context, sizeBytes int, scheduled 
 }
 
 func (c *connection) measureAppend(ctx context.Context, sizeBytes int, scheduled time.Time) error {
+	if timeout := c.load.config.AppendTimeout; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
 	stored, copies, err := c.appendBlob(ctx, sizeBytes)
 	if err != nil {
 		return err

@@ -27,20 +27,20 @@ type bottleneck struct {
 	// inFlightCount is the number of appends per client that saturates the cluster. Under a
 	// CPU limit it is large, because a deep queue makes larger batches, which cost less.
 	inFlightCount int
-	// The capacity is the mean rate during measuredTime, after warmUpTime. Under a CPU limit they
-	// cover the background work of the rest of the run: scrubbing, and writing a segment's index.
+	// The capacity is the mean rate during measuredTime, after warmUpTime. Under a CPU limit that
+	// covers a whole segment, whose index is part of the cost of its appends.
 	warmUpTime, measuredTime time.Duration
 	apply                    func(*Testbed) error
 }
 
 var (
-	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true}, 4, time.Second, 5 * time.Second, func(t *Testbed) error {
+	linkBottleneck = bottleneck{"links", Layout{Chains: 6, HasSlowLinks: true, HasDirectPeers: true}, 4, time.Second, 5 * time.Second, func(t *Testbed) error {
 		for _, name := range t.listAllServers() {
 			t.limitLink([]string{OrdinaryClients}, []string{name}, faultproxy.NewLink(10*bytesPerMegabit, 0))
 		}
 		return nil
 	}}
-	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, 48, 9 * time.Second, 20 * time.Second, func(t *Testbed) error { return t.limitCPU(0.1) }}
+	cpuBottleneck  = bottleneck{"cpu", Layout{Chains: 3}, 48, 3 * time.Second, 20 * time.Second, func(t *Testbed) error { return t.limitCPU(0.1) }}
 	diskBottleneck = bottleneck{"disks", Layout{Chains: 3, HasLoopDisks: true}, 16, time.Second, 10 * time.Second, func(t *Testbed) error { return t.limitDisks(4e6) }}
 	bottlenecks    = []bottleneck{linkBottleneck, cpuBottleneck, diskBottleneck}
 )

@@ -23,7 +23,7 @@ func runWithoutFaults(ctx context.Context, options Options, report *Report) erro
 	const loadFraction, maxPercent = 0.7, 0.01
 	return runLimitedCluster(ctx, options, report, linkBottleneck, 0, func(c limitedCluster) error {
 		appends := &timeline{testbed: c.Testbed}
-		err := appends.runOpenLoop(ctx, "steady", c.clientCount, loadFraction*c.capacity, func(*bench.Load) error {
+		err := appends.runOpenLoop(ctx, openLoop{name: "steady", clientCount: c.clientCount, appendsPerSecond: loadFraction * c.capacity}, func(*bench.Load) error {
 			return platform.SleepContext(ctx, cmp.Or(options.Duration, 30*time.Second))
 		})
 		if err != nil {

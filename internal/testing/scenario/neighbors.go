@@ -127,7 +127,7 @@ func prepareNeighbors(pace neighborPace, run neighborFunc, isUpload bool) runFun
 		}
 		options.Connections = 0 // The measured load keeps its own.
 		duration := cmp.Or(options.Duration, 10*time.Second)
-		layout := Layout{Chains: 1, HasSlowLinks: true, HasLightWorkload: true, HasLoopDisks: pace == paceBulk && isUpload}
+		layout := Layout{Chains: 1, HasSlowLinks: true, HasDirectPeers: true, HasLightWorkload: true, HasLoopDisks: pace == paceBulk && isUpload}
 		return RunTestbed(ctx, options, layout, func(t *Testbed) error {
 			content := history.GeneratePayload(1, largeTransferBytes)
 			if _, err := t.admin.PutObject(ctx, storedObject, bytes.NewReader(content)); err != nil {

@@ -18,6 +18,8 @@ type sourceNetwork struct {
 	source net.Addr
 	// tls is nil for a cluster without credentials.
 	tls *tls.Config
+	// isRedirected sends each connection to the proxy of its address.
+	isRedirected bool
 }
 
 // Dial implements platform.Network.
@@ -26,6 +28,9 @@ func (n sourceNetwork) Dial(address string, timeout time.Duration) (platform.Con
 	dial := dialer.Dial
 	if n.tls != nil {
 		dial = (&tls.Dialer{NetDialer: dialer, Config: n.tls}).Dial
+	}
+	if n.isRedirected {
+		address = findProxyAddress(address)
 	}
 	conn, err := dial("tcp", address)
 	return sourceConn{conn}, err

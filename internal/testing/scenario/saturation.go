@@ -24,6 +24,9 @@ const (
 	baseLoadFraction = 0.5
 	// settlingTime precedes a fault, and shows the normal latency.
 	settlingTime = 4 * time.Second
+	// surgeAppendTimeout is the deadline of a surge's appends. 20 s at 300% leave 40 s of excess
+	// work, so latency can be normal 5 s later only if the callers give some of it up.
+	surgeAppendTimeout = 4 * time.Second
 )
 
 func listPauseAllCases() (cases []Case) {
@@ -42,7 +45,7 @@ func preparePauseAll(limit bottleneck, pause time.Duration) runFunc {
 		return runLimitedCluster(ctx, options, report, limit, 0, func(c limitedCluster) error {
 			appends := &timeline{testbed: c.Testbed}
 			var pauseTime, resumeTime, endTime time.Time
-			err := appends.runOpenLoop(ctx, "steady", c.clientCount, pausedLoadFraction*c.capacity, func(*bench.Load) error {
+			err := appends.runOpenLoop(ctx, openLoop{name: "steady", clientCount: c.clientCount, appendsPerSecond: pausedLoadFraction * c.capacity}, func(*bench.Load) error {
 				if err := platform.SleepContext(ctx, settlingTime); err != nil {
 					return err
 				}
@@ -62,6 +65,7 @@ func preparePauseAll(limit bottleneck, pause time.Duration) runFunc {
 			if err != nil {
 				return err
 			}
+			appends.logIntervals(pauseTime.Add(-settlingTime), endTime)
 			appends.reportSuccess(report)
 			reportDrain(report, appends, c.capacity, appends.countPending(pauseTime), resumeTime, endTime)
 			return appends.reportCopies(ctx, report, maxUnreceiptedPercent)
@@ -88,69 +92,91 @@ func listSurgeCases() (cases []Case) {
 	for _, limit := range bottlenecks {
 		for _, percent := range []int{100, 150, 300} {
 			name := fmt.Sprintf("%s-%d", limit.name, percent)
-			cases = append(cases, Case{name, prepareSurge(limit, percent, 0)}, Case{name + "-full", prepareSurge(limit, percent, 1.0/3)})
+			cases = append(cases,
+				Case{name, surge{limit, percent, 0, surgeAppendTimeout}.run},
+				Case{name + "-full", surge{limit, percent, 1.0 / 3, surgeAppendTimeout}.run})
 		}
+		cases = append(cases, Case{limit.name + "-150-no-deadline", surge{limit, 150, 0, 0}.run})
 	}
 	return cases
 }
 
-// surgeTimes are the moments of a surge: its start, its last new append, the return of its
-// last append, and the end of the base load.
-type surgeTimes struct{ start, lastOffer, end, baseEnd time.Time }
-
-// prepareSurge returns a case in which further clients raise the load to offeredPercent of the capacity.
-func prepareSurge(limit bottleneck, offeredPercent int, fullFraction float64) runFunc {
-	const observationTime = 8 * time.Second
-	return func(ctx context.Context, options Options, report *Report) error {
-		return runLimitedCluster(ctx, options, report, limit, fullFraction, func(c limitedCluster) error {
-			appends := &timeline{testbed: c.Testbed}
-			var times surgeTimes
-			offerSurge := func(load *bench.Load) error {
-				defer c.startFault("offer %d%% of the capacity", offeredPercent)()
-				times.start = time.Now()
-				err := platform.SleepContext(ctx, cmp.Or(options.Duration, 20*time.Second))
-				times.lastOffer = time.Now()
-				load.Stop()
-				<-load.Done()
-				times.end = time.Now()
-				return cmp.Or(err, ctx.Err())
-			}
-			// The base load has two thirds of the clients. Its fair share then exceeds its rate, so it has no backlog when the surge ends.
-			err := appends.runOpenLoop(ctx, "base", c.clientCount, baseLoadFraction*c.capacity, func(*bench.Load) error {
-				if err := platform.SleepContext(ctx, settlingTime); err != nil {
-					return err
-				}
-				surgeRate := (float64(offeredPercent)/100 - baseLoadFraction) * c.capacity
-				return appends.runOpenLoop(ctx, "surge", c.clientCount/2, surgeRate, func(load *bench.Load) error {
-					if err := offerSurge(load); err != nil {
-						return err
-					}
-					times.baseEnd = times.end.Add(observationTime)
-					return platform.SleepContext(ctx, observationTime)
-				})
-			})
-			if err != nil {
-				return err
-			}
-			reportSurge(report, appends, c.capacity, times)
-			return appends.reportCopies(ctx, report, maxUnreceiptedPercent)
-		})
-	}
+// surge is a case in which further clients raise the load to offeredPercent of the capacity.
+type surge struct {
+	limit          bottleneck
+	offeredPercent int
+	fullFraction   float64
+	// appendTimeout is zero if the further clients wait for every append.
+	appendTimeout time.Duration
 }
 
-func reportSurge(report *Report, appends *timeline, capacity float64, times surgeTimes) {
-	// Latency is normal from the first second on whose median is at most twice that before the surge, plus latencyTolerance.
-	const latencyTolerance = 10 * time.Millisecond
-	normalLatency := appends.computeLatency(times.start.Add(-settlingTime), times.start, 0.5)
-	normalTime := times.end
-	for normalTime.Before(times.baseEnd) && appends.computeLatency(normalTime, normalTime.Add(time.Second), 0.5) > 2*normalLatency+latencyTolerance {
-		normalTime = normalTime.Add(time.Second / 2)
-	}
+// surgeTimes are the moments of a surge: its start, its last new append, the return of its
+// last append, and the end of the base load.
+type surgeTimes struct{ start, lastOffer, lastReturn, baseEnd time.Time }
+
+func (s surge) run(ctx context.Context, options Options, report *Report) error {
+	const observationTime = 8 * time.Second
+	return runLimitedCluster(ctx, options, report, s.limit, s.fullFraction, func(c limitedCluster) error {
+		appends := &timeline{testbed: c.Testbed}
+		var times surgeTimes
+		offerSurge := func(load *bench.Load) error {
+			endFault := c.startFault("offer %d%% of the capacity", s.offeredPercent)
+			times.start = time.Now()
+			err := platform.SleepContext(ctx, cmp.Or(options.Duration, 20*time.Second))
+			times.lastOffer = time.Now()
+			load.Stop()
+			if s.appendTimeout == 0 {
+				<-load.Done() // A backlog that nobody gives up is still offered load.
+			}
+			endFault()
+			<-load.Done()
+			times.lastReturn = time.Now()
+			times.baseEnd = times.lastReturn.Add(observationTime)
+			return cmp.Or(err, platform.SleepContext(ctx, observationTime))
+		}
+		baseLoad := openLoop{name: "base", clientCount: c.clientCount, appendsPerSecond: baseLoadFraction * c.capacity}
+		// With a third of the clients, the surge's fair share leaves the base load more than its rate.
+		surgeLoad := openLoop{"surge", c.clientCount / 2, (float64(s.offeredPercent)/100 - baseLoadFraction) * c.capacity, s.appendTimeout}
+		err := appends.runOpenLoop(ctx, baseLoad, func(*bench.Load) error {
+			if err := platform.SleepContext(ctx, settlingTime); err != nil {
+				return err
+			}
+			return appends.runOpenLoop(ctx, surgeLoad, offerSurge)
+		})
+		if err != nil {
+			return err
+		}
+		appends.logIntervals(times.start.Add(-settlingTime), times.baseEnd)
+		s.reportFigures(report, appends, c.capacity, times)
+		return appends.reportCopies(ctx, report, maxUnreceiptedPercent)
+	})
+}
+
+func (s surge) reportFigures(report *Report, appends *timeline, capacity float64, times surgeTimes) {
 	failedCount, overloadedCount := appends.countFailures()
+	loadEnd := times.lastOffer
+	failures := newFigure("failed_appends", failedCount)
+	if s.appendTimeout == 0 {
+		loadEnd = times.lastReturn
+		failures = failures.atMost(0)
+	}
 	report.add(newFigure("goodput_of_capacity", appends.computeGoodput(times.start, times.lastOffer)/capacity).atLeast(0.95).markSpeed(),
-		newFigure("goodput_until_end_of_capacity", appends.computeGoodput(times.start, times.end)/capacity),
-		newFigure("last_surge_append_s", times.end.Sub(times.lastOffer).Seconds()),
-		newFigure("normal_p50_ms", normalLatency.Seconds()*1000),
-		newFigure("normal_latency_after_s", normalTime.Sub(times.end).Seconds()).atMost(5).markSpeed(),
-		newFigure("failed_appends", failedCount), newFigure("overloaded_appends", overloadedCount))
+		newFigure("last_surge_append_s", times.lastReturn.Sub(times.lastOffer).Seconds()),
+		newFigure("normal_latency_after_s", findNormalTime(appends, times, loadEnd).Sub(loadEnd).Seconds()).atMost(5).markSpeed(),
+		failures, newFigure("overloaded_appends", overloadedCount))
+}
+
+// findNormalTime returns the start of the first second from loadEnd on whose median and p99 are at
+// most twice those before the surge, plus latencyTolerance.
+func findNormalTime(appends *timeline, times surgeTimes, loadEnd time.Time) time.Time {
+	const latencyTolerance, step = 10 * time.Millisecond, 250 * time.Millisecond
+	normalTime := loadEnd
+	isNormal := func(quantile float64) bool {
+		normalLatency := appends.computeLatency(times.start.Add(-settlingTime), times.start, quantile)
+		return appends.computeLatency(normalTime, normalTime.Add(time.Second), quantile) <= 2*normalLatency+latencyTolerance
+	}
+	for normalTime.Before(times.baseEnd) && (!isNormal(0.5) || !isNormal(0.99)) {
+		normalTime = normalTime.Add(step)
+	}
+	return normalTime
 }

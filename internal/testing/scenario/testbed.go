@@ -44,6 +44,9 @@ type Layout struct {
 	HasLoopDisks bool
 	// HasSlowLinks is HasProxies for rate limits: the proxies have small buffers, and serve HTTP too.
 	HasSlowLinks bool
+	// HasDirectPeers leaves the proxies to the clients in this process. A load that starves the
+	// process then cannot break the links between the servers.
+	HasDirectPeers bool
 	// HasLightWorkload makes the recorded workload negligible beside a small capacity.
 	HasLightWorkload bool
 }
@@ -132,6 +135,9 @@ func (t *Testbed) start(ctx context.Context, layout Layout) error {
 		Advertise: func(node localcluster.Node) string {
 			if err := t.prepareNode(node, layout); err != nil {
 				cancel(err)
+			}
+			if layout.HasDirectPeers {
+				return node.Address
 			}
 			return t.findPublicAddress(node)
 		},
@@ -223,7 +229,7 @@ func (t *Testbed) OpenClient(group string, timeout time.Duration) (*client.Clien
 }
 
 func (t *Testbed) selectNetwork(group string) platform.Network {
-	network := sourceNetwork{tls: t.ClientConfig().TLS}
+	network := sourceNetwork{tls: t.ClientConfig().TLS, isRedirected: t.layout.HasDirectPeers}
 	if t.proxies != nil {
 		network.source = &net.TCPAddr{IP: clientHosts[group]}
 	}

@@ -34,12 +34,21 @@ type timeline struct {
 	appends []timedAppend
 }
 
-// runOpenLoop calls during while clientCount clients offer appendsPerSecond, and waits
-// for their last append. Every append is added to l and to the history.
-func (l *timeline) runOpenLoop(ctx context.Context, name string, clientCount int, appendsPerSecond float64, during func(*bench.Load) error) error {
+// openLoop is a load that does not slow down when its appends do.
+type openLoop struct {
+	name             string
+	clientCount      int
+	appendsPerSecond float64
+	// appendTimeout is zero for appends without a deadline.
+	appendTimeout time.Duration
+}
+
+// runOpenLoop calls during while load runs, and waits for its last append. Every append is
+// added to l and to the history.
+func (l *timeline) runOpenLoop(ctx context.Context, load openLoop, during func(*bench.Load) error) error {
 	config := bench.Config{
-		Profile: "4k", Prefix: loadPrefix + "/" + name, Connections: clientCount, Rate: appendsPerSecond,
-		VerifyEvery: verifyInterval, OnAppend: l.addAppend,
+		Profile: "4k", Prefix: loadPrefix + "/" + load.name, Connections: load.clientCount, Rate: load.appendsPerSecond,
+		AppendTimeout: load.appendTimeout, VerifyEvery: verifyInterval, OnAppend: l.addAppend,
 	}
 	_, err := l.testbed.RunLoad(ctx, config, during)
 	return err
@@ -85,6 +94,16 @@ func (l *timeline) computeLatency(start, end time.Time, quantile float64) time.D
 	}
 	slices.Sort(latencies)
 	return latencies[int(quantile*float64(len(latencies)-1))]
+}
+
+// logIntervals logs the goodput, the backlog and the latency from start to end.
+func (l *timeline) logIntervals(start, end time.Time) {
+	const interval = 2 * time.Second
+	for from := start; from.Before(end); from = from.Add(interval) {
+		to := from.Add(interval)
+		l.testbed.options.Logger.Info("interval", "end_s", to.Sub(start).Seconds(), "receipts_per_s", int(l.computeGoodput(from, to)), "pending", l.countPending(to),
+			"p50_ms", l.computeLatency(from, to, 0.5).Milliseconds(), "p99_ms", l.computeLatency(from, to, 0.99).Milliseconds(), "max_ms", l.computeLatency(from, to, 1).Milliseconds())
+	}
 }
 
 // countFailures returns the number of failed appends, and how many of them were refused as overloaded.

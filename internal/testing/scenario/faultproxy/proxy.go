@@ -76,7 +76,9 @@ type Network struct {
 	identify func(caller, proxy *net.TCPAddr) string
 	// controlSocket is nil for the default socket options.
 	controlSocket func(network, address string, socket syscall.RawConn) error
-	shortage      atomic.Pointer[error]
+	// chunkBytes is the buffer of each direction of a connection.
+	chunkBytes int
+	shortage   atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// rules is replaced, never modified. nextRemoval is closed when it loses a rule.
@@ -88,12 +90,15 @@ type Network struct {
 // New returns a network without proxies. identify names a connection's caller from
 // the two addresses of its socket, once there is a rule to match it against.
 func New(identify func(caller, proxy *net.TCPAddr) string) *Network {
-	return &Network{identify: identify, nextRemoval: make(chan struct{}), listeners: map[string]net.Listener{}}
+	return &Network{identify: identify, chunkBytes: 128 << 10, nextRemoval: make(chan struct{}), listeners: map[string]net.Listener{}}
 }
 
 // LimitSocketBuffers makes a sender notice a Link as soon as it would a real one.
 // It is called before the first Listen.
-func (n *Network) LimitSocketBuffers() { n.controlSocket = limitSocketBuffers }
+func (n *Network) LimitSocketBuffers() {
+	n.controlSocket = limitSocketBuffers
+	n.chunkBytes = receiveBufferBytes
+}
 
 // Listen starts the proxy of the process called name, which listens on backendAddress.
 func (n *Network) Listen(name, proxyAddress, backendAddress string) error {
@@ -197,7 +202,7 @@ func (n *Network) relay(caller net.Conn, callee, backendAddress string) {
 func (n *Network) forward(f flow, source, destination net.Conn) {
 	writer := linkWriter{destination: destination}
 	defer writer.close()
-	chunk := make([]byte, 128<<10)
+	chunk := make([]byte, n.chunkBytes)
 	for {
 		length, err := source.Read(chunk)
 		link, isDropped := n.waitForLink(f)
