@@ -5,7 +5,7 @@ var _ = registerMutants([]mutant{
 		{"server/replication/backlog.go", "return len(b.writes) > 0 && b.firstSubmission <= submission", "return false"},
 	}},
 	{"admission", "One client fills the write queue", testID{"internal/server/replication", "TestClientsTakeTurnsInTheQueue"}, []edit{
-		{"server/replication/backlog.go", "if h[i].startTime != h[j].startTime {", "if false {"},
+		{"server/replication/backlog.go", "if h[i].run.startTime != h[j].run.startTime {", "if false {"},
 	}},
 	{"admission", "A pool serves its waiters in arrival order", testID{"internal/base/admission", "TestPoolServesClientThatHoldsLeast"}, []edit{
 		{"base/admission/pool.go", "if h[i].heldBytes != h[j].heldBytes {", "if false {"},

@@ -33,6 +33,6 @@ var _ = registerMutants([]mutant{
 		{"server/repair/scrub.go", "state := s.Store.LoadScrubState(s.diskID)", "state := storage.ScrubState{}"},
 	}},
 	{"R18", "The scrubber keeps its rate on a busy hard log disk", nameScript("TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends"), []edit{
-		{"server/repair/scrub.go", "if result.IsBusyLogDisk {", "if false {"},
+		{"server/repair/scrub.go", "if result.IsBusyLogDisk ||", "if false ||"},
 	}},
 })

@@ -141,3 +141,27 @@ func TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubberSlowsWhileWritesQueue(t *testing.T) {
+	const blobBytes, blobCount = 1 << 20, 4
+	for _, commitDelay := range []time.Duration{0, 400 * time.Millisecond} {
+		runScript(t, func(s *script) {
+			for _, m := range s.machines {
+				m.scrubBytesPerSecond = uint64(len(diskDirectories)) * blobBytes
+			}
+			s.killAll()
+			s.restartAll()
+			s.waitForMembers(s.machines...)
+			for range blobCount {
+				s.appendBlob(strings.Repeat("x", blobBytes))
+			}
+			s.findTail().host.ExtraLatency = commitDelay / 2
+			for endTime := s.scheduler.Now() + 18*time.Second; s.scheduler.Now() < endTime; s.sleep(50 * time.Millisecond) {
+				s.sendWrite(s.newAppend("live"))
+			}
+			scrubbedBytes := s.findHead().getStatus().Counters.ScrubbedBytes
+			expectEqual(s, "the scrubber has started", scrubbedBytes > 0, true)
+			expectEqual(s, "the scrubber has read every blob", scrubbedBytes >= blobCount*blobBytes, commitDelay == 0)
+		})
+	}
+}

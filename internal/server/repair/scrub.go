@@ -21,6 +21,8 @@ const (
 	maximumPassDuration = 28 * 24 * time.Hour
 	// busyLogDivisor lowers the configured rate on a busy hard log disk, where 10 MB/s cost appends 20 MB/s.
 	busyLogDivisor = 20
+	// It also does so while writes queue for backlogDelay, since the backlog needs the processor.
+	backlogDelay = 100 * time.Millisecond
 	// The interval between saves of the progress doubles up to maximumSaveInterval, so that a
 	// server that restarts often still advances.
 	firstSaveInterval   = time.Second
@@ -112,11 +114,16 @@ func (s *scrubber) runStep() time.Duration {
 	if s.Runtime.Now().Sub(s.saveTime).Abs() >= s.saveInterval {
 		s.saveState()
 	}
-	if result.IsBusyLogDisk {
+	if result.IsBusyLogDisk || s.hasWriteBacklog() {
 		rate = max(s.bytesPerSecond/busyLogDivisor, minimumRate)
 	}
 	interval := time.Duration(float64(result.CheckedBytes) / rate * float64(time.Second))
 	return max(interval-s.Runtime.Now().Sub(startTime).Abs(), 0)
+}
+
+func (s *scrubber) hasWriteBacklog() bool {
+	replica := s.Epochs.View().Replica
+	return replica != nil && replica.MeasureLoad().QueueDelay >= backlogDelay
 }
 
 func (s *scrubber) loadState() {

@@ -7,6 +7,22 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 )
 
+// runBytes of a client's writes leave the backlog together, so that their receipts share a
+// system call. The cost of a write then falls as the backlog grows. See journal/overload-cpu.md.
+const runBytes = 32 << 10
+
+// clientClock is the position of a client's last write in virtual time.
+type clientClock struct {
+	finishTime int64
+	run        writeRun
+}
+
+// writeRun identifies consecutive writes of one client, and orders them in the backlog.
+type writeRun struct {
+	startTime       int64
+	firstSubmission uint64
+}
+
 // backlog orders the writes that wait for a batch so that clients get equal bytes, by
 // start-time fair queuing. Virtual time counts the bytes that a busy client has been served.
 // Each client's writes keep their order.
@@ -17,8 +33,8 @@ type backlog struct {
 
 	writes      writeHeap
 	virtualTime int64
-	// finishTimes has the virtual time at which each client's last write ends. It is pruned at pruneLength.
-	finishTimes map[admission.ClientID]int64
+	// clocks is pruned at pruneLength.
+	clocks      map[admission.ClientID]clientClock
 	pruneLength int
 
 	lastSubmission uint64
@@ -29,24 +45,30 @@ type backlog struct {
 func (b *backlog) push(write Write) {
 	const minPruneLength = 64
 	earliest := b.virtualTime - b.creditBytes
-	if b.finishTimes == nil {
-		b.finishTimes = map[admission.ClientID]int64{}
+	if b.clocks == nil {
+		b.clocks = map[admission.ClientID]clientClock{}
 	}
-	if len(b.finishTimes) >= b.pruneLength {
+	if len(b.clocks) >= b.pruneLength {
 		// The virtual time can pass a queued write, which the client's next one must still follow.
 		bound := earliest
 		if len(b.writes) > 0 {
-			bound = min(bound, b.writes[0].startTime)
+			bound = min(bound, b.writes[0].run.startTime)
 		}
-		maps.DeleteFunc(b.finishTimes, func(_ admission.ClientID, finishTime int64) bool { return finishTime <= bound })
-		b.pruneLength = max(2*len(b.finishTimes), minPruneLength)
+		maps.DeleteFunc(b.clocks, func(_ admission.ClientID, clock clientClock) bool { return clock.finishTime <= bound })
+		b.pruneLength = max(2*len(b.clocks), minPruneLength)
 	}
-	write.startTime = earliest
-	if finishTime, isKnown := b.finishTimes[write.Client]; isKnown {
-		write.startTime = max(earliest, finishTime)
-	}
-	b.finishTimes[write.Client] = write.startTime + int64(write.EstimateBytes())
 	b.lastSubmission++
+	clock, isKnown := b.clocks[write.Client]
+	startTime := earliest
+	if isKnown {
+		startTime = max(earliest, clock.finishTime)
+	}
+	if !isKnown || startTime-clock.run.startTime >= runBytes {
+		clock.run = writeRun{startTime, b.lastSubmission}
+	}
+	clock.finishTime = startTime + int64(write.EstimateBytes())
+	b.clocks[write.Client] = clock
+	write.run = clock.run
 	write.submission = b.lastSubmission
 	b.writes = append(b.writes, write)
 	heap.Fix(&b.writes, len(b.writes)-1)
@@ -55,7 +77,7 @@ func (b *backlog) push(write Write) {
 // pop always advances the virtual time, so that a stream of new clients starves no other.
 func (b *backlog) pop() Write {
 	write := b.writes[0]
-	b.virtualTime = max(b.virtualTime+int64(write.EstimateBytes()/len(b.writes))+1, write.startTime)
+	b.virtualTime = max(b.virtualTime+int64(write.EstimateBytes()/len(b.writes))+1, write.run.startTime)
 	heap.Pop(&b.writes)
 	if write.submission == b.firstSubmission {
 		b.firstSubmission = 0
@@ -89,8 +111,11 @@ func (h writeHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *writeHeap) Push(any)     { panic("replication: append to a writeHeap and call heap.Fix") }
 
 func (h writeHeap) Less(i, j int) bool {
-	if h[i].startTime != h[j].startTime {
-		return h[i].startTime < h[j].startTime
+	if h[i].run.startTime != h[j].run.startTime {
+		return h[i].run.startTime < h[j].run.startTime
+	}
+	if h[i].run != h[j].run {
+		return h[i].run.firstSubmission < h[j].run.firstSubmission
 	}
 	return h[i].submission < h[j].submission
 }

@@ -26,8 +26,7 @@ type Write struct {
 	ArrivalTime time.Time
 	// submission and sequence count from 1, in the order of backlog.push and of writeQueue.writes.
 	submission, sequence uint64
-	// startTime is the virtual time of backlog.
-	startTime int64
+	run                  writeRun
 }
 
 // Waiter observes one write. Its methods must not block.
