@@ -153,7 +153,7 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
-	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, now) {
+	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, call.sendTime.Sub(e.operation.startTime), now) {
 		c.pool.expire(call.conn, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)
@@ -258,9 +258,12 @@ func (e *exchange) reviewQueue(now time.Time) (wakeTime time.Time) {
 
 // wait blocks the owner of e until wakeTime or a notification.
 func (e *exchange) wait(wakeTime time.Time) {
-	if e.isQueued() {
+	switch {
+	case e.isQueued():
 		e.operation.waitInQueue(wakeTime)
-	} else {
+	case e.isInFlight() && !e.isWatching && e.suspicion.isZero():
+		e.operation.waitForResponse(wakeTime)
+	default:
 		e.operation.wait(wakeTime)
 	}
 }

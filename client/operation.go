@@ -68,7 +68,19 @@ func (o *operation) checkExpiry(now time.Time) error {
 func (o *operation) wait(wakeTime time.Time) {
 	runtime := o.client.runtime
 	wakeTime = earlierTime(earlierTime(wakeTime, o.deadline), runtime.Now().Add(recheckInterval))
-	waitWithGrace(runtime, o.signal, wakeTime, o.deadline)
+	waitWithGrace(context.Background(), runtime, o.signal, wakeTime, o.deadline)
+}
+
+// waitForResponse is wait for an operation that is notified of every event but the end of its
+// context. A long wait selects on that, since polling would wake each slow request several times.
+func (o *operation) waitForResponse(wakeTime time.Time) {
+	runtime := o.client.runtime
+	wakeTime = earlierTime(wakeTime, o.deadline)
+	ctx := o.ctx
+	if wakeTime.Sub(runtime.Now()) <= recheckInterval {
+		ctx = context.Background()
+	}
+	waitWithGrace(ctx, runtime, o.signal, wakeTime, o.deadline)
 }
 
 // waitInQueue is wait for one of possibly very many operations with nothing in flight, for
@@ -102,8 +114,7 @@ func (o *operation) pause(duration time.Duration) error {
 // waitWithGrace is signal.Wait until wakeTime. A late timer shows that this process is
 // starved of CPU, so that a response may have arrived and not be read yet. The wait then
 // goes on, at most until limit, or every timeout would add work to the overload.
-func waitWithGrace(runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
-	ctx := context.Background()
+func waitWithGrace(ctx context.Context, runtime platform.Runtime, signal platform.Signal, wakeTime, limit time.Time) bool {
 	start := runtime.Now()
 	if signal.Wait(ctx, max(0, wakeTime.Sub(start))) {
 		return true

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -246,7 +247,7 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 func (s *pollSession) collectResponses(timeout time.Duration, awaited *probe) {
 	runtime := s.topology.runtime
 	answerCount := s.answerCount
-	for deadline := runtime.Now().Add(timeout); waitWithGrace(runtime, s.signal, deadline, deadline.Add(maxGrace)); {
+	for deadline := runtime.Now().Add(timeout); waitWithGrace(context.Background(), runtime, s.signal, deadline, deadline.Add(maxGrace)); {
 		for _, p := range s.probes {
 			if p.call != nil && p.call.IsDone() {
 				s.handleResponse(p)

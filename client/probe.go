@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -153,7 +154,7 @@ func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform
 		if quietTime >= disconnectTimeout {
 			call.conn.DisconnectIfSilent(0)
 		}
-		waitWithGrace(runtime, signal, wakeTime, wakeTime.Add(maxGrace))
+		waitWithGrace(context.Background(), runtime, signal, wakeTime, wakeTime.Add(maxGrace))
 	}
 }
 

@@ -14,6 +14,9 @@ const (
 	// not count against the timeout either.
 	maxLongFailures = 3
 	minLongTransfer = time.Second
+	// A queued write is sent only if deadlineMarginMultiple times the mean latency remains until
+	// its deadline, or two thirds of its time.
+	deadlineMarginMultiple = 3
 )
 
 // progressAccount is the time of an exchange that does not count against Config.Timeout.
@@ -127,11 +130,15 @@ func (e *exchange) acquireWindow(now time.Time) bool {
 	}
 	e.progress.settle()
 	_, meanLatency := e.window.getProgress()
-	remaining := o.deadline.Sub(now)
-	if o.isDeadlineFixed && remaining < min(2*meanLatency, o.deadline.Sub(o.startTime)/2) {
+	if o.isTooLateToSend(now, meanLatency) {
 		e.window.release(&e.slot, 0, now)
 		e.isDone = true
-		e.err = protocol.Errorf(ErrOverloaded, "chain %d answers after %v, and the deadline is in %v", e.chain.id, meanLatency, remaining)
+		e.err = protocol.Errorf(ErrOverloaded, "chain %d answers after %v, and the deadline is in %v", e.chain.id, meanLatency, o.deadline.Sub(now))
 	}
 	return !e.isDone
+}
+
+// isTooLateToSend reports whether a receipt is unlikely before the context's deadline. Any task may call it.
+func (o *operation) isTooLateToSend(now time.Time, meanLatency time.Duration) bool {
+	return o.isDeadlineFixed && o.deadline.Sub(now) < min(deadlineMarginMultiple*meanLatency, o.deadline.Sub(o.startTime)*2/3)
 }

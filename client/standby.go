@@ -10,7 +10,7 @@ import (
 // queueJoinDelays has the time in a queue that advances after which an append also waits in
 // a second, a third and a fourth one. A head serves its clients equally, so more queues give
 // the clients with the oldest backlog the largest share. See journal/flow-control.md.
-var queueJoinDelays = [...]time.Duration{500 * time.Millisecond, 2 * time.Second, 6 * time.Second}
+var queueJoinDelays = [...]time.Duration{400 * time.Millisecond, time.Second, 3 * time.Second}
 
 // standby is an append's position in the window of a chain other than its active one.
 type standby struct {

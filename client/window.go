@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/throughput"
 )
 
 const (
 	// A client has in flight to a chain what that chain acknowledges in windowDelay, plus
-	// minWindowBytes. The sum makes the clients of a saturated chain converge to equal rates.
-	// See journal/flow-control.md.
-	windowDelay    = 500 * time.Millisecond
-	minWindowBytes = 16 << 10
+	// minWindowBytes. The sum makes the clients of a saturated chain converge to equal rates,
+	// and each client lengthens that chain's queue by minWindowBytes. See journal/flow-control.md.
+	windowDelay        = 500 * time.Millisecond
+	minWindowBytes     = 4 << 10
+	initialWindowBytes = 12 << 10
 	// A write in flight cannot move, and a saturated head serves it at the client's fair share.
 	// So a window is at most maxWindowGrowth times what the client has had in flight, and small
 	// writes queue at a head for at most maxSmallWindowDelay.
@@ -44,6 +44,7 @@ type sendWindow struct {
 	slotCounts map[admission.Tag]int
 	// lastAdvance is the time of the last receipt, or of other progress of a write in flight.
 	lastAdvance time.Time
+	// meanLatency rises faster than it falls.
 	meanLatency time.Duration
 }
 
@@ -59,15 +60,17 @@ type windowSlot struct {
 
 // windowWaiter is a write in the queue. sendWindow.mutex guards it.
 type windowWaiter struct {
-	startTime time.Time
+	// operation is read only where it never changes.
+	operation *operation
+	// sizeBytes becomes zero if the waiter is granted without bytes.
 	sizeBytes int
-	signal    platform.Signal
 	// index is the position in the heap, or -1 once the bytes are granted.
 	index int
 }
 
 func newSmallWindow() sendWindow {
-	return sendWindow{minBytes: minWindowBytes, estimate: throughput.Window{TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth}}
+	estimate := throughput.Window{SizeBytes: initialWindowBytes, TargetDelay: windowDelay, MaxDelay: maxSmallWindowDelay, MaxGrowth: maxWindowGrowth}
+	return sendWindow{minBytes: minWindowBytes, estimate: estimate}
 }
 
 func newLargeWindow() sendWindow {
@@ -96,6 +99,8 @@ func (w *sendWindow) acquire(slot *windowSlot, o *operation, payloadBytes int, n
 		return false
 	case slot.waiter.index >= 0:
 		return false
+	default:
+		w.inFlightBytes += slot.sizeBytes - slot.waiter.sizeBytes
 	}
 	if w.searcher == slot.waiter {
 		w.searcher = nil
@@ -119,7 +124,7 @@ func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int) {
 }
 
 func (w *sendWindow) addWaiter(slot *windowSlot, o *operation) {
-	slot.waiter = &windowWaiter{startTime: o.startTime, sizeBytes: slot.sizeBytes, signal: o.signal}
+	slot.waiter = &windowWaiter{operation: o, sizeBytes: slot.sizeBytes}
 	heap.Push(&w.waiters, slot.waiter)
 }
 
@@ -140,14 +145,17 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	if w.searcher == slot.waiter {
 		w.searcher = nil
 	}
-	if slot.waiter != nil && slot.waiter.index >= 0 {
-		heap.Remove(&w.waiters, slot.waiter.index)
-	} else {
+	switch {
+	case slot.waiter == nil:
 		w.inFlightBytes -= slot.sizeBytes
+	case slot.waiter.index >= 0:
+		heap.Remove(&w.waiters, slot.waiter.index)
+	default:
+		w.inFlightBytes -= slot.waiter.sizeBytes
 	}
 	if latency > 0 {
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
-		w.meanLatency += (latency - w.meanLatency) / 4
+		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
 		w.lastAdvance = now
 	}
 	w.addSlotCount(slot.tag, -1)
@@ -155,12 +163,17 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	w.grantWaiters()
 }
 
+// grantWaiters reserves no bytes for a write that will fail for its deadline. Under an overload
+// most do, and the window would stay unused until each of them has woken in turn.
 func (w *sendWindow) grantWaiters() {
 	for len(w.waiters) > 0 && w.hasRoom() {
 		granted := w.waiters[0]
 		heap.Pop(&w.waiters)
+		if granted.operation.isTooLateToSend(w.lastAdvance, w.meanLatency) {
+			granted.sizeBytes = 0
+		}
 		w.inFlightBytes += granted.sizeBytes
-		granted.signal.Notify()
+		granted.operation.signal.Notify()
 	}
 }
 
@@ -206,7 +219,7 @@ func (w *sendWindow) notifySearcher() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.searcher != nil {
-		w.searcher.signal.Notify()
+		w.searcher.operation.signal.Notify()
 	}
 }
 
@@ -215,15 +228,17 @@ func (w *sendWindow) notifyWaiters() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, waiter := range w.waiters {
-		waiter.signal.Notify()
+		waiter.operation.signal.Notify()
 	}
 }
 
 // waiterHeap implements heap.Interface.
 type waiterHeap []*windowWaiter
 
-func (h waiterHeap) Len() int           { return len(h) }
-func (h waiterHeap) Less(i, j int) bool { return h[i].startTime.Before(h[j].startTime) }
+func (h waiterHeap) Len() int { return len(h) }
+func (h waiterHeap) Less(i, j int) bool {
+	return h[i].operation.startTime.Before(h[j].operation.startTime)
+}
 
 func (h waiterHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

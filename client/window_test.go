@@ -29,3 +29,28 @@ func TestGatewayCallerPassesAnothersBacklog(t *testing.T) {
 		t.Errorf("inFlightBytes=%d slotCounts=%v, expected an empty window", window.inFlightBytes, window.slotCounts)
 	}
 }
+
+func TestWindowReservesNoBytesForAWriteThatIsTooLate(t *testing.T) {
+	const latency = time.Second
+	window := sendWindow{minBytes: 1, meanLatency: latency}
+	window.estimate.MaxGrowth = 1e-9 // The window stays at one write.
+	start := time.Now()
+	var slots [4]windowSlot
+	for index, timeout := range []time.Duration{time.Hour, 2 * latency, 2 * latency, time.Hour} {
+		o := &operation{
+			ctx: t.Context(), signal: platform.System{}.NewSignal(),
+			startTime: start.Add(time.Duration(index)), deadline: start.Add(timeout), isDeadlineFixed: true,
+		}
+		window.acquire(&slots[index], o, minWindowBytes, start)
+	}
+	window.release(&slots[0], latency, start.Add(latency))
+	if !window.isGranted(&slots[3]) {
+		t.Error("the last write is still queued, expected it to pass the two whose deadline is near")
+	}
+	for index := range slots {
+		window.release(&slots[index], 0, time.Time{})
+	}
+	if window.inFlightBytes != 0 {
+		t.Errorf("inFlightBytes = %d, expected 0", window.inFlightBytes)
+	}
+}
