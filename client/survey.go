@@ -234,6 +234,11 @@ func (o *operation) sampleMap() (m *cluster.Map, isConfirmed bool, err error) {
 // Epochs returns the projections of a chain, oldest first, from the responding server
 // that has the most.
 func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
+	return c.EpochsFrom(ctx, chain, 1)
+}
+
+// EpochsFrom is Epochs without those before firstEpoch.
+func (c *Client) EpochsFrom(ctx context.Context, chain int, firstEpoch uint64) ([]*Projection, error) {
 	if chain < 0 {
 		return nil, protocol.Errorf(ErrInvalidArgument, "chain %d is negative", chain)
 	}
@@ -245,7 +250,7 @@ func (c *Client) Epochs(ctx context.Context, chain int) ([]*Projection, error) {
 	addresses := c.topology.listChainAddresses(c.topology.findChain(uint32(chain)))
 	history := []*Projection{}
 	for {
-		request := transport.EncodeJSON(protocol.HistoryRequest{FromEpoch: uint64(len(history)) + 1})
+		request := transport.EncodeJSON(protocol.HistoryRequest{FromEpoch: max(firstEpoch, 1) + uint64(len(history))})
 		results := surveyServers[protocol.HistoryResponse](o, addresses, protocol.TypeHistory, request, nil)
 		if err := findSurveyFailure(results); err != nil {
 			return nil, err

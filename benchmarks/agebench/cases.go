@@ -67,7 +67,13 @@ func listCases() []benchmarkCase {
 		newCommandCase("append", "measured"),
 		newCommandCase("get", formatFixtureName(0), "-"),
 		newCommandCase("ls", "fixture/"),
-		newCommandCase("epochs", "0"),
+		{"epochs command for the last one, ms", func(ctx context.Context, s *subject) (float64, error) {
+			latest, err := s.readLatestProjection(s.writableChain)
+			if err != nil {
+				return 0, err
+			}
+			return newCommandCase("epochs", fmt.Sprint(latest.Chain), "--from", fmt.Sprint(latest.Epoch)).measure(ctx, s)
+		}},
 		{"memory after the load, MiB", measureMemory},
 		{"epoch change, ms", measureEpochChange},
 		{"append after the head is killed, ms", measureFailover},

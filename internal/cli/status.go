@@ -34,13 +34,14 @@ func (c *statusCommand) Run(env *environment) error {
 }
 
 type epochsCommand struct {
-	Chain int `arg:"" help:"ID of the chain."`
+	Chain int    `arg:"" help:"ID of the chain."`
+	From  uint64 `placeholder:"EPOCH" help:"Omit the epochs before this one."`
 	clientFlags
 }
 
 func (c *epochsCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
-		projections, err := store.Epochs(env.ctx, c.Chain)
+		projections, err := store.EpochsFrom(env.ctx, c.Chain, c.From)
 		if err != nil {
 			return err
 		}

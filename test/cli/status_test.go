@@ -34,6 +34,8 @@ func TestStatusAndEpochsFollowFailures(t *testing.T) {
 	checkContains(t, s.run("epochs", "0"), head+":head", middle+":head", chain.Reason)
 	epochs := decodeJSON[[]struct{ Reason string }](t, s.run("epochs", "0", "--json"))
 	checkEqual(t, "reason of the latest epoch", epochs[chain.Epoch-1].Reason, chain.Reason)
+	last := decodeJSON[[]struct{ Epoch uint64 }](t, s.run("epochs", "0", "--json", "--from", fmt.Sprint(chain.Epoch)))
+	checkEqual(t, "first listed epoch", last[0].Epoch, chain.Epoch)
 	s.newCommand("verify", "--timeout", "2s").requireFailure("unavailable", head)
 
 	testutil.RequireNoError(t, s.cluster.Kill(middle))
