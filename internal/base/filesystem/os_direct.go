@@ -25,8 +25,8 @@ type directFile struct {
 	prepareWrites func() (hasDurableOverwrites bool, err error)
 }
 
-func newDirectFile(file osFile) directFile {
-	return directFile{file, sync.OnceValues(func() (hasDurableOverwrites bool, err error) {
+func newDirectFile(file osFile) *directFile {
+	return &directFile{file, sync.OnceValues(func() (hasDurableOverwrites bool, err error) {
 		err = file.call("lock", func(descriptor int) error {
 			var status unix.Statfs_t
 			if err := unix.Fstatfs(descriptor, &status); err != nil {
@@ -44,7 +44,7 @@ func newDirectFile(file osFile) directFile {
 	})}
 }
 
-func (f directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
+func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
 	hasDurableOverwrites, err := f.prepareWrites()
 	if err != nil || len(buffers) == 0 || len(buffers) > maxWriteBuffers {
 		return false, nil

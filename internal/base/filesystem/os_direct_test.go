@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -144,5 +145,21 @@ func TestWriteAndSyncLocksTheFile(t *testing.T) {
 	lock := unix.Flock_t{Type: unix.F_RDLCK}
 	if err := unix.FcntlFlock(other.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type != unix.F_WRLCK || lock.Start != lockOffset {
 		t.Errorf("lock = %+v, %v; expected a write lock at offset %d", lock, err, lockOffset)
+	}
+}
+
+// The disk scheduler compares files to find sequential reads.
+func TestOpenFilesAreComparable(t *testing.T) {
+	path := makePathOnDisk(t)
+	createDirectFile(t, path)
+	for _, flags := range []Flags{0, Direct, Update, Update | Direct} {
+		file, err := OS{}.Open(path, flags)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.TypeOf(file).Comparable() {
+			t.Errorf("flags %d give a %T, which is not comparable", flags, file)
+		}
+		_ = file.Close()
 	}
 }
