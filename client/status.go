@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -24,10 +25,28 @@ type Status struct {
 	Registry []RegistryNode `json:"registry"`
 	// Servers holds the reports of the servers that responded, spares included.
 	Servers []ServerStatus `json:"servers"`
+	Spares  []MapServer    `json:"spares,omitempty"`
 	// Unreachable names the other servers of the cluster map that are not lost.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// CertificateErrors says, by name, why the certificate of an unreachable server was refused.
 	CertificateErrors map[string]string `json:"certificate_errors,omitempty"`
+}
+
+// MapServer is a server as the cluster map lists it.
+type MapServer struct {
+	Name string `json:"name"`
+	// Host is the host's name, or else the host in the server's address.
+	Host string `json:"host"`
+	// State is "active", "drained" or "retiring".
+	State string `json:"state"`
+}
+
+func describeMapServers(servers []cluster.Server) (described []MapServer) {
+	for _, server := range servers {
+		addressHost, _, _ := net.SplitHostPort(server.Address)
+		described = append(described, MapServer{server.Name, cmp.Or(server.Host, addressHost), string(server.State)})
+	}
+	return described
 }
 
 // ChainStatus describes the latest known epoch of a chain.
@@ -56,6 +75,10 @@ type ChainStatus struct {
 	HandoverObstacle string `json:"handover_obstacle,omitempty"`
 	// StoredBytes is the visible length of the chain's logs.
 	StoredBytes uint64 `json:"stored_bytes"`
+	// IsStoredUnknown is true if no member of the epoch responded. StoredBytes is then zero.
+	IsStoredUnknown bool `json:"stored_unknown,omitempty"`
+	// MapServers are the chain's servers that are not lost.
+	MapServers []MapServer `json:"map_servers"`
 	// Absent names the chain's servers that are neither members nor lost.
 	Absent           []string          `json:"absent,omitempty"`
 	ProvisionalSeals []ProvisionalSeal `json:"provisional_seals,omitempty"`
@@ -93,7 +116,7 @@ type ProvisionalSeal struct {
 // summarizeChain derives the status of chain from its latest projection, which may be
 // nil, and from the reports of the servers that responded, by name.
 func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, reports map[string]*ServerStatus) ChainStatus {
-	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}, Weight: chain.NominalWeight(), UsedPercent: chain.UsedPercent}
+	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}, IsStoredUnknown: true, MapServers: describeMapServers(chain.UsableServers()), Weight: chain.NominalWeight(), UsedPercent: chain.UsedPercent}
 	for _, server := range chain.UsableServers() {
 		if projection.FindMember(server.Name) < 0 {
 			status.Absent = append(status.Absent, server.Name)
@@ -143,6 +166,7 @@ func (s *ChainStatus) addMember(projection *cluster.Projection, index int, repor
 		added.UnarchivedBytes = report.UnarchivedBytes
 		s.Full = s.Full || report.IsFull
 		s.HandoverObstacle = cmp.Or(s.HandoverObstacle, report.HandoverObstacle)
+		s.IsStoredUnknown = false
 		s.StoredBytes = max(s.StoredBytes, report.StoredBytes)
 	}
 	if missing := added.MissingBytes; missing != nil && *missing > 0 && report.RepairBytesPerSecond > 0 {

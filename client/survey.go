@@ -134,6 +134,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	m = c.topology.clusterMap.Load()
 	status.ClusterID = m.ClusterID
 	status.MapVersion = m.Version
+	status.Spares = describeMapServers(m.Spares)
 	for _, server := range listServers(m) {
 		if report := reports[server.Name]; report != nil {
 			c.topology.observeProjection(report.Projection)

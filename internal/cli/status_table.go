@@ -24,12 +24,12 @@ func printStatus(env *environment, status client.Status) error {
 		wedgeCounts[int(server.Projection.Chain)] += server.Counters.Wedges
 	}
 	for _, problem := range health.FindClusterProblems(status) {
-		problems = append(problems, problem.Text)
+		problems = append(problems, indentAdvice(problem))
 	}
 
 	reports := health.IndexReports(status)
 	hasArchive := slices.ContainsFunc(status.Servers, func(server client.ServerStatus) bool { return server.UnarchivedBytes != nil })
-	sizeHeadings := "STORED"
+	sizeHeadings := "STORED\tFREE"
 	if hasArchive {
 		sizeHeadings += "\tUNARCHIVED"
 	}
@@ -42,14 +42,14 @@ func printStatus(env *environment, status client.Status) error {
 			members[index] = formatMember(member.Name, member.Role)
 		}
 		stateCounts[chain.State.Label]++
-		sizes := humanize.Bytes(chain.StoredBytes)
+		sizes := formatOptionalBytes(chain.FindStoredBytes(), "unknown") + "\t" + formatOptionalBytes(chain.FreeBytes, "unknown")
 		if hasArchive {
-			sizes += "\t" + formatOptionalBytes(chain.UnarchivedBytes)
+			sizes += "\t" + formatOptionalBytes(chain.UnarchivedBytes, "-")
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%s\n", chain.ID, chain.State.Label, chain.Epoch, sizes,
 			wedgeCounts[chain.ID], strings.Join(members, " "), chain.Reason)
 		for _, problem := range chain.Problems {
-			problems = append(problems, fmt.Sprintf("chain %d: %s", chain.ID, strings.ReplaceAll(problem.Text, "\n", "\n      ")))
+			problems = append(problems, fmt.Sprintf("chain %d: %s", chain.ID, indentAdvice(problem)))
 		}
 	}
 
@@ -69,9 +69,13 @@ func printStatus(env *environment, status client.Status) error {
 	return table.Flush()
 }
 
-func formatOptionalBytes(sizeBytes *uint64) string {
+func indentAdvice(problem health.Problem) string {
+	return strings.ReplaceAll(problem.Text, "\n", "\n      ")
+}
+
+func formatOptionalBytes(sizeBytes *uint64, placeholder string) string {
 	if sizeBytes == nil {
-		return "-"
+		return placeholder
 	}
 	return humanize.Bytes(*sizeBytes)
 }

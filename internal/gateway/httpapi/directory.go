@@ -23,6 +23,8 @@ type indexedDirectory struct {
 	name string
 	// linkBase precedes each link. Without it links are relative, and so work behind a proxy.
 	linkBase string
+	// hasParent is true if there is a directory above, and the caller may list it.
+	hasParent bool
 }
 
 // indexFormat renders a directory index as a stream.
@@ -34,7 +36,7 @@ type indexFormat struct {
 }
 
 var (
-	htmlIndex = indexFormat{htmlContentType, writeHTMLStart, writeHTMLEntry, "", "</table>\n"}
+	htmlIndex = indexFormat{htmlContentType, writeHTMLStart, writeHTMLEntry, "", htmlEnding}
 	jsonIndex = indexFormat{"application/json", writeJSONStart, writeJSONEntry, ",", "\n]}\n"}
 )
 
@@ -62,7 +64,8 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	x.Header.Set("Content-Security-Policy", pagePolicy)
 	x.Header.Set("Vary", "Accept")
 
-	directory := indexedDirectory{x.Name, computeLinkBase(x.Request.URL.Path)}
+	parent, _ := path.Split(strings.TrimSuffix(x.Name, "/"))
+	directory := indexedDirectory{x.Name, computeLinkBase(x.Request.URL.Path), x.Name != "" && x.Principal.AuthorizeListing(parent) == nil}
 
 	// A failure within the first buffer still gets a status code.
 	body := bufio.NewWriterSize(x, frontend.RequestBytes)
@@ -126,15 +129,20 @@ h1 { font-size: 1.25rem }
 h1, a { white-space: pre-wrap; overflow-wrap: anywhere }
 th, td { padding: 0 2rem 0 0; text-align: left; font-variant-numeric: tabular-nums }
 tr > :nth-child(2) { text-align: right }
+#incomplete { position: sticky; top: 0; padding: .5rem 1rem; background: #b81f2d; color: #fff }
 </style>
 <h1>/%[1]s</h1>
+<p id="incomplete" role="alert">This listing is incomplete. If it has stopped loading, reload it.</p>
 <table>
 <tr><th>Name<th>Bytes<th>Created (UTC)
 `
 
+// htmlEnding hides the warning in htmlStart. A browser shows an aborted response without any error.
+const htmlEnding = "</table>\n<style>#incomplete { display: none }</style>\n"
+
 func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
 	_, err := fmt.Fprintf(w, htmlStart, html.EscapeString(directory.name))
-	if err == nil && directory.name != "" {
+	if err == nil && directory.hasParent {
 		_, err = io.WriteString(w, "<tr><td><a href=\"../\">../</a>\n")
 	}
 	return err

@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
+	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -50,10 +52,29 @@ func sendError(shared *frontend.Exchange, err error) {
 	switch status {
 	case http.StatusUnauthorized:
 		x.Header["Www-Authenticate"] = []string{`Basic realm="chainstore", charset="UTF-8"`, `Bearer realm="chainstore"`}
+		if x.Request.Header.Get("X-Requested-With") == "fetch" {
+			// A Basic challenge would hold the status page's refresh in a password dialog.
+			x.Header["Www-Authenticate"] = x.Header["Www-Authenticate"][1:]
+		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		x.Header.Set("Retry-After", "1")
 	}
 	x.Header.Set("Cache-Control", "no-store")
+	x.Header.Set("Vary", "Accept")
+	x.Status = status
 	// A write error means that the caller has disconnected, so it cannot be reported.
-	_ = x.sendJSON(status, protocol.Error{Code: failure.Code, Message: failure.Message})
+	_ = x.sendErrorBody(failure)
+}
+
+// sendErrorBody sends a page to a browser that navigates, and JSON to everything else. Some
+// HTTP libraries accept text/html by default, but only browsers name XHTML too.
+func (x *exchange) sendErrorBody(failure *protocol.Error) error {
+	accept := x.Request.Header.Get("Accept")
+	if strings.HasPrefix(accept, "text/html") && strings.Contains(accept, "application/xhtml+xml") {
+		if page, err := statuspage.RenderError(failure, x.Request.URL.EscapedPath()); err == nil {
+			x.Header.Set("Content-Security-Policy", pagePolicy)
+			return x.SendBody(htmlContentType, page)
+		}
+	}
+	return x.sendJSON(x.Status, protocol.Error{Code: failure.Code, Message: failure.Message})
 }

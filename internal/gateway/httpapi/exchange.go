@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pagePolicy is for the pages that the server itself renders. They have no scripts.
+	// pagePolicy is for indexes and error pages. They have no scripts.
 	pagePolicy = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 	// chainPageBytes is the charge for the status page of one chain.
 	chainPageBytes = 256 << 10

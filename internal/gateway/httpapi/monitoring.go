@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -32,13 +33,17 @@ func (h *handler) serveStatusPage(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	x.Header.Set("Content-Security-Policy", pagePolicy)
+	return x.sendPage(page)
+}
+
+func (x *exchange) sendPage(page []byte) error {
+	x.Header.Set("Content-Security-Policy", statuspage.Policy)
 	return x.SendBody(htmlContentType, page)
 }
 
 func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
 	if !x.query.Has("chain") {
-		return h.statusPage.RenderOverview()
+		return h.statusPage.RenderOverview(x.Principal.Scopes)
 	}
 	chain, err := x.parseQueryInteger("chain", 0, cluster.MaxChainCount-1)
 	if err != nil {
@@ -47,5 +52,5 @@ func (h *handler) renderStatusPage(x *exchange) ([]byte, error) {
 	if err := x.Memory.GrowTo(chainPageBytes); err != nil {
 		return nil, err
 	}
-	return h.statusPage.RenderChain(x.Context, int(chain))
+	return h.statusPage.RenderChain(x.Context, int(chain), x.Principal.Scopes)
 }

@@ -57,6 +57,7 @@ var apiRoutes = []route{
 	{"list_objects", methodPropfind, objectsPath, targetDirectory, access.Read, (*handler).findDirectoryProperties},
 	{"stat_object", methodPropfind, objectsPath, targetName, access.Read, (*handler).findObjectProperties},
 	{"usage", http.MethodGet, "/v1/usage", targetNone, access.Read, (*handler).serveUsage},
+	{"usage", http.MethodGet, "/usage", targetNone, access.Read, (*handler).serveUsagePage},
 	{"status_page", http.MethodGet, "/", targetNone, access.Monitor, (*handler).serveStatusPage},
 	{"metrics", http.MethodGet, "/metrics", targetNone, access.Monitor, (*handler).serveMetrics},
 	{"health", http.MethodGet, "/healthz", targetNone, "", (*handler).serveHealth},

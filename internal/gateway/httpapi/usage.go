@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
 	"github.com/rivenmoor/chainstore/internal/monitoring/usagequery"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -26,6 +27,22 @@ func (h *handler) serveUsage(x *exchange) error {
 		return err
 	}
 	return x.sendJSON(http.StatusOK, result)
+}
+
+func (h *handler) serveUsagePage(x *exchange) error {
+	query, err := parseUsageQuery(x)
+	if err != nil {
+		return err
+	}
+	result, err := h.fetchUsage(x, query)
+	if err != nil {
+		return err
+	}
+	page, err := statuspage.RenderUsage(result, query, x.Principal.Scopes)
+	if err != nil {
+		return err
+	}
+	return x.sendPage(page)
 }
 
 func parseUsageQuery(x *exchange) (query usagequery.Query, err error) {

@@ -9,9 +9,10 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/rivenmoor/chainstore/internal/monitoring/health"
+	"github.com/rivenmoor/chainstore/internal/monitoring/usagequery"
 )
 
-// noValue stands for a zero or unknown quantity, which keeps the others prominent.
+// noValue stands for a zero quantity, which keeps the others prominent.
 const noValue = "–"
 
 var formatFunctions = template.FuncMap{
@@ -22,6 +23,8 @@ var formatFunctions = template.FuncMap{
 	"formatPercent":       formatPercent,
 	"formatSeconds":       health.FormatSeconds,
 	"formatSymbol":        formatSymbol,
+	"formatUsageBytes":    usagequery.FormatBytes,
+	"formatSilence":       usagequery.FormatSilence,
 	"formatTime":          formatTime,
 	"computeUsedFraction": health.ComputeUsedFraction,
 }

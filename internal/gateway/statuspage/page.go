@@ -2,10 +2,7 @@
 package statuspage
 
 import (
-	"bytes"
 	"context"
-	"embed"
-	"fmt"
 	"html/template"
 	"slices"
 	"time"
@@ -25,11 +22,6 @@ const (
 	sampleTimeout   = 3 * time.Second
 	maxListedEpochs = 50
 )
-
-//go:embed templates
-var templateFiles embed.FS
-
-var templates = template.Must(template.New("").Funcs(formatFunctions).ParseFS(templateFiles, "templates/*"))
 
 // Source is the part of *client.Client that the page uses.
 type Source interface {
@@ -57,31 +49,30 @@ type snapshot struct {
 	sample   sample
 	expiry   time.Time
 	view     *clusterView
-	overview []byte
+	overview template.HTML
 }
 
 // New returns a page that queries source only when it is rendered.
 func New(source Source) *Page { return &Page{source: source} }
 
-// RenderOverview returns the page of the whole cluster. The caller must not modify
-// it. A cluster that does not answer is a problem on the page, not an error, so
-// that the page keeps refreshing.
-func (p *Page) RenderOverview() ([]byte, error) {
+// RenderOverview returns the page of the whole cluster, for a token with scopes. A cluster
+// that does not answer is a problem on the page, not an error.
+func (p *Page) RenderOverview(scopes []string) ([]byte, error) {
 	current, err := p.loadSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	return current.overview, nil
+	return newStatusLayout(current.view, current.overview).render(scopes)
 }
 
 // RenderChain returns the page of one chain's servers, disks and epochs.
-func (p *Page) RenderChain(ctx context.Context, id int) ([]byte, error) {
+func (p *Page) RenderChain(ctx context.Context, id int, scopes []string) ([]byte, error) {
 	current, err := p.loadSnapshot()
 	if err != nil {
 		return nil, err
 	}
 	if current.sample.err != nil {
-		return current.overview, nil
+		return newStatusLayout(current.view, current.overview).render(scopes)
 	}
 	if id < 0 || id >= len(current.view.Chains) {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "chain=%d is not among the cluster's %d chains", id, len(current.view.Chains))
@@ -89,21 +80,26 @@ func (p *Page) RenderChain(ctx context.Context, id int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	chain := current.view.Chains[id]
-	page := chainPage{Cluster: current.view, Chain: chain, Problems: groupProblems([]*chainView{chain}, nil)}
+	page := chainPage{Chain: chain, Problems: groupProblems([]*chainView{chain}, current.view.listProblemsBeside(chain))}
 	epochs, err := p.source.Epochs(ctx, id)
-	page.Epochs = slices.Clone(epochs[max(len(epochs)-maxListedEpochs, 0):])
+	page.OmittedEpochCount = max(len(epochs)-maxListedEpochs, 0)
+	page.Epochs = slices.Clone(epochs[page.OmittedEpochCount:])
 	page.EpochsError = err
 	slices.Reverse(page.Epochs)
-	return executeTemplate("chain.html", page)
+	main, err := executeTemplate("chain.html", page)
+	if err != nil {
+		return nil, err
+	}
+	return newStatusLayout(current.view, main).render(scopes)
 }
 
 type chainPage struct {
-	Cluster  *clusterView
 	Chain    *chainView
 	Problems []problemGroup
 	// Epochs are the latest ones, newest first.
-	Epochs      []*client.Projection
-	EpochsError error
+	Epochs            []*client.Projection
+	OmittedEpochCount int
+	EpochsError       error
 }
 
 // loadSnapshot returns the cached snapshot, or a new one that concurrent callers share.
@@ -143,12 +139,4 @@ func (p *Page) takeSample() sample {
 	start := time.Now()
 	status, err := p.source.Status(ctx)
 	return sample{status, start, err}
-}
-
-func executeTemplate(name string, data any) ([]byte, error) {
-	var page bytes.Buffer
-	if err := templates.ExecuteTemplate(&page, name, data); err != nil {
-		return nil, fmt.Errorf("render %s: %w", name, err)
-	}
-	return page.Bytes(), nil
 }

@@ -67,7 +67,7 @@ func removeTail(chain *client.ChainStatus) {
 
 func renderOverview(t *testing.T, page *Page) string {
 	t.Helper()
-	content, err := page.RenderOverview()
+	content, err := page.RenderOverview(nil)
 	if err != nil {
 		t.Errorf("RenderOverview: %v", err)
 	}
@@ -130,7 +130,7 @@ func TestChainPageShowsBothClassesOfDisk(t *testing.T) {
 				{State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 60, IsArchive: true},
 			}
 		}})
-		actual, err := page.RenderChain(t.Context(), 0)
+		actual, err := page.RenderChain(t.Context(), 0, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -149,16 +149,16 @@ func TestNamesStayText(t *testing.T) {
 			status.Servers[0].Name = markup
 			status.Servers[0].Disks = []protocol.DiskStatus{{ID: markup, Path: markup, State: protocol.DiskFailed}}
 		}})
-		chainPage, err := page.RenderChain(t.Context(), 0)
+		chainPage, err := page.RenderChain(t.Context(), 0, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, actual := range []string{renderOverview(t, page), string(chainPage)} {
-			if strings.Contains(actual, "<img") || strings.Contains(actual, `"alert`) || !strings.Contains(actual, "&lt;img") {
-				t.Errorf("markup is not escaped in:\n%s", actual)
+			if strings.Contains(actual, "<img") || strings.Contains(actual, `"alert(`) || !strings.Contains(actual, "&lt;img") {
+				t.Errorf("markup is not escaped in:\n%s", actual[strings.Index(actual, "<body"):strings.Index(actual, "<script>")])
 			}
 		}
-		if _, err := page.RenderChain(t.Context(), 1); !errors.Is(err, protocol.InvalidArgument) {
+		if _, err := page.RenderChain(t.Context(), 1, nil); !errors.Is(err, protocol.InvalidArgument) {
 			t.Errorf("RenderChain(1) = %v, expected %v", err, protocol.InvalidArgument)
 		}
 	})
@@ -195,7 +195,7 @@ func TestFailedSampleReplacesHealthyPage(t *testing.T) {
 		source.err = errors.New("no server answered")
 		time.Sleep(2 * cacheDuration)
 		actual := renderOverview(t, page)
-		expectInOrder(t, actual, `http-equiv="refresh"`, "no server answered")
+		expectInOrder(t, actual, "data-refresh-seconds", "no server answered")
 		if strings.Contains(actual, "✓") {
 			t.Error("the page still reports health")
 		}

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/monitoring/health"
 )
@@ -14,14 +15,29 @@ const maxProblemDetails = 4
 type problemGroup struct {
 	health.Condition
 	Details []detail
-	// OmittedCount is the number of occurrences beyond Details.
-	OmittedCount int
+	// FurtherDetails are shown on request.
+	FurtherDetails []detail
 }
 
 type detail struct {
 	// Chain is nil if the problem is not about one chain.
-	Chain *chainView
-	Text  string
+	Chain  *chainView
+	Text   string
+	Advice []adviceLine
+}
+
+type adviceLine struct {
+	Text      string
+	IsCommand bool
+}
+
+func newDetail(chain *chainView, problem health.Problem) detail {
+	lines := strings.Split(problem.Text, "\n")
+	result := detail{Chain: chain, Text: lines[0]}
+	for _, line := range lines[1:] {
+		result.Advice = append(result.Advice, adviceLine{line, strings.HasPrefix(line, "chainstore ")})
+	}
+	return result
 }
 
 // groupProblems groups the problems of chains and clusterProblems, the most severe first.
@@ -34,9 +50,9 @@ func groupProblems(chains []*chainView, clusterProblems []health.Problem) (group
 				groups = append(groups, problemGroup{Condition: problem.Condition})
 			}
 			if group := &groups[index]; len(group.Details) < maxProblemDetails {
-				group.Details = append(group.Details, detail{chain, problem.Text})
+				group.Details = append(group.Details, newDetail(chain, problem))
 			} else {
-				group.OmittedCount++
+				group.FurtherDetails = append(group.FurtherDetails, newDetail(chain, problem))
 			}
 		}
 	}

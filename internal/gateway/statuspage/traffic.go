@@ -30,7 +30,7 @@ func (t *traffic) addServer(previous, current *protocol.ServerStatus, interval t
 	t.Appends.BytesPerSecond += computeRate(before.AppendedBytes, after.AppendedBytes)
 	t.Reads.PerSecond += computeRate(before.Reads, after.Reads)
 	t.Reads.BytesPerSecond += computeRate(before.ReadBytes, after.ReadBytes)
-	t.RepairBytesPerSecond += computeRate(before.RepairedBytes, after.RepairedBytes)
+	t.RepairBytesPerSecond += current.RepairBytesPerSecond
 	for index := range protocol.LatencyBucketCount {
 		t.Appends.latencyCounts[index] += current.AppendLatency.Buckets[index] - previous.AppendLatency.Buckets[index]
 		t.Reads.latencyCounts[index] += current.ReadLatency.Buckets[index] - previous.ReadLatency.Buckets[index]

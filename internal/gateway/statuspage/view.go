@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,8 +19,10 @@ type clusterView struct {
 	// Chains are indexed by ID.
 	Chains []*chainView
 	traffic
-	HealthyCount              int
-	StoredBytes, MissingBytes uint64
+	sizes
+	HealthyCount int
+	// clusterProblems concern no single chain.
+	clusterProblems []health.Problem
 	// UsedFraction is the disk usage of the fullest server.
 	UsedFraction float64
 	// PeakBytesPerSecond is the append rate of the busiest chain.
@@ -28,22 +31,30 @@ type clusterView struct {
 
 type chainView struct {
 	health.Chain
-	// Servers holds the members in chain order, and then the absent servers.
-	Servers []serverView
 	traffic
-	MissingBytes uint64
+	sizes
 }
 
-type serverView struct {
-	Name string
-	// Role is a member's role, or roleAbsent.
-	Role         string
-	MissingBytes *uint64
-	// Report is nil if the server did not respond.
-	Report *client.ServerStatus
+// sizes are those of a chain, or their sums.
+type sizes struct{ Stored, Free, Missing byteTotal }
+
+// byteTotal is a sum, or its lower bound, and the number of chains whose value is unknown.
+type byteTotal struct {
+	Bytes        uint64
+	UnknownCount int
 }
 
-const roleAbsent = "absent"
+func newByteTotal(sizeBytes *uint64) byteTotal {
+	if sizeBytes == nil {
+		return byteTotal{UnknownCount: 1}
+	}
+	return byteTotal{Bytes: *sizeBytes}
+}
+
+func (t *byteTotal) add(other byteTotal) {
+	t.Bytes += other.Bytes
+	t.UnknownCount += other.UnknownCount
+}
 
 func newClusterView(previous, current sample) *clusterView {
 	view := &clusterView{Status: current.Status, Time: current.time, RateInterval: current.time.Sub(previous.time)}
@@ -59,26 +70,24 @@ func newClusterView(previous, current sample) *clusterView {
 		}
 		view.addChain(chain)
 	}
-	clusterProblems := health.FindClusterProblems(current.Status)
+	view.clusterProblems = health.FindClusterProblems(current.Status)
 	if current.err != nil {
-		clusterProblems = []health.Problem{{Condition: health.Condition{Label: "no status", Severity: health.SeverityCritical}, Text: current.err.Error()}}
+		view.clusterProblems = []health.Problem{{Condition: health.Condition{Label: "no status", Severity: health.SeverityCritical}, Text: current.err.Error()}}
 	}
-	view.Problems = groupProblems(view.Chains, clusterProblems)
+	view.Problems = groupProblems(view.Chains, view.clusterProblems)
 	return view
 }
 
 func newChainView(status client.ChainStatus, reports map[string]*client.ServerStatus) *chainView {
 	chain := &chainView{Chain: health.AssessChain(status, reports)}
+	chain.Stored = newByteTotal(chain.FindStoredBytes())
+	chain.Stored.Bytes = chain.StoredBytes
+	chain.Free = newByteTotal(chain.FreeBytes)
 	for _, member := range status.Members {
-		chain.Servers = append(chain.Servers, serverView{member.Name, member.Role, member.MissingBytes, reports[member.Name]})
+		chain.Missing.add(newByteTotal(member.MissingBytes))
 	}
-	for _, name := range status.Absent {
-		chain.Servers = append(chain.Servers, serverView{Name: name, Role: roleAbsent, Report: reports[name]})
-	}
-	for _, server := range chain.Servers {
-		if server.MissingBytes != nil {
-			chain.MissingBytes += *server.MissingBytes
-		}
+	if len(status.Members) == 0 || chain.Missing.UnknownCount > 0 {
+		chain.Missing.UnknownCount = 1
 	}
 	return chain
 }
@@ -88,10 +97,28 @@ func (v *clusterView) addChain(chain *chainView) {
 	if chain.State.Label == health.StateHealthy {
 		v.HealthyCount++
 	}
-	v.StoredBytes += chain.StoredBytes
-	v.MissingBytes += chain.MissingBytes
+	v.Stored.add(chain.Stored)
+	v.Free.add(chain.Free)
+	v.Missing.add(chain.Missing)
 	v.UsedFraction = max(v.UsedFraction, chain.UsedFraction)
 	v.PeakBytesPerSecond = max(v.PeakBytesPerSecond, chain.Appends.BytesPerSecond)
+}
+
+// listProblemsBeside returns what the page of chain shows of the rest of the cluster.
+func (v *clusterView) listProblemsBeside(chain *chainView) []health.Problem {
+	others := health.Problem{Condition: health.Condition{Label: "other chains"}}
+	otherCount := 0
+	for _, other := range v.Chains {
+		if other != chain && len(other.Problems) > 0 {
+			others.Severity = max(others.Severity, other.Problems[0].Severity)
+			otherCount++
+		}
+	}
+	if otherCount == 0 {
+		return v.clusterProblems
+	}
+	others.Text = fmt.Sprintf("problems on %d of the other chains; the status page lists them", otherCount)
+	return append(slices.Clip(v.clusterProblems), others)
 }
 
 // ChainsBySeverity returns the chains with the most severe state first.

@@ -39,11 +39,17 @@ type Chain struct {
 	State Condition
 	// Problems has the most severe first.
 	Problems []Problem
+	// Servers holds the members in chain order, and then the absent servers.
+	Servers []Server
+	// FreeBytes is the least that a server has. It is nil if none responded.
+	FreeBytes *uint64
 	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
 	// UnarchivedBytes is the most that a member has yet to archive. It is nil if none reports archive disks.
 	UnarchivedBytes *uint64
 
+	// fullest is the server with UsedFraction.
+	fullest *Server
 	// fillingLogDisks describes the servers with archive disks whose log disks have little space.
 	fillingLogDisks []string
 }
@@ -58,7 +64,7 @@ var chainConditions = []struct {
 	{Condition{StateUnavailable, SeverityCritical}, StateUnavailable, describeUnavailable},
 	{Condition{StateReadOnly, SeverityCritical}, StateReadOnly, describeReadOnly},
 	{Condition{StateFull, SeverityCritical}, StateFull, describeFull},
-	{Condition{"alarm", SeverityCritical}, StateDegraded, func(c *Chain) []string { return c.Alarms }},
+	{Condition{"alarm", SeverityCritical}, StateDegraded, describeAlarms},
 	{Condition{"provisional seal", SeverityCritical}, StateDegraded, describeSeals},
 	{Condition{StateDegraded, SeverityWarning}, StateDegraded, describeMissingMembers},
 	{Condition{"absent", SeverityWarning}, "", describeOtherAbsences},
@@ -69,20 +75,27 @@ var chainConditions = []struct {
 	{Condition{StateFull, SeverityNotice}, StateFull, describeFullWithoutSlots},
 }
 
+var absenceLabels = []string{StateUnavailable, StateReadOnly, StateDegraded, "absent"}
+
 // AssessChain classifies status. reports is the result of IndexReports.
 func AssessChain(status client.ChainStatus, reports map[string]*client.ServerStatus) Chain {
-	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}}
+	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}, Servers: assessServers(status, reports)}
 	for _, member := range status.Members {
-		chain.addDiskUsage(reports[member.Name])
 		if member.UnarchivedBytes != nil && (chain.UnarchivedBytes == nil || *member.UnarchivedBytes > *chain.UnarchivedBytes) {
 			chain.UnarchivedBytes = member.UnarchivedBytes
 		}
 	}
-	for _, name := range status.Absent {
-		chain.addDiskUsage(reports[name])
+	for index := range chain.Servers {
+		chain.addDiskUsage(&chain.Servers[index])
 	}
+	advice := chain.listAdvice()
 	for _, condition := range chainConditions {
 		for _, text := range condition.describe(&chain) {
+			// The advice about absent servers follows the most severe problem that they cause.
+			if slices.Contains(absenceLabels, condition.Label) {
+				text = appendAdvice(text, advice...)
+				advice = nil
+			}
 			chain.Problems = append(chain.Problems, Problem{condition.Condition, text})
 			if chain.State.Label == StateHealthy && condition.state != "" {
 				chain.State = Condition{condition.state, condition.Severity}
@@ -92,28 +105,26 @@ func AssessChain(status client.ChainStatus, reports map[string]*client.ServerSta
 	return chain
 }
 
-func (c *Chain) addDiskUsage(report *client.ServerStatus) {
+func (c *Chain) addDiskUsage(server *Server) {
+	report := server.Report
 	if report == nil {
 		return
 	}
 	hasArchive := report.UnarchivedBytes != nil
-	c.UsedFraction = max(c.UsedFraction, computeClassUsage(report, hasArchive))
-	if logUsage := computeClassUsage(report, false); hasArchive && logUsage >= lowLogSpaceFraction {
-		c.fillingLogDisks = append(c.fillingLogDisks, fmt.Sprintf("the log disks of %s are %.0f%% full, with %s not archived",
-			report.Name, 100*logUsage, humanize.Bytes(*report.UnarchivedBytes)))
+	if usage := ComputeUsedFraction(sumClassSpace(report, hasArchive)); usage >= c.UsedFraction {
+		c.UsedFraction, c.fullest = usage, server
+	}
+	if c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes {
+		c.FreeBytes = server.FreeBytes
+	}
+	if logUsage := ComputeUsedFraction(sumClassSpace(report, false)); hasArchive && logUsage >= lowLogSpaceFraction {
+		c.fillingLogDisks = append(c.fillingLogDisks, fmt.Sprintf("the log disks of %s are %.0f%% full, with %s not archived\nLook for failed, slow or full archive disks on host %s.",
+			report.Name, 100*logUsage, humanize.Bytes(*report.UnarchivedBytes), server.Host))
 	}
 }
 
-// computeClassUsage returns the used fraction of a server's archive disks, or of its log disks.
-func computeClassUsage(report *client.ServerStatus, isArchive bool) float64 {
-	var totalBytes, availableBytes uint64
-	for _, disk := range report.Disks {
-		if disk.IsArchive == isArchive {
-			totalBytes += disk.TotalBytes
-			availableBytes += disk.AvailableBytes
-		}
-	}
-	return ComputeUsedFraction(totalBytes, availableBytes)
+func appendAdvice(text string, lines ...string) string {
+	return strings.Join(append([]string{text}, lines...), "\n")
 }
 
 // describeIf returns one formatted text if hasOccurred, and otherwise none.
@@ -125,6 +136,9 @@ func describeIf(hasOccurred bool, format string, arguments ...any) []string {
 }
 
 func describeUnavailable(c *Chain) []string {
+	if !c.IsAnswering() && !c.IsEarlierOwner {
+		return []string{"no server answers, so its data cannot be read now"}
+	}
 	if c.Epoch == 0 {
 		return []string{"no epoch is known"}
 	}
@@ -136,7 +150,7 @@ func describeUnavailable(c *Chain) []string {
 }
 
 func describeReadOnly(c *Chain) []string {
-	return describeIf(len(c.Members) == 1, "one member remains, and appends need 2")
+	return describeIf(len(c.Members) == 1 && c.Servers[0].Condition != ServerDown, "one member remains, and appends need 2")
 }
 
 func describeFull(c *Chain) []string {
@@ -157,13 +171,27 @@ func formatSlots(c *Chain) string {
 	return fmt.Sprintf("%.3g%% of the object names and idempotency keys", 100*float64(c.SlotCount)/cluster.SlotCount)
 }
 
+func describeAlarms(c *Chain) []string {
+	texts := slices.Clone(c.Alarms)
+	if last := len(texts) - 1; last >= 0 {
+		texts[last] = appendAdvice(texts[last], c.listDiskAdvice()...)
+	}
+	return texts
+}
+
 func describeSeals(c *Chain) (texts []string) {
+	// Without an answer the seals may be out of date, and the commands would give up the whole chain.
+	if !c.IsAnswering() {
+		return nil
+	}
 	for _, seal := range c.ProvisionalSeals {
 		text := fmt.Sprintf("the seal of epoch %d is provisional, so listings and new objects may fail; ", seal.Epoch)
 		if len(seal.Commands) == 0 {
 			text += "every server is heard or declared lost, so a later epoch makes it final"
 		} else {
-			text += fmt.Sprintf("it waits for %s. Only if that data is permanently lost, run:\n%s", joinNames(seal.PendingMembers), strings.Join(seal.Commands, "\n"))
+			text += "it waits for " + joinNames(seal.PendingMembers)
+			text = appendAdvice(text, c.formatSealAdvice(seal), "Only if that hardware is destroyed, give up its data:")
+			text = appendAdvice(text, seal.Commands...)
 		}
 		texts = append(texts, text)
 	}
@@ -175,38 +203,55 @@ func (c *Chain) hasTwoMembers() bool {
 }
 
 func describeMissingMembers(c *Chain) []string {
-	return describeIf(c.hasTwoMembers(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
+	return describeIf(c.hasTwoMembers() && c.IsAnswering(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
 }
 
 func describeOtherAbsences(c *Chain) []string {
 	absences := formatAbsences(c)
-	return describeIf(!c.hasTwoMembers() && absences != "", "%s", absences)
+	return describeIf(!c.hasTwoMembers() && c.IsAnswering() && absences != "", "%s", absences)
 }
 
 func formatAbsences(c *Chain) string {
-	serverCount := len(c.Members) + len(c.Absent)
+	serverCount := len(c.Servers)
+	var absences []string
+	for _, server := range c.Servers[len(c.Members):] {
+		absences = append(absences, server.Name+" ("+server.Condition+")")
+	}
 	return strings.Join(slices.Concat(
-		describeIf(len(c.Absent) > 0, "not in the current epoch: %s", joinNames(c.Absent)),
+		describeIf(len(c.Absent) > 0, "not in the current epoch: %s", joinNames(absences)),
 		describeIf(serverCount < cluster.ReplicaCount, "%d of %d servers remain until a spare replaces each lost one", serverCount, cluster.ReplicaCount),
 	), "; ")
 }
 
 func describeLowSpace(c *Chain) []string {
-	return describeIf(!c.Full && c.UsedFraction >= lowSpaceFraction, "a server's disks are %.0f%% full", 100*c.UsedFraction)
+	if c.Full || c.UsedFraction < lowSpaceFraction {
+		return nil
+	}
+	return []string{fmt.Sprintf("the disks of %s are %.0f%% full, with %s free\nAdd disks to %s, or add chains.",
+		c.fullest.Name, 100*c.UsedFraction, humanize.Bytes(*c.fullest.FreeBytes), c.fullest.formatLocation())}
 }
 
+const stalledRepairAdvice = "\nIf that lasts, start every server of the chain. Then list what no server has:\nchainstore verify"
+
 func describeRepair(c *Chain) (texts []string) {
-	for _, member := range c.Members {
+	isStalled := false
+	for _, member := range c.Servers {
 		text := member.Name + " is repairing"
 		if member.MissingBytes != nil && *member.MissingBytes > 0 {
 			text += fmt.Sprintf(", %s of %s missing", humanize.Bytes(*member.MissingBytes), humanize.Bytes(c.StoredBytes))
 			if c.RepairSeconds != nil {
 				text += ", about " + FormatSeconds(*c.RepairSeconds) + " left"
+			} else {
+				text += ", no progress now, so the time left is unknown"
+				isStalled = true
 			}
-		} else if member.Role != "repairing" {
+		} else if member.Condition != ServerRepairing {
 			continue
 		}
 		texts = append(texts, text)
+	}
+	if isStalled {
+		texts[len(texts)-1] += stalledRepairAdvice
 	}
 	return texts
 }

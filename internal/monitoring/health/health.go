@@ -33,6 +33,7 @@ type Condition struct {
 // Problem is one occurrence of a condition.
 type Problem struct {
 	Condition
+	// Text states the problem in its first line. Further lines are advice, the safe action first, and commands.
 	Text string
 }
 
@@ -48,7 +49,14 @@ func IndexReports(status client.Status) map[string]*client.ServerStatus {
 // FindClusterProblems returns the problems that concern no single chain.
 func FindClusterProblems(status client.Status) (problems []Problem) {
 	if len(status.Unreachable) > 0 {
-		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, "no response from " + joinNames(status.Unreachable)})
+		// The problems of the chains have the advice about their servers.
+		text := "no response from " + joinNames(status.Unreachable)
+		for _, spare := range status.Spares {
+			if slices.Contains(status.Unreachable, spare.Name) {
+				text = appendAdvice(text, fmt.Sprintf("Start the spare %s on host %s.", spare.Name, spare.Host))
+			}
+		}
+		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, text})
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {
 		problems = append(problems, Problem{Condition{"certificate", SeverityCritical}, fmt.Sprintf(

@@ -14,6 +14,7 @@ const nearQuotaFraction = 0.8
 // findRegistryProblems returns the most severe problem first.
 func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
 	const consequence = "appends and reads continue, but no chain can replace a failed member"
+	const startAdvice, quotaAdvice = "\nStart the registry nodes that are down, and read their logs.", "\nRebuild the registry as the runbook says, which drops old maps."
 	var nonVoters, nearQuota []string
 	isFull := false
 	for _, node := range nodes {
@@ -31,15 +32,15 @@ func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
 		problems = append(problems, Problem{Condition{"registry", severity}, text})
 	}
 	if isFull {
-		addProblem(SeverityCritical, "the registry has reached its quota (etcd alarm NOSPACE): "+consequence)
+		addProblem(SeverityCritical, "the registry has reached its quota (etcd alarm NOSPACE): "+consequence+quotaAdvice)
 	}
 	if 2*len(nonVoters) >= len(nodes) {
-		addProblem(SeverityCritical, "no registry quorum is known: "+consequence)
+		addProblem(SeverityCritical, "no registry quorum is known: "+consequence+startAdvice)
 	} else if len(nonVoters) > 0 {
-		addProblem(SeverityWarning, "not voting: "+joinNames(nonVoters))
+		addProblem(SeverityWarning, "not voting: "+joinNames(nonVoters)+startAdvice)
 	}
 	if !isFull && len(nearQuota) > 0 {
-		addProblem(SeverityWarning, "the registry is near its quota: "+joinNames(nearQuota))
+		addProblem(SeverityWarning, "the registry is near its quota: "+joinNames(nearQuota)+quotaAdvice)
 	}
 	return problems
 }

@@ -142,12 +142,24 @@ func (p *pacer) recordSpeed(sizeBytes uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.runtime.Now()
+	if p.speedSince.IsZero() {
+		// The time that these bytes took is unknown, so the interval starts after them.
+		p.speedSince = now
+		return
+	}
 	p.speedBytes += sizeBytes
 	if elapsed := now.Sub(p.speedSince); elapsed >= speedInterval {
 		p.speed = float64(p.speedBytes) / elapsed.Seconds()
 		p.speedSince = now
 		p.speedBytes = 0
 	}
+}
+
+// resetSpeed follows a pass without progress. Neither its bytes nor the pause after it count for the speed.
+func (p *pacer) resetSpeed() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.speed, p.speedSince, p.speedBytes = 0, time.Time{}, 0
 }
 
 func (p *pacer) measureSpeed() float64 {

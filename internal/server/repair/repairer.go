@@ -111,6 +111,7 @@ func (r *Repairer) Run() {
 		if r.FindDeficit(r.Epochs.View()).MissingBytes > 0 && r.repairDeficit() {
 			delay = checkInterval
 		} else {
+			r.pacer.resetSpeed()
 			delay = min(2*delay, maximumRetryDelay)
 		}
 		if epochChanged.Wait(r.Runtime.Context(), delay) {
