@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -47,7 +49,7 @@ func (OS) Open(path string, flags Flags) (File, error) {
 			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
 		}
 	}
-	file := osFile{os.NewFile(uintptr(descriptor), path)}
+	file := osFile{File: os.NewFile(uintptr(descriptor), path)}
 	if flags == Create || flags == Update {
 		return writeBehindFile{file}, nil
 	}
@@ -73,13 +75,17 @@ func (OS) List(directory string) ([]string, error) {
 }
 
 // Remove implements FileSystem.
-func (OS) Remove(path string) error { return os.RemoveAll(path) }
+func (OS) Remove(path string) error {
+	platform.PrepareToBlock()
+	return os.RemoveAll(path)
+}
 
 // Rename implements FileSystem.
 func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
 // SyncDirectory implements FileSystem.
 func (OS) SyncDirectory(directory string) error {
+	platform.PrepareToBlock()
 	file, err := os.Open(directory)
 	if err != nil {
 		return err
@@ -94,7 +100,7 @@ func (OS) Lock(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = osFile{file}.call("lock", func(descriptor int) error {
+	err = osFile{File: file}.call("lock", func(descriptor int) error {
 		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return ErrLocked
@@ -132,9 +138,26 @@ func (OS) MeasureSpace(directory string) (Space, error) {
 	return Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC}, err
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// isInMemory may be true if the filesystem has no device.
+	isInMemory bool
+}
+
+// prepareToBlock precedes the calls that usually wait for the device.
+func (f osFile) prepareToBlock() {
+	if !f.isInMemory {
+		platform.PrepareToBlock()
+	}
+}
+
+func (f osFile) ReadAt(destination []byte, offset int64) (int, error) {
+	f.prepareToBlock()
+	return f.File.ReadAt(destination, offset)
+}
 
 func (f osFile) WriteBuffers(buffers [][]byte, offset int64) error {
+	f.prepareToBlock()
 	return f.call("write", func(descriptor int) error {
 		for len(buffers) > 0 {
 			count, err := unix.Pwritev(descriptor, buffers[:min(len(buffers), maxWriteBuffers)], offset)
@@ -162,7 +185,10 @@ func (f osFile) Allocate(sizeBytes int64) error {
 	return err
 }
 
-func (f osFile) Sync() error { return f.call("sync", unix.Fdatasync) }
+func (f osFile) Sync() error {
+	f.prepareToBlock()
+	return f.call("sync", unix.Fdatasync)
+}
 
 func (f osFile) Size() (int64, error) {
 	information, err := f.Stat()

@@ -102,6 +102,7 @@ func (f bufferedFile) submitReads(ranges []rangeset.Range) error {
 	}
 	slots <- struct{}{}
 	defer func() { <-slots }()
+	f.prepareToBlock()
 	return f.call("prefetch", func(descriptor int) error {
 		for _, r := range ranges {
 			_ = unix.Fadvise(descriptor, int64(r.Start), int64(r.Length()), unix.FADV_WILLNEED) // It is only a hint.

@@ -20,33 +20,29 @@ var lockOffset = 1 + rand.Int64N(1<<62)
 // directFile is written with direct I/O.
 type directFile struct {
 	osFile
-	// prepareWrites reports whether a write with RWF_DSYNC can replace a sync. After an error, the
-	// file is written with ordinary system calls.
-	prepareWrites func() (hasDurableOverwrites bool, err error)
+	// hasDurableOverwrites is true if a write with RWF_DSYNC can replace a sync. FUSE, for one,
+	// sends no sync for an asynchronous direct write.
+	hasDurableOverwrites bool
+	// lockOnce must succeed before a write through io_uring.
+	lockOnce func() error
 }
 
 func newDirectFile(file osFile) *directFile {
-	return &directFile{file, sync.OnceValues(func() (hasDurableOverwrites bool, err error) {
-		err = file.call("lock", func(descriptor int) error {
-			var status unix.Statfs_t
-			if err := unix.Fstatfs(descriptor, &status); err != nil {
-				return err
-			}
-			// A write to memory waits for nothing. Through a worker, it lowered the throughput by 13%.
-			if status.Type == unix.TMPFS_MAGIC {
-				return errors.ErrUnsupported
-			}
-			// FUSE, for one, sends no sync for an asynchronous direct write.
-			hasDurableOverwrites = status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC
-			return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: lockOffset, Len: 1})
-		})
-		return hasDurableOverwrites, err
-	})}
+	var status unix.Statfs_t
+	_ = file.call("statfs", func(descriptor int) error { return unix.Fstatfs(descriptor, &status) }) // An unknown type is safe.
+	file.isInMemory = status.Type == unix.TMPFS_MAGIC
+	lock := func(descriptor int) error {
+		return unix.FcntlFlock(uintptr(descriptor), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK, Start: lockOffset, Len: 1})
+	}
+	return &directFile{
+		osFile: file, hasDurableOverwrites: status.Type == unix.EXT4_SUPER_MAGIC || status.Type == unix.XFS_SUPER_MAGIC,
+		lockOnce: sync.OnceValue(func() error { return file.call("lock", lock) }),
+	}
 }
 
 func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
-	hasDurableOverwrites, err := f.prepareWrites()
-	if err != nil || len(buffers) == 0 || len(buffers) > maxWriteBuffers {
+	// A write to memory waits for nothing. Through a worker, it lowered the throughput by 13%.
+	if f.isInMemory || len(buffers) == 0 || len(buffers) > maxWriteBuffers || f.lockOnce() != nil {
 		return false, nil
 	}
 	sizeBytes := 0
@@ -56,7 +52,7 @@ func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone boo
 	var operations []iouring.Operation
 	err = f.call("write", func(descriptor int) error {
 		// Before Linux 6.7, ext4 did not sync the new size of a direct write with RWF_DSYNC.
-		if hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor) {
+		if f.hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor) {
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, unix.RWF_DSYNC)}
 		} else {
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0), iouring.NewSync(descriptor)}
@@ -103,6 +99,7 @@ func waitForEarlierProcesses(descriptor int) {
 
 // Sync covers the last writes of a killed process too.
 func (f bufferedFile) Sync() error {
+	f.prepareToBlock()
 	return f.call("sync", func(descriptor int) error {
 		waitForEarlierProcesses(descriptor)
 		return unix.Fdatasync(descriptor)

@@ -71,7 +71,7 @@ func TestWriteAndSyncLeavesNoDirtyPage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer raw.Close()
-	file := newDirectFile(osFile{raw})
+	file := newDirectFile(osFile{File: raw})
 	for _, name := range []string{"append", "overwrite"} {
 		if err := WriteAndSync(file, [][]byte{newBlock(1)}, 0); err != nil {
 			t.Fatal(err)

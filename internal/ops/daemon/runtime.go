@@ -16,9 +16,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
+	// maxProcessorCount keeps the scheduler and the collector of each server small
+	// on a host that runs many.
+	maxProcessorCount = 8
 	// The soft memory limit grows with the connections. Otherwise their stacks and buffers
 	// alone exceed it, and the collector runs continuously. See journal/many-connections.md.
 	memoryLimitBytes      = 400 << 20
@@ -37,7 +41,7 @@ const (
 // configureRuntime applies each default that the environment does not override.
 func configureRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		go adjustProcessorCount(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+		go platform.AdjustProcessorCount(min(runtime.GOMAXPROCS(0), maxProcessorCount))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes)

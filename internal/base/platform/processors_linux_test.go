@@ -1,6 +1,7 @@
-package daemon
+package platform
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -29,6 +30,22 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		}
 		if sizer.count != testCase.expected {
 			t.Errorf("%s: count = %d, expected %d", testCase.name, sizer.count, testCase.expected)
+		}
+	}
+}
+
+func TestBlockingCallsGetAllProcessors(t *testing.T) {
+	sizer := &processorSizer{count: 1, maxCount: 3}
+	defer processors.apply(&processorSizer{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)})
+	processors.apply(sizer)
+	for _, testCase := range []struct{ callCount, expectedDuring, expectedAfter int }{{0, 1, 1}, {sporadicCallCount, 3, 1}, {sporadicCallCount + 1, 3, 3}, {0, 3, 1}} {
+		for range testCase.callCount {
+			PrepareToBlock()
+		}
+		during := runtime.GOMAXPROCS(0)
+		processors.apply(sizer)
+		if after := runtime.GOMAXPROCS(0); during != testCase.expectedDuring || after != testCase.expectedAfter {
+			t.Errorf("GOMAXPROCS is %d during the interval and %d after it, expected %+v", during, after, testCase)
 		}
 	}
 }

@@ -1,8 +1,10 @@
-package daemon
+package platform
 
 import (
 	"math"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -11,9 +13,6 @@ import (
 // single one, the thread that read a batch also builds, forwards and writes it. So a server uses only
 // the processors that its load needs. See journal/run-to-completion.md.
 const (
-	// maxProcessorCount keeps the scheduler and the collector of each server small
-	// on a host that runs many.
-	maxProcessorCount = 8
 	// Above growUtilization of its processors a server takes all. After shrinkDelay it keeps
 	// as many as its peak would have used at targetUtilization.
 	growUtilization   = 0.75
@@ -23,6 +22,8 @@ const (
 	busySampleInterval = 50 * time.Millisecond
 	idleSampleInterval = 125 * time.Millisecond
 	idleCores          = 0.02
+	// After more blocking calls than sporadicCallCount, the next interval keeps all processors too.
+	sporadicCallCount = 4
 )
 
 // processorSizer chooses GOMAXPROCS from samples of the CPU usage.
@@ -52,12 +53,49 @@ func measureCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// adjustProcessorCount never returns.
-func adjustProcessorCount(maxCount int) {
+// processorLimit sets GOMAXPROCS. It is safe for concurrent use.
+type processorLimit struct {
+	blockingCallCount atomic.Int64
+	// liftedCount is the count for blocking calls while GOMAXPROCS is below that, and otherwise zero.
+	liftedCount atomic.Int64
+	mutex       sync.Mutex
+}
+
+var processors processorLimit
+
+// PrepareToBlock precedes a system call that waits for a disk. Its thread keeps a processor until
+// the runtime's monitor notices, which takes up to 20 ms, so the other tasks need their own.
+func PrepareToBlock() {
+	processors.blockingCallCount.Add(1)
+	if processors.liftedCount.Load() == 0 {
+		return
+	}
+	processors.mutex.Lock()
+	defer processors.mutex.Unlock()
+	if count := processors.liftedCount.Swap(0); count > 0 {
+		runtime.GOMAXPROCS(int(count))
+	}
+}
+
+// apply ends a sample interval. A change stops the world, which also takes the processors from
+// the calls that are still blocked.
+func (l *processorLimit) apply(sizer *processorSizer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count, liftedCount := sizer.count, sizer.maxCount
+	if l.blockingCallCount.Swap(0) > sporadicCallCount || count == sizer.maxCount {
+		count, liftedCount = sizer.maxCount, 0
+	}
+	l.liftedCount.Store(int64(liftedCount))
+	runtime.GOMAXPROCS(count)
+}
+
+// AdjustProcessorCount keeps GOMAXPROCS between 1 and maxCount, and never returns.
+func AdjustProcessorCount(maxCount int) {
 	sizer := processorSizer{count: maxCount, maxCount: maxCount}
 	lastTime, lastCPUTime := time.Now(), measureCPUTime()
 	for interval := busySampleInterval; ; {
-		runtime.GOMAXPROCS(sizer.count) // This stops the world only for a change.
+		processors.apply(&sizer)
 		time.Sleep(interval)
 		now, cpuTime := time.Now(), measureCPUTime()
 		cores := float64(cpuTime-lastCPUTime) / float64(now.Sub(lastTime))
