@@ -18,9 +18,10 @@ const (
 	growUtilization   = 0.75
 	targetUtilization = 0.6
 	shrinkDelay       = 500 * time.Millisecond
-	// Each sample wakes the process, so one that uses less than idleCores is sampled less often.
+	// Below idleCores, one processor saves nothing. Such a server keeps all for the next burst,
+	// and is sampled less often, since each sample wakes it.
 	busySampleInterval = 50 * time.Millisecond
-	idleSampleInterval = 125 * time.Millisecond
+	idleSampleInterval = 250 * time.Millisecond
 	idleCores          = 0.02
 	// After more blocking calls than sporadicCallCount, the next interval keeps all processors too.
 	sporadicCallCount = 4
@@ -39,7 +40,7 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakCores = max(s.peakCores, cores)
 	s.peakAge += interval
 	switch {
-	case cores > growUtilization*float64(s.count):
+	case cores < idleCores || cores > growUtilization*float64(s.count):
 		*s = processorSizer{count: s.maxCount, maxCount: s.maxCount}
 	case s.peakAge >= shrinkDelay:
 		neededCount := max(1, int(math.Ceil(s.peakCores/targetUtilization)))

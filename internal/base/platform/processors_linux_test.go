@@ -15,13 +15,14 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		samples  []float64
 		expected int
 	}{
-		{"idle", 8, repeat(0, sampleCount), 1},
-		{"short pause", 8, repeat(0, sampleCount-1), 8},
+		{"low load", 8, repeat(0.1, sampleCount), 1},
+		{"idle", 1, repeat(0.01, 2*sampleCount), 8},
+		{"short pause", 8, repeat(0.1, sampleCount-1), 8},
 		{"one peak", 8, append(repeat(0.1, sampleCount-1), 2), 4},
 		{"old peak", 8, append([]float64{2}, repeat(0.1, 2*sampleCount-1)...), 1},
 		{"burst", 1, []float64{0.8}, 8},
 		{"between the thresholds", 1, repeat(0.7, 3*sampleCount), 1},
-		{"burst restarts the delay", 1, slices.Concat(repeat(0, sampleCount-2), []float64{1}, repeat(0, sampleCount-1)), 8},
+		{"burst restarts the delay", 1, slices.Concat(repeat(0.1, sampleCount-2), []float64{1}, repeat(0.1, sampleCount-1)), 8},
 	}
 	for _, testCase := range testCases {
 		sizer := processorSizer{count: testCase.count, maxCount: 8}
