@@ -125,3 +125,18 @@ func FuzzReadTable(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkAdd(b *testing.B) {
+	for _, nameCount := range []int{9000, 2_000_000} {
+		writes := make([]Write, nameCount)
+		for index := range writes {
+			writes[index] = appendTo(fmt.Sprint("lab/instrument-", index), 4096, int64(index))
+		}
+		b.Run(fmt.Sprint(nameCount, "-names"), func(b *testing.B) {
+			var table Table
+			for index := 0; b.Loop(); index++ {
+				table.Add(writes[index%nameCount])
+			}
+		})
+	}
+}
