@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -53,6 +54,39 @@ func TestAssessChain(t *testing.T) {
 		}
 		if actual := fmt.Sprint(assessed.State.Label, " ", labels); actual != testCase.expected {
 			t.Errorf("%s: assessment = %q, expected %q", testCase.name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
+	type report = client.ServerStatus
+	for expected, modify := range map[string]func(*client.ChainStatus, map[string]*report){
+		"Check that /srv/1 is mounted on host h2, and restart b.": func(c *client.ChainStatus, reports map[string]*report) {
+			c.Alarms = []string{"b: disk is missing"}
+			reports["b"].Disks = []protocol.DiskStatus{{Path: "/srv/1", State: protocol.DiskMissing}}
+		},
+		"Mount /srv/1 on host h2, and restart b. That is enough": func(c *client.ChainStatus, reports map[string]*report) {
+			c.ProvisionalSeals = []client.ProvisionalSeal{{PendingMembers: []string{"b"}, Commands: []string{"chainstore admin declare-lost"}}}
+			reports["b"].Disks = []protocol.DiskStatus{{Path: "/srv/1", State: protocol.DiskFailed}}
+		},
+		"Add disks to b on host h2": func(_ *client.ChainStatus, reports map[string]*report) {
+			reports["b"].Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 5}}
+		},
+		// A chain that cannot write needs its drained server.
+		"Start b on host h2.": func(c *client.ChainStatus, reports map[string]*report) {
+			c.Writable, c.Members, c.Absent, c.MapServers[0].State = false, c.Members[:1], []string{"b"}, "drained"
+			delete(reports, "b")
+		},
+	} {
+		status := client.ChainStatus{Epoch: 1, Writable: true, MapServers: []client.MapServer{{Name: "b", Host: "h2"}}}
+		reports := map[string]*report{}
+		for _, name := range []string{"a", "b", "c"} {
+			status.Members = append(status.Members, client.MemberStatus{Name: name, Reachable: true})
+			reports[name] = &report{Name: name}
+		}
+		modify(&status, reports)
+		if _, actual, _ := strings.Cut(AssessChain(status, reports).Problems[0].Text, "\n"); !strings.HasPrefix(actual, expected) {
+			t.Errorf("advice = %q, expected it to start with %q", actual, expected)
 		}
 	}
 }

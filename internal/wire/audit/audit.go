@@ -73,17 +73,20 @@ func (r *Record) classify() class {
 // entry is a record that shares no memory with its request.
 type entry struct {
 	Record
-	time time.Time
+	class class
+	time  time.Time
 }
 
 func newEntry(record Record) *entry {
+	// The copy of Err keeps only its first code, which may not be the refusal.
+	class := record.classify()
 	record.Name = copyPrefix(record.Name, maxNameBytes)
 	record.Detail = copyPrefix(record.Detail, maxDetailBytes)
 	if record.Err != nil {
 		failure := protocol.AsError(record.Err)
 		record.Err = &protocol.Error{Code: failure.Code, Message: copyPrefix(failure.Message, maxErrorBytes)}
 	}
-	return &entry{record, time.Now()}
+	return &entry{record, class, time.Now()}
 }
 
 func copyPrefix(text string, maxBytes int) string {
@@ -102,7 +105,7 @@ func (e *entry) write(handler slog.Handler) error {
 		outcome, message = string(failure.Code), failure.Message
 	}
 	for _, field := range [...][2]string{
-		{"class", classNames[e.classify()]}, {"protocol", e.Protocol}, {"operation", e.Operation}, {"name", e.Name}, {"token_id", e.TokenID},
+		{"class", classNames[e.class]}, {"protocol", e.Protocol}, {"operation", e.Operation}, {"name", e.Name}, {"token_id", e.TokenID},
 		{"identity", e.Identity}, {"peer", e.Peer}, {"outcome", outcome}, {"error", message}, {"detail", e.Detail},
 	} {
 		if field[1] != "" {
@@ -178,7 +181,7 @@ func (l *Log) Run(ctx context.Context) {
 
 func (l *Log) writeEntry(next *entry) {
 	if next.write(l.handler) != nil {
-		l.droppedCounts[next.classify()].Add(1)
+		l.droppedCounts[next.class].Add(1)
 	}
 }
 
