@@ -93,8 +93,8 @@ func mayHaveStored(err error) bool {
 	if isDialFailure(err) || platform.IsCertificateError(err) {
 		return false
 	}
-	code := classifyError(err).Code
-	return code == ErrWrongEpoch || code == ErrUnavailable
+	failure := classifyError(err)
+	return failure.Code == ErrWrongEpoch && !failure.IsUnlogged || failure.Code == ErrUnavailable
 }
 
 // newExpiryError reports that an operation stopped because of cause. lastError is

@@ -132,6 +132,22 @@ func TestAppendResumesAfterHeadFailure(t *testing.T) {
 	}
 }
 
+func TestAttemptAfterAnUnloggedOneIsNoRetry(t *testing.T) {
+	for _, isUnlogged := range []bool{false, true} {
+		runMock(t, 1, func(m *mockCluster, c *Client) {
+			m.appendText(c, "camera", "first")
+			m.chains[0].intercept = interceptWrites(func() error {
+				m.chains[0].intercept = nil
+				return &protocol.Error{Code: ErrWrongEpoch, IsUnlogged: isUnlogged}
+			})
+			m.appendText(c, "camera", "second")
+			if writes := m.chains[0].writes; writes[len(writes)-1].IsRetry == isUnlogged {
+				t.Errorf("is_unlogged=%t: writes = %+v, expected the last to have IsRetry=%t", isUnlogged, writes, !isUnlogged)
+			}
+		})
+	}
+}
+
 func TestPinnedAppendWaitsWithoutResending(t *testing.T) {
 	runMock(t, 3, func(m *mockCluster, c *Client) {
 		expected := m.rankChains()[0]

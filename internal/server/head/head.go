@@ -72,7 +72,9 @@ func (h *Head) Handle(w *Write) {
 	}
 	h.Runtime.Go(func() {
 		var err error
-		if w.view, err = h.Epochs.Admit(w.Epoch); err == nil {
+		if w.view, err = h.Epochs.Admit(w.Epoch); err != nil {
+			err = markUnlogged(err)
+		} else {
 			err = h.admitWrite(w)
 		}
 		w.failOnError(err)
@@ -177,6 +179,8 @@ func (w *Write) ReleasePayload() {
 func (w *Write) Complete(entry *record.Entry, err error) {
 	w.head.claims.release(w.claim)
 	switch {
+	case errors.Is(err, replication.ErrUnlogged):
+		w.Request.Fail(markUnlogged(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed while the write was queued", w.view.Projection.Epoch)))
 	case errors.Is(err, replication.ErrSealed):
 		w.Request.Fail(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
 	case errors.Is(err, replication.ErrCanceled):
@@ -216,4 +220,11 @@ func (w *Write) failOnError(err error) {
 	if err != nil {
 		w.Complete(nil, err)
 	}
+}
+
+// markUnlogged returns a copy of refusal that says that this attempt of a write is in no batch.
+func markUnlogged(refusal error) error {
+	marked := *protocol.AsError(refusal)
+	marked.IsUnlogged = marked.Code == protocol.WrongEpoch
+	return &marked
 }

@@ -20,6 +20,8 @@ import (
 const (
 	sealTimeout  = 2500 * time.Millisecond
 	adoptTimeout = time.Second
+	// drainTimeout covers the commit of a full window on hard disks. Appends get receipts meanwhile.
+	drainTimeout = 500 * time.Millisecond
 	// registryRetryStagger applies per position in the proposed chain.
 	registryRetryStagger = 3 * time.Second
 )
@@ -69,6 +71,10 @@ func (p *proposal) changeEpoch() error {
 	}
 	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
 	grants := p.Handovers.PlanGrants(p.base)
+	if p.plan.IsOptional && p.base.IsServing() && p.base.Replica.IsHead() {
+		resume := p.base.Replica.Drain(drainTimeout)
+		defer resume()
+	}
 	if err := p.sealServers(); err != nil {
 		return err
 	}

@@ -52,6 +52,8 @@ type Plan struct {
 	// Reporters are the servers to seal, a superset of Members.
 	Reporters []string
 	Reason    string
+	// IsOptional is true if the current epoch works.
+	IsOptional bool
 }
 
 // Decide returns the change that is due, or nil. The caller has recorded this
@@ -164,6 +166,7 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 			recentEpochCount++
 		}
 	}
+	plan.IsOptional = true
 	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(recentEpochCount-undelayedEpochCount, 0))*epochBackoff, maximumEpochBackoff)
 }
 

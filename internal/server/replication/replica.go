@@ -36,6 +36,9 @@ const (
 // ErrSealed reports that the epoch ended. A write that gets it may still become visible.
 var ErrSealed = errors.New("the epoch is sealed")
 
+// ErrUnlogged is ErrSealed for a write that was still queued, and so is in no batch.
+var ErrUnlogged = fmt.Errorf("%w, and the write is in no batch", ErrSealed)
+
 // Sizes are the thresholds that tests lower. Zero selects the default.
 type Sizes struct {
 	// FileBytes is the size at which a prefix gets a new file.
@@ -97,7 +100,7 @@ type Replica struct {
 	log                         cluster.EpochID
 	writerSignal, builderSignal platform.Signal
 	watermark                   atomic.Uint64
-	isSealed                    atomic.Bool
+	isSealed, isDraining        atomic.Bool
 
 	mutex sync.Mutex
 	// changed is broadcast on commit, on sealing, and when the writer stops.
@@ -175,7 +178,8 @@ func (r *Replica) Progress() Progress {
 func (r *Replica) Seal() {
 	r.mutex.Lock()
 	r.isSealed.Store(true)
-	abandoned := slices.Concat(r.smallWrites.takeAll(), r.largeWrites.takeAll())
+	queued := slices.Concat(r.smallWrites.takeAll(), r.largeWrites.takeAll())
+	var abandoned []Write
 	for _, pending := range r.window {
 		abandoned = append(abandoned, pending.writes...)
 		pending.storage.Release()
@@ -190,6 +194,7 @@ func (r *Replica) Seal() {
 
 	r.writerSignal.Notify()
 	r.builderSignal.Notify()
+	failWrites(queued, ErrUnlogged)
 	failWrites(abandoned, ErrSealed)
 }
 

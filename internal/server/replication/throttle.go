@@ -37,8 +37,21 @@ func (t *throttle) computeDelay(now time.Time, limit *uint64) time.Duration {
 }
 
 func (r *Replica) findIngestLimit() *uint64 {
+	if r.isDraining.Load() {
+		return new(uint64(0))
+	}
 	if r.IngestLimit == nil {
 		return nil
 	}
 	return r.IngestLimit()
+}
+
+// Drain stops the head from building batches until resume is called, and waits for up to timeout
+// until those that it has built are committed. A seal then has nothing to read back or copy, and no retry finds a record.
+func (r *Replica) Drain(timeout time.Duration) (resume func()) {
+	r.isDraining.Store(true)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.changed.WaitUntil(r.Runtime, &r.mutex, timeout, func() bool { return len(r.window) == 0 })
+	return func() { r.isDraining.Store(false) }
 }

@@ -39,6 +39,8 @@ type Error struct {
 	// Projection is the server's latest projection, if Code is WrongEpoch and it
 	// has one.
 	Projection *cluster.Projection `json:"projection,omitempty"`
+	// IsUnlogged is set, with WrongEpoch, if a write was in no batch. Its next attempt then needs no lookup.
+	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map. With SlotChain it is the server's.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// SlotChain is set, with InvalidArgument, if the request for a name or key must go to that chain instead.
