@@ -3,10 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +28,7 @@ type benchmarkCase struct {
 
 func defineCase(description string, disks layout, run func(*testbed) error) benchmarkCase {
 	return benchmarkCase{description, func(t *testbed) error {
+		disks.hardDiskCount = cmp.Or(*diskCountFlag, disks.hardDiskCount)
 		if err := t.startCluster(disks); err != nil {
 			return err
 		}
@@ -46,12 +49,13 @@ var cases = map[string]benchmarkCase{
 	"beside":       defineCase("7,500 appends/s, alone and beside each load of -beside", fourDisks, func(t *testbed) error { return runBeside(t, appendRate) }),
 	"beside-no-archive": defineCase("the same at 2,000 appends/s without archive disks", layout{hardDiskCount: 4, hasNoArchive: true},
 		func(t *testbed) error { return runBeside(t, 2000) }),
-	"repair":      defineCase("return of a server that lacks data, under 7,500 appends/s", fourDisks, runRepair),
-	"disk-loss-4": defineCase("rebuild of one of 4 hard disks", fourDisks, runHardDiskLoss),
-	"disk-loss-8": defineCase("rebuild of one of 8 hard disks", layout{hardDiskCount: 8}, runHardDiskLoss),
-	"log-loss":    defineCase("rebuild of the log disk", fourDisks, runLogDiskLoss),
-	"scrub":       defineCase("rates of scrubbing and verify, and the cost of one damaged byte", fourDisks, runScrub),
-	"memory":      defineCase("peak memory under saturated ingest", fourDisks, runSaturatedIngest),
+	"repair":        defineCase("return of a server that lacks data, under 7,500 appends/s", fourDisks, runRepair),
+	"disk-loss-4":   defineCase("rebuild of one of 4 hard disks", fourDisks, runHardDiskLoss),
+	"disk-loss-8":   defineCase("rebuild of one of 8 hard disks", layout{hardDiskCount: 8}, runHardDiskLoss),
+	"log-loss":      defineCase("rebuild of the log disk", fourDisks, runLogDiskLoss),
+	"scrub":         defineCase("rates of scrubbing and verify, and the cost of one damaged byte", fourDisks, runScrub),
+	"scrub-restart": defineCase("bytes that one pass of the scrubbers reads if a restart interrupts it", fourDisks, runScrubRestart),
+	"memory":        defineCase("peak memory under saturated ingest", fourDisks, runSaturatedIngest),
 }
 
 func getDuration() time.Duration { return applyScale(*durationFlag, time.Minute) }
@@ -113,16 +117,28 @@ func runIngestTwice(t *testbed) error {
 	return t.printResult("later-appends", result)
 }
 
-// measureArchiveRate returns the rate at which a server writes its hard disks. That is the sustained
-// rate, because the log disk absorbs a burst. It skips the first third, in which the first packs fill.
+// measureArchiveRate returns the sustained rate, because the log disk absorbs a burst. It skips the first third, in which the
+// first packs fill. A disk alternates between writing a pack and reading it back, so the rate is the mean of both.
 func (t *testbed) measureArchiveRate(ctx context.Context) (figures, error) {
 	sleep(ctx, getDuration()/3)
-	start := time.Now()
-	before, beforeError := t.disks.setTiming(true)
+	before, start, beforeError := t.measureArchiverBytes()
 	<-ctx.Done()
-	after, afterError := t.disks.setTiming(true)
-	writtenBytes := sumWrittenBytes(after) - sumWrittenBytes(before)
-	return figures{"archive_mb_per_s": float64(writtenBytes) / serverCount / 1e6 / time.Since(start).Seconds()}, errors.Join(beforeError, afterError)
+	after, end, afterError := t.measureArchiverBytes()
+	return figures{"archive_mb_per_s": float64(after-before) / 2 / serverCount / 1e6 / end.Sub(start).Seconds()}, errors.Join(beforeError, afterError)
+}
+
+// measureArchiverBytes returns what the hard disks have transferred, less what the scrubbers have read from them.
+func (t *testbed) measureArchiverBytes() (sizeBytes int64, sampleTime time.Time, err error) {
+	status, statusError := t.fetchStatus()
+	states, err := t.disks.setTiming(true)
+	for _, state := range states {
+		sizeBytes += state.Counters.WrittenBytes + state.Counters.ReadBytes
+	}
+	// The counters include the log disks, so this subtracts up to 10 MB/s too much.
+	for _, report := range status.Servers {
+		sizeBytes -= report.Counters.ScrubbedBytes
+	}
+	return sizeBytes, time.Now(), errors.Join(err, statusError)
 }
 
 func sumWrittenBytes(states []diskState) (sizeBytes int64) {
@@ -242,13 +258,18 @@ func runBeside(t *testbed, rate int) error {
 		}
 		loads["get"] = t.repeatLoad(newGetLoad(downloadWithClient))
 	}
+	// A backlog adds blobs to the prefixes, which the readers would count as mismatches.
+	isRepair := func(name string) bool { return strings.HasSuffix(name, "repair") }
+	if first := slices.IndexFunc(names, isRepair); first >= 0 && !isRepair(names[len(names)-1]) {
+		return fmt.Errorf("-beside has %q before other loads, expected it after them", names[first])
+	}
 	var baselineMilliseconds float64
 	for _, name := range append([]string{"alone"}, names...) {
 		if loads[name] == nil {
 			return fmt.Errorf("-beside has the unknown load %q", name)
 		}
 		err := t.restartServers()
-		if err == nil && strings.HasSuffix(name, "repair") {
+		if err == nil && isRepair(name) {
 			err = t.createBacklog()
 		}
 		if err == nil && name == "admitted-repair" {
@@ -417,4 +438,63 @@ func runScrub(t *testbed) error {
 		return err
 	}
 	return t.report("damaged-byte", setupTimeout, t.runVerify)
+}
+
+// runScrubRestart restarts the servers after a third of a pass. Without resumption, the pass reads a third more than is stored.
+func runScrubRestart(t *testbed) error {
+	node := t.getFailedServer()
+	command := node.Command
+	node.Command = append(slices.Clip(command), "--scrub-rate", "0")
+	if err := t.restartServers(); err != nil {
+		return err
+	}
+	if _, err := t.prepareDataSet(); err != nil {
+		return err
+	}
+	node.Command = command
+	var storedBytes int64
+	for _, directory := range node.getHardDisks() {
+		if err := visitFiles(directory+"/logs", func(_ string, sizeBytes int64) error {
+			storedBytes += sizeBytes
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	beforeBytes, err := t.scrubAfterRestart(storedBytes / 3)
+	if err != nil {
+		return err
+	}
+	afterBytes, err := t.scrubAfterRestart(math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	return t.printResult("pass", figures{
+		"stored_bytes": storedBytes, "before_bytes": beforeBytes, "after_bytes": afterBytes,
+		"scrubbed_bytes_per_stored_byte": float64(beforeBytes+afterBytes) / float64(storedBytes),
+	})
+}
+
+// scrubAfterRestart returns what the failed server has scrubbed once that reaches limitBytes or its pass ends.
+func (t *testbed) scrubAfterRestart(limitBytes int64) (scrubbedBytes int64, err error) {
+	const idleDuration = 3 * time.Second
+	if err := t.restartServers(); err != nil {
+		return 0, err
+	}
+	if _, err := t.disks.setTiming(true); err != nil {
+		return 0, err
+	}
+	var progressTime time.Time
+	err = t.waitUntil(setupTimeout, func() error {
+		status, err := t.fetchStatus()
+		if current := status.getCounters(t.getFailedServer().Name).ScrubbedBytes; current > scrubbedBytes {
+			scrubbedBytes = current
+			progressTime = time.Now()
+		}
+		if err == nil && scrubbedBytes < limitBytes && (scrubbedBytes == 0 || time.Since(progressTime) < idleDuration) {
+			return errors.New("the pass has not ended")
+		}
+		return err
+	})
+	return scrubbedBytes, err
 }

@@ -231,7 +231,11 @@ func (t *testbed) waitUntil(timeout time.Duration, check func() error) error {
 // runClientCommand decodes the command's JSON output into result. An exit status
 // that comes with such output reports a state, not a failure of the command.
 func (t *testbed) runClientCommand(result any, arguments ...string) error {
-	output, err := runCommand(*binaryPath, append(arguments, "--json", "--endpoints", strings.Join(t.endpoints, ","))...)
+	command := exec.Command(*binaryPath, append(arguments, "--json", "--endpoints", strings.Join(t.endpoints, ","))...)
+	if slices.Contains(arguments, "--interval") {
+		command.Stderr = os.Stderr
+	}
+	output, err := collectOutput(command)
 	if decodeError := json.Unmarshal(output, result); decodeError != nil {
 		return errors.Join(err, decodeError)
 	}

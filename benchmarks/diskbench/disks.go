@@ -218,9 +218,13 @@ func mountFilesystem(source, mountPoint, kind, options string) error {
 
 // runCommand returns the command's stdout, also if it fails.
 func runCommand(name string, arguments ...string) ([]byte, error) {
-	output, err := exec.Command(name, arguments...).Output()
+	return collectOutput(exec.Command(name, arguments...))
+}
+
+func collectOutput(command *exec.Cmd) ([]byte, error) {
+	output, err := command.Output()
 	if exitError, isExit := errors.AsType[*exec.ExitError](err); isExit {
-		err = fmt.Errorf("%s %v: %w: %s", name, arguments, err, exitError.Stderr)
+		err = fmt.Errorf("%v: %w: %s", command, err, exitError.Stderr)
 	}
 	return output, err
 }

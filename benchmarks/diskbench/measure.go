@@ -191,7 +191,7 @@ func (t *testbed) measureAppends(rate int, duration time.Duration, work load) (f
 	go func() {
 		done <- t.runClientCommand(&bench, "bench", "--profile", "mixed", "--connections", "450", "--zipf", "0.5",
 			"--prefixes", strconv.Itoa(*prefixCount), "--rate", strconv.Itoa(rate), "--duration", duration.String(), "--verify-every", strconv.Itoa(verifyEvery),
-			"--before-command", fmt.Sprintf("touch %q; until [ -e %q ]; do sleep 0.02; done", readyPath, startPath))
+			"--interval", intervalFlag.String(), "--before-command", fmt.Sprintf("touch %q; until [ -e %q ]; do sleep 0.02; done", readyPath, startPath))
 	}()
 	for _, err := os.Stat(readyPath); err != nil; _, err = os.Stat(readyPath) {
 		select {
