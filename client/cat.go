@@ -22,7 +22,8 @@ const (
 	lowMemoryBlobs = 1 << 14
 	// catBatchBlobs bounds the blobs of a batch, whose bytes are bounded by maxPieceBytes.
 	catBatchBlobs = 4096
-	// Up to catDepth batches are in flight, each with up to catBatchConcurrency requests.
+	// Up to catDepth batches of the largest size are in flight, or about twice as many of those that were
+	// built for a smaller window. Each has up to catBatchConcurrency requests.
 	catDepth            = 8
 	catBatchConcurrency = 16
 
@@ -163,7 +164,17 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 
 // readBlobs emits the data of the selected records that advance releases, fetched ahead in batches.
 func (c *Client) readBlobs(ctx context.Context, settings *catOptions, advance func(context.Context, func(ordering.Record) error) error, emit func(Blob) error) error {
-	batches := newPipeline(ctx, c.runtime, settings.depth, func(blobs []Blob) error {
+	// pendingSizes has the share of the window of each batch in flight.
+	var pendingSizes []int
+	isWindowFull := func() bool {
+		pendingBytes := 0
+		for _, sizeBytes := range pendingSizes {
+			pendingBytes += sizeBytes
+		}
+		return len(pendingSizes) >= min(minTransferDepth, settings.depth) && pendingBytes >= min(c.downloads.getWindowBytes(), settings.depth*maxPieceBytes)
+	}
+	batches := newPipeline(ctx, c.runtime, 2*settings.depth-1, func(blobs []Blob) error {
+		pendingSizes = pendingSizes[1:]
 		for _, blob := range blobs {
 			if err := emit(blob); err != nil {
 				return err
@@ -186,15 +197,19 @@ func (c *Client) readBlobs(ctx context.Context, settings *catOptions, advance fu
 		batchBytes := int(sizeBytes)
 		batch = nil
 		sizeBytes = 0
+		pendingSizes = append(pendingSizes, max(batchBytes, int(limitBytes)))
 		limitBytes = selectLimit()
-		batches.depth = c.downloads.selectDepth(batchBytes, settings.depth)
-		return batches.submit(func(ctx context.Context) (blobs []Blob, err error) {
+		err := batches.submit(func(ctx context.Context) (blobs []Blob, err error) {
 			err = c.downloads.measure(batchBytes, func() error {
 				blobs, err = c.readBatch(ctx, records, isSpread)
 				return err
 			})
 			return blobs, err
 		})
+		for err == nil && isWindowFull() {
+			err = batches.consumeUntil(len(batches.pending) - 1)
+		}
+		return err
 	}
 	err := advance(ctx, func(r ordering.Record) (err error) {
 		if !settings.times.Contains(time.Unix(0, r.UnixNanos)) {

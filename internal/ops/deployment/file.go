@@ -93,8 +93,7 @@ type registrySchema struct {
 }
 
 var (
-	// namePattern keeps names safe in paths, systemd instance names and shells.
-	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`)
+	namePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 	rangePattern = regexp.MustCompile(`\{([0-9]{1,9})\.\.([0-9]{1,9})\}`)
 )
 
@@ -119,7 +118,7 @@ func parseFile(path string, content []byte) (*File, error) {
 		return nil, err
 	}
 	p.file = File{name: schema.Name, spareCount: schema.Spares, isInsecure: schema.Insecure, options: schema.Server}
-	if !namePattern.MatchString(schema.Name) {
+	if !isSafeName(schema.Name) {
 		return nil, p.errorf("name", "cluster name is %q, %s", schema.Name, nameRule)
 	}
 	options := schema.Server
@@ -215,7 +214,7 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 		template.name = name
 		template.address = addresses[index]
 		switch address := net.ParseIP(template.address); {
-		case !namePattern.MatchString(name):
+		case !isSafeName(name):
 			return p.errorf(table+".name", "host name is %q, %s", name, nameRule)
 		case p.findHost(name) != nil:
 			return p.errorf(table+".name", "host %q is listed twice", name)
@@ -238,9 +237,16 @@ func (p *fileParser) addHosts(table string, group hostSchema, defaults hostDefau
 	return nil
 }
 
-// isDNSName rejects a mistyped IPv4 address, which namePattern alone accepts.
+// isSafeName reports whether name is safe in paths, systemd instance names and shells.
+func isSafeName(name string) bool {
+	// A bounded repetition in namePattern would add 5 ms to the start of every command.
+	const maxNameBytes = 200
+	return len(name) <= maxNameBytes && namePattern.MatchString(name)
+}
+
+// isDNSName rejects a mistyped IPv4 address, which isSafeName alone accepts.
 func isDNSName(text string) bool {
-	return namePattern.MatchString(text) && strings.Trim(text, "0123456789.") != ""
+	return isSafeName(text) && strings.Trim(text, "0123456789.") != ""
 }
 
 func (h host) formatServerName(index int) string { return fmt.Sprintf("%s-s%d", h.name, index) }
