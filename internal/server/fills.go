@@ -8,10 +8,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// fillKey names a batch that the members of an epoch must hold.
+// fillKey names a batch or a record that the members of an epoch must hold.
 type fillKey struct {
 	epoch  cluster.EpochID
-	target protocol.LogRange
+	target protocol.FillRequest
 }
 
 // fillGroup lets concurrent retries of one batch share a fill. After an epoch change all its records are

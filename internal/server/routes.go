@@ -179,7 +179,7 @@ func (s *Server) handleConfirm(_ *session, request *transport.Request) error {
 }
 
 func (s *Server) fillRange(request protocol.FillRequest) (struct{}, error) {
-	return struct{}{}, s.repairer.Fill(request.LogRange)
+	return struct{}{}, s.repairer.AnswerFill(request)
 }
 
 func (s *Server) adoptProjection(projection cluster.Projection) (struct{}, error) {

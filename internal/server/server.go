@@ -175,9 +175,9 @@ func (s *Server) Close() error {
 // ClusterMap returns the latest known map, or nil.
 func (s *Server) ClusterMap() *cluster.Map { return s.topology.Snapshot().Map }
 
-func (s *Server) fillMembers(view *epoch.View, target protocol.LogRange) error {
+func (s *Server) fillMembers(view *epoch.View, target protocol.FillRequest) error {
 	return s.fills.share(s.config.Runtime, fillKey{view.Projection.ID(), target}, func() error {
-		return s.runPerMember(view, func(name string) error { return s.repairer.FillServer(name, target) })
+		return s.runPerMember(view, func(name string) error { return s.repairer.RequestFill(name, target) })
 	})
 }
 

@@ -26,6 +26,9 @@ const packChunkBytes = 8 << 20
 // packReadDepth chunks of a long verification are outstanding, so that the disk's queue always has the next one.
 const packReadDepth = 2
 
+// minSequentialBytes is half of the smallest piece of a client's long read.
+const minSequentialBytes = 64 << 10
+
 // errRunMoved reports that a catalog row was read while its extent was being replaced.
 var errRunMoved = errors.New("the extent of the run was replaced")
 
@@ -41,6 +44,9 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 	for _, run := range s.findPackedRuns(name, requested, visibleLength) {
 		part := run.Range.Intersect(requested)
 		var readAheadEnd uint64
+		if requester.Class == diskqueue.SmallRead && len(destination) > minSequentialBytes && s.continuesScan(run, part.Start) {
+			requester.Class = diskqueue.Scan
+		}
 		if requester.Class == diskqueue.Scan {
 			readAheadEnd = run.LocatePayload(min(run.Range.End, protocol.FindStripeEnd(part.End-1)))
 		}
@@ -50,6 +56,17 @@ func (s *Store) ReadArchived(requester diskqueue.Requester, name string, offset 
 		count = int(part.End - offset)
 	}
 	return count, nil
+}
+
+// continuesScan reports whether a read of run at the file offset start probably follows one that ended there. A
+// client's pieces shrink with its share of a busy disk, and without read-ahead each would then cost a seek.
+func (s *Store) continuesScan(run index.Run, start uint64) bool {
+	if start == run.Range.Start {
+		return true
+	}
+	view, _ := s.viewExtent(run.Log, run.ExtentStart) // Without an extent the view is empty.
+	position := run.LocatePayload(start)
+	return view.isPack && s.files.IsCached(segment.FileKey{Segment: view.Segment}, pack.LocateBlocks(rangeset.Range{Start: position - 1, End: position}))
 }
 
 // findPackedRuns leaves a failure of the catalog to the lookup that follows.

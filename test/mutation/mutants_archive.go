@@ -28,6 +28,12 @@ var _ = registerMutants([]mutant{
 	{"R4", "A record of a pack counts as held although its payload is damaged", testID{"internal/storage", "TestRecordOfAPackIsCheckedOnTheDevice"}, []edit{
 		{"storage/pack/repair.go", ".Add(LocateBlocks(candidate.payloadPositions()))", ""},
 	}},
+	{"R4", "A write in a batch is refused as unlogged", testID{"test/rules", "TestR4OnlyAWriteInNoBatchIsRefusedAsUnlogged"}, []edit{
+		{"server/replication/replica.go", "failWrites(abandoned, ErrSealed)", "failWrites(abandoned, ErrUnlogged)"},
+	}},
+	{"R4", "A member confirms an archived record without reading it", testID{"test/rules", "TestR4RepeatedKeyRepairsADamagedRecordOfAPack"}, []edit{
+		{"storage/packread.go", "return refusal == nil && isValid", "return refusal == nil || isValid"},
+	}},
 	{"R17", "A pack takes uncommitted batches", testID{"internal/storage", "TestPackHoldsOnlyCommittedBatches"}, []edit{
 		{"storage/archiver.go", "range log.listCommitted().Subtract(taken)", "range log.ranges.Subtract(taken)"},
 	}},

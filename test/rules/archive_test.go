@@ -8,7 +8,9 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/testing/timeddisk"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -122,5 +124,75 @@ func TestBatchesLeaveAPackWithAboutOneSeekPerRun(t *testing.T) {
 		if actual := countRequests() - initialCount; actual < fileCount || actual > 6*fileCount {
 			s.Fatalf("requests to the sources' disks = %d, expected %d to %d", actual, fileCount, 6*fileCount)
 		}
+	})
+}
+
+func TestRepeatedKeyReadsOnlyItsRecordOfAPack(t *testing.T) {
+	const fileCount = 100
+	runScript(t, func(s *script) {
+		var writes []write
+		var calls []*call
+		for number := range fileCount {
+			w := s.newAppend(fmt.Sprint("payload ", number))
+			w.Name = fmt.Sprint("prefix-", number)
+			w.Key = record.ComputeKey(w.Name, "key")
+			writes = append(writes, w)
+			calls = append(calls, s.sendWrite(w))
+		}
+		receipts := make([]protocol.Receipt, fileCount)
+		for number, c := range calls {
+			receipts[number] = c.expectReceipt()
+		}
+		devices := s.archiveLogs(true)
+		for number := 0; number < fileCount; number += 10 {
+			tail := devices[s.findTail()]
+			tail.RequestCount = 0
+			expectEqual(s, "receipt", s.sendWrite(writes[number].asRetry()).expectReceipt(), receipts[number])
+			// The header, the directory, the batch table, and the record's index and payload.
+			if tail.RequestCount == 0 || tail.RequestCount > 5 {
+				s.Fatalf("requests to the tail's disk = %d, expected 1 to 5", tail.RequestCount)
+			}
+		}
+	})
+}
+
+func TestR4RepeatedKeyRepairsADamagedRecordOfAPack(t *testing.T) {
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		keyed := s.newKeyedAppend("key", "archived")
+		receipt := s.sendWrite(keyed).expectReceipt()
+		s.archiveEverything()
+		member.corruptPayload("archived")
+		expectEqual(s, "receipt", s.sendWrite(keyed.asRetry()).expectReceipt(), receipt)
+		expectEqual(s, member.name+" holds the payload", member.holdsPayload("archived"), true)
+	})
+}
+
+func TestSequentialReadInSmallPiecesLoadsAhead(t *testing.T) {
+	const pieceCount, pieceBytes = 12, 100_000
+	runScript(t, func(s *script) {
+		var receipts []protocol.Receipt
+		for range pieceCount {
+			receipts = append(receipts, s.appendBlob(strings.Repeat("x", pieceBytes)))
+		}
+		devices := s.addHardDisks(s.c, archiveDirectories, false)
+		s.addArchiveDisks(16<<20, s.machines...)
+		s.archiveEverything()
+		measureReads := func(receipts []protocol.Receipt) (total timeddisk.Counters) {
+			for _, device := range devices {
+				device.DropCache()
+				device.Counters = timeddisk.Counters{}
+			}
+			for _, receipt := range receipts {
+				s.sendReadTo(s.c, s.readLatestProjection().ID(), receipt).expectReply()
+			}
+			for _, device := range devices {
+				total.RequestCount += device.RequestCount
+				total.TransferredBytes += device.TransferredBytes
+			}
+			return total
+		}
+		expectEqual(s, "all pieces take at most 2 requests", measureReads(receipts).RequestCount <= 2, true)
+		expectEqual(s, "a read in the middle loads little", measureReads(receipts[2:3]).TransferredBytes < 2*pieceBytes, true)
 	})
 }

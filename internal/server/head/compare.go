@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -174,7 +175,12 @@ func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []b
 
 func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) error {
 	location := original.Location
-	err := h.FillMembers(view, protocol.LogRange{Log: location.Log, Range: location.Batch})
+	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}}
+	// In a segment, one read of the batch serves the retries of all its records.
+	if location.PackPosition != 0 {
+		request.Payload = storage.LocatePayload(&location, rangeset.Range{End: original.PayloadBytes()}).Range
+	}
+	err := h.FillMembers(view, request)
 	// A batch cannot be filled while another of its records is lost, but this record can be held.
 	if errors.Is(err, protocol.DataLost) && len(payload) > 0 {
 		err = h.PatchMembers(view, location, payload)

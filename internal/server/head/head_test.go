@@ -69,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 	f.head = New(Config{
 		Name: "a", Runtime: platform.System{}, Logger: servertest.Logger, Epochs: &f.fakeEpochs, Finder: &f.fakeFinder, Appends: &stats.Operations{},
 		SpaceLevel:  func() protocol.SpaceLevel { return f.spaceLevel },
-		FillMembers: func(*epoch.View, protocol.LogRange) error { return f.fillError },
+		FillMembers: func(*epoch.View, protocol.FillRequest) error { return f.fillError },
 		Slots:       &f.fakeSlots, IsHandoverImminent: func() bool { return f.isHandoverImminent },
 	})
 	return f

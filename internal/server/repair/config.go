@@ -40,6 +40,7 @@ type PackStore interface {
 	ListPacks(log cluster.EpochID, ranges rangeset.Set) protocol.PackListResponse
 	ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error)
 	FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFound bool)
+	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
 }

@@ -77,16 +77,29 @@ func (r *Repairer) Fill(target protocol.LogRange) (err error) {
 	return nil
 }
 
+// AnswerFill is Fill, unless a pack has the one record that request needs.
+func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
+	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
+		return nil
+	}
+	return r.Fill(request.LogRange)
+}
+
 // FillServer runs Fill on the server called name.
 func (r *Repairer) FillServer(name string, target protocol.LogRange) error {
+	return r.RequestFill(name, protocol.FillRequest{LogRange: target})
+}
+
+// RequestFill runs AnswerFill on the server called name.
+func (r *Repairer) RequestFill(name string, request protocol.FillRequest) error {
 	if name == r.Name {
-		return r.Fill(target)
+		return r.AnswerFill(request)
 	}
 	peer := r.Topology.Snapshot().FindPeer(name)
 	if peer == nil {
 		return fmt.Errorf("server %q is not in the cluster map", name)
 	}
-	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, protocol.FillRequest{LogRange: target}, nil, fillTimeout)
+	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, request, nil, fillTimeout)
 }
 
 // fillRanges copies what it can of ranges, and returns only local failures.

@@ -57,15 +57,20 @@ func NewFileCache() *FileCache {
 	return &FileCache{files: files}
 }
 
-func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*sharedFile, error) {
+// acquireOpen returns nil if the file is not open.
+func (c *FileCache) acquireOpen(key FileKey) (shared *sharedFile, invalidationCount uint64) {
 	c.mutex.Lock()
-	shared, isCached := c.files.Get(key)
-	if isCached {
+	defer c.mutex.Unlock()
+	shared, isOpen := c.files.Get(key)
+	if isOpen {
 		shared.referenceCount.Add(1)
 	}
-	invalidationCount := c.invalidationCount
-	c.mutex.Unlock()
-	if isCached {
+	return shared, c.invalidationCount
+}
+
+func (c *FileCache) acquire(requester diskqueue.Requester, key FileKey) (*sharedFile, error) {
+	shared, invalidationCount := c.acquireOpen(key)
+	if shared != nil {
 		return shared, nil
 	}
 	d := key.Segment.Disk
@@ -119,6 +124,17 @@ func (c *FileCache) Load(requester diskqueue.Requester, key FileKey, ranges []ra
 		return diskqueue.Requester{Class: diskqueue.Live}, nil
 	}
 	return requester, err
+}
+
+// IsCached reports whether the file is open and the page cache has its range r. It starts no I/O.
+func (c *FileCache) IsCached(key FileKey, r rangeset.Range) bool {
+	shared, _ := c.acquireOpen(key)
+	if shared == nil {
+		return false
+	}
+	defer shared.release()
+	cached, hasCache := shared.File.(filesystem.CachedFile)
+	return hasCache && cached.IsCached(r)
 }
 
 // Invalidate makes the next read open the file again.

@@ -177,6 +177,9 @@ type LogRange struct {
 // peers. DataLost means that no peer supplied them.
 type FillRequest struct {
 	LogRange
+	// Payload, unless zero, is the log range of the payload of the only record that must be held. A
+	// server that has that record in a pack need not read the rest of its batch.
+	Payload rangeset.Range `json:"payload,omitzero"`
 }
 
 // FetchMode selects how a FetchRequest is served.
