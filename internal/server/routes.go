@@ -223,8 +223,10 @@ func (s *Server) handleReplicate(_ *session, request *transport.Request) error {
 	view, err := s.epochs.Admit(stream.Epoch)
 	switch {
 	case err != nil:
-	case stream.IsDirect:
-		view.Replica.ServeDirect(request.Detach(), stream.MemberIndex)
+	case stream.Kind == protocol.StreamDirect:
+		view.Replica.ServeDirect(request.Detach(), stream.ID)
+	case stream.Kind == protocol.StreamStripe:
+		view.Replica.ServeStripe(request.Detach(), stream.ID)
 	default:
 		view.Replica.ServeUpstream(request.Detach())
 	}

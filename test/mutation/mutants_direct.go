@@ -14,6 +14,9 @@ var _ = registerMutants([]mutant{
 	{"R1", "A repairing member sends the watermark past the tail", nameScript("TestR1RepairingMemberSendsNoWatermarkPastTheTail"), []edit{
 		{"server/replication/direct.go", " || tail != r.Projection.Tail()", ""},
 	}},
+	{"R1", "A striped batch is not verified", nameScript("TestR1DamagedPieceIsRefusedAndTheStreamResumes"), []edit{
+		{"server/replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
+	}},
 	{"R12", "A member ignores the watermark in a batch", nameScript("TestR12MemberLearnsTheWatermarkFromABatch"), []edit{
 		{"server/replication/upstream.go", "r.commitThrough(min(decoded.Watermark, r.progress.Durable))", ""},
 	}},

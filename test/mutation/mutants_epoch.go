@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/admission.go", "return requested.Number == current.Number &&", "return requested.Number < current.Number || requested.Number == current.Number &&"},
 	}},
 	{"R6", "A replication stream is accepted in any epoch", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
-		{"server/routes.go", "s.epochs.Admit(id)", "s.epochs.Admit(cluster.EpochID{Number: max(id.Number, s.epochs.View().History.Length())})"},
+		{"server/routes.go", "s.epochs.Admit(stream.Epoch)", "s.epochs.Admit(cluster.EpochID{Number: max(stream.Epoch.Number, s.epochs.View().History.Length())})"},
 	}},
 	{"R6", "A peer's lookup is answered in any epoch", nameScript("TestR6EveryRequestInAnOlderEpochIsRefused"), []edit{
 		{"server/lookup/finder.go", "history.Latest().ID() != request.Epoch", "false && history.Latest().ID() != request.Epoch"},

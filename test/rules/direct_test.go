@@ -12,6 +12,10 @@ const (
 	bypassTimeout = 200 * time.Millisecond
 	// commitTimeout is below the head's wait for a direct watermark.
 	commitTimeout = 40 * time.Millisecond
+
+	// A server refuses unknownStreamKind as an earlier release refuses any kind.
+	streamKindIndex   = 16
+	unknownStreamKind = 255
 )
 
 // countFrames counts the frames of one type that m sends from now on.
@@ -114,13 +118,12 @@ func TestP5HeadReturnsToItsDirectStream(t *testing.T) {
 
 // An earlier release opens no direct stream, and as the tail it refuses one.
 func TestP5MemberWithoutDirectStreamsDelaysNoCommit(t *testing.T) {
-	const versionIndex = 16
 	runScriptPerMember(t, func(s *script, member *machine) {
 		refusalCount := 0
 		for _, m := range s.machines {
 			m.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
-				if frameType == protocol.TypeReplicate && len(body) > versionIndex && (m == member || member == s.c) {
-					body[versionIndex]++
+				if frameType == protocol.TypeReplicate && len(body) > streamKindIndex && body[streamKindIndex] == byte(protocol.StreamDirect) && (m == member || member == s.c) {
+					body[streamKindIndex] = unknownStreamKind
 					refusalCount++
 				}
 				return true

@@ -61,7 +61,7 @@ func (r *Replica) startDirectStreams() {
 
 // streamDirect runs one direct stream to the tail at address.
 func (r *Replica) streamDirect(address string) error {
-	conn, _, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log, IsDirect: true, MemberIndex: r.Index})
+	stream, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log, Kind: protocol.StreamDirect, ID: uint64(r.Index)})
 	if errors.Is(err, protocol.InvalidArgument) {
 		return errStreamUnsupported // A tail of an earlier release. The epoch ends with that process.
 	}
@@ -69,8 +69,8 @@ func (r *Replica) streamDirect(address string) error {
 		return err
 	}
 	defer r.replaceDirectStream(nil)
-	r.replaceDirectStream(conn)
-	return r.receiveWatermarks(conn)
+	r.replaceDirectStream(stream.Conn)
+	return r.receiveWatermarks(stream.Conn)
 }
 
 func (r *Replica) replaceDirectStream(conn *transport.Conn) {
@@ -118,10 +118,10 @@ func (r *Replica) watchDirectStreams() {
 
 // ServeDirect receives the durable offsets of the member at memberIndex until its stream
 // ends, and closes conn. The caller has checked the stream's epoch.
-func (r *Replica) ServeDirect(conn *transport.Conn, memberIndex int) {
+func (r *Replica) ServeDirect(conn *transport.Conn, memberIndex uint64) {
 	defer conn.Close()
 	r.mutex.Lock()
-	if r.IsSealed() || memberIndex >= len(r.receiver.conns) {
+	if r.IsSealed() || memberIndex >= uint64(len(r.receiver.conns)) {
 		r.mutex.Unlock()
 		return
 	}

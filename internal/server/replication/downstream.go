@@ -45,41 +45,56 @@ func (r *Replica) ResetLink(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.Projection.FindMember(name) == r.Index+1 {
-		replaceConn(&r.downstream, nil)
+		r.replaceDownstream(nil)
 	}
 	if name == r.Projection.Tail().Name {
 		replaceConn(&r.sender.conn, nil)
 	}
 }
 
-// openStream returns a new stream, which the caller closes, and the offset in the reply to request.
-func (r *Replica) openStream(address string, request protocol.ReplicateRequest) (*transport.Conn, uint64, error) {
+// openedStream is a stream whose request was answered.
+type openedStream struct {
+	*transport.Conn
+	socket      platform.Conn
+	replyOffset uint64
+	roundTrip   time.Duration
+}
+
+// openStream returns a new stream, which the caller closes.
+func (r *Replica) openStream(address string, request protocol.ReplicateRequest) (openedStream, error) {
 	stream, err := r.Network.Dial(address, handshakeTimeout)
 	if err != nil {
-		return nil, 0, err
+		return openedStream{}, err
 	}
-	conn := transport.NewBulkConn(r.Runtime, stream)
-	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: request.Append(nil)})
-	_ = stream.SetReadDeadline(r.Runtime.Now().Add(handshakeTimeout)) // Fails only if the read does.
+	conn, start := transport.NewBulkConn(r.Runtime, stream), r.Runtime.Now()
+	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: request.Append(nil), IsImmediate: true})
+	_ = stream.SetReadDeadline(start.Add(handshakeTimeout)) // Fails only if the read does.
 	offset, err := readOffset(conn, protocol.TypeReply)
 	if err != nil {
 		conn.Close()
-		return nil, 0, err
+		return openedStream{}, err
 	}
 	_ = stream.SetReadDeadline(time.Time{})
-	return conn, offset, nil
+	return openedStream{conn, stream, offset, r.Runtime.Now().Sub(start)}, nil
 }
 
 func (r *Replica) streamDownstream(address string) error {
-	conn, resumeOffset, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log})
+	stream, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log})
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	if err := r.attachDownstream(conn, resumeOffset); err != nil {
+	defer stream.Close()
+	if err := r.attachDownstream(stream.Conn, stream.replyOffset); err != nil {
 		return err
 	}
-	return r.receiveWatermarks(conn)
+	if stream.roundTrip >= minStripedRoundTrip {
+		r.Runtime.Go(func() { r.openStripes(stream.Conn, address) })
+	}
+	err = r.receiveWatermarks(stream.Conn)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replaceDownstream(nil)
+	return err
 }
 
 // receiveWatermarks returns the error that ended the stream.
@@ -124,7 +139,7 @@ func (r *Replica) attachDownstream(conn *transport.Conn, resumeOffset uint64) er
 	if resumeOffset < r.progress.Watermark || resumeOffset > r.received {
 		return fmt.Errorf("successor resumes at offset %d, outside [%d, %d]", resumeOffset, r.progress.Watermark, r.received)
 	}
-	replaceConn(&r.downstream, conn)
+	r.replaceDownstream(conn)
 	for _, pending := range r.window {
 		if pending.Offset >= resumeOffset {
 			r.forwardBytes(pending.storage, len(pending.Bytes))
@@ -139,21 +154,26 @@ func (r *Replica) attachDownstream(conn *transport.Conn, resumeOffset uint64) er
 type partialBatch struct {
 	conn      *transport.Conn
 	sentBytes int
+	isStriped bool
 }
 
 // forwardBytes sends the successor what it lacks of the first end bytes of body, the
 // next batch of its stream. The caller holds mutex.
 func (r *Replica) forwardBytes(body *buffer.Buffer, end int) {
-	start := 0
-	if r.relayed.conn == r.downstream {
-		start = r.relayed.sentBytes
-	}
+	sent := r.relayed
 	r.relayed = partialBatch{}
 	if r.downstream == nil {
 		return
 	}
-	r.downstream.SendPiece(protocol.TypeBatch, body, start, end)
+	if sent.conn != r.downstream {
+		sent = partialBatch{conn: r.downstream, isStriped: r.stripes != nil && len(body.Bytes) > r.PieceBytes/unstripedDivisor}
+	}
+	if sent.isStriped {
+		r.stripes.sendBytes(body, sent.sentBytes, end, r.PieceBytes/stripeDivisor)
+	} else {
+		r.downstream.SendPiece(protocol.TypeBatch, body, sent.sentBytes, end)
+	}
 	if end < len(body.Bytes) {
-		r.relayed = partialBatch{r.downstream, end}
+		r.relayed = partialBatch{r.downstream, end, sent.isStriped}
 	}
 }

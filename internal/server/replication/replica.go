@@ -101,6 +101,7 @@ type Replica struct {
 	writerSignal, builderSignal platform.Signal
 	watermark                   atomic.Uint64
 	isSealed, isDraining        atomic.Bool
+	lastStripeID                atomic.Uint64
 
 	mutex sync.Mutex
 	// changed is broadcast on commit, on sealing, and when the writer stops.
@@ -111,6 +112,9 @@ type Replica struct {
 	isWriting            bool
 	upstream, downstream *transport.Conn
 	relayed              partialBatch
+	// stripes is nil, or belongs to downstream. stripeStreams belong to upstream.
+	stripes       *stripeSender
+	stripeStreams map[uint64]stripeStream
 	// upstreamDurable is durable on every predecessor. announcedDurable was sent downstream.
 	upstreamDurable, announcedDurable uint64
 	// announcedWatermark was sent upstream.
@@ -134,6 +138,7 @@ type Replica struct {
 func Start(config Config) *Replica {
 	config.Sizes = Sizes{cmp.Or(config.FileBytes, defaultFileBytes), cmp.Or(config.PieceBytes, defaultPieceBytes)}
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
+	r.stripeStreams = map[uint64]stripeStream{}
 	r.commitRate.TargetDelay = largeWindowDelay
 	r.smallWrites.backlog.creditBytes = targetBatchBytes
 	r.largeWrites.backlog.creditBytes = record.MaxBlobBytes
@@ -186,8 +191,8 @@ func (r *Replica) Seal() {
 	}
 	r.window = nil
 	r.progress.PendingSince = time.Time{}
-	replaceConn(&r.upstream, nil)
-	replaceConn(&r.downstream, nil)
+	r.closeUpstream()
+	r.replaceDownstream(nil)
 	r.closeDirectStreams()
 	r.changed.Broadcast()
 	r.mutex.Unlock()

@@ -38,15 +38,18 @@ func (r *Replica) ServeUpstream(conn *transport.Conn) {
 // replaceUpstream also drops the stream to the successor if that is in the middle
 // of a batch, which the old upstream will not complete. The caller holds mutex.
 func (r *Replica) replaceUpstream(conn *transport.Conn) {
-	replaceConn(&r.upstream, conn)
+	r.closeUpstream()
+	r.upstream = conn
 	if r.relayed.conn == r.downstream {
-		replaceConn(&r.downstream, nil)
+		r.replaceDownstream(nil)
 	}
 	r.relayed = partialBatch{}
 }
 
 // receiveFrames returns the error that ended a stream whose first batch is at offset.
 func (r *Replica) receiveFrames(conn *transport.Conn, offset uint64) error {
+	var partial stripedBatch
+	defer func() { partial.body.Release() }()
 	for {
 		header, err := conn.ReadHeader()
 		if err != nil {
@@ -57,6 +60,8 @@ func (r *Replica) receiveFrames(conn *transport.Conn, offset uint64) error {
 		case protocol.TypeBatch:
 			err = r.receiveBatch(conn, body, offset)
 			offset += uint64(header.BodyBytes)
+		case protocol.TypeAnnouncePiece:
+			err = r.receivePiece(conn, body.Bytes, &partial, &offset)
 		case protocol.TypeDurable:
 			err = r.receiveDurable(conn, body.Bytes)
 		default:
@@ -77,15 +82,25 @@ func (r *Replica) receiveBatch(conn *transport.Conn, body *buffer.Buffer, offset
 		if err := conn.ReadBody(body.Bytes[start:][:r.PieceBytes]); err != nil {
 			return err
 		}
-		r.mutex.Lock()
-		if r.upstream == conn {
-			r.forwardBytes(body, start+r.PieceBytes)
-		}
-		r.mutex.Unlock()
+		r.relayBytes(conn, body, start+r.PieceBytes)
 	}
 	if err := conn.ReadBody(body.Bytes[start:]); err != nil {
 		return err
 	}
+	return r.acceptReceivedBatch(conn, body, offset)
+}
+
+// relayBytes forwards the first end bytes of the batch that is arriving on conn.
+func (r *Replica) relayBytes(conn *transport.Conn, body *buffer.Buffer, end int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.upstream == conn {
+		r.forwardBytes(body, end)
+	}
+}
+
+// acceptReceivedBatch verifies that body, which arrived on conn, is the batch at offset.
+func (r *Replica) acceptReceivedBatch(conn *transport.Conn, body *buffer.Buffer, offset uint64) error {
 	decoded, err := batch.Decode(body.Bytes, r.log, offset)
 	if err != nil {
 		return err

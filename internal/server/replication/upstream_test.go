@@ -27,7 +27,7 @@ func (c pipeConn) WriteBuffers(buffers [][]byte) error {
 	return err
 }
 
-// successorNetwork passes the far end of each dialed connection to the test.
+// successorNetwork passes the far end of each stream along the chain to the test, and closes other streams.
 type successorNetwork struct {
 	platform.Network
 	accepted chan *transport.Conn
@@ -36,7 +36,15 @@ type successorNetwork struct {
 func (n successorNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 	near, far := net.Pipe()
 	_ = far.SetDeadline(time.Now().Add(time.Minute))
-	n.accepted <- transport.NewConn(platform.System{}, pipeConn{far})
+	go func() {
+		conn := transport.NewConn(platform.System{}, pipeConn{far})
+		var request protocol.ReplicateRequest
+		if _, body, err := conn.ReadFrame(); err != nil || request.Decode(body.Bytes) != nil || request.Kind != protocol.StreamChain {
+			conn.Close()
+			return
+		}
+		n.accepted <- conn
+	}()
 	return pipeConn{near}, nil
 }
 
@@ -51,7 +59,7 @@ type middleTest struct {
 
 func startMiddleTest(t *testing.T) *middleTest {
 	projection := &cluster.Projection{}
-	projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail", Repairing: true}} // So there is no direct stream.
+	projection.Members = []cluster.Member{{Name: "head"}, {Name: "middle"}, {Name: "tail"}}
 	m := &middleTest{T: t, network: successorNetwork{accepted: make(chan *transport.Conn, 16)}}
 	m.replica = Start(Config{
 		Projection: projection, Index: 1, Runtime: platform.System{}, Network: m.network, Logger: slog.New(slog.DiscardHandler),
@@ -69,9 +77,6 @@ func startMiddleTest(t *testing.T) *middleTest {
 // acceptTail answers the middle member's next stream, and waits until that is attached.
 func (m *middleTest) acceptTail() *transport.Conn {
 	tail := <-m.network.accepted
-	if _, _, err := tail.ReadFrame(); err != nil {
-		m.Fatal(err)
-	}
 	sendOffset(tail, protocol.TypeReply, 0)
 	// A pipe's write returns once it was read, and watermarks are read only when attached.
 	isRead := make(chan struct{})

@@ -18,7 +18,8 @@
 // After TypeReplicate, whose reply is the log offset at which to resume, a connection
 // carries only batches and durable offsets downstream, and watermarks upstream. Package
 // batch specifies a batch. A direct stream, from any member to the tail, carries no batches, and its
-// durable offsets are the sender's own. On other streams they cover its predecessors too.
+// durable offsets are the sender's own. On other streams they cover its predecessors too. A batch
+// may instead arrive in pieces on stripe streams, each announced on the stream between the neighbors.
 //
 // # Flow control
 //
@@ -56,10 +57,11 @@
 //	patch          epoch, start and end of the batch and position in the log (varints), bytes
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
-//	replicate      epoch; for a direct stream also version (1, is 2) and the sender's index (1)
 //	frozen         epoch, flags (1: bit 0 needs manifest), per query: name (string), key (16)
 //	frozen reply   per query: FrozenOutcome (1), then for present a checksum (8) and the manifest
 //	               (string), for forwarded the chain (4), for failed the code and message (strings)
+//	replicate      epoch; unless the stream is between neighbors, StreamKind (1) and ID (varint)
+//	announce piece the batch's size and the stream's ID (varints)
 //
 // A client must set the retry flag whenever an earlier attempt with that request ID may have
 // been stored on that chain. For the append role, a manifest has no metadata, and one extent with epoch 0

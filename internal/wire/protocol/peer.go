@@ -79,41 +79,6 @@ func DecodeEpoch(body []byte) (cluster.EpochID, error) {
 	return id, finishDecoding(decoder, "epoch")
 }
 
-// directStreamVersion follows the epoch in the request for a direct stream. A stream along the
-// chain is version 1 and states none. Releases that know only that one answer InvalidArgument.
-const directStreamVersion = 2
-
-// ReplicateRequest opens a replication stream.
-type ReplicateRequest struct {
-	Epoch cluster.EpochID
-	// IsDirect selects a stream to the tail that carries only offsets. Its durable offsets
-	// are those of the member at MemberIndex alone.
-	IsDirect    bool
-	MemberIndex int
-}
-
-// Append appends the encoded request to data.
-func (r *ReplicateRequest) Append(data []byte) []byte {
-	data = AppendEpoch(data, r.Epoch)
-	if r.IsDirect {
-		data = append(data, directStreamVersion, byte(r.MemberIndex))
-	}
-	return data
-}
-
-// Decode sets r to the request in body.
-func (r *ReplicateRequest) Decode(body []byte) error {
-	decoder := codec.NewDecoder(body)
-	*r = ReplicateRequest{Epoch: ReadEpoch(decoder)}
-	if r.IsDirect = len(decoder.Remaining()) > 0; r.IsDirect {
-		if version := decoder.ReadUint8(); version != directStreamVersion {
-			return Errorf(InvalidArgument, "replication stream has version %d, expected %d", version, directStreamVersion)
-		}
-		r.MemberIndex = int(decoder.ReadUint8())
-	}
-	return finishDecoding(decoder, "replicate request")
-}
-
 // DecodeOffset decodes a body that is only a log offset.
 func DecodeOffset(body []byte) (uint64, error) {
 	decoder := codec.NewDecoder(body)

@@ -64,4 +64,7 @@ const (
 	TypeBatch     Type = 70 // one batch, downstream
 	TypeDurable   Type = 71 // log offset, downstream
 	TypeWatermark Type = 72 // log offset, upstream
+
+	TypeAnnouncePiece Type = 73 // PieceAnnouncement, downstream
+	TypePiece         Type = 74 // the next bytes of a batch, on a stripe stream
 )

@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// stripedPayload takes several pieces on each link.
+var stripedPayload = strings.Repeat("striped ", 30_000)
+
+// startEpochWithLatency starts an epoch whose links all have at least that one-way latency, and at most ten times as much.
+func (s *script) startEpochWithLatency(latency time.Duration) {
+	s.Helper()
+	s.network.MaxLatency = 10 * latency
+	s.reorderMembers(s.a, s.b, s.c)
+	s.sleep(time.Second)
+}
+
+func (s *script) expectStored(payload string) {
+	s.Helper()
+	epoch := s.readLatestProjection().Epoch
+	s.sendRead(s.appendBlob(payload)).expectData(payload)
+	expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
+}
+
+func TestOnlyLargeBatchesOnLongLinksAreStriped(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		latency  time.Duration
+		payload  string
+		expected bool
+	}{
+		"large on a long link":  {300 * time.Microsecond, stripedPayload, true},
+		"small on a long link":  {300 * time.Microsecond, "small", false},
+		"large on a short link": {20 * time.Microsecond, stripedPayload, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.startEpochWithLatency(testCase.latency)
+				headPieces, middlePieces := s.a.countFrames(protocol.TypePiece), s.b.countFrames(protocol.TypePiece)
+				s.expectStored(testCase.payload)
+				expectEqual(s, "the head sent pieces", *headPieces > 1, testCase.expected)
+				expectEqual(s, "the middle sent pieces", *middlePieces > 1, testCase.expected)
+			})
+		})
+	}
+}
+
+func TestR1DamagedPieceIsRefusedAndTheStreamResumes(t *testing.T) {
+	for senderIndex, role := range []string{"head", "middle"} {
+		t.Run(role, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.startEpochWithLatency(300 * time.Microsecond)
+				sender := s.machines[senderIndex]
+				sender.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+					if frameType == protocol.TypePiece {
+						body[len(body)/2] ^= 1
+						sender.filterFrame = nil
+					}
+					return true
+				}
+				s.expectStored(stripedPayload)
+				expectEqual(s, "a piece was damaged", sender.filterFrame == nil, true)
+				isLacking := func(m *machine) bool { return !m.holdsPayload(stripedPayload) }
+				expectEqual(s, "a member lacks the blob", slices.ContainsFunc(s.machines, isLacking), false)
+			})
+		})
+	}
+}
+
+func TestP5SuccessorWithoutStripesGetsWholeBatches(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+			if frameType == protocol.TypeReplicate && len(body) > streamKindIndex {
+				body[streamKindIndex] = unknownStreamKind
+			}
+			return true
+		}
+		s.startEpochWithLatency(300 * time.Microsecond)
+		headPieces := s.a.countFrames(protocol.TypePiece)
+		s.expectStored(stripedPayload)
+		expectEqual(s, "pieces from the head", *headPieces, 0)
+	})
+}
