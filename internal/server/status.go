@@ -26,7 +26,8 @@ func (s *Server) Status() protocol.ServerStatus {
 		Memory: s.Admission().Status(), PeakRates: s.manager.ListPeakRates(),
 		Counters: protocol.Counters{
 			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors, ArchivedBytes: health.ArchivedBytes,
-			RepairedBytes: s.repairer.RepairedBytes(), ScrubbedBytes: s.repairer.ScrubbedBytes(),
+			ReusedSegments: health.ReusedSegmentCount,
+			RepairedBytes:  s.repairer.RepairedBytes(), ScrubbedBytes: s.repairer.ScrubbedBytes(),
 			RegistryRequests: s.registry.RequestCount(),
 		},
 	}

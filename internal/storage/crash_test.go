@@ -33,6 +33,7 @@ func TestStoreMatchesModelAcrossCrashes(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runMachine(t, 1+int(seed%3), func(m *machine) {
+				m.writesZeros = seed%2 == 0
 				expected := newModel(seed)
 				for range 3 {
 					expected.addLog(25, expected.random.IntN(8))

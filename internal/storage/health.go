@@ -17,6 +17,8 @@ type Health struct {
 	ArchiveJobCount int
 	// ArchivedBytes is the length of log that was packed since Open.
 	ArchivedBytes uint64
+	// ReusedSegmentCount segments have overwritten a spare file since Open.
+	ReusedSegmentCount uint64
 	// IsExhausted is true from a write that failed for lack of space, or a measurement that
 	// shows that every write would, until some disk has had space for some seconds.
 	IsExhausted bool
@@ -37,7 +39,7 @@ func (s *Store) Health() Health {
 	disks := s.disks.Health()
 	health := Health{
 		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks,
-		IsCatalogReady: s.catalog.IsReady(),
+		IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 	}
 	s.applyArchiveSpace(&health)

@@ -88,12 +88,23 @@ func (s *Store) maintainExtent(e *extent) error {
 			return err
 		}
 	}
-	s.withMutex(func() { e.isIndexSuspect = e.isIndexSuspect && !isIndexSuspect })
-	return s.publishExtent(e, encoded)
+	var isDamaged bool
+	s.withMutex(func() {
+		e.isIndexSuspect = e.isIndexSuspect && !isIndexSuspect
+		isDamaged = len(e.damaged) > 0
+	})
+	// Recovery adopts an index file that the catalog lacks, so the rows of a new segment can wait for the sync of the next pack.
+	isSyncDeferred := view.hasBuilder && !isDamaged && view.Segment.Disk.IsBusyLogDisk()
+	return s.insertIntoCatalog(e, encoded, !isSyncDeferred)
 }
 
 func (s *Store) writeIndex(g segment.Segment, r rangeset.Range, encoded []byte) error {
 	defer s.files.Invalidate(segment.FileKey{Segment: g, Index: r})
+	if g.Disk.IsBusyLogDisk() {
+		if err := g.Disk.WriteFileInTurns(g.IndexPath(r), encoded); !filesystem.IsNoSpace(err) {
+			return err
+		}
+	}
 	return g.Disk.WriteFile(g.IndexPath(r), encoded)
 }
 
@@ -159,6 +170,10 @@ func (s *Store) suspectIndex(view extentView) {
 // publishExtent durably inserts the row of e, which is locked, and the rows of its
 // index file if that is given, and then frees its index in RAM.
 func (s *Store) publishExtent(e *extent, encodedIndex []byte) error {
+	return s.insertIntoCatalog(e, encodedIndex, true)
+}
+
+func (s *Store) insertIntoCatalog(e *extent, encodedIndex []byte, needsSync bool) error {
 	var summary *index.Summary
 	handle, err := s.catalog.Acquire()
 	if err != nil {
@@ -187,7 +202,7 @@ func (s *Store) publishExtent(e *extent, encodedIndex []byte) error {
 		s.builders = slices.DeleteFunc(slices.Clone(s.builders), func(builder *index.Builder) bool { return builder == e.builder })
 		e.builder = nil
 	})
-	if err != nil {
+	if err != nil || !needsSync {
 		return err
 	}
 	return handle.Sync()

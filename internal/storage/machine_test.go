@@ -44,6 +44,8 @@ type machine struct {
 	fault               atomic.Pointer[func(memoryfilesystem.Operation, string) error]
 	// skippedSyncs matches the paths whose sync does nothing.
 	skippedSyncs *regexp.Regexp
+	// writesZeros lets the store prepare spare files in the background, which makes the bounds of its segments vary.
+	writesZeros bool
 }
 
 // runMachine runs test in virtual time on a machine whose store is not open yet.
@@ -94,6 +96,12 @@ func (f machineFileSystem) Open(path string, flags filesystem.Flags) (filesystem
 		return nil, err
 	}
 	return machineFile{file, f.machine, path}, nil
+}
+
+func (f machineFileSystem) MeasureSpace(directory string) (filesystem.Space, error) {
+	space, err := f.FileSystem.MeasureSpace(directory)
+	space.IsInMemory = !f.machine.writesZeros
+	return space, err
 }
 
 func (f machineFileSystem) SyncDirectory(directory string) error {

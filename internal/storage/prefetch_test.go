@@ -32,13 +32,6 @@ func (f *observedFileSystem) Open(path string, flags filesystem.Flags) (filesyst
 	return observedFile{file, f}, nil
 }
 
-// MeasureSpace keeps the store from writing spare files, which would end the first segment early.
-func (f *observedFileSystem) MeasureSpace(directory string) (filesystem.Space, error) {
-	space, err := f.FileSystem.MeasureSpace(directory)
-	space.IsInMemory = true
-	return space, err
-}
-
 func (f observedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	f.observer.mutex.Lock()
 	defer f.observer.mutex.Unlock()

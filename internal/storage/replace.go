@@ -243,18 +243,24 @@ func (s *Store) installPack(file segment.Segment) error {
 		s.withMutex(func() { s.requestReclamationOf(removed) })
 		return err
 	}
+	var wholeFiles []summarizedExtent
 	for _, e := range removed {
 		s.removeFile(segment.FileKey{Segment: e.segment, Index: e.Range})
 		if e.isWholeFile {
-			s.retireSegment(segment.Slice{Range: e.Range, Segment: e.segment})
+			wholeFiles = append(wholeFiles, e)
 		}
 	}
-	// Other bytes in a file may be a last copy, so it is left to reclamation, which checks that.
+	// Other bytes in a file may be a last copy, so such a file is left to reclamation, which checks that.
 	verified := verifiedCopies{added: file}
 	var disks []*disk.Disk
 	for _, e := range removed {
-		if d := e.segment.Disk; !slices.Contains(disks, d) && d.IsUsable() {
-			disks = append(disks, d)
+		d := e.segment.Disk
+		if slices.Contains(disks, d) {
+			continue
+		}
+		disks = append(disks, d)
+		s.retireSegments(d, wholeFiles)
+		if d.IsUsable() {
 			s.reclaimLog(d, id.Log, verified)
 			d.RefreshSpace()
 		}

@@ -68,12 +68,10 @@ func (s *Store) Scrub(request ScrubRequest) (ScrubResult, error) {
 	}
 	// Damage that hides the batch boundaries can extend beyond the visible log.
 	checked := rangeset.Range{Start: start, End: min(next, request.Length)}
-	d := view.Segment.Disk
-	queue := d.Queue.Status()
 	return ScrubResult{
 		Next:         protocol.DiskCursor{LogPosition: protocol.LogPosition{Epoch: request.Log.Number, Offset: checked.End}},
 		CheckedBytes: checked.Length(), DamagedBytes: s.State(request.Log).Damaged.Intersect(rangeset.Set{checked}).Length(),
-		IsBusyLogDisk: s.disks.HasArchive() && !d.IsArchive && queue.IsSeekLimited && queue.HasLiveLog,
+		IsBusyLogDisk: view.Segment.Disk.IsBusyLogDisk(),
 	}, nil
 }
 

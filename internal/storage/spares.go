@@ -3,9 +3,9 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -42,8 +42,8 @@ type spareState struct {
 	// liveBytes were written to the live log since Open. No zeros are written before they reach prewriteStartBytes.
 	liveBytes, prewriteStartBytes uint64
 	isPrewriting                  bool
-	// recycling admits one freed segment at a time to be read and completed.
-	recycling platform.Lock
+	// reusedSegmentCount is reported as Health.ReusedSegmentCount.
+	reusedSegmentCount uint64
 }
 
 // computeSpareCapacity exceeds the length of a segment a little. A segment ends before the batch that
@@ -53,7 +53,7 @@ func (s *Store) computeSpareCapacity() uint64 {
 	if s.disks.HasArchive() {
 		lengthBytes = min(lengthBytes, s.config.PackBytes)
 	}
-	return lengthBytes + min(lengthBytes/64, batch.MaxBytes/2)
+	return lengthBytes + min(lengthBytes/128, batch.MaxBytes/2)
 }
 
 // takeSpare returns a file for a live segment that starts with first. current is the
@@ -62,51 +62,77 @@ func (s *Store) takeSpare(first *batch.Batch, current *segmentWriter) (spare dis
 	if current != nil && current.overwritesSpare() {
 		return disk.Spare{}, false
 	}
-	return s.disks.TakeSpare(func(spare disk.Spare) bool {
+	spare, isFound = s.disks.TakeSpare(func(spare disk.Spare) bool {
 		endsSoon := s.disks.HasArchive() && pack.FindWindowEnd(first.Offset, s.config.PackBytes)-first.Offset < spare.CapacityBytes/8
 		// A growing file that runs to its end is recycled in turn, which makes up for the shortage that caused it.
 		return uint64(len(first.Bytes)) <= spare.CapacityBytes && !endsSoon && (current == nil || spare.IsZeroed)
 	})
+	if isFound {
+		s.spares.reusedSegmentCount++
+	}
+	return spare, isFound
 }
 
-// retireSegment replaces the deletion of the file of old, which has no other bytes and is durably in a verified pack.
-func (s *Store) retireSegment(old segment.Slice) {
+// retiredSegment is a segment whose file has become spare, but is not prepared yet.
+type retiredSegment struct {
+	segment.Slice
+	spare disk.Spare
+}
+
+// retireSegments recycles or deletes the files on d of extents that have no other bytes. Those are durably in a verified pack.
+func (s *Store) retireSegments(d *disk.Disk, extents []summarizedExtent) {
+	var retired []retiredSegment
+	for _, e := range extents {
+		if e.segment.Disk != d {
+			continue
+		}
+		old := segment.Slice{Range: e.Range, Segment: e.segment}
+		if spare, isRenamed := s.renameToSpare(old); isRenamed {
+			retired = append(retired, retiredSegment{old, spare})
+			s.files.Invalidate(segment.FileKey{Segment: e.segment})
+		} else {
+			s.removeFile(segment.FileKey{Segment: e.segment})
+		}
+	}
+	if len(retired) == 0 {
+		return
+	}
+	s.tasks.Start(func() {
+		// Without the sync, a power loss could give an old name to the new content.
+		err := errors.Join(s.disks.EnableRecycling(d), d.Bind(diskqueue.Archive).SyncDirectory(retired[0].Segment.Directory()))
+		for _, old := range retired {
+			if err != nil {
+				s.finishSpare(old.spare, err)
+			} else {
+				s.finishSpare(old.spare, s.recycleSegment(old))
+			}
+		}
+	})
+}
+
+func (s *Store) renameToSpare(old segment.Slice) (spare disk.Spare, isRenamed bool) {
 	d := old.Segment.Disk
-	key := segment.FileKey{Segment: old.Segment}
 	capacityBytes := s.computeSpareCapacity()
-	spare := segment.NewSpare(s.runtime, d, max(capacityBytes, old.Length()), false)
+	spare = segment.NewSpare(s.runtime, d, max(capacityBytes, old.Length()), false)
 	// The rest of the file is filled with zeros, which must cost little.
 	isSuitable := !old.Segment.IsPack() && old.Length() >= capacityBytes-capacityBytes/8 && old.Length() <= s.config.SegmentBytes+batch.MaxBytes
 	if !isSuitable || s.disks.SpareBytes() >= maxSparePacks*s.config.PackBytes || !spare.Register(old.Length()) {
-		s.removeFile(key)
-		return
+		return spare, false
 	}
 	if err := spare.Create(func() error { return d.FileSystem.Rename(old.Segment.Path(), spare.Path()) }); err != nil {
 		spare.Discard()
-		s.removeFile(key)
-		return
+		return spare, false
 	}
-	s.files.Invalidate(key)
-	s.tasks.Start(func() { s.finishSpare(spare, s.recycleSegment(old, spare)) })
+	return spare, true
 }
 
-func (s *Store) recycleSegment(old segment.Slice, spare disk.Spare) error {
-	d := spare.Disk
-	for waited := time.Duration(0); d.Pins.Contains(old.Segment.ID); waited += unpinInterval {
+func (s *Store) recycleSegment(old retiredSegment) error {
+	for waited := time.Duration(0); old.spare.Disk.Pins.Contains(old.Segment.ID); waited += unpinInterval {
 		if waited >= unpinTimeout || !s.tasks.Sleep(unpinInterval) {
 			return fmt.Errorf("%s is still being read", old.Segment.Path())
 		}
 	}
-	s.spares.recycling.Acquire(s.runtime)
-	defer s.spares.recycling.Release()
-	if err := s.disks.EnableRecycling(d); err != nil {
-		return err
-	}
-	// Otherwise a power loss could give the old name to the new content.
-	if err := d.Bind(diskqueue.Archive).SyncDirectory(old.Segment.Directory()); err != nil {
-		return err
-	}
-	return segment.SpareWriter{Spare: spare, AwaitTurn: func(sizeBytes uint64) error { return s.checkSpare(spare, sizeBytes) }}.Recycle(old)
+	return segment.SpareWriter{Spare: old.spare, AwaitTurn: func(sizeBytes uint64) error { return s.checkSpare(old.spare, sizeBytes) }}.Recycle(old.Slice)
 }
 
 // checkSpare records that spare has sizeBytes, and fails if its preparation should end.
@@ -162,8 +188,8 @@ func (s *Store) recordLiveWrite(writer *segmentWriter, sizeBytes uint64) {
 		return
 	}
 	state.isPrewriting = true
+	pacer := &prewritePacer{store: s, spare: spare, sampleTime: s.runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64}
 	s.tasks.Start(func() {
-		pacer := &prewritePacer{store: s, spare: spare}
 		err := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros()
 		s.finishSpare(spare, err)
 		s.withMutex(func() {
@@ -177,9 +203,8 @@ func (s *Store) recordLiveWrite(writer *segmentWriter, sizeBytes uint64) {
 
 // prewritePacer leaves a disk to the live log, apart from the bandwidth that this cannot use.
 type prewritePacer struct {
-	store *Store
-	spare disk.Spare
-	// chunkStartTime is zero before the first chunk.
+	store             *Store
+	spare             disk.Spare
 	chunkStartTime    time.Time
 	meanChunkDuration time.Duration
 	// sampleBytes is spareState.liveBytes at sampleTime, and liveRate the bytes per second before that.
@@ -188,25 +213,23 @@ type prewritePacer struct {
 	liveRate    float64
 }
 
+// awaitTurn admits the first chunk at once, which measures the disk.
 func (p *prewritePacer) awaitTurn(sizeBytes uint64) error {
 	s := p.store
-	delay := time.Duration(0)
-	if !p.chunkStartTime.IsZero() {
+	if sizeBytes > 0 {
 		duration := min(s.runtime.Now().Sub(p.chunkStartTime).Abs(), time.Second)
-		p.meanChunkDuration += (duration - p.meanChunkDuration) / time.Duration(min(8, max(1, sizeBytes/segment.SpareChunkBytes)))
-		delay = (prewriteTimeDivisor - 1) * duration
-	}
-	for waited := time.Duration(0); ; waited += prewritePollInterval {
-		s.tasks.Sleep(delay)
-		if err := s.checkSpare(p.spare, sizeBytes); err != nil {
-			return err
+		p.meanChunkDuration += (duration - p.meanChunkDuration) / time.Duration(min(8, sizeBytes/segment.SpareChunkBytes))
+		isRunning := s.tasks.Sleep((prewriteTimeDivisor - 1) * duration)
+		for waited := time.Duration(0); isRunning && waited < prewriteProbeInterval && !p.hasSpareBandwidth(); waited += prewritePollInterval {
+			isRunning = s.tasks.Sleep(prewritePollInterval)
 		}
-		if p.measureLiveRate()*p.meanChunkDuration.Seconds() < segment.SpareChunkBytes/liveRateDivisor || waited >= prewriteProbeInterval {
-			p.chunkStartTime = s.runtime.Now()
-			return nil
-		}
-		delay = prewritePollInterval
 	}
+	p.chunkStartTime = s.runtime.Now()
+	return s.checkSpare(p.spare, sizeBytes)
+}
+
+func (p *prewritePacer) hasSpareBandwidth() bool {
+	return p.measureLiveRate()*p.meanChunkDuration.Seconds() < segment.SpareChunkBytes/liveRateDivisor
 }
 
 func (p *prewritePacer) measureLiveRate() float64 {

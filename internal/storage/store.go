@@ -14,7 +14,7 @@
 // # Lock order
 //
 // A task acquires these in the order given. The first four may be held during I/O, and so may
-// spareState.recycling, which precedes them all, and an entry of Store.trimming, which follows the second.
+// an entry of Store.trimming, which follows the second.
 //
 //  1. The lock of an extent (lockExtent), or that of metadata.Files.
 //  2. logTable.writeLock.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -27,7 +28,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
-var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-3.zip")
+var archivePath = flag.String("write-archive", "", "write the data directories of a new cluster to this file, such as testdata/format-4.zip")
 
 // content is everything that a client can read from a cluster.
 type content struct {
@@ -181,12 +182,12 @@ func extractArchive(t *testing.T, path string) (directory string, description ar
 }
 
 // TestWriteArchive stores every record kind in several epochs, and kills the servers
-// while the last segments are open. The earlier epochs are in packs.
+// while the last segments are open. The earlier epochs are in packs, whose segments the last ones overwrite.
 func TestWriteArchive(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("set -write-archive to add an archive")
 	}
-	processes := clustertest.Start(t, localcluster.Config{Chains: 2, ArchiveDisks: 1, RegistryNodes: 1})
+	processes := clustertest.Start(t, localcluster.Config{Chains: 2, ArchiveDisks: 1, RegistryNodes: 1, ServerArguments: []string{"--segment-size", "64KiB", "--pack-size", "1MiB"}})
 	store := newClient(t, processes)
 	ctx := t.Context()
 	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{}}
@@ -228,9 +229,27 @@ func TestWriteArchive(t *testing.T) {
 			testutil.RequireNoError(t, err)
 		}
 	}
+	reuseSegments(t, processes, store)
 	description.Content = readContent(t, store)
 	processes.Stop()
 	writeArchive(t, processes.Directory(), description)
+}
+
+// reuseSegments appends until a segment of server-0 has overwritten an archived one, and is still open.
+func reuseSegments(t *testing.T, processes *localcluster.Cluster, store *client.Client) {
+	for number := 0; number < 1000; number++ {
+		_, err := store.Append(t.Context(), fmt.Sprintf("%s/filler-%d", archivePrefix, number%4), bytes.Repeat([]byte{byte(number)}, 3000))
+		testutil.RequireNoError(t, err)
+		if number%100 == 0 {
+			time.Sleep(time.Second)
+		}
+		for _, path := range listFiles(t, processes.Directory(), "server-0/disk-0/logs/*/*.log") {
+			if data, _ := os.ReadFile(path); len(data) > 4096 && bytes.HasPrefix(data[len(data)-4096:], []byte("CSRU")) { // The archiver may have deleted it.
+				return
+			}
+		}
+	}
+	t.Fatal("no segment was reused")
 }
 
 func writeArchive(t *testing.T, directory string, description archiveDescription) {

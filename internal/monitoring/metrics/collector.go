@@ -108,6 +108,7 @@ func (s scrape) addCounters(counters protocol.Counters) {
 		{"repaired_bytes_total", "Bytes fetched from peers for repair and for seals.", counters.RepairedBytes},
 		{"scrubbed_bytes_total", "Bytes read and verified by scrubbing.", counters.ScrubbedBytes},
 		{"archived_bytes_total", "Bytes of the logs moved into packs.", counters.ArchivedBytes},
+		{"reused_segments_total", "Segments that have overwritten a spare file.", counters.ReusedSegments},
 		{"checksum_errors_total", "Damage found by reads, transfers and scrubbing.", counters.ChecksumErrors},
 		{"registry_requests_total", "Requests sent to the registry.", counters.RegistryRequests},
 	} {

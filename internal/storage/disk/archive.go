@@ -22,6 +22,13 @@ func (s *Set) listDirectories() []string {
 
 func (d *Disk) isUsableLogDisk() bool { return !d.IsArchive && d.isUsable() }
 
+// IsBusyLogDisk reports whether d is a hard disk that takes the live log for the archiver.
+// Appends need most of its time, and wait for each commit of its filesystem's journal.
+func (d *Disk) IsBusyLogDisk() bool {
+	queue := d.Queue.Status()
+	return d.set.HasArchive() && !d.IsArchive && queue.IsSeekLimited && queue.HasLiveLog
+}
+
 // HasArchive reports whether any archive disk is configured.
 func (s *Set) HasArchive() bool { return len(s.config.ArchiveDirectories) > 0 }
 

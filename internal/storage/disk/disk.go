@@ -44,6 +44,8 @@ type Disk struct {
 	// space counts the spare files as available.
 	space  filesystem.Space
 	spares []*spareEntry
+	// durableDirectories are the latest that CreateIn has synced, relative to Path.
+	durableDirectories []string
 	// isExhausted is set when the disk has no space for a batch. Since spaceSince, unless that
 	// is zero, every measurement has shown space.
 	isExhausted bool

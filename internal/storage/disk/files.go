@@ -72,3 +72,8 @@ func (d *Disk) makeDurableDirectory(root string, elements ...string) error {
 func (d *Disk) WriteFile(path string, data []byte) error {
 	return d.writeWithMainReserve(func() error { return filesystem.WriteFileAtomically(d.FileSystem, path, data) })
 }
+
+// WriteFileInTurns is WriteFile whose steps take turns with the live log. It uses no reserve.
+func (d *Disk) WriteFileInTurns(path string, data []byte) error {
+	return d.trackWrite(0, func() error { return filesystem.WriteFileAtomically(d.Bind(diskqueue.Archive), path, data) })
+}

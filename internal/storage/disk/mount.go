@@ -50,6 +50,28 @@ func (d *Disk) MakeDirectory(elements ...string) error {
 	return d.makeDurableDirectory(d.Path, elements...)
 }
 
+// CreateIn calls create, which names a file in the directory of elements, once that directory is durable.
+// On ext4 each sync of a directory commits the journal, so the latest directories are not synced again.
+func (d *Disk) CreateIn(create func() error, elements ...string) error {
+	const maxRememberedCount = 4
+	directory := filepath.Join(elements...)
+	if d.evaluate(func(d *Disk) bool { return slices.Contains(d.durableDirectories, directory) }) {
+		if err := create(); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	d.set.withMutex(func() {
+		d.durableDirectories = slices.DeleteFunc(d.durableDirectories, func(other string) bool { return other == directory })
+	})
+	if err := d.MakeDirectory(elements...); err != nil {
+		return err
+	}
+	d.set.withMutex(func() {
+		d.durableDirectories = append(d.durableDirectories[max(0, len(d.durableDirectories)-maxRememberedCount+1):], directory)
+	})
+	return create()
+}
+
 // awaitsDisk reports whether a missing disk may appear at path. It needs the mutex.
 func (s *Set) awaitsDisk(path string) (isAwaited bool) {
 	for _, d := range s.disks {

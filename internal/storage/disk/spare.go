@@ -1,9 +1,7 @@
 package disk
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -79,17 +77,8 @@ func (p Spare) Register(sizeBytes uint64) (hasRoom bool) {
 	return hasRoom
 }
 
-// Create calls create, which gives a file the name Path, and again if the directory had to be made.
-func (p Spare) Create(create func() error) error {
-	err := create()
-	if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := p.Disk.MakeDirectory(SpareDirectory); err != nil {
-		return err
-	}
-	return create()
-}
+// Create calls create, which gives a file the name Path.
+func (p Spare) Create(create func() error) error { return p.Disk.CreateIn(create, SpareDirectory) }
 
 // update calls change with the mutex held, and reports whether it did: p may have been deleted for its space.
 func (p Spare) update(change func(*spareEntry)) (isRegistered bool) {

@@ -158,15 +158,12 @@ func (g Segment) CreateWithFlags(flags filesystem.Flags) (filesystem.File, error
 	return g.create("", flags)
 }
 
-func (g Segment) makeDirectory() error {
-	return g.Disk.MakeDirectory(LogsDirectory, formatLogName(g.Log))
-}
-
-func (g Segment) create(suffix string, flags filesystem.Flags) (filesystem.File, error) {
-	if err := g.makeDirectory(); err != nil {
-		return nil, err
-	}
-	return g.Disk.FileSystem.Open(g.Path()+suffix, filesystem.Create|flags)
+func (g Segment) create(suffix string, flags filesystem.Flags) (file filesystem.File, err error) {
+	err = g.createInDirectory(func() (err error) {
+		file, err = g.Disk.FileSystem.Open(g.Path()+suffix, filesystem.Create|flags)
+		return err
+	})
+	return file, err
 }
 
 // MeasureForRecovery returns the log offset at which a file ends. A file that will be

@@ -34,8 +34,10 @@ const (
 	footerMagicAndVersion = "CSRU\x01\x00\x00\x00"
 	footerBytes           = batch.Alignment
 	fingerprintBytes      = 4
-	// SpareChunkBytes is the unit in which a spare file is read and written.
+	// SpareChunkBytes is the unit in which a spare file is read, and a new one is written.
 	SpareChunkBytes = 512 << 10
+	// The end of a recycled file is normally one write of at most recycledChunkBytes, which spares a hard disk its seeks.
+	recycledChunkBytes = 4 << 20
 )
 
 var (
@@ -80,13 +82,13 @@ func NewSpare(runtime platform.Runtime, d *disk.Disk, capacityBytes uint64, isZe
 	return disk.Spare{Disk: d, ID: drawID(runtime, 0), CapacityBytes: alignUp(capacityBytes), IsZeroed: isZeroed}
 }
 
+func (g Segment) createInDirectory(create func() error) error {
+	return g.Disk.CreateIn(create, LogsDirectory, formatLogName(g.Log))
+}
+
 // OpenSpare gives spare, whose ID is that of g, the name of g, and opens it for writes.
 func (g Segment) OpenSpare(spare disk.Spare, flags filesystem.Flags) (filesystem.File, error) {
-	err := g.makeDirectory()
-	if err == nil {
-		err = g.Disk.FileSystem.Rename(spare.Path(), g.Path())
-	}
-	if err != nil {
+	if err := g.createInDirectory(func() error { return g.Disk.FileSystem.Rename(spare.Path(), g.Path()) }); err != nil {
 		spare.Discard()
 		return nil, err
 	}
@@ -111,7 +113,7 @@ func (w SpareWriter) WriteZeros() error {
 		return err
 	}
 	defer file.Close()
-	return w.completeFile(file, 0, nil)
+	return w.completeFile(file, SpareChunkBytes, 0, nil)
 }
 
 // Recycle prepares a file that has exactly the batches of old, no reader, and durably lost its old name.
@@ -125,7 +127,7 @@ func (w SpareWriter) Recycle(old Slice) error {
 		return err
 	}
 	defer file.Close()
-	return w.completeFile(file, old.Length(), table)
+	return w.completeFile(file, recycledChunkBytes, old.Length(), table)
 }
 
 // computeFingerprints also establishes that no payload of old imitates a batch. The archiver has
@@ -144,8 +146,7 @@ func (w SpareWriter) computeFingerprints(old Slice) (table []byte, err error) {
 	if uint64(sizeBytes) != old.Length() {
 		return nil, fmt.Errorf("the file has %d bytes, expected %d", sizeBytes, old.Length())
 	}
-	queue := d.Queue.Status()
-	if cached, hasCache := file.(filesystem.CachedFile); hasCache && queue.IsSeekLimited && queue.HasLiveLog && !cached.IsCached(rangeset.Range{End: old.Length()}) {
+	if cached, hasCache := file.(filesystem.CachedFile); hasCache && d.IsBusyLogDisk() && !cached.IsCached(rangeset.Range{End: old.Length()}) {
 		return nil, errUncached
 	}
 	storage := buffer.Get(int(min(SpareChunkBytes, old.Length())))
@@ -173,29 +174,34 @@ func (w SpareWriter) computeFingerprints(old Slice) (table []byte, err error) {
 }
 
 // completeFile writes and syncs everything that follows the first recycledBytes.
-func (w SpareWriter) completeFile(file filesystem.File, recycledBytes uint64, table []byte) error {
+func (w SpareWriter) completeFile(file filesystem.File, chunkBytes, recycledBytes uint64, table []byte) error {
 	f := footer{w.Spare.ID, w.Spare.CapacityBytes, recycledBytes}
-	write := func(data []byte, offset uint64) error {
-		if err := w.AwaitTurn(offset); err != nil {
-			return err
-		}
-		// The space of a spare file stays available, so the disk's measurement is not reduced.
-		return w.Spare.Disk.TrackOverwrite(diskqueue.Archive, uint64(len(data)), func() error { return file.WriteBuffers([][]byte{data}, int64(offset)) })
-	}
-	zeros := buffer.Get(int(min(SpareChunkBytes, f.capacityBytes)))
+	zeros := buffer.Get(int(max(batch.Alignment, min(chunkBytes, f.capacityBytes-recycledBytes))))
 	defer zeros.Release()
 	clear(zeros.Bytes)
-	for offset := recycledBytes; offset < f.capacityBytes; offset += SpareChunkBytes {
-		if err := write(zeros.Bytes[:min(SpareChunkBytes, f.capacityBytes-offset)], offset); err != nil {
-			return err
-		}
-	}
 	trailer := buffer.Get(int(f.computeTableBytes() + footerBytes))
 	defer trailer.Release()
 	clear(trailer.Bytes[copy(trailer.Bytes, table):])
 	copy(trailer.Bytes[f.computeTableBytes():], f.encode())
-	if err := write(trailer.Bytes, f.capacityBytes); err != nil {
-		return err
+	for offset := recycledBytes; offset <= f.capacityBytes; {
+		var buffers [][]byte
+		sizeBytes := min(chunkBytes, f.capacityBytes-offset)
+		// A direct write refuses an empty buffer, whose address is not aligned.
+		if sizeBytes > 0 {
+			buffers = append(buffers, zeros.Bytes[:sizeBytes])
+		}
+		if offset+sizeBytes == f.capacityBytes {
+			buffers = append(buffers, trailer.Bytes)
+			sizeBytes += uint64(len(trailer.Bytes))
+		}
+		if err := w.AwaitTurn(offset); err != nil {
+			return err
+		}
+		// The space of a spare file stays available, so the disk's measurement is not reduced.
+		if err := w.Spare.Disk.TrackOverwrite(diskqueue.Archive, sizeBytes, func() error { return file.WriteBuffers(buffers, int64(offset)) }); err != nil {
+			return err
+		}
+		offset += sizeBytes
 	}
 	return w.Spare.Disk.TrackWrite(diskqueue.Archive, 0, file.Sync)
 }

@@ -190,6 +190,8 @@ type Counters struct {
 	ScrubbedBytes uint64 `json:"scrubbed_bytes"`
 	// ArchivedBytes is the length of the logs that this server has moved into packs.
 	ArchivedBytes uint64 `json:"archived_bytes"`
+	// ReusedSegments is the number of segments that have overwritten a spare file.
+	ReusedSegments uint64 `json:"reused_segments"`
 	// ChecksumErrors counts damage that reads, transfers and scrubbing found.
 	ChecksumErrors   uint64 `json:"checksum_errors"`
 	RegistryRequests uint64 `json:"registry_requests"`
