@@ -20,7 +20,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
-var checksumTypes = []minio.ChecksumType{minio.ChecksumCRC32, minio.ChecksumCRC32C, minio.ChecksumCRC64NVME, minio.ChecksumSHA1, minio.ChecksumSHA256}
+var checksumTypes = []minio.ChecksumType{
+	minio.ChecksumCRC32, minio.ChecksumCRC32C, minio.ChecksumCRC64NVME, minio.ChecksumSHA1, minio.ChecksumSHA256, minio.ChecksumSHA512,
+	minio.ChecksumMD5, minio.ChecksumXXHash64, minio.ChecksumXXHash3, minio.ChecksumXXHash128,
+}
 
 func testChecksums(t *testing.T, c caller, bucket string) {
 	// The larger body is hashed on other goroutines.

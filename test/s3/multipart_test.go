@@ -94,6 +94,7 @@ func testMultipart(t *testing.T, c caller, bucket string) {
 	content := slices.Concat(parts...)
 	c.expectContent(t, name, content)
 	c.send(t, "HEAD", name, nil).expectHeaders(t, "Etag", expectedTag, "X-Amz-Meta-A", "b")
+	c.send(t, "GET", name+"?partNumber=1", nil).expect(t, "501 NotImplemented")
 	c.send(t, "PUT", target+"&partNumber=1", nil).expect(t, "404 NoSuchUpload")
 	c.send(t, "DELETE", target, nil).expect(t, "404 NoSuchUpload")
 
@@ -106,6 +107,14 @@ func testMultipart(t *testing.T, c caller, bucket string) {
 	c.completeUpload(t, target, c.putPart(t, target, 1, make([]byte, 10))+formatPartElement(2, content[10:])).expect(t, "403 AccessDenied")
 	c.completeUpload(t, target, elements).expect(t, "200")
 	c.expectContent(t, name, content)
+
+	target = c.createUpload(t, bucket+"/uniform")
+	c.completeUpload(t, target, c.putPart(t, target, 1, []byte("AC"))+c.putPart(t, target, 2, []byte("GT"))+c.putPart(t, target, 3, []byte("A"))).expect(t, "200")
+	for number, expected := range map[int]string{1: "bytes 0-1/5", 3: "bytes 4-4/5"} {
+		c.send(t, "GET", fmt.Sprint(bucket, "/uniform?partNumber=", number), nil).expect(t, "206").expectHeaders(t, "Content-Range", expected, "X-Amz-Mp-Parts-Count", "3")
+	}
+	c.send(t, "GET", bucket+"/uniform?partNumber=4", nil).expect(t, "416 InvalidPartNumber")
+	c.send(t, "GET", bucket+"/source?partNumber=1", nil).expect(t, "206").expectHeaders(t, "Content-Range", "bytes 0-299999/300000")
 
 	target = c.createUpload(t, bucket+"/empty")
 	c.completeUpload(t, target, c.putPart(t, target, 1, nil)).expect(t, "200")

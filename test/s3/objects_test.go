@@ -87,7 +87,8 @@ func testRangesAndConditions(t *testing.T, c caller, bucket string) {
 	}
 	c.send(t, "HEAD", name, nil, "Range", "bytes=2-4").expect(t, "206").expectHeaders(t, "Content-Length", "3", "Content-Range", "bytes 2-4/10")
 	c.send(t, "GET", name, nil, "Range", "bytes=2-4", "X-Amz-Checksum-Mode", "ENABLED").expect(t, "206").expectHeaders(t, "X-Amz-Checksum-Crc64nvme", "")
-	c.send(t, "PUT", bucket+"/b", []byte("x"), "If-Match", tag).expect(t, "412 PreconditionFailed")
+	c.send(t, "PUT", bucket+"/b", []byte("x"), "If-Match", tag).expect(t, "404 NoSuchKey")
+	c.send(t, "PUT", name, []byte("x"), "If-Match", `"other"`).expect(t, "412 PreconditionFailed")
 }
 
 func testMetadata(t *testing.T, c caller, bucket string) {
@@ -132,7 +133,7 @@ func testUnsupportedFeatures(t *testing.T, c caller, bucket string) {
 	for _, header := range [][]string{
 		{"X-Amz-Server-Side-Encryption", "AES256"}, {"X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"}, {"X-Amz-Acl", "public-read"},
 		{"X-Amz-Storage-Class", "GLACIER"}, {"X-Amz-Tagging", "a=b"}, {"X-Amz-Write-Offset-Bytes", "5"}, {"X-Amz-Object-Lock-Mode", "GOVERNANCE"},
-		{"X-Amz-Checksum-Xxhash64", "AAAAAAAAAAA="}, {"X-Amz-Sdk-Checksum-Algorithm", "XXHASH3"}, {"X-Amz-From-The-Future", "1"},
+		{"X-Amz-Checksum-Blake3", "AAAAAAAAAAA="}, {"X-Amz-Sdk-Checksum-Algorithm", "BLAKE3"}, {"X-Amz-From-The-Future", "1"},
 		{"X-Amz-Content-Sha256", "STREAMING-AWS4-ECDSA-P256-SHA256-PAYLOAD"},
 	} {
 		c.send(t, "PUT", name, []byte("x"), header...).expect(t, "501 NotImplemented")

@@ -1,6 +1,6 @@
 //go:build tools
 
-// Package tools_test runs the recipes of docs/tools.md against clusters of real
+// Package tools_test runs the recipes of docs/tools.md and docs/s3.md against clusters of real
 // processes. It needs the programs that .ci/install-tools installs.
 package tools_test
 
@@ -29,6 +29,7 @@ import (
 var fewRetries = []string{"RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=2"}
 
 func TestOpenCluster(t *testing.T) {
+	t.Parallel()
 	f := createFixture(t)
 	recipes, _ := loadRecipes(t, f)
 	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1})
@@ -36,6 +37,7 @@ func TestOpenCluster(t *testing.T) {
 
 	t.Run("healthy", func(t *testing.T) { expectSuccess(t, recipes, "URL="+cluster.URL) })
 	t.Run("other commands", func(t *testing.T) { testOtherCommands(t, f, recipes, "URL="+cluster.URL) })
+	t.Run("path prefix", func(t *testing.T) { testPathPrefix(t, recipes, cluster) })
 	t.Run("refused", func(t *testing.T) { runWithFaults(t, recipes, refuseResponse, cluster, "/reads.bam", "/chunked/c/1/1") })
 	t.Run("cut off", func(t *testing.T) { runWithFaults(t, recipes, cutOffResponse, cluster, "/reads.bam", "/chunked/c/1/1") })
 	listers := []recipe{findRecipe(recipes, "rclone"), findRecipe(recipes, "zarr")}
@@ -45,6 +47,7 @@ func TestOpenCluster(t *testing.T) {
 }
 
 func TestSecureCluster(t *testing.T) {
+	t.Parallel()
 	f := createFixture(t)
 	_, recipes := loadRecipes(t, f)
 	cluster := clustertest.StartHTTP(t, localcluster.Config{RegistryNodes: 1, Secure: true})
@@ -74,6 +77,20 @@ func expectSuccess(t *testing.T, recipes []recipe, variables ...string) {
 			t.Error(err)
 		}
 	}
+}
+
+// testPathPrefix runs the recipes through a proxy that serves the cluster below a path.
+func testPathPrefix(t *testing.T, recipes []recipe, cluster *clustertest.HTTPCluster) {
+	target, err := url.Parse(cluster.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(http.StripPrefix("/proxy/store", &httputil.ReverseProxy{
+		Rewrite:  func(request *httputil.ProxyRequest) { request.SetURL(target) },
+		ErrorLog: log.New(io.Discard, "", 0),
+	}))
+	defer proxy.Close()
+	expectSuccess(t, recipes, "URL="+proxy.URL+"/proxy/store")
 }
 
 // testKilledTails kills the tails while every tool runs in a loop.

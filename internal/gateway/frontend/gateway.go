@@ -95,7 +95,7 @@ func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispa
 	case isAborted:
 		outcome = "aborted"
 		g.Logger.Warn("HTTP response aborted", "operation", operation, "name", x.Name, "error", err)
-	case x.Status >= http.StatusInternalServerError:
+	case x.Status >= http.StatusInternalServerError && x.Status != http.StatusNotImplemented:
 		g.Logger.Warn("HTTP request failed", "operation", operation, "name", x.Name, "error", err)
 	}
 	g.Metrics.Observe(operation, outcome, time.Since(start))

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -11,7 +12,9 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -34,9 +37,13 @@ var hashConstructors = map[string]func() hash.Hash{
 	"crc32":         func() hash.Hash { return crc32.NewIEEE() },
 	"crc32c":        func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
 	nativeAlgorithm: func() hash.Hash { return crc64nvme.New() },
+	"md5":           md5.New,
 	"sha1":          sha1.New,
 	"sha256":        sha256.New,
 	"sha512":        sha512.New,
+	"xxhash64":      func() hash.Hash { return xxhash.New() },
+	"xxhash3":       func() hash.Hash { return xxh3.New() },
+	"xxhash128":     func() hash.Hash { return xxh3.New128() },
 }
 
 func listChecksumOptions() (options []string) {

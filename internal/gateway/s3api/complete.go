@@ -177,7 +177,9 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	if err := h.endUpload(x.Context, c.upload, endCompleted); err != nil {
 		return client.Object{}, err
 	}
-	options := []client.PutOption{client.WithAttributes(func() client.Attributes { return newAttributes(c.tag, c.upload.Metadata, c.checksum) })}
+	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
+		return newAttributes(c.tag, c.upload.Metadata, c.checksum, findPartSize(c.parts))
+	})}
 	if x.requiresNew() {
 		options = append(options, client.RequireNew())
 	}
@@ -198,6 +200,17 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 			return err
 		})
 	return object, x.classifyConflict(err)
+}
+
+// findPartSize returns the size that all parts have, except for a smaller last one, or else zero.
+func findPartSize(parts []client.Part) int64 {
+	for index, part := range parts {
+		isSmallerEnd := index == len(parts)-1 && part.Size() > 0 && part.Size() < parts[0].Size()
+		if part.Size() != parts[0].Size() && !isSmallerEnd {
+			return 0
+		}
+	}
+	return parts[0].Size()
 }
 
 // hashParts returns the digest of all of c's parts, and completes and verifies c.checksum.

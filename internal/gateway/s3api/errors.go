@@ -19,6 +19,7 @@ const (
 	invalidBucketName      protocol.Code = "InvalidBucketName"
 	invalidDigest          protocol.Code = "InvalidDigest"
 	invalidPart            protocol.Code = "InvalidPart"
+	invalidPartNumber      protocol.Code = "InvalidPartNumber"
 	invalidPartOrder       protocol.Code = "InvalidPartOrder"
 	invalidRequest         protocol.Code = "InvalidRequest"
 	keyTooLong             protocol.Code = "KeyTooLongError"
@@ -47,6 +48,7 @@ var answerByCode = map[protocol.Code]errorAnswer{
 	invalidBucketName:      {status: http.StatusBadRequest},
 	invalidDigest:          {status: http.StatusBadRequest},
 	invalidPart:            {status: http.StatusBadRequest},
+	invalidPartNumber:      {status: http.StatusRequestedRangeNotSatisfiable},
 	invalidPartOrder:       {status: http.StatusBadRequest},
 	invalidRequest:         {status: http.StatusBadRequest},
 	keyTooLong:             {status: http.StatusBadRequest},

@@ -6,8 +6,10 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -25,6 +27,8 @@ const (
 	userMetadataPrefix = "x-amz-meta-"
 	systemKeyPrefix    = ":"
 	checksumKey        = ":checksum"
+	// partSizeKey is set if all parts of a multipart upload have that size, except for a smaller last one.
+	partSizeKey = ":part-size"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
 	maxChecksumBytes = 94
 )
@@ -66,7 +70,7 @@ func (x *exchange) parseMetadata() (map[string]string, error) {
 		}
 	}
 	longest := objectChecksum{nativeAlgorithm, strings.Repeat("=", maxChecksumBytes)}
-	if err := newAttributes("", metadata, longest).Validate(); err != nil {
+	if err := newAttributes("", metadata, longest, math.MaxInt64).Validate(); err != nil {
 		return nil, protocol.Errorf(metadataTooLarge, "with room for a checksum, %s", protocol.AsError(err).Message)
 	}
 	return metadata, nil
@@ -81,11 +85,15 @@ func removeChunkedCoding(codings string) string {
 	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(codings, ","), isChunked), ","))
 }
 
-// newAttributes does not change metadata.
-func newAttributes(tag string, metadata map[string]string, checksum objectChecksum) client.Attributes {
+// newAttributes does not change metadata. partBytes is the value of partSizeKey, or zero.
+func newAttributes(tag string, metadata map[string]string, checksum objectChecksum, partBytes int64) client.Attributes {
 	attributes := client.Attributes{Tag: tag, Metadata: map[string]string{}}
 	maps.Copy(attributes.Metadata, metadata)
 	delete(attributes.Metadata, checksumKey)
+	delete(attributes.Metadata, partSizeKey)
+	if partBytes > 0 {
+		attributes.Metadata[partSizeKey] = strconv.FormatInt(partBytes, 10)
+	}
 	if checksum.Value != "" {
 		attributes.Metadata[checksumKey] = checksum.Algorithm + ":" + checksum.Value
 	}
@@ -121,7 +129,7 @@ func (x *exchange) setMetadataHeaders(metadata map[string]string) {
 }
 
 // tagPattern matches the MD5 of the content, or the MD5 of the parts' MD5s and their number.
-var tagPattern = regexp.MustCompile(`^[0-9a-f]{32}(-[0-9]+)?$`)
+var tagPattern = regexp.MustCompile(`^[0-9a-f]{32}(-[0-9]{1,5})?$`)
 
 // formatEntityTag returns the ETag of object. One that did not arrive through S3 has no MD5, and gets
 // the form of a multipart upload's ETag, which no client compares with the content.
@@ -134,4 +142,10 @@ func formatEntityTag(object client.Object) string {
 
 func newValidators(object client.Object) frontend.Validators {
 	return frontend.NewValidators(formatEntityTag(object), object.Time)
+}
+
+// setEntityTag spells the header as S3 does. samtools does not find it under net/http's "Etag".
+func (x *exchange) setEntityTag(tag string) {
+	x.Header.Del("Etag")
+	x.Header["ETag"] = []string{tag}
 }

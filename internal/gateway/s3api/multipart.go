@@ -78,7 +78,7 @@ func (h *handler) putPart(x *exchange) error {
 	if err := h.storePart(x, upload, number, source, windowBytes); err != nil {
 		return err
 	}
-	x.Header.Set("Etag", quoteEntityTag(source.formatTag()))
+	x.setEntityTag(quoteEntityTag(source.formatTag()))
 	source.checksum.setHeader(x.Header)
 	return nil
 }

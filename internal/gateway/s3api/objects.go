@@ -3,7 +3,9 @@ package s3api
 import (
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -19,6 +21,8 @@ const (
 	markerSuffix    = " "
 )
 
+var errNoSuchKey = protocol.Errorf(protocol.NotFound, "The specified key does not exist.")
+
 func isMarker(name string) bool { return strings.HasSuffix(name, "/") }
 
 // formatStoredName returns the name of the object that holds BUCKET/KEY.
@@ -32,7 +36,7 @@ func formatStoredName(name string) string {
 func (h *handler) openObject(x *exchange, name string) (*client.ObjectReader, error) {
 	reader, err := h.Client.OpenObject(x.Context, formatStoredName(name))
 	if errors.Is(err, protocol.NotFound) {
-		return nil, protocol.Errorf(protocol.NotFound, "The specified key does not exist.")
+		return nil, errNoSuchKey
 	}
 	return reader, err
 }
@@ -43,11 +47,9 @@ func (h *handler) getObject(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.query.Has("partNumber") && (x.query.Get("partNumber") != "1" || strings.Contains(reader.Tag, "-")) {
-		return protocol.Errorf(notImplemented, "partNumber is not supported, because an object does not keep its parts' sizes; use Range")
-	}
 	current := newValidators(reader.Object)
 	x.SetValidators(current)
+	x.setEntityTag(current.EntityTag)
 	isNotModified, err := frontend.CheckPreconditions(x.quoteEntityTags(), &current)
 	if err != nil {
 		return err
@@ -57,6 +59,9 @@ func (h *handler) getObject(x *exchange) error {
 		return nil
 	}
 	specs, err := frontend.SelectRanges(x.Request, current)
+	if err == nil && x.query.Has("partNumber") {
+		specs, err = x.selectPart(reader)
+	}
 	if err != nil {
 		return err
 	}
@@ -70,6 +75,30 @@ func (h *handler) getObject(x *exchange) error {
 		x.setObjectChecksum(findChecksum(reader))
 	}
 	return x.SendContent(reader.Size, parts, h.NewObjectCopier(x.Context, reader))
+}
+
+// selectPart returns the range of the request's partNumber. An object that was not uploaded in parts has one.
+func (x *exchange) selectPart(reader *client.ObjectReader) ([]frontend.RangeSpec, error) {
+	number, err := x.parseInteger("partNumber", 0, 1, maxPartNumber)
+	if err != nil {
+		return nil, err
+	}
+	if frontend.HasHeader(x.Request, "Range") {
+		return nil, protocol.Errorf(invalidRequest, "the request has both Range and partNumber")
+	}
+	partCount := 1
+	partBytes := reader.Size
+	if _, count, isMultipart := strings.Cut(reader.Tag, "-"); isMultipart && tagPattern.MatchString(reader.Tag) {
+		partCount, _ = strconv.Atoi(count) // tagPattern has checked it.
+		if partBytes, err = strconv.ParseInt(reader.Metadata()[partSizeKey], 10, 64); err != nil || partBytes <= 0 {
+			return nil, protocol.Errorf(notImplemented, "partNumber is not supported for an object whose parts differ in size; use Range")
+		}
+		x.Header.Set("X-Amz-Mp-Parts-Count", count)
+	}
+	if number > partCount {
+		return nil, protocol.Errorf(invalidPartNumber, "partNumber is %d, but the object has %d parts", number, partCount)
+	}
+	return frontend.ParseRanges(fmt.Sprintf("bytes=%d-%d", int64(number-1)*partBytes, max(int64(number)*partBytes-1, 0)))
 }
 
 func (x *exchange) setObjectChecksum(checksum objectChecksum) {
@@ -127,7 +156,7 @@ func (h *handler) putObject(x *exchange) error {
 		return err
 	}
 	x.EndTokenChecks()
-	x.Header.Set("Etag", formatEntityTag(object))
+	x.setEntityTag(formatEntityTag(object))
 	x.setObjectChecksum(source.checksum)
 	return nil
 }
@@ -139,7 +168,7 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 	}
 	options := []client.PutOption{
 		client.BufferBytes(windowBytes),
-		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum) }),
+		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum, 0) }),
 	}
 	if x.requiresNew() {
 		options = append(options, client.RequireNew())
@@ -151,7 +180,15 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 // checkWriteConditions saves the upload of a request whose conditions fail.
 func (x *exchange) checkWriteConditions() error {
 	x.quoteEntityTags()
-	return x.CheckPutPreconditions(formatStoredName(x.Name), newValidators)
+	exists := false
+	err := x.CheckPutPreconditions(formatStoredName(x.Name), func(object client.Object) frontend.Validators {
+		exists = true
+		return newValidators(object)
+	})
+	if errors.Is(err, frontend.PreconditionFailed) && !exists {
+		return errNoSuchKey
+	}
+	return err
 }
 
 // requiresNew reports whether the write must fail if the object exists. Programs use that as a lock.

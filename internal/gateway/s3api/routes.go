@@ -96,11 +96,8 @@ var routes = []route{
 	{"s3_list_buckets", http.MethodGet, targetService, nil, access.Read, []string{"prefix", "max-buckets", "continuation-token"}, (*handler).listBuckets},
 }
 
-var unsupportedRoute = route{operation: "s3_unknown", permission: access.Discover, serve: func(_ *handler, x *exchange) error {
-	return protocol.Errorf(notImplemented, "this %.20s request is not supported", x.Request.Method)
-}}
-
-func findRoute(x *exchange) *route {
+// findRoute needs no credentials to refuse an action, since a browser's POST upload has them in its form.
+func findRoute(x *exchange) (*route, error) {
 	lacksSelector := func(name string) bool {
 		_, hasOption := x.options[name]
 		return !hasOption && !x.query.Has(name)
@@ -108,10 +105,10 @@ func findRoute(x *exchange) *route {
 	for index := range routes {
 		route := &routes[index]
 		if route.method == x.Request.Method && route.target == x.selectTarget() && !slices.ContainsFunc(route.selectors, lacksSelector) {
-			return route
+			return route, nil
 		}
 	}
-	return &unsupportedRoute
+	return nil, protocol.Errorf(notImplemented, "this %.20s request is not supported", x.Request.Method)
 }
 
 // checkSupport refuses every query parameter and option that r would ignore.

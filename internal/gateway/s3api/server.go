@@ -4,6 +4,7 @@
 package s3api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+const unknownOperation = "s3_unknown"
 
 // Config holds the dependencies of the S3 interface.
 type Config struct {
@@ -31,6 +34,11 @@ func NewHandler(config Config) http.Handler {
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// net/http omits this for an empty body. botocore then takes the final status line for
+	// that of the connection's next response too, and waits for a body until its timeout.
+	if request.ContentLength == 0 && frontend.HasHeader(request, "Expect") && request.ProtoAtLeast(1, 1) {
+		writer.WriteHeader(http.StatusContinue)
+	}
 	h.Serve(writer, request, h.dispatchRequest, sendError)
 }
 
@@ -39,9 +47,12 @@ func (h *handler) dispatchRequest(shared *frontend.Exchange) (operation string, 
 	shared.IsAnonymous = h.VerifyAccessKey != nil
 	x, err := parseRequest(shared)
 	if err != nil {
-		return unsupportedRoute.operation, err
+		return unknownOperation, err
 	}
-	route := findRoute(x)
+	route, err := findRoute(x)
+	if err != nil {
+		return unknownOperation, err
+	}
 	if err := h.admitRequest(x, route); err != nil {
 		return route.operation, err
 	}
@@ -56,10 +67,8 @@ func (h *handler) admitRequest(x *exchange, route *route) error {
 	if err := h.authorizeRequest(x, route.permission); err != nil {
 		return err
 	}
-	if err := route.checkSupport(x); err != nil {
-		return err
-	}
-	if err := x.checkTarget(); err != nil {
+	if err := cmp.Or(route.checkSupport(x), x.checkTarget()); err != nil {
+		x.discardBody()
 		return err
 	}
 	return x.Admit()
