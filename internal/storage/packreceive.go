@@ -22,7 +22,7 @@ import (
 const (
 	// receiveDepth chunks of receiveChunkBytes are fetched while another one is written.
 	receiveChunkBytes = 4 << 20
-	receiveDepth      = 2
+	receiveDepth      = 3
 	// A power loss costs a transfer at most receiveSyncBytes.
 	receiveSyncBytes = 256 << 20
 	// indexWaitTimeout bounds the wait for the index of a segment that a pack replaces.

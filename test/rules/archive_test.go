@@ -196,3 +196,18 @@ func TestSequentialReadInSmallPiecesLoadsAhead(t *testing.T) {
 		expectEqual(s, "a read in the middle loads little", measureReads(receipts[2:3]).TransferredBytes < 2*pieceBytes, true)
 	})
 }
+
+func TestNewPackIsCopiedWhileEarlierBatchesAreStillInTransfer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(16<<20, s.machines...)
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.appendNumbered(1, 10)
+		// The admission seals the log, so the peers pack it while the first fetch of its batches waits.
+		s.c.dropFrames(protocol.TypeFetch)
+		s.c.start()
+		s.waitForMembers(s.machines...)
+		s.sleep(1500 * time.Millisecond)
+		expectEqual(s, "c holds the last payload", s.c.holdsPayload(formatMarker(10)), true)
+	})
+}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// Memory limits the jobs that run at once: a copy of a pack uses 24 MiB, and a restore of a
+	// Memory limits the jobs that run at once: a copy of a pack uses 28 MiB, and a restore of a
 	// segment up to 64 MiB. 8 hard disks fill a link of 10 Gbit/s.
 	maxPackJobs  = 8
 	maxBatchJobs = 3
@@ -125,7 +125,7 @@ func (p *pass) startJobs() {
 }
 
 func (j *job) overlaps(other *job) bool {
-	return j.log == other.log && len(j.ranges.Intersect(other.ranges)) > 0
+	return j.log == other.log && len(j.ranges.Intersect(other.ranges)) > 0 && (!j.isPack || !other.yieldsToPacks)
 }
 
 func (p *pass) countRunning(isCounted func(*job) bool) (count int) {

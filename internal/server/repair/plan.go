@@ -26,6 +26,9 @@ type job struct {
 	sources []packSource
 	// isPack is true if ranges is the pack of sources, and is copied as a file.
 	isPack bool
+	// yieldsToPacks is true for gaps that no peer had in a pack. A source refuses what it has archived since, so
+	// the copy of such a pack need not wait until the job gets there.
+	yieldsToPacks bool
 	// selected is the element of sources that a running job with isPack reads first.
 	selected packSource
 }
@@ -54,9 +57,13 @@ func (p *pass) planJobs(missing []missingLog) (jobs []*job) {
 }
 
 func (p *pass) planLog(log missingLog) (jobs []*job) {
-	var runningRanges rangeset.Set
+	var runningRanges, yielding rangeset.Set
 	for _, running := range p.running {
-		if running.log == log.id {
+		switch {
+		case running.log != log.id:
+		case running.yieldsToPacks:
+			yielding = yielding.Union(running.ranges)
+		default:
 			runningRanges = runningRanges.Union(running.ranges)
 		}
 	}
@@ -67,7 +74,7 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 	}
 	offers, listedEnd := p.listOffers(log.id, pending)
 	pending = pending.Intersect(rangeset.Set{{End: listedEnd}})
-	refused := pending.Intersect(p.attemptedRanges[log.id])
+	refused := pending.Intersect(p.attemptedRanges[log.id]).Subtract(yielding)
 	for _, offer := range offers {
 		offered := rangeset.Set{offer.Range}
 		needed := pending.Intersect(offered)
@@ -96,7 +103,7 @@ func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, sources []p
 	ranges = ranges.Subtract(p.attemptedRanges[log])
 	indexed := p.Store.State(log).Indexed
 	if gaps := ranges.Subtract(indexed); len(gaps) > 0 {
-		jobs = append(jobs, &job{log: log, ranges: gaps, sources: sources})
+		jobs = append(jobs, &job{log: log, ranges: gaps, sources: sources, yieldsToPacks: len(sources) == 0})
 	}
 	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < maxPlannedJobs; {
 		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Store.FindExtentEnd(log, damaged[0].Start)}}
