@@ -164,7 +164,15 @@ func runSaturatedIngest(t *testbed) error {
 	if _, err := t.disks.setTiming(true); err != nil {
 		return err
 	}
-	restartError := t.restartServers()
+	// A restart would discard the packs that are being written, and count their bytes twice.
+	restartError := t.waitUntil(setupTimeout, func() error {
+		status, err := t.fetchStatus()
+		if err == nil && status.getUnarchivedBytes() >= applyScale(*packSizeFlag, 4<<30) {
+			return errors.New("a full window is not archived yet")
+		}
+		return err
+	})
+	restartError = errors.Join(restartError, t.restartServers())
 	states, err := t.disks.setTiming(false)
 	if restartError == nil {
 		result["archive_bytes_per_payload_byte"] = float64(sumWrittenBytes(states)) / serverCount / result.getNumber("appended_bytes")
@@ -338,17 +346,27 @@ func (t *testbed) waitForRecovery(ctx context.Context) (figures, error) {
 func (t *testbed) measureRecovery(ctx context.Context, initialBytes int64) figures {
 	node := t.getFailedServer()
 	start := time.Now()
-	var repairedBytes int64
+	// The first and the last sample with progress exclude the server's start and its promotion.
+	var firstBytes, repairedBytes int64
+	var firstTime, lastTime time.Time
 	isComplete := false
 	for !isComplete && sleep(ctx, pollInterval) {
 		// A failed request omits one sample.
 		if status, err := t.fetchStatus(); err == nil {
-			repairedBytes = max(repairedBytes, status.getCounters(node.Name).RepairedBytes-initialBytes)
+			if current := status.getCounters(node.Name).RepairedBytes - initialBytes; current > repairedBytes {
+				repairedBytes, lastTime = current, time.Now()
+			}
+			if firstBytes == 0 {
+				firstBytes, firstTime = repairedBytes, lastTime
+			}
 			isComplete = status.isComplete()
 		}
 	}
 	seconds := time.Since(start).Seconds()
-	return figures{"is_complete": isComplete, "repair_s": seconds, "repaired_bytes": repairedBytes, "repair_mb_per_s": float64(repairedBytes) / 1e6 / seconds}
+	return figures{
+		"is_complete": isComplete, "repair_s": seconds, "repaired_bytes": repairedBytes, "repair_mb_per_s": float64(repairedBytes) / 1e6 / seconds,
+		"transfer_mb_per_s": float64(repairedBytes-firstBytes) / 1e6 / lastTime.Sub(firstTime).Seconds(),
+	}
 }
 
 func runRepair(t *testbed) error {
