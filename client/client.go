@@ -90,6 +90,7 @@ type Client struct {
 	blobSequencer      *atomic.Pointer[sequencer]
 	pending            *pendingLimit
 	router             *router
+	holders            *holderHints
 	uploads, downloads *transferPacer
 	objectLayout       manifest.Layout
 	// direct is set in the result of Direct.
@@ -153,6 +154,7 @@ func New(config Config) (*Client, error) {
 		blobSequencer: new(atomic.Pointer[sequencer]),
 		pending:       &pendingLimit{limitBytes: cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)},
 		router:        &router{topology: topology},
+		holders:       newHolderHints(),
 		uploads:       newTransferPacer(runtime),
 		downloads:     newTransferPacer(runtime),
 		objectLayout:  manifest.DefaultLayout,

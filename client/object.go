@@ -15,7 +15,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -126,12 +125,12 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	if err := protocol.ValidateName(name); err != nil {
 		return nil, err
 	}
-	r := &readRequest{ReadRequest: protocol.ReadRequest{Mode: protocol.ReadManifest, Name: name}}
-	if _, _, err := c.startOperation(ctx).callSlot(cluster.ComputeSlot([]byte(name)), r); err != nil {
+	encoded, err := c.fetchManifest(ctx, name)
+	defer encoded.Release()
+	if err != nil {
 		return nil, err
 	}
-	defer r.data.Release()
-	decoded, err := manifest.Decode(bytes.Clone(r.data.Bytes))
+	decoded, err := manifest.Decode(bytes.Clone(encoded.Bytes))
 	if err != nil {
 		return nil, newManifestError(name, err)
 	}

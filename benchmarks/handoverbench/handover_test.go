@@ -26,17 +26,17 @@ import (
 const (
 	// namesPerOwner objects and keys are stored before each handover.
 	namesPerOwner = 10_000
-	roundCount    = 9
-	roundDuration = 300 * time.Millisecond
+	roundCount    = 7
+	roundDuration = 250 * time.Millisecond
 )
 
 var payload = make([]byte, 4<<10)
 
 type operation func(b *testing.B, store *client.Client, number int64) error
 
-func putObject(directory string) operation {
+func putObject(namePrefix string) operation {
 	return func(b *testing.B, store *client.Client, number int64) error {
-		_, err := store.PutObject(b.Context(), fmt.Sprint(directory, "/", number), bytes.NewReader(payload))
+		_, err := store.PutObject(b.Context(), fmt.Sprint(namePrefix, number), bytes.NewReader(payload))
 		return err
 	}
 }
@@ -77,7 +77,7 @@ func startCluster(b *testing.B, handoverCount int) *client.Client {
 	testutil.RequireNoError(b, err)
 	b.Cleanup(func() { store.Close() })
 	storeNames := func(name string) {
-		for _, run := range []operation{putObject(name), appendKeyed(name)} {
+		for _, run := range []operation{putObject(name + "/"), appendKeyed(name)} {
 			runOperations(b, store, run, 64, new(atomic.Int64), func(number int64) bool { return number >= namesPerOwner })
 		}
 	}
@@ -110,11 +110,15 @@ func BenchmarkHandover(b *testing.B) {
 		stores = append(stores, startCluster(b, count))
 	}
 	var counter atomic.Int64
+	counter.Store(namesPerOwner)
 	for _, concurrency := range []int{1, 64} {
 		for _, workload := range []struct {
 			name string
 			run  operation
-		}{{"put", putObject("new")}, {"keyed append", appendKeyed("new")}, {"get, last owner", getObject("last")}, {"get, first owner", getObject("first")}} {
+		}{
+			{"put, new directory", putObject("new/")}, {"put, old directory", putObject("first/new-")}, {"keyed append", appendKeyed("first")},
+			{"get, last owner", getObject("last")}, {"get, first owner", getObject("first")},
+		} {
 			rates := make([][]float64, len(stores))
 			for range roundCount {
 				for index, store := range stores {
@@ -123,7 +127,7 @@ func BenchmarkHandover(b *testing.B) {
 					rates[index] = append(rates[index], float64(counter.Load()-firstNumber-int64(concurrency))/time.Since(start).Seconds())
 				}
 			}
-			fmt.Printf("%-17s concurrency=%-3d", workload.name, concurrency)
+			fmt.Printf("%-18s concurrency=%-3d", workload.name, concurrency)
 			for index, count := range handoverCounts {
 				slices.Sort(rates[index])
 				fmt.Printf(" | %d handovers: %.0f/s (%.0f to %.0f)", count, rates[index][roundCount/2], rates[index][0], rates[index][roundCount-1])

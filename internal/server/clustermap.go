@@ -13,6 +13,10 @@ func (s *Server) handleTopology(session *session, request *transport.Request, to
 		response.Projection = projection
 	}
 	if snapshot := s.topology.Snapshot(); snapshot.MapVersion() > topology.KnownMapVersion {
+		// Without TLS every caller is a member. A client of an earlier release can use any map.
+		if s.config.Authenticate == nil && !session.hasSentHeartbeat {
+			topology.MapFormat = cluster.LatestFormat
+		}
 		response.Map = selectMapFor(session.principal, topology.MapFormat, snapshot.Map)
 	} else if snapshot.MapVersion() < topology.KnownMapVersion {
 		s.epochs.RequestCatchUp()
@@ -26,7 +30,7 @@ func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cl
 	case principal.Authorize(access.Administer, nil) != nil:
 		return m.OmitRevocations()
 	case principal.Role == access.RoleMember && max(mapFormat, 1) < m.SelectFormat():
-		// An older server would ignore the revocation lists, and accept their tokens again.
+		// An older server would ignore the revocation lists and the handovers.
 		return nil
 	}
 	return m

@@ -91,7 +91,8 @@ func answerJSONAsync[Input, Output any](answer func(Input) (Output, error)) hand
 	})
 }
 
-func (s *Server) handleHeartbeat(_ *session, request *transport.Request, heartbeat protocol.Heartbeat) {
+func (s *Server) handleHeartbeat(session *session, request *transport.Request, heartbeat protocol.Heartbeat) {
+	session.hasSentHeartbeat = true
 	request.ReplyJSON(s.manager.AnswerHeartbeat(heartbeat))
 }
 

@@ -29,6 +29,8 @@ type session struct {
 	// when that ended or will end, or zero if no end is known.
 	wasValid   bool
 	validUntil time.Time
+	// hasSentHeartbeat shows that the caller is a server.
+	hasSentHeartbeat bool
 	// isRevoked is what checkedMap says of the token, so that a request costs no search.
 	checkedMap *cluster.Map
 	isRevoked  bool

@@ -19,10 +19,13 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // namedStore is one interface for objects and keyed appends. A receipt is its file and offset.
@@ -211,6 +214,15 @@ func TestNamesAndKeysLeaveAFullChain(t *testing.T) {
 		}
 		records.checkListing(t, staleLister)
 		f.waitForStatusText("other chains take its share")
+
+		t.Log("A client of an earlier release still gets the map, for its other requests.")
+		var topology protocol.TopologyResponse
+		older := transport.NewClient(platform.System{}, platform.TCP{}, f.Endpoints()[0], "")
+		defer older.Disconnect()
+		testutil.RequireNoError(t, older.CallJSON(t.Context(), protocol.TypeTopology, protocol.TopologyRequest{}, &topology, testutil.WaitTimeout))
+		if topology.Map == nil {
+			t.Error("the response has no cluster map")
+		}
 
 		t.Log("An absence needs the earlier owner, and one of its servers is enough.")
 		for _, server := range f.Nodes()[:cluster.ReplicaCount] {

@@ -30,7 +30,7 @@ func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenReq
 			if query := frozen.Queries[index]; query.IsForKey() {
 				answers[index], err = r.answerKey(view, frozen.End.Number, query)
 			} else {
-				answers[index], err = r.answerObject(view, frozen, query.Name, request)
+				answers[index], err = r.answerObject(view, frozen, query, request)
 			}
 			if err != nil {
 				answers[index] = protocol.FrozenAnswer{Outcome: protocol.FrozenFailed, Failure: protocol.AsError(err)}
@@ -61,10 +61,13 @@ func (r *Resolver) answerKey(view *epoch.View, endEpoch uint64, query protocol.F
 	return protocol.FrozenAnswer{Outcome: protocol.FrozenForwarded, NextChain: uint32(forward.Offset)}, nil
 }
 
-func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest, name string, request *transport.Request) (protocol.FrozenAnswer, error) {
-	search := lookup.NewObjectSearch(name).Before(frozen.End.Number)
+func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest, query protocol.FrozenQuery, request *transport.Request) (protocol.FrozenAnswer, error) {
+	search := lookup.NewObjectSearch(query.Name).Before(frozen.End.Number)
+	if query.IsForDirectory() {
+		search.Kind = protocol.QueryObjects
+	}
 	if frozen.NeedsManifest {
-		search.Requester = diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
+		search = search.ForReader(diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()})
 	}
 	object, err := r.findRecord(view, search)
 	if object == nil {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -25,10 +27,23 @@ type link struct {
 	// preferredIndex selects the server that last completed a batch.
 	preferredIndex atomic.Uint32
 
+	directories *simplelru.LRU[string, directoryState]
 	queue       []question
 	senderCount int
 	// isSenderStarting is true while a sender has yet to take its first batch.
 	isSenderStarting bool
+}
+
+// findLink creates a link on first use. It needs the mutex.
+func (r *Resolver) findLink(tenure cluster.Tenure) *link {
+	l := r.links[tenure]
+	if l == nil {
+		l = &link{Resolver: r, tenure: tenure}
+		l.directories, _ = simplelru.NewLRU[string, directoryState](maxCachedDirectories, nil) // The size is valid.
+		l.preferredIndex.Store(uint32(r.Runtime.Uint64() % cluster.ReplicaCount))
+		r.links[tenure] = l
+	}
+	return l
 }
 
 // question is the part of a consultation that goes to the tenure at index.

@@ -132,11 +132,11 @@ func (r *Resolver) submitQuestions(c *consultation, tenures []cluster.Tenure, ne
 	defer r.mutex.Unlock()
 	for index, tenure := range tenures {
 		c.findings[index].Tenure = tenure
-		l := r.links[tenure]
-		if l == nil {
-			l = &link{Resolver: r, tenure: tenure}
-			l.preferredIndex.Store(uint32(r.Runtime.Uint64() % cluster.ReplicaCount))
-			r.links[tenure] = l
+		l := r.findLink(tenure)
+		if l.provesAbsence(c.query) {
+			c.findings[index].Outcome = protocol.FrozenAbsent
+			c.progress.Notify()
+			continue
 		}
 		if needsManifest {
 			r.Runtime.Go(func() { l.sendBatch([]question{{c, index}}, true) })

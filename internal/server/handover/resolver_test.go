@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,39 @@ func TestAnswerNeedsTheFreezeAndAProof(t *testing.T) {
 			body, _ := servertest.Call(t, func(request *transport.Request) { NewResolver(f.buildConfig()).Answer(request, frozen) })
 			if answers, _ := protocol.DecodeFrozenAnswers(body, 1); answers[0].Outcome != testCase.expectedOutcome {
 				t.Errorf("answer = %+v, expected outcome %d", answers[0], testCase.expectedOutcome)
+			}
+		})
+	}
+}
+
+func TestOnlyAnEmptyDirectorySavesTheRequest(t *testing.T) {
+	outcomes := map[string]protocol.FrozenOutcome{"lab/": protocol.FrozenPresent, "lab/new/": protocol.FrozenAbsent, "lab/old/": protocol.FrozenPresent, "lab/unproven/": protocol.FrozenFailed}
+	for _, testCase := range []struct {
+		query    protocol.FrozenQuery
+		expected protocol.FrozenOutcome
+	}{
+		{protocol.FrozenQuery{Name: "lab/new/deep/object"}, protocol.FrozenAbsent},
+		{protocol.FrozenQuery{Name: "lab/new/prefix", Key: record.Digest{1}}, protocol.FrozenPresent},
+		{protocol.FrozenQuery{Name: "lab/new"}, protocol.FrozenPresent},
+		{protocol.FrozenQuery{Name: "lab/old/object"}, protocol.FrozenPresent},
+		{protocol.FrozenQuery{Name: "lab/unproven/object"}, protocol.FrozenPresent},
+		{protocol.FrozenQuery{Name: "lab/late/object"}, protocol.FrozenPresent},
+	} {
+		servertest.RunCase(t, testCase.query.Name, func(t *testing.T) {
+			f := newFixture(t)
+			// The server finds every object and key, so an absence shows that it was not asked.
+			f.handlers["a1"] = replyToQueries(time.Millisecond, func(query protocol.FrozenQuery) protocol.FrozenAnswer {
+				return protocol.FrozenAnswer{Outcome: cmp.Or(outcomes[query.Name], protocol.FrozenPresent), Failure: &protocol.Error{}}
+			})
+			resolver, tenures := NewResolver(f.buildConfig()), []cluster.Tenure{{Chain: 1}}
+			resolver.findLink(tenures[0]).directories.Add("lab/late/", directoryPending)
+			var actual Finding
+			for _, query := range []protocol.FrozenQuery{{Name: "lab/new/a"}, {Name: "lab/new/b"}, testCase.query, testCase.query} {
+				actual, _ = resolver.Consult(tenures, query, false) // A failure has no outcome.
+				time.Sleep(time.Second)
+			}
+			if actual.Outcome != testCase.expected {
+				t.Errorf("finding = %+v, expected outcome %d", actual, testCase.expected)
 			}
 		})
 	}

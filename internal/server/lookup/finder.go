@@ -42,6 +42,8 @@ type Search struct {
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
 	IsSufficient func(entries []record.Entry) bool
+	// isMissExpected saves the query without a proof that otherwise comes first.
+	isMissExpected bool
 }
 
 // HasEntry is a Search.IsSufficient for which any entry is enough.
@@ -73,7 +75,7 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 		request.Watermark = view.Replica.Watermark()
 	}
 	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
-	if search.IsSufficient != nil {
+	if search.IsSufficient != nil && !search.isMissExpected {
 		// A positive answer needs no coverage.
 		entries, err := f.queryStore(search.Requester, view.History, request)
 		known := protocol.LookupResponse{Entries: entries}
@@ -168,7 +170,11 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 	}
 	// Coverage can grow through repair and shrink through a catalog rebuild, so it
 	// must hold both before and after the query.
-	response := protocol.LookupResponse{HasAllDisks: f.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
+	var response protocol.LookupResponse
+	if len(f.findGaps(history, request)) > 0 {
+		// The disks matter only for gaps, and asking about them costs more than the query.
+		response = protocol.LookupResponse{HasAllDisks: f.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
+	}
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)
 	if len(response.Gaps) == 0 {

@@ -135,5 +135,10 @@ func TestSearchEndsAtTheFreeze(t *testing.T) {
 		if entries, err := local.newFinder(servertest.NewSnapshot()).Find(view, NewObjectSearch("object").Before(2)); len(entries) > 0 || err != nil {
 			t.Errorf("Find = %v, %v; expected a proven absence", entries, err)
 		}
+		page := NewObjectSearch("").Before(2)
+		page.Kind = protocol.QueryObjects
+		if entries, err := local.newFinder(servertest.NewSnapshot()).Find(view, page); len(entries) != 1 {
+			t.Errorf("page = %v, %v; expected the later entry, which may hide an earlier one", entries, err)
+		}
 	})
 }

@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // NewObjectSearch finds the object called name.
 func NewObjectSearch(name string) Search {
-	return Search{Query: protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}, FromEpoch: 1, IsSufficient: HasEntry}
+	return Search{Query: protocol.Query{Kind: protocol.QueryObject, Name: name, Limit: 1}, FromEpoch: 1, IsSufficient: HasEntry, isMissExpected: true}
 }
 
 // NewAttemptSearch finds the record of an append or a reservation without a key.
@@ -32,7 +33,7 @@ func NewForwardSearch(prefix string, key record.Digest, hop uint64) Search {
 func newRequestSearch(request record.RequestID, key record.Digest, matches func(*record.Entry) bool) Search {
 	return Search{
 		Query:     protocol.Query{Kind: protocol.QueryRequest, Request: request, Key: key, Limit: protocol.MaxQueryLimit},
-		FromEpoch: 1,
+		FromEpoch: 1, isMissExpected: true,
 		IsSufficient: func(entries []record.Entry) bool {
 			for index := range entries {
 				if entries[index].Key == key && matches(&entries[index]) {
@@ -55,6 +56,12 @@ func (s Search) Before(endEpoch uint64) Search {
 	return s
 }
 
+// ForReader returns s for a client's read, which waits for its turn and expects the record to exist.
+func (s Search) ForReader(requester diskqueue.Requester) Search {
+	s.Requester, s.isMissExpected = requester, false
+	return s
+}
+
 // SelectMatch returns the first of entries that is sufficient by itself, or nil.
 func (s *Search) SelectMatch(entries []record.Entry) *record.Entry {
 	for index := range entries {
@@ -71,8 +78,12 @@ func (s *Search) coversEpoch(number uint64) bool {
 
 // restrictResponse removes what concerns the logs from EndEpoch on.
 func (s *Search) restrictResponse(response *protocol.LookupResponse) {
-	if s.EndEpoch > 0 {
+	if s.EndEpoch == 0 {
+		return
+	}
+	response.Gaps = slices.DeleteFunc(response.Gaps, func(gap protocol.LogRanges) bool { return !s.coversEpoch(gap.Epoch) })
+	// A page of a listing keeps its later entries, since they may have displaced earlier ones.
+	if s.Kind != protocol.QueryObjects {
 		response.Entries = slices.DeleteFunc(response.Entries, func(entry record.Entry) bool { return !s.coversEpoch(entry.Location.Log.Number) })
-		response.Gaps = slices.DeleteFunc(response.Gaps, func(gap protocol.LogRanges) bool { return !s.coversEpoch(gap.Epoch) })
 	}
 }

@@ -104,6 +104,9 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.Heartbeat{}, err
 	}
+	if err := m.checkRelease(request.Name, request.MapFormat); err != nil {
+		return protocol.Heartbeat{}, err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if peer := m.Topology.Snapshot().FindPeer(request.Name); peer == nil {

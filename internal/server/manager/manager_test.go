@@ -209,6 +209,11 @@ func TestHandoverNeedsFinalSealsAndUpgradedServers(t *testing.T) {
 			if err := p.sealServers(); err != nil || len(p.members) != expected {
 				t.Errorf("minimum_format=%d: members = %+v, %v; expected %d", format, p.members, err, expected)
 			}
+			_, sealError := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: f.epochs.view.Projection.ID()})
+			_, heartbeatError := f.manager.AnswerHeartbeat(protocol.Heartbeat{ClusterID: servertest.ClusterID, Name: "b"})
+			if (sealError != nil) != (format > 0) || (heartbeatError != nil) != (format > 0) {
+				t.Errorf("minimum_format=%d: an older server's seal and heartbeat get %v and %v", format, sealError, heartbeatError)
+			}
 		}
 	})
 }

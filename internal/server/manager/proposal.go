@@ -154,7 +154,7 @@ func (p *proposal) checkOlderChains() error {
 }
 
 func (p *proposal) sealServers() error {
-	request := protocol.SealRequest{ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID()}
+	request := protocol.SealRequest{ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.Projection.ID(), MapFormat: cluster.LatestFormat}
 	for _, open := range seal.ListOpenSeals(p.base.History) {
 		request.Logs = append(request.Logs, p.base.History.FindID(open.Epoch))
 	}

@@ -25,6 +25,9 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.SealResponse{}, err
 	}
+	if err := m.checkRelease("the proposer", request.MapFormat); err != nil {
+		return protocol.SealResponse{}, err
+	}
 	if view.History.Length() > request.Epoch.Number || view.History.Contradicts(request.Epoch) {
 		return protocol.SealResponse{}, view.NewWrongEpochError("%s cannot be sealed in epoch %v", m.Name, request.Epoch)
 	}

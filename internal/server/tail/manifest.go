@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -17,6 +18,7 @@ import (
 
 // foundObject has either this chain's record of an object, or the manifest from an earlier owner of its slot.
 type foundObject struct {
+	chain    uint32
 	entry    *record.Entry
 	manifest []byte
 }
@@ -45,7 +47,7 @@ func (t *Tail) readManifest(request *transport.Request, read *protocol.ReadReque
 		return confirmError
 	}
 	if err == nil {
-		err = t.replyWithManifest(request, requester, read.Name, object, mayReadContent, arrival)
+		err = t.replyWithManifest(request, requester, read, object, mayReadContent, arrival)
 	}
 	if err != nil && !view.Replica.IsTail() {
 		return t.newNotTailError(view)
@@ -60,19 +62,17 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	if !role.HasTenure() {
 		return foundObject{}, t.Slots.ReferToOwner(role)
 	}
-	search := lookup.NewObjectSearch(name).Before(role.FreezeEpoch)
-	search.Requester = requester
-	objects, localError := t.Finder.Find(view, search)
+	objects, localError := t.Finder.Find(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
 	switch {
 	case len(objects) > 0:
-		return foundObject{entry: &objects[0]}, nil
+		return foundObject{chain: view.Projection.Chain, entry: &objects[0]}, nil
 	case !role.IsOwner:
 		return foundObject{}, t.Slots.ReferToOwner(role)
 	}
 	earlier, err := t.Slots.Consult(role.Earlier, query, true)
 	switch {
 	case earlier.Outcome == protocol.FrozenPresent:
-		return foundObject{manifest: earlier.Manifest}, nil
+		return foundObject{chain: earlier.Chain, manifest: earlier.Manifest}, nil
 	case localError != nil:
 		return foundObject{}, localError
 	case err != nil:
@@ -81,7 +81,7 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	return foundObject{}, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 }
 
-func (t *Tail) replyWithManifest(request *transport.Request, requester diskqueue.Requester, name string, object foundObject, mayReadContent bool, arrival time.Time) error {
+func (t *Tail) replyWithManifest(request *transport.Request, requester diskqueue.Requester, read *protocol.ReadRequest, object foundObject, mayReadContent bool, arrival time.Time) error {
 	length := uint64(len(object.manifest))
 	if object.entry != nil {
 		length = object.entry.Length
@@ -92,15 +92,22 @@ func (t *Tail) replyWithManifest(request *transport.Request, requester diskqueue
 		} else {
 			copy(data.Bytes, object.manifest)
 		}
-		if err != nil || mayReadContent {
-			return err
+		if err == nil && !mayReadContent {
+			err = withholdContent(data, read.Name)
 		}
-		decoded, err := manifest.Decode(data.Bytes)
-		if err != nil {
-			return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
+		if read.NeedsHolder {
+			data.Bytes = codec.AppendUint32(data.Bytes, object.chain)
 		}
-		// The placeholder can be longer than the content that it replaces.
-		data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
-		return nil
+		return err
 	})
+}
+
+func withholdContent(data *buffer.Buffer, name string) error {
+	decoded, err := manifest.Decode(data.Bytes)
+	if err != nil {
+		return protocol.Errorf(protocol.PermissionDenied, "manifest of object %q cannot be decoded, so only a token that may read gets it: %v", name, err)
+	}
+	// The placeholder can be longer than the content that it replaces.
+	data.Bytes = append(data.Bytes[:0], decoded.WithholdContent().Encode()...)
+	return nil
 }

@@ -150,6 +150,9 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if refusal.NextChain != nil && refusal.BoundBlob == nil {
 		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
 	}
+	if refusal.SlotChain != nil {
+		s.counters["protocol: referral to another chain"]++
+	}
 	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
 		s.counters["protocol: request in an old epoch"]++
 		if isServed || refusal.NextChain != nil || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {

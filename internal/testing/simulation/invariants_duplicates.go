@@ -79,6 +79,7 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	for _, entry := range b.Entries {
 		receipt := history.Descriptor{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
+		s.checkOwnedRecord(&entry.Record, id)
 		if entry.Kind == record.KindWrite || entry.Kind == record.KindObject {
 			continue
 		}

@@ -134,6 +134,9 @@ func drawProfile(s *scheduler.Scheduler) profile {
 		p.maxHoldDuration = 3 * time.Second
 		p.faults = append(p.faults, slices.Repeat([]*fault{&fullDiskFault}, 3*len(p.faults))...)
 	}
+	if p.chainCount > 1 && s.DrawBool(0.5) || s.DrawBool(0.04) {
+		p.addHandovers(2)
+	}
 	return p
 }
 

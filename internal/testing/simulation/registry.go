@@ -100,11 +100,12 @@ func (r *registryStore) appendEntry(proposer *machine, stream string, entry regi
 
 func (r *registryStore) commitMap(encoded []byte) error {
 	next, err := cluster.DecodeMap(encoded)
-	if err == nil {
-		r.simulation.tracef("registry commits map %s", encoded)
-		r.clusterMap = next
+	if err != nil {
+		return err
 	}
-	return err
+	r.simulation.tracef("registry commits map %s", encoded)
+	r.clusterMap = next
+	return r.simulation.checkPublishedHandovers(next)
 }
 
 func (r *registryStore) commitProjection(encoded []byte) error {
@@ -122,6 +123,7 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 	case next.Epoch <= uint64(len(projections)):
 		s.counters["registry: history forked"]++
 		r.hasForked, r.mayBreakFencing = true, true
+		s.slots.discardFreezes(projections[next.Epoch-1:])
 		r.histories[next.Chain] = append(projections[:next.Epoch-1], next)
 	case r.hasForked:
 		r.histories[next.Chain] = append(projections, next)
@@ -132,7 +134,7 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 		r.histories[next.Chain] = append(projections, next)
 		s.recorder.RecordEpoch(next.Chain, next.Epoch)
 	}
-	return nil
+	return errors.Join(s.observeGrants(next), s.checkPublishedHandovers(r.clusterMap))
 }
 
 func formatMembers(projection *cluster.Projection) []string {

@@ -65,6 +65,7 @@ type simulation struct {
 	injection injectionState
 	monitor   monitor
 	records   recordIndex
+	slots     slotLedger
 	imitation imitationState
 }
 
@@ -134,6 +135,7 @@ func (s *simulation) startCluster() error {
 		clusterMap.Spares = s.addServers(1)
 		clusterMap.SpareDelaySeconds = 3
 	}
+	s.slots = slotLedger{initial: clusterMap.Chains, owned: map[ownedIdentity][]batchID{}}
 	s.registry = newRegistryStore(s, clusterMap)
 	for range s.profile.clientCount {
 		if _, err := s.addClient(s.profile.clientTimeout); err != nil {

@@ -158,18 +158,35 @@ type ReadRequest struct {
 	Name   string
 	Offset uint64
 	Length uint64
+	// NeedsHolder makes a manifest end in the ID of the chain that stores it. Only a server
+	// of a cluster with handovers knows it.
+	NeedsHolder bool
 }
+
+const (
+	// HolderBytes is the size of the ID that ReadRequest.NeedsHolder asks for.
+	HolderBytes = 4
+	// holderFlag is ReadRequest.NeedsHolder in the byte of the mode.
+	holderFlag = 0x80
+)
 
 // Append appends the binary form of r to data.
 func (r *ReadRequest) Append(data []byte) []byte {
-	data = codec.AppendString(append(AppendEpoch(data, r.Epoch), byte(r.Mode)), r.Name)
+	mode := byte(r.Mode)
+	if r.NeedsHolder {
+		mode |= holderFlag
+	}
+	data = codec.AppendString(append(AppendEpoch(data, r.Epoch), mode), r.Name)
 	return codec.AppendVarint(codec.AppendVarint(data, r.Offset), r.Length)
 }
 
 // Decode reads and validates a request. The caller parses the file name.
 func (r *ReadRequest) Decode(body []byte) error {
 	decoder := codec.NewDecoder(body)
-	*r = ReadRequest{ReadEpoch(decoder), ReadMode(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint()}
+	*r = ReadRequest{ReadEpoch(decoder), ReadMode(decoder.ReadUint8()), decoder.ReadString(), decoder.ReadVarint(), decoder.ReadVarint(), false}
+	if r.Mode == ReadManifest|holderFlag {
+		r.Mode, r.NeedsHolder = ReadManifest, true
+	}
 	switch err := finishDecoding(decoder, "read request"); {
 	case err != nil:
 		return err

@@ -48,7 +48,7 @@
 //	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1, bit 2 hop follows,
 //	               bit 3 forward), hop (varint, optional), record, payload
 //	receipt        file (string), offset and length (varints), checksum (8), copies (1)
-//	read           epoch, ReadMode (1), name (string), offset and length (varints)
+//	read           epoch, ReadMode (1; bit 7 needs holder), name (string), offset and length (varints)
 //	read reply     CRC-64/NVME of the data (8), data; also the reply to TypeIndex
 //	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified), key (16),
 //	               name (string), offset and length (varints), payload; the reply is a receipt

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -14,6 +15,7 @@ import (
 const MaxFrozenQueries = 256
 
 // FrozenQuery names an object or, if Key is set, an idempotency key in the prefix Name.
+// A Name that ends in "/" stands for any object below it.
 type FrozenQuery struct {
 	Name string
 	Key  record.Digest
@@ -21,6 +23,9 @@ type FrozenQuery struct {
 
 // IsForKey reports whether q names an idempotency key.
 func (q FrozenQuery) IsForKey() bool { return q.Key != record.Digest{} }
+
+// IsForDirectory reports whether q stands for any object below Name.
+func (q FrozenQuery) IsForDirectory() bool { return strings.HasSuffix(q.Name, "/") }
 
 // Slot returns the hash slot of the name or key.
 func (q FrozenQuery) Slot() uint32 {
@@ -58,7 +63,7 @@ func (r *FrozenRequest) Decode(body []byte) error {
 		copy(query.Key[:], decoder.ReadBytes(uint64(len(query.Key))))
 		r.Queries = append(r.Queries, query)
 	}
-	if len(r.Queries) == 0 || r.NeedsManifest && (len(r.Queries) > 1 || r.Queries[0].IsForKey()) {
+	if len(r.Queries) == 0 || r.NeedsManifest && (len(r.Queries) > 1 || r.Queries[0].IsForKey() || r.Queries[0].IsForDirectory()) {
 		decoder.Fail(fmt.Errorf("it has %d queries and needs_manifest=%t", len(r.Queries), r.NeedsManifest))
 	}
 	return finishDecoding(decoder, "frozen request")

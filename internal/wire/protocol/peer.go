@@ -92,6 +92,8 @@ type SealRequest struct {
 	ClusterID string          `json:"cluster_id"`
 	Chain     uint32          `json:"chain"`
 	Epoch     cluster.EpochID `json:"epoch"`
+	// MapFormat is the proposer's, as in Heartbeat.
+	MapFormat int `json:"map_format,omitempty"`
 	// Logs are the logs without a final seal, in epoch order.
 	Logs []cluster.EpochID `json:"logs"`
 }
