@@ -23,7 +23,8 @@ start_server() {
 }
 
 wait_until() {
-  for _ in {1..300}; do
+  local deadline=$((SECONDS + 40))
+  while ((SECONDS < deadline)); do
     if "$@" >/dev/null 2>&1; then return; fi
     sleep 0.1
   done
@@ -71,7 +72,9 @@ for system in "$@"; do
     echo "large: $("$root/bin/s3bench" -s3 "$s3" -endpoint 127.0.0.1:7100 -size "${SIZE_BYTES:-2000000000}")"
   else
     "start_$system" 1
-    "$root/bin/s3bench" -s3 "$s3" -duration 1s >/dev/null
+    # SeaweedFS fails puts while it creates the volumes of a bucket.
+    wait_until "$root/bin/s3bench" -s3 "$s3" -writers 1 -duration 200ms
+    wait_until "$root/bin/s3bench" -s3 "$s3" -duration 500ms
     echo "$system: $(for writers in 1 64 256; do echo -n "writers=$writers $("$root/bin/s3bench" -s3 "$s3" -writers $writers -duration 3s); "; done)"
   fi
   # dev must stop its children. The others would wait for their peers.

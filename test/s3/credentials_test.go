@@ -2,6 +2,8 @@ package s3_test
 
 import (
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -156,4 +158,21 @@ func testExpiryAndRevocation(t *testing.T, admin caller, bucket string) {
 		}
 	}
 	expired.send(t, "GET", name, nil).expect(t, "403 AccessDenied")
+
+	admin.send(t, "DELETE", name, nil).expect(t, "403 AccessDenied")
+	for _, pattern := range []string{"operation=s3_get_object.*" + id, "operation=s3_delete.*" + name} {
+		admin.waitForLogLine(t, regexp.MustCompile("msg=audit.*protocol=s3.*"+pattern))
+	}
+}
+
+func (c caller) waitForLogLine(t *testing.T, pattern *regexp.Regexp) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		output, err := os.ReadFile(c.cluster.LogPath(c.cluster.Nodes()[c.serverIndex].Name))
+		testutil.RequireNoError(t, err)
+		if pattern.Match(output) {
+			return
+		}
+	}
+	t.Errorf("no line of the server's log matches %q", pattern)
 }

@@ -1,0 +1,24 @@
+package main
+
+var (
+	openS3Test   = testID{"test/s3", "TestOpenCluster"}
+	secureS3Test = testID{"test/s3", "TestSecureCluster"}
+)
+
+var _ = registerMutants([]mutant{
+	{"access", "An S3 access key needs no secret of its own", testID{"internal/wire/security", "TestS3CredentialsHaveOnlyTheirTokensRights"}, []edit{
+		{"wire/security/s3.go", "computeHMAC(s3Key, accessKeyID)", `computeHMAC(s3Key, "")`},
+	}},
+	{"access", "The holder of a presigned URL adds a header", secureS3Test, []edit{
+		{"gateway/s3api/signature.go", "name != payloadOption && !slices.Contains(signed, name)", "false"},
+	}},
+	{"access", "An S3 copy reads outside the token's scope", secureS3Test, []edit{
+		{"gateway/s3api/copy.go", "x.checkObjectName(name))", "nil)"},
+	}},
+	{"R1", "An S3 body is stored despite a false checksum", openS3Test, []edit{
+		{"gateway/s3api/checksums.go", `stated != "" && stated != c.Value`, `false && stated != c.Value`},
+	}},
+	{"P1", "A multipart object gets the digest of a replaced part", openS3Test, []edit{
+		{"gateway/s3api/prehash.go", "|| !slices.EqualFunc(", "|| false && !slices.EqualFunc("},
+	}},
+})
