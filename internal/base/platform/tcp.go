@@ -10,7 +10,7 @@ type TCP struct{}
 
 // Listen implements Network.
 func (TCP) Listen(address string) (Listener, error) {
-	return listenTCP(address, func(conn *tcpConn) Conn { return conn })
+	return listenTCP(address, newRingConn)
 }
 
 // Dial implements Network.
