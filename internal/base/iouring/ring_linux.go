@@ -20,7 +20,7 @@ const (
 
 type submission struct {
 	opcode, flags   uint8
-	priority        uint16
+	_               uint16
 	descriptor      int32
 	offset, address uint64
 	length          uint32
@@ -49,7 +49,7 @@ type parameters struct {
 }
 
 // entryCount also bounds the kernel's workers for one thread, some of which may wait for a hung disk.
-const entryCount = 4096
+const entryCount = 128
 
 // ring is one io_uring instance. It is not safe for concurrent use.
 type ring struct {

@@ -10,7 +10,7 @@ type TCP struct{}
 
 // Listen implements Network.
 func (TCP) Listen(address string) (Listener, error) {
-	return listenTCP(address, newRingConn)
+	return listenTCP(address, func(conn *tcpConn) Conn { return conn })
 }
 
 // Dial implements Network.
