@@ -133,10 +133,7 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 		r.ExpectResponse(sizeBytes)
 	}
 	r.responseMemory.ShrinkTo(sizeBytes)
-	frame := Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.finish, request: r}
-	if r.Type != protocol.TypeWrite || !isLast || !r.conn.server.receipts.send(r.conn.Conn, frame) {
-		r.conn.Send(frame)
-	}
+	r.conn.Send(Frame{Type: responseType, CallID: r.CallID, Prefix: prefix, Payload: payload, IsImmediate: isLast, Sent: r.finish, request: r})
 }
 
 // Detach hands the connection to the caller instead of replying. The caller must

@@ -57,7 +57,6 @@ type Server struct {
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Uint64
 	notices                noticePacer
-	receipts               sendGrouper
 
 	mutex sync.Mutex
 	// conns holds each connection that is open or has unanswered requests.
