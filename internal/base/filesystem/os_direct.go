@@ -1,12 +1,15 @@
 package filesystem
 
 import (
-	"io"
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/iouring"
 )
 
 // A write through io_uring can outlast a killed process, and with it the lock of its directory. It
@@ -46,25 +49,35 @@ func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone boo
 	for _, data := range buffers {
 		sizeBytes += len(data)
 	}
-	vectors := make([]unix.Iovec, len(buffers))
-	for index, data := range buffers {
-		vectors[index].Base = unsafe.SliceData(data)
-		vectors[index].SetLen(len(data))
-	}
-	// The runtime does not know that these calls block, so a slow disk stops the process.
-	return true, f.call("write", func(descriptor int) error {
-		count, _, errno := unix.RawSyscall6(unix.SYS_PWRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)), uintptr(offset), 0, 0)
-		if errno == 0 && int(count) < sizeBytes {
-			return io.ErrShortWrite
+	var operations []iouring.Operation
+	err = f.call("write", func(descriptor int) error {
+		// Before Linux 6.7, ext4 did not sync the new size of a direct write with RWF_DSYNC.
+		if f.hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor) {
+			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, unix.RWF_DSYNC)}
+		} else {
+			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0), iouring.NewSync(descriptor)}
 		}
-		if errno == 0 {
-			_, _, errno = unix.RawSyscall(unix.SYS_FDATASYNC, uintptr(descriptor), 0, 0)
-		}
-		if errno != 0 {
-			return errno
-		}
+		iouring.RunInOrder(operations)
 		return nil
 	})
+	if err != nil {
+		return true, err
+	}
+	count, err := operations[0].Result()
+	if errors.Is(err, unix.ECANCELED) || err == nil && count < sizeBytes {
+		return false, nil
+	}
+	if err != nil {
+		return true, &fs.PathError{Op: "write", Path: f.Name(), Err: err}
+	}
+	_, err = operations[len(operations)-1].Result()
+	if errors.Is(err, unix.ECANCELED) {
+		return true, f.Sync()
+	}
+	if err != nil {
+		return true, &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return true, nil
 }
 
 // readCachedSize returns the size of a file on ext4 or XFS, which needs no I/O, or zero after an error.
