@@ -44,7 +44,7 @@ func NewWrite(descriptor int, buffers [][]byte, offset int64, flags uint32) Oper
 		vectors[index].SetLen(len(data))
 	}
 	return Operation{vectors: vectors, submission: submission{
-		opcode: opcodeWriteVectors, descriptor: int32(descriptor), offset: uint64(offset), length: uint32(len(vectors)), operationFlags: flags,
+		opcode: opcodeWriteVectors, flags: flagAsync, descriptor: int32(descriptor), offset: uint64(offset), length: uint32(len(vectors)), operationFlags: flags,
 	}}
 }
 
