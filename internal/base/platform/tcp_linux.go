@@ -4,9 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"strings"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -54,11 +52,6 @@ func (c *tcpConn) Read(buffer []byte) (int, error) {
 	}
 	c.readBuffer = buffer[:min(len(buffer), maxTransferBytes)]
 	err := c.raw.Read(c.readCallback)
-	// The runtime's poller takes a notification of MSG_ZEROCOPY for a failure, until the next event.
-	for err != nil && strings.HasSuffix(err.Error(), "not pollable") {
-		time.Sleep(time.Millisecond)
-		err = c.raw.Read(c.readCallback)
-	}
 	c.readBuffer = nil
 	switch {
 	case err != nil:
