@@ -13,11 +13,11 @@ import (
 // single one, the thread that read a batch also builds, forwards and writes it. So a server uses only
 // the processors that its load needs. See journal/run-to-completion.md.
 const (
-	// Above growUtilization of its processors a server takes all. After shrinkDelay it keeps
-	// as many as its peak would have used at targetUtilization.
-	growUtilization   = 0.75
-	targetUtilization = 0.6
-	shrinkDelay       = 500 * time.Millisecond
+	// A server with less than minSpareCores unused takes all processors. After shrinkDelay it
+	// keeps enough for its peak and targetSpareCores.
+	minSpareCores    = 0.25
+	targetSpareCores = 0.4
+	shrinkDelay      = 500 * time.Millisecond
 	// Below idleCores, one processor saves nothing. Such a server keeps all for the next burst,
 	// and is sampled less often, since each sample wakes it.
 	busySampleInterval = 50 * time.Millisecond
@@ -40,10 +40,10 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakCores = max(s.peakCores, cores)
 	s.peakAge += interval
 	switch {
-	case cores < idleCores || cores > growUtilization*float64(s.count):
+	case cores < idleCores || cores+minSpareCores > float64(s.count):
 		*s = processorSizer{count: s.maxCount, maxCount: s.maxCount}
 	case s.peakAge >= shrinkDelay:
-		neededCount := max(1, int(math.Ceil(s.peakCores/targetUtilization)))
+		neededCount := int(math.Ceil(s.peakCores + targetSpareCores))
 		*s = processorSizer{count: min(s.count, neededCount), maxCount: s.maxCount}
 	}
 }

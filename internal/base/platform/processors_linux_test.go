@@ -18,7 +18,7 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 		{"low load", 8, repeat(0.1, sampleCount), 1},
 		{"idle", 1, repeat(0.01, 2*sampleCount), 8},
 		{"short pause", 8, repeat(0.1, sampleCount-1), 8},
-		{"one peak", 8, append(repeat(0.1, sampleCount-1), 2), 4},
+		{"one peak", 8, append(repeat(0.1, sampleCount-1), 2), 3},
 		{"old peak", 8, append([]float64{2}, repeat(0.1, 2*sampleCount-1)...), 1},
 		{"burst", 1, []float64{0.8}, 8},
 		{"between the thresholds", 1, repeat(0.7, 3*sampleCount), 1},
