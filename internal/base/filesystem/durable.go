@@ -2,14 +2,14 @@ package filesystem
 
 // syncingWriter is a File that can write and sync in one step.
 type syncingWriter interface {
-	// tryWriteAndSync returns false if the caller must write and sync instead. No sync has failed then.
-	tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error)
+	// tryWrite returns false if the caller must use WriteBuffers and Sync instead. No sync has failed then.
+	tryWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error)
 }
 
 // WriteAndSync is File.WriteBuffers and File.Sync, for a file that has no other unsynced write.
 func WriteAndSync(file File, buffers [][]byte, offset int64) error {
 	if writer, isSyncing := file.(syncingWriter); isSyncing {
-		if isDone, err := writer.tryWriteAndSync(buffers, offset); isDone {
+		if isDone, err := writer.tryWrite(buffers, offset, true); isDone {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rivenmoor/chainstore/internal/base/iouring"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // A write through io_uring can outlast a killed process, and with it the lock of its directory. It
@@ -40,7 +41,17 @@ func newDirectFile(file osFile) *directFile {
 	}
 }
 
-func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone bool, err error) {
+// WriteBuffers lets a quiet server write spare files without taking more processors.
+func (f *directFile) WriteBuffers(buffers [][]byte, offset int64) error {
+	if platform.HasFewProcessors() {
+		if isDone, err := f.tryWrite(buffers, offset, false); isDone {
+			return err
+		}
+	}
+	return f.osFile.WriteBuffers(buffers, offset)
+}
+
+func (f *directFile) tryWrite(buffers [][]byte, offset int64, needsSync bool) (isDone bool, err error) {
 	// A write to memory waits for nothing. Through a worker, it lowered the throughput by 13%.
 	if f.isInMemory || len(buffers) == 0 || len(buffers) > maxWriteBuffers || f.lockOnce() != nil {
 		return false, nil
@@ -51,10 +62,13 @@ func (f *directFile) tryWriteAndSync(buffers [][]byte, offset int64) (isDone boo
 	}
 	var operations []iouring.Operation
 	err = f.call("write", func(descriptor int) error {
+		switch {
+		case !needsSync:
+			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0)}
 		// Before Linux 6.7, ext4 did not sync the new size of a direct write with RWF_DSYNC.
-		if f.hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor) {
+		case f.hasDurableOverwrites && offset+int64(sizeBytes) <= readCachedSize(descriptor):
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, unix.RWF_DSYNC)}
-		} else {
+		default:
 			operations = []iouring.Operation{iouring.NewWrite(descriptor, buffers, offset, 0), iouring.NewSync(descriptor)}
 		}
 		iouring.RunInOrder(operations)

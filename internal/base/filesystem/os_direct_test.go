@@ -163,3 +163,31 @@ func TestOpenFilesAreComparable(t *testing.T) {
 		_ = file.Close()
 	}
 }
+
+func TestWriteThroughTheRingWithoutASync(t *testing.T) {
+	path, expected := makePathOnDisk(t), newBlock(7)
+	isDone, err := createDirectFile(t, path).(syncingWriter).tryWrite([][]byte{expected}, 0, false)
+	if !isDone {
+		t.Skip("io_uring is not available")
+	}
+	if actual, _ := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("error = %v, and the file has %d bytes; expected the %d that were written", err, len(actual), len(expected))
+	}
+}
+
+// The limit on the file size cuts the write short, as a full disk can. It is far above the files of other tests.
+func TestShortWriteIsAnError(t *testing.T) {
+	const limitBytes = 1 << 36
+	var original unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &original); err != nil {
+		t.Fatal(err)
+	}
+	if err := unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: original.Max}); err != nil {
+		t.Skip(err)
+	}
+	defer func() { _ = unix.Setrlimit(unix.RLIMIT_FSIZE, &original) }()
+	err := WriteAndSync(createDirectFile(t, makePathOnDisk(t)), [][]byte{newBlock(1), newBlock(2)}, limitBytes-buffer.Alignment)
+	if !errors.Is(err, unix.EFBIG) {
+		t.Errorf("error = %v, expected EFBIG", err)
+	}
+}

@@ -24,7 +24,7 @@ const (
 	idleSampleInterval = 250 * time.Millisecond
 	idleCores          = 0.02
 	// After more blocking calls than sporadicCallCount, the next interval keeps all processors too.
-	sporadicCallCount = 4
+	sporadicCallCount = 16
 )
 
 // processorSizer chooses GOMAXPROCS from samples of the CPU usage.
@@ -77,6 +77,9 @@ func PrepareToBlock() {
 		runtime.GOMAXPROCS(int(count))
 	}
 }
+
+// HasFewProcessors reports whether PrepareToBlock would add processors.
+func HasFewProcessors() bool { return processors.liftedCount.Load() > 0 }
 
 // apply ends a sample interval. A change stops the world, which also takes the processors from
 // the calls that are still blocked.
