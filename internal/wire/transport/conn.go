@@ -183,11 +183,6 @@ func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 func NewBulkConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	c := NewConn(runtime, stream)
 	c.maxWriteBytes = bulkWriteBytes
-	// A batch stays unchanged until it is committed, and so until the successor has read it. After
-	// a seal the successor may get other bytes, which fail its verification.
-	if sharing, canShare := stream.(interface{ SharePages() }); canShare {
-		sharing.SharePages()
-	}
 	return c
 }
 
