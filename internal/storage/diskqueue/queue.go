@@ -148,7 +148,7 @@ type Status struct {
 	IsHung bool
 	// IsSeekLimited is true if the disk currently serves at most a few hundred operations a second.
 	IsSeekLimited bool
-	// HasLiveLog is true if the disk has, or has just had, an operation of class Live.
+	// HasLiveLog is true if a log disk has, or has just had, an operation of class Live.
 	HasLiveLog bool
 	// HasRepair is true if the disk has just had an operation of class Repair.
 	HasRepair    bool
@@ -290,8 +290,9 @@ func (q *Queue) isHung(now time.Time) bool {
 	return q.activeCount > 0 && now.Sub(q.progressTime).Abs() > stallTimeout
 }
 
+// hasLiveLog is false for an archive disk, whose operations of class Live are rare writes of metadata.
 func (q *Queue) hasLiveLog(now time.Time) bool {
-	return q.liveCount > 0 || q.wasRecentlyUsed(Live, now)
+	return !q.isArchive.Load() && (q.liveCount > 0 || q.wasRecentlyUsed(Live, now))
 }
 
 func (q *Queue) wasRecentlyUsed(class Class, now time.Time) bool {

@@ -157,3 +157,13 @@ func TestBoundFileSystemTransfersTheContentInTurns(t *testing.T) {
 		t.Errorf("status = %+v, expected time charged to the class and an empty queue", status)
 	}
 }
+
+func TestMetadataWriteDoesNotShortenTheTurnsOfAnArchiveDisk(t *testing.T) {
+	runFixture(t, timeddisk.HardDisk, func(f *fixture) {
+		f.queue.MarkArchive()
+		file := f.openFile("/pack", filesystem.Direct)
+		f.expectNoError(f.queue.Run(diskqueue.Requester{}, 0, func() error { return nil }))
+		f.expectNoError(f.readRandom(diskqueue.Requester{Class: diskqueue.Archive}, file, 8*mebibyte))
+		f.expectRequests(1, 8*mebibyte)
+	})
+}
