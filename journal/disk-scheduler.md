@@ -103,7 +103,16 @@ use the head's processors and page cache too. The roofline is 3 x 182 MB/s, less
 | It starts only once the previous one is submitted | 442 to 485 | The early start gained nothing: both loads' requests interleaved, and a stripe took 109 ms instead of 92. |
 | A client's nearby loads are sorted | 384 to 493 | A stripe's pieces arrive in any order. The gain is within the noise. |
 
-A stripe still costs about two seeks instead of one.
+A stripe seemed to cost two seeks instead of one. A trace of the device showed one. The others were the scrubber's, which read a pack's header before each
+step of 4 MiB, and took 11% of the disk for 10 MB/s. It now remembers the header and reads 8 MiB, which takes 7%.
+
+Saving the scrubber's position is a write of class Live. For a second afterwards the disk counted as a log disk, whose turns are 1 MiB. Two outstanding chunks of the
+archiver then alternated, with a seek per MiB. Archive disks now ignore that class.
+
+### Many readers
+
+With 256 readers, each client's pieces shrank with its share of the disks, to below the 256 KiB that got read-ahead. A read of over 64 KiB now also reads ahead
+if it starts a run or follows cached bytes. In single runs the seeks were then 11% above those of 16 readers, against 35% before.
 
 ### Listings
 

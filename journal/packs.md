@@ -63,6 +63,37 @@ If nothing can be packed, because the window is damaged or larger than the log d
 A byte stays on the log disk while its window fills and its pack is written and read back. Saturating N archive disks therefore needs about
 N + 3 packs of log space. With 512 MiB packs on a 4 GiB log disk, the archive disks were 78% busy, at 300 MB/s.
 
+## Keeping the archiver ahead of appends
+
+At 100 MB/s a pack of 4 GiB fills in 43 s, and one disk writes it and reads it back in 43 s. The log then peaks at 2.3 packs. A job that shared its disk with
+scans or repair got about half of it, and a log of three packs filled. That, and not the disks' queues, was the cause of append latencies of seconds.
+
+| Change | Reason |
+| --- | --- |
+| A job gets 70% of its disk while the log disks have room for under three packs | A fixed larger share would slow reads on servers that have time |
+| Two chunks of a job are outstanding | With one, the scheduler gave every other turn away, whatever the share |
+| A job avoids the disks that repair uses, and repair those of the jobs | Either would otherwise get a tenth of its disk |
+| Repair writes one chunk a second while the log is half full and a job runs | It had left appends 2 GiB, which allows 47 MB/s during a job. Stopping it could starve it, because at peak load a job always runs |
+
+## What stays out of packs
+
+| Case | Choice | Rejected |
+| --- | --- | --- |
+| A range was declared lost | Its segment moves to an archive disk whole, and packs end on either side | Splitting at the lost batch. Only the old index knows that batch's records, and an index cannot be filtered |
+| The catalog refuses a verified pack | The next attempt reads that file back and installs it. Reclamation is kept from it meanwhile | Deleting it, since it may have become the only intact copy. Retrying within the job, which would hide a full log disk |
+| No archive disk works | Packs go to the log disks if all of them fit in half of that space, and move back later | Copying as many as fit, which halves the time until `no_space` and completes nothing |
+
+The archiver used to examine every log 10 times a second. It now keeps a set of the logs whose extents have changed, and polls only while data waits for a commit, a disk or a
+repair. Otherwise it wakes every 5 s.
+
+## Reading a pack by log offset
+
+A repeated key made each member reproduce the record's whole batch, at two seeks per run. The request now names the payload, and a member reads 5 places: the header, the
+directory, the batch table, the run's index and the payload. If one is invalid, or the member is older, the whole batch is verified as before.
+
+Repair of a server without packs reads batches in order, so each run is needed again soon. Loading 1 MiB ahead in each run raises the computed rate from 2 to about
+75 MB/s, with a page cache of 450 MB. A test counts the requests; the rate was not measured. Reading whole runs ahead would make the first chunk outlast every timeout.
+
 ## A hard disk for the log
 
 Each step is one run of 7,500 offered appends/s on a busy machine, for 15 to 30 s.

@@ -40,6 +40,28 @@ The rebuilds are so short that start-up dominates their time. Their busy times s
 A copy that shares a disk with the archiver gets 15 parts in 40 of it. In one timeline the last two packs ran at about 55 MB/s each, while the other disks had
 no repair work. Chunks of 8 MiB instead of 4, a larger share, and choosing a source whose archiver is idle were not tried.
 
+## Admitting a server on hard disks
+
+Without archive disks, at 2,000 appends/s, the epoch change stalled appends for 1 to 2 s. A trace of the devices and the servers' logs gave this sequence.
+
+| Step | ms | Change |
+| --- | --- | --- |
+| The seal waits for the write in progress and reads the window back | 130 to 180 | The head first commits its window, and those appends get receipts |
+| The window's extension is copied | 130 | There is none |
+| Each member stores the projection, with two syncs | 60 to 150 | |
+| The new log's directory and first segment | 150 to 300 | |
+| Each retry waits for a commit before its lookup, and 220 records are read back at a seek each | 200 to 1,200 | A write that was in no batch is refused as such, and is sent again as a first attempt |
+| The backlog is written at about 70 MB/s | 300 | |
+
+| Version, in intervals of 6 to 12 s | Append p99, ms |
+| --- | --- |
+| Before | 1,831, 882 |
+| The head commits its window | 855, 973 |
+| Also no needless retries | 471, 735, 816 |
+
+The p99 alone was 114 to 203 ms. The first guess was that the seal's work dominated, but removing it alone gained little. What remains is about eight dependent syncs of 37 ms,
+so an interval of 12 s that contains an admission cannot have a p99 within 3 times. Creating the next log's directory early was not tried; its name has the projection's checksum.
+
 ## The pacer
 
 "Prototype: repair without the latency pacer" relied on the scheduler alone. It gave 326 and 313 MB/s in the first row (a third run timed out), and 39 and 62 MB/s
