@@ -74,4 +74,5 @@ which it refuses. It already refused unknown roles. Both were checked against a 
   counted the invalid bytes that it fetched again and again as speed. A pass without progress now resets the speed.
 - Screenshots showed what the assertions had missed: "Stored 0 B" under a provisional seal, and commands to give up all three servers of a
   chain that was only unreachable.
-- A browser shows an aborted listing without any error. The index now starts with a warning that only its last line hides.
+- A browser shows an aborted listing without any error. The index now starts with a warning that only its last line hides. It first followed
+  the heading, and a test under load showed the heading alone: at the abort, Chromium discards what it has received but not parsed.

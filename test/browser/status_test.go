@@ -3,6 +3,7 @@
 package browser_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -267,6 +268,7 @@ func TestListingThatIsCutOffSaysSo(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	// The proxy aborts the response as a server does after a failure in mid-listing.
 	var isAborting atomic.Bool
+	abortContext, abort := context.WithCancel(t.Context())
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isAborting.Load() {
@@ -277,14 +279,22 @@ func TestListingThatIsCutOffSaysSo(t *testing.T) {
 		proxy.ServeHTTP(complete, request)
 		_, _ = io.CopyN(writer, complete.Body, int64(complete.Body.Len()/2))
 		_ = http.NewResponseController(writer).Flush()
+		// The browser discards what it has not parsed at the abort.
+		<-abortContext.Done()
 		panic(http.ErrAbortHandler)
 	}))
 	defer server.Close()
+	defer abort()
 
 	f.openPage(server.URL + "/v1/objects/run/")
 	f.waitForText("body", `^/run/ Name .* 099 1 `)
 	isAborting.Store(true)
 	f.evaluateScript(`location.reload()`)
-	f.waitForText("body", `^/run/ This listing is incomplete.* 010 1 `)
+	const partialListing = `^This listing is incomplete.* /run/ .* 010 1 `
+	f.waitForText("body", partialListing)
+	abort()
+	// A script cannot observe the abort: document.readyState stays "loading". Close waits for the handler.
+	server.Close()
+	f.waitForText("body", partialListing)
 	f.expectNoText("099")
 }

@@ -131,13 +131,14 @@ th, td { padding: 0 2rem 0 0; text-align: left; font-variant-numeric: tabular-nu
 tr > :nth-child(2) { text-align: right }
 #incomplete { position: sticky; top: 0; padding: .5rem 1rem; background: #b81f2d; color: #fff }
 </style>
-<h1>/%[1]s</h1>
 <p id="incomplete" role="alert">This listing is incomplete. If it has stopped loading, reload it.</p>
+<h1>/%[1]s</h1>
 <table>
 <tr><th>Name<th>Bytes<th>Created (UTC)
 `
 
-// htmlEnding hides the warning in htmlStart. A browser shows an aborted response without any error.
+// htmlEnding hides the warning in htmlStart. A browser shows an aborted response without any error,
+// and may stop parsing before the last byte that it received, so the warning precedes all other content.
 const htmlEnding = "</table>\n<style>#incomplete { display: none }</style>\n"
 
 func writeHTMLStart(w io.Writer, directory indexedDirectory) error {
