@@ -11,8 +11,8 @@ import (
 )
 
 // SystemDirectory holds the objects in which servers keep their own state, such as that of
-// S3's multipart uploads.
-const SystemDirectory = ".chainstore/"
+// S3's multipart uploads. Only an admin token may open or create them.
+const SystemDirectory = record.SystemDirectory
 
 var errSystemName = errors.New("the name is in the system directory")
 

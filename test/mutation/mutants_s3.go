@@ -15,6 +15,9 @@ var _ = registerMutants([]mutant{
 	{"access", "An S3 copy reads outside the token's scope", secureS3Test, []edit{
 		{"gateway/s3api/copy.go", "x.checkObjectName(name))", "nil)"},
 	}},
+	{"access", "An append token writes the state of an S3 upload", secureS3Test, []edit{
+		{"wire/access/access.go", "strings.HasPrefix(name, record.SystemDirectory) &&", "false &&"},
+	}},
 	{"R1", "An S3 body is stored despite a false checksum", openS3Test, []edit{
 		{"gateway/s3api/checksums.go", `stated != "" && stated != c.Value`, `false && stated != c.Value`},
 	}},

@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
@@ -105,6 +107,19 @@ func testRolesAndScopes(t *testing.T, admin caller, bucket string) {
 		} else if actual, _ := c.listBuckets(t, ""); !slices.Equal(actual, []string{"absent", bucket}) {
 			t.Errorf("buckets = %q, expected those of the scopes", actual)
 		}
+	}
+}
+
+// A forged record of a part would make a server hash any bytes of the object, and report the checksum.
+func testUploadStateNeedsAdmin(t *testing.T, admin caller, bucket string) {
+	config := admin.cluster.ClientConfig()
+	_, config.Token, _ = admin.withToken(t, access.RoleAppend, 0)
+	writer, err := client.New(config)
+	testutil.RequireNoError(t, err)
+	defer writer.Close()
+	_, id, _ := strings.Cut(admin.createUpload(t, bucket+"/a"), "=")
+	if _, err := writer.PutObject(t.Context(), ".chainstore/uploads/"+id+"/parts/00001.0", strings.NewReader("{}")); !errors.Is(err, client.ErrPermissionDenied) {
+		t.Errorf("error = %v, expected ErrPermissionDenied", err)
 	}
 }
 

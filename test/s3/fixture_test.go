@@ -169,6 +169,6 @@ func TestSecureCluster(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, true), map[string]func(*testing.T, caller, string){
 		"RoundTrip": testRoundTrip, "SignedChunks": testSignedChunks, "Signatures": testSignatures, "RolesAndScopes": testRolesAndScopes,
-		"Presigned": testPresignedURLs, "ExpiryAndRevocation": testExpiryAndRevocation,
+		"Presigned": testPresignedURLs, "ExpiryAndRevocation": testExpiryAndRevocation, "UploadState": testUploadStateNeedsAdmin,
 	})
 }

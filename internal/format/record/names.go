@@ -13,6 +13,8 @@ import (
 const (
 	// MaxNameBytes bounds a prefix or an object name.
 	MaxNameBytes = 1024
+	// SystemDirectory holds the objects in which servers keep their own state.
+	SystemDirectory = ".chainstore/"
 	// MaxOffset bounds the end of any file range, so that it fits an int64.
 	MaxOffset = 1<<63 - 1
 

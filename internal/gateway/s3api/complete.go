@@ -69,11 +69,8 @@ func (h *handler) completeUpload(x *exchange) error {
 		return err
 	}
 	// A failure after the hashing may be too late for a status code.
-	existing, err := h.Client.StatObject(x.Context, x.Name)
-	switch {
-	case err == nil && existing.Size != c.size:
-		return newOtherBytesError(existing)
-	case err != nil && !errors.Is(err, protocol.NotFound):
+	existing, err := h.findExisting(x, c.size)
+	if err != nil {
 		return err
 	}
 	return x.sendSlowResult(func() (any, error) {
@@ -81,10 +78,6 @@ func (h *handler) completeUpload(x *exchange) error {
 		location := "/" + frontend.EscapePath(x.Name)
 		return completeResult{formatRootName("CompleteMultipartUploadResult"), location, x.bucket, x.key, formatEntityTag(object), c.checksum, c.checksum.formatType()}, err
 	})
-}
-
-func newOtherBytesError(existing client.Object) error {
-	return protocol.Errorf(protocol.Written, "object %q exists with other bytes (size=%d checksum=%v)", existing.Name, existing.Size, existing.Checksum)
 }
 
 // resolveParts returns, for each stated part, the last attempt that has its ETag. That need not be the

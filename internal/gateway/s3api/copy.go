@@ -126,6 +126,14 @@ func (h *handler) copyObject(x *exchange) error {
 	if err := cmp.Or(err, x.checkWriteConditions()); err != nil {
 		return err
 	}
+	// A failure after the copy has begun may be too late for a status code.
+	existing, err := h.findExisting(x, reader.Size)
+	if err != nil {
+		return err
+	}
+	if existing.Name != "" && existing.Checksum != reader.Checksum {
+		return newOtherBytesError(existing)
+	}
 	algorithm := cmp.Or(stated.Algorithm, findChecksum(reader).Algorithm)
 	return x.sendSlowResult(func() (document any, err error) {
 		err = h.copyRange(x, reader, frontend.ByteRange{Length: reader.Size}, algorithm, func(source *content, windowBytes int) error {

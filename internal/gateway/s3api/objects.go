@@ -200,3 +200,19 @@ func (x *exchange) classifyConflict(err error) error {
 	}
 	return err
 }
+
+// findExisting returns the object x.Name, or the zero value if there is none. It fails unless that has sizeBytes.
+func (h *handler) findExisting(x *exchange, sizeBytes int64) (client.Object, error) {
+	existing, err := h.Client.StatObject(x.Context, formatStoredName(x.Name))
+	switch {
+	case errors.Is(err, protocol.NotFound):
+		return client.Object{}, nil
+	case err == nil && existing.Size != sizeBytes:
+		return client.Object{}, newOtherBytesError(existing)
+	}
+	return existing, err
+}
+
+func newOtherBytesError(existing client.Object) error {
+	return protocol.Errorf(protocol.Written, "object %q exists with other bytes (size=%d checksum=%v)", existing.Name, existing.Size, existing.Checksum)
+}

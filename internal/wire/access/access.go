@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -99,8 +100,12 @@ func (p Principal) coversListing(namePrefix string) bool {
 	})
 }
 
-// AuthorizeName checks that p covers name.
+// AuthorizeName checks that p covers name. The servers' own state needs an admin: servers act on
+// it with their own rights, so a forged record could make them read for a token that may not.
 func (p Principal) AuthorizeName(name string) error {
+	if strings.HasPrefix(name, record.SystemDirectory) && p.Role != RoleAdmin && p.Role != RoleMember {
+		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is in %s, which is reserved for servers", name, record.SystemDirectory)
+	}
 	if p.CoversName(name) {
 		return nil
 	}
