@@ -20,6 +20,8 @@ A closed segment keeps only the IDs above each writer's acknowledged sequence, a
 
 ## Keys never move
 
+Slots [do move now](slot-handover.md), still without a window. Forwards bridge the seconds until they have.
+
 The starting design moved a key's slot to another chain when its owner filled up, with the new owner consulting the old one for
 a window. That needs a clock in the argument, a hand-over protocol between chains, and a window after which a key is forgotten.
 

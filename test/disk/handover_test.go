@@ -15,8 +15,11 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -247,4 +250,29 @@ func TestNamesAndKeysLeaveAFullChain(t *testing.T) {
 		records.check(t, stores["go"])
 		records.checkListing(t, staleLister)
 	})
+}
+
+func TestWritersSeeNoErrorWhileTheirChainFills(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, "tmpfs", cluster.ReplicaCount, localcluster.Config{Chains: 2, Disks: 1})
+	for _, mount := range f.mounts {
+		consumeSpace(t, mount, 32<<20)
+	}
+	store, content := newGoStore(t, f.store), strings.Repeat("x", 32<<10)
+	var isHandedOver atomic.Bool
+	var writers errgroup.Group
+	for writer := range 4 {
+		writers.Go(func() (err error) {
+			for number := 0; err == nil && !isHandedOver.Load(); number++ {
+				name := fmt.Sprint("named/", writer, "-", number)
+				_, err = store.appendKeyed(name, content)
+				err = errors.Join(err, store.putObject(name, content))
+			}
+			return err
+		})
+	}
+	t.Cleanup(func() { _ = writers.Wait() }) // The test's context has ended their calls.
+	f.waitForStatusText("other chains take its share")
+	isHandedOver.Store(true)
+	testutil.RequireNoError(t, writers.Wait())
 }
