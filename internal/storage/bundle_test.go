@@ -12,8 +12,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-func (m *machine) putProjections(first, last uint64) {
-	for number := first; number <= last; number++ {
+func (m *machine) putProjections(last uint64) {
+	for number := uint64(1); number <= last; number++ {
 		m.check(m.PutProjection(number, fmt.Append(nil, number)))
 	}
 }
@@ -30,7 +30,7 @@ func (m *machine) checkProjectionsAfterRestart(expected string) {
 func TestBundleReplacesItsEntriesAndIsRepaired(t *testing.T) {
 	runMachine(t, 3, func(m *machine) {
 		m.start()
-		m.putProjections(1, 5)
+		m.putProjections(5)
 		m.check(m.PutProjectionBundle(1, 3, []byte("1-3"), nil))
 		waitForBackgroundTasks()
 		if actual := m.findFiles(`projections/\d+$`); len(actual) != 3*2 {
@@ -58,7 +58,7 @@ func TestBundleReplacesItsEntriesAndIsRepaired(t *testing.T) {
 func TestDiskWithoutTheBundleKeepsItsEntries(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		m.start()
-		m.putProjections(1, 3)
+		m.putProjections(3)
 		m.setFault(func(_ memoryfilesystem.Operation, path string) error {
 			if strings.HasPrefix(path, secondDirectory) && strings.Contains(path, ".bundle") {
 				return syscall.ENOSPC
@@ -76,7 +76,7 @@ func TestDiskWithoutTheBundleKeepsItsEntries(t *testing.T) {
 func TestDiscardDeletesTheBundlesWithADiscardedEpoch(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		m.start()
-		m.putProjections(1, 5)
+		m.putProjections(5)
 		m.check(errors.Join(m.PutProjectionBundle(1, 2, []byte("1-2"), nil), m.PutProjectionBundle(3, 4, []byte("3-4"), nil)))
 		m.check(m.DiscardProjections(4))
 		m.checkProjectionsAfterRestart("[1-2] []")
@@ -93,7 +93,7 @@ func TestDiskWithAnUnloadedBundleDoesNotCount(t *testing.T) {
 		m.start()
 		m.LoadProjections()
 		mount()
-		m.putProjections(1, 1)
+		m.putProjections(1)
 		waitForBackgroundTasks()
 		m.checkDiskStates(false, protocol.DiskHealthy, protocol.DiskMissing)
 		m.check(m.PutProjectionBundle(1, 3, []byte("1-3"), nil))

@@ -237,7 +237,7 @@ func TestWriteArchive(t *testing.T) {
 
 // reuseSegments appends until a segment of server-0 has overwritten an archived one, and is still open.
 func reuseSegments(t *testing.T, processes *localcluster.Cluster, store *client.Client) {
-	for number := 0; number < 1000; number++ {
+	for number := range 1000 {
 		_, err := store.Append(t.Context(), fmt.Sprintf("%s/filler-%d", archivePrefix, number%4), bytes.Repeat([]byte{byte(number)}, 3000))
 		testutil.RequireNoError(t, err)
 		if number%100 == 0 {

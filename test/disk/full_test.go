@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/client/placement"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
@@ -42,14 +43,16 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 	}
 	f.Cluster = clustertest.Start(t, config)
 	f.store = newClient(t, f.Cluster)
+	// The prefix prefers chain 0 even once the cluster map says that it is full.
+	chains := slices.Repeat([]cluster.Chain{{Weight: 1}}, config.Chains)
+	chains[0].UsedPercent = 100
 	for number := 0; f.prefix == ""; number++ {
-		prefix := fmt.Sprint("prefix-", number)
-		receipt, err := f.store.Append(t.Context(), prefix, []byte(prefix), client.Pinned())
-		testutil.RequireNoError(t, err)
-		if name, _ := record.ParseFileName(receipt.File); name.Chain == 0 {
+		if prefix := fmt.Sprint("prefix-", number); placement.Rank(chains, []byte(prefix))[0] == 0 {
 			f.prefix = prefix
 		}
 	}
+	_, err := f.store.Append(t.Context(), f.prefix, []byte(f.prefix), client.Pinned())
+	testutil.RequireNoError(t, err)
 	return f
 }
 
