@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -182,7 +183,9 @@ func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 // NewBulkConn is NewConn for a stream between servers, which gets fewer and larger writes.
 func NewBulkConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	c := NewConn(runtime, stream)
-	c.maxWriteBytes = bulkWriteBytes
+	if os.Getenv("SPLIT") == "" {
+		c.maxWriteBytes = bulkWriteBytes
+	}
 	return c
 }
 
