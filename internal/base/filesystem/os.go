@@ -54,9 +54,6 @@ func (OS) Open(path string, flags Flags) (File, error) {
 		return writeBehindFile{file}, nil
 	}
 	if flags == 0 {
-		if knob("RAND", 0) > 0 {
-			_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM)
-		}
 		return bufferedFile{file}, nil
 	}
 	return newDirectFile(file), nil

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/rivenmoor/chainstore/internal/base/iouring"
 )
 
 const (
@@ -20,11 +18,7 @@ const (
 
 // findReadSlots returns a channel with one element per thread that waits for a small
 // buffered read. Its capacity leaves most of the runtime's processors to runnable tasks.
-var findReadSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, knob("SLOTS", max(3, runtime.GOMAXPROCS(0)*3/8))) })
-
-var useRing = knob("URING", 0) > 0
-
-var findReader = sync.OnceValue(iouring.NewReader)
+var findReadSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(3, runtime.GOMAXPROCS(0)*3/8)) })
 
 // bufferedFile is read through the page cache.
 //
@@ -37,18 +31,6 @@ type bufferedFile struct{ osFile }
 func (f bufferedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	if len(destination) > maxQueuedReadBytes {
 		return f.osFile.ReadAt(destination, offset)
-	}
-	if useRing && offset >= 0 && len(destination) > 0 {
-		if reader := findReader(); reader != nil {
-			var count int
-			err := f.call("read", func(descriptor int) (err error) {
-				count, err = reader.ReadAt(descriptor, destination, offset)
-				return err
-			})
-			if err == nil && count == len(destination) {
-				return count, nil
-			}
-		}
 	}
 	count, err := f.readOrPrefetch(destination, offset)
 	if err == nil && count == len(destination) {

@@ -11,6 +11,8 @@ import (
 const (
 	// windowBytes bounds the uncommitted log, and with it the copy that a seal needs.
 	windowBytes = 32 << 20
+	// targetBatchBytes ends a batch. A batch that large is built at once.
+	targetBatchBytes = 256 << 10
 	// pipelineDepth is the number of uncommitted batches of small writes above which those
 	// accumulate instead of starting another batch.
 	pipelineDepth = 3
@@ -35,33 +37,6 @@ const (
 	watermarkDelay = 20 * time.Millisecond
 )
 
-var (
-	targetBatchBytes = knob("BATCH", 256) << 10
-	lingerMultiple   = time.Duration(knob("LMULT", 0))
-	maxLinger        = time.Duration(knob("LMAX", 5000)) * time.Microsecond
-	paceDivisor      = time.Duration(knob("PACE", 0))
-)
-
-// computeLinger returns what is left of the wait for a fuller batch of small writes.
-func (b *builder) computeLinger(now time.Time) time.Duration {
-	next := b.smallWrites.peekNext()
-	if next == nil {
-		return 0
-	}
-	sinceBatch := now.Sub(b.lastSmallBatchTime).Abs()
-	if paceDivisor > 0 && len(b.window)-b.largeBatchCount >= pipelineDepth {
-		return max(b.smallLatency/paceDivisor, time.Millisecond) - sinceBatch
-	}
-	if lingerMultiple == 0 {
-		return batchInterval - sinceBatch
-	}
-	linger := min(lingerMultiple*b.smallLatency, maxLinger)
-	if b.writers.estimateWriteCount(linger) < 0.5 {
-		return 0
-	}
-	return linger - now.Sub(next.ArrivalTime).Abs()
-}
-
 // isReady reports whether queue should become a batch now, if the chain is not stalled.
 func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	uncommittedBytes := r.received - r.progress.Watermark
@@ -71,7 +46,7 @@ func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
 	case queue == &r.largeWrites:
 		return r.fitsLargeBatchInGroup() || r.hasRoomForLargeBatch(int(uncommittedBytes))
 	case len(r.window)-r.largeBatchCount >= pipelineDepth:
-		return (queue.queuedBytes >= targetBatchBytes || paceDivisor > 0 && isIntervalOver) && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
+		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}
 	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || queue.countWrites() >= r.writers.computeBatchThreshold()
 }
@@ -169,7 +144,7 @@ func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
 }
 
 func (b *builder) takeBatches(now time.Time, step *builderStep) {
-	remainingInterval := b.computeLinger(now)
+	remainingInterval := batchInterval - now.Sub(b.lastSmallBatchTime).Abs()
 	// Small writes that wait for the pipeline must not end up behind another large batch.
 	isLargeReady := b.isReady(&b.largeWrites, true)
 	if isLargeReady || b.isReady(&b.smallWrites, remainingInterval <= 0) {

@@ -51,7 +51,7 @@ func (r *Replica) startDirectStreams() {
 	members := r.Projection.Members
 	tail := members[len(members)-1]
 	switch {
-	case noDirect || len(members) < 3 || tail != r.Projection.Tail():
+	case len(members) < 3 || tail != r.Projection.Tail():
 	case r.isLast():
 		r.receiver = directReceiver{conns: make([]*transport.Conn, r.Index), durables: make([]uint64, r.Index)}
 	default:

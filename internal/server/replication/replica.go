@@ -33,10 +33,6 @@ const (
 	defaultPieceBytes = 256 << 10
 )
 
-var syncDelay = time.Duration(knob("SYNCMS", 0)) * time.Millisecond
-
-var noDirect = knob("NODIRECT", 0) > 0
-
 // ErrSealed reports that the epoch ended. A write that gets it may still become visible.
 var ErrSealed = errors.New("the epoch is sealed")
 
@@ -144,7 +140,7 @@ func Start(config Config) *Replica {
 	r := &Replica{Config: config, log: config.Projection.ID(), writerSignal: config.Runtime.NewSignal(), builderSignal: config.Runtime.NewSignal()}
 	r.stripeStreams = map[uint64]stripeStream{}
 	r.commitRate.TargetDelay = largeWindowDelay
-	r.smallWrites.backlog.creditBytes = int64(targetBatchBytes)
+	r.smallWrites.backlog.creditBytes = targetBatchBytes
 	r.largeWrites.backlog.creditBytes = record.MaxBlobBytes
 	if !r.Projection.IsWritable() {
 		return r
@@ -263,9 +259,6 @@ func (r *Replica) runWriter() {
 
 		start := r.Runtime.Now()
 		err := r.WriteBatches(batches)
-		if syncDelay > 0 {
-			time.Sleep(syncDelay)
-		}
 		duration := r.Runtime.Now().Sub(start).Abs()
 		r.mutex.Lock()
 		r.groups.recordWrite(duration)

@@ -22,14 +22,12 @@ const (
 // writerCounter estimates the number of distinct recent writers. It undercounts
 // when their IDs share slots. It is not safe for concurrent use.
 type writerCounter struct {
-	isSeen                         [writerSlotCount]bool
-	count, previousCount           int
-	writeCount, previousWriteCount int
-	start                          time.Time
+	isSeen               [writerSlotCount]bool
+	count, previousCount int
+	start                time.Time
 }
 
 func (c *writerCounter) addWriter(writer *record.Digest) {
-	c.writeCount++
 	if slot := binary.LittleEndian.Uint16(writer[:]) % writerSlotCount; !c.isSeen[slot] {
 		c.isSeen[slot] = true
 		c.count++
@@ -39,13 +37,8 @@ func (c *writerCounter) addWriter(writer *record.Digest) {
 // advance forgets the writers that were not seen in the last full interval.
 func (c *writerCounter) advance(now time.Time) {
 	if now.Sub(c.start).Abs() >= countingInterval {
-		*c = writerCounter{previousCount: c.count, previousWriteCount: c.writeCount, start: now}
+		*c = writerCounter{previousCount: c.count, start: now}
 	}
-}
-
-// estimateWriteCount returns the number of writes that are expected in duration.
-func (c *writerCounter) estimateWriteCount(duration time.Duration) float64 {
-	return float64(max(c.writeCount, c.previousWriteCount)) * duration.Seconds() / countingInterval.Seconds()
 }
 
 // computeBatchThreshold returns the number of queued writes that end the wait.

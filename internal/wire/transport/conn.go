@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -183,9 +182,7 @@ func NewConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 // NewBulkConn is NewConn for a stream between servers, which gets fewer and larger writes.
 func NewBulkConn(runtime platform.Runtime, stream platform.Conn) *Conn {
 	c := NewConn(runtime, stream)
-	if os.Getenv("SPLIT") == "" {
-		c.maxWriteBytes = bulkWriteBytes
-	}
+	c.maxWriteBytes = bulkWriteBytes
 	return c
 }
 
