@@ -14,7 +14,7 @@ const (
 	// targetBatchBytes ends a batch. A batch that large is built at once.
 	targetBatchBytes = 256 << 10
 	// pipelineDepth is the number of uncommitted batches of small writes above which those
-	// accumulate instead of starting another batch.
+	// accumulate until a batch is full or due.
 	pipelineDepth = 3
 	// Beyond minLargeBatches, large writes fill the window only with what the chain commits
 	// in largeWindowDelay, because a small write cannot pass a batch.
@@ -38,17 +38,19 @@ const (
 )
 
 // isReady reports whether queue should become a batch now, if the chain is not stalled.
-func (r *Replica) isReady(queue *writeQueue, isIntervalOver bool) bool {
+// isDue means that the delay of computeBatchDelay is over.
+func (r *Replica) isReady(queue *writeQueue, isDue bool) bool {
 	uncommittedBytes := r.received - r.progress.Watermark
 	switch {
 	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
 	case queue == &r.largeWrites:
 		return r.fitsLargeBatchInGroup() || r.hasRoomForLargeBatch(int(uncommittedBytes))
-	case len(r.window)-r.largeBatchCount >= pipelineDepth:
-		return queue.queuedBytes >= targetBatchBytes && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
+	case r.isPipelineFull():
+		isWorthwhile := queue.queuedBytes >= targetBatchBytes || isDue && r.isCommittingOnTime()
+		return isWorthwhile && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || isIntervalOver || queue.countWrites() >= r.writers.computeBatchThreshold()
+	return queue.queuedBytes >= targetBatchBytes || isDue || queue.countWrites() >= r.writers.computeBatchThreshold()
 }
 
 func (r *Replica) hasRoomForLargeBatch(uncommittedBytes int) bool {
@@ -144,13 +146,13 @@ func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
 }
 
 func (b *builder) takeBatches(now time.Time, step *builderStep) {
-	remainingInterval := batchInterval - now.Sub(b.lastSmallBatchTime).Abs()
+	delay := b.computeBatchDelay(now)
 	// Small writes that wait for the pipeline must not end up behind another large batch.
 	isLargeReady := b.isReady(&b.largeWrites, true)
-	if isLargeReady || b.isReady(&b.smallWrites, remainingInterval <= 0) {
+	if isLargeReady || b.isReady(&b.smallWrites, delay <= 0) {
 		step.small = b.smallWrites.takeBatch(&step.canceled)
 	} else if b.isReady(&b.smallWrites, true) {
-		step.timeout = remainingInterval
+		step.timeout = delay
 	}
 	if isLargeReady {
 		step.large = b.largeWrites.takeBatch(&step.canceled)

@@ -8,26 +8,25 @@ import (
 )
 
 const (
-	// A batch costs the chain as much CPU as about 20 small appends. So while fewer
-	// than 1 in writerDivisor of the recent writers have a write queued, the next
-	// batch waits until batchInterval after the previous one. A few writers
-	// therefore never wait. See journal/batching.md.
-	batchInterval = 3 * time.Millisecond
+	// A batch does not wait for more writes once 1 in writerDivisor of the recent writers have
+	// one queued. A few writers therefore never wait.
 	writerDivisor = 4
 
 	countingInterval = 250 * time.Millisecond
 	writerSlotCount  = 1024
 )
 
-// writerCounter estimates the number of distinct recent writers. It undercounts
-// when their IDs share slots. It is not safe for concurrent use.
+// writerCounter estimates the number of recent writes and of distinct writers. It undercounts
+// writers whose IDs share slots. It is not safe for concurrent use.
 type writerCounter struct {
-	isSeen               [writerSlotCount]bool
-	count, previousCount int
-	start                time.Time
+	isSeen                         [writerSlotCount]bool
+	count, previousCount           int
+	writeCount, previousWriteCount int
+	start                          time.Time
 }
 
 func (c *writerCounter) addWriter(writer *record.Digest) {
+	c.writeCount++
 	if slot := binary.LittleEndian.Uint16(writer[:]) % writerSlotCount; !c.isSeen[slot] {
 		c.isSeen[slot] = true
 		c.count++
@@ -37,8 +36,13 @@ func (c *writerCounter) addWriter(writer *record.Digest) {
 // advance forgets the writers that were not seen in the last full interval.
 func (c *writerCounter) advance(now time.Time) {
 	if now.Sub(c.start).Abs() >= countingInterval {
-		*c = writerCounter{previousCount: c.count, start: now}
+		*c = writerCounter{previousCount: c.count, previousWriteCount: c.writeCount, start: now}
 	}
+}
+
+// estimateWriteCount returns the number of writes that are expected in duration.
+func (c *writerCounter) estimateWriteCount(duration time.Duration) float64 {
+	return float64(max(c.writeCount, c.previousWriteCount)) * duration.Seconds() / countingInterval.Seconds()
 }
 
 // computeBatchThreshold returns the number of queued writes that end the wait.
