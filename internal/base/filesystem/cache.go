@@ -14,3 +14,13 @@ type CachedFile interface {
 	// When wait returns, a few of them may still be in the device.
 	StartLoad(ranges []rangeset.Range) (wait func() error)
 }
+
+// ReadUncached is file.ReadAt for a range that is not cached and whose neighbors are not needed.
+func ReadUncached(file File, destination []byte, offset int64) (int, error) {
+	if buffered, isBuffered := file.(interface {
+		readUncached(destination []byte, offset int64) (int, error)
+	}); isBuffered {
+		return buffered.readUncached(destination, offset)
+	}
+	return file.ReadAt(destination, offset)
+}

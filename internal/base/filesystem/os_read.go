@@ -3,10 +3,11 @@ package filesystem
 import (
 	"errors"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 const (
@@ -16,9 +17,9 @@ const (
 	readSlotTimeout = 10 * time.Millisecond
 )
 
-// findReadSlots returns a channel with one element per thread that waits for a small
-// buffered read. Its capacity leaves most of the runtime's processors to runnable tasks.
-var findReadSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, max(3, runtime.GOMAXPROCS(0)*3/8)) })
+// readSlots has one element per thread that waits for a small buffered read. Its capacity
+// leaves most of the runtime's processors to runnable tasks.
+var readSlots = make(chan struct{}, max(3, min(runtime.GOMAXPROCS(0), platform.MaxReadingProcessorCount)*3/8))
 
 // bufferedFile is read through the page cache.
 //
@@ -37,14 +38,31 @@ func (f bufferedFile) ReadAt(destination []byte, offset int64) (int, error) {
 		return count, nil
 	}
 	if err == nil {
-		slots := findReadSlots()
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		case <-time.After(readSlotTimeout):
-		}
+		return f.awaitRead(destination, offset)
 	}
-	// This also reports the end of the file, and serves filesystems without RWF_NOWAIT.
+	// This serves filesystems without RWF_NOWAIT.
+	return f.osFile.ReadAt(destination, offset)
+}
+
+// readUncached starts the device read itself. A read that misses the page cache beside a cached
+// page would make the kernel read ahead.
+func (f bufferedFile) readUncached(destination []byte, offset int64) (int, error) {
+	if len(destination) == 0 || len(destination) > maxQueuedReadBytes {
+		return f.ReadAt(destination, offset)
+	}
+	_ = f.call("read", func(descriptor int) error { // It is only a hint.
+		return unix.Fadvise(descriptor, offset, int64(len(destination)), unix.FADV_WILLNEED)
+	})
+	return f.awaitRead(destination, offset)
+}
+
+// awaitRead is ReadAt for a range that the device is already reading.
+func (f bufferedFile) awaitRead(destination []byte, offset int64) (int, error) {
+	select {
+	case readSlots <- struct{}{}:
+		defer func() { <-readSlots }()
+	case <-time.After(readSlotTimeout):
+	}
 	return f.osFile.ReadAt(destination, offset)
 }
 

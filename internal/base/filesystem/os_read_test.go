@@ -52,7 +52,7 @@ func TestOverlappingUncachedReadsReturnTheContent(t *testing.T) {
 
 func TestReadPastTheEndReturnsWhileEverySlotIsTaken(t *testing.T) {
 	file, content := openUncachedFile(t, 8192)
-	slots := findReadSlots()
+	slots := readSlots
 	for range cap(slots) {
 		slots <- struct{}{}
 		t.Cleanup(func() { <-slots })
@@ -90,5 +90,27 @@ func TestRangeBeyondTheEndOfTheFileIsNeitherLoadedNorCached(t *testing.T) {
 	cached, r := file.(CachedFile), rangeset.Range{Start: 8000, End: 8193}
 	if err := cached.StartLoad([]rangeset.Range{r})(); !errors.Is(err, io.EOF) || cached.IsCached(r) {
 		t.Errorf("err=%v is_cached=%t, expected EOF and false", err, cached.IsCached(r))
+	}
+}
+
+func TestUncachedReadLoadsNoNeighbor(t *testing.T) {
+	const pageBytes, pageCount = 4096, 256
+	file, content := openUncachedFile(t, pageCount*pageBytes)
+	last := rangeset.Range{Start: 4 * pageBytes, End: 5 * pageBytes}
+	if file.(CachedFile).IsCached(last) {
+		t.Skip("the filesystem keeps every page in memory")
+	}
+	// Successive reads from the start of a file are what triggers read-ahead.
+	actual := make([]byte, pageBytes)
+	for offset := 0; offset < int(last.Start); offset += pageBytes {
+		if _, err := ReadUncached(file, actual, int64(offset)); err != nil || !bytes.Equal(actual, content[offset:][:pageBytes]) {
+			t.Fatalf("offset %d: error = %v, expected the file's bytes", offset, err)
+		}
+	}
+	if file.(CachedFile).IsCached(last) {
+		t.Errorf("range %v is cached, expected no read-ahead", last)
+	}
+	if _, err := ReadUncached(file, actual, int64(len(content))); !errors.Is(err, io.EOF) {
+		t.Errorf("error at the end = %v, expected io.EOF", err)
 	}
 }

@@ -25,11 +25,18 @@ const (
 	idleCores          = 0.02
 	// After more blocking calls than sporadicCallCount, the next interval keeps all processors too.
 	sporadicCallCount = 16
+	// More than frequentCallCount are uncached reads at 20,000 a second. The threads that wait for
+	// them hold processors, so the server gets up to MaxReadingProcessorCount. See journal/cold-reads.md.
+	frequentCallCount = 1000
+	// MaxReadingProcessorCount is the most processors that a server takes.
+	MaxReadingProcessorCount = 16
 )
 
 // processorSizer chooses GOMAXPROCS from samples of the CPU usage.
 type processorSizer struct {
 	count, maxCount int
+	// readingCount is the count for frequent blocking calls, if that exceeds maxCount.
+	readingCount int
 	// peakCores is the highest usage of the last peakAge.
 	peakCores float64
 	peakAge   time.Duration
@@ -41,10 +48,10 @@ func (s *processorSizer) recordUsage(cores float64, interval time.Duration) {
 	s.peakAge += interval
 	switch {
 	case cores < idleCores || cores+minSpareCores > float64(s.count):
-		*s = processorSizer{count: s.maxCount, maxCount: s.maxCount}
+		*s = processorSizer{count: s.maxCount, maxCount: s.maxCount, readingCount: s.readingCount}
 	case s.peakAge >= shrinkDelay:
 		neededCount := int(math.Ceil(s.peakCores + targetSpareCores))
-		*s = processorSizer{count: min(s.count, neededCount), maxCount: s.maxCount}
+		*s = processorSizer{count: min(s.count, neededCount), maxCount: s.maxCount, readingCount: s.readingCount}
 	}
 }
 
@@ -87,16 +94,20 @@ func (l *processorLimit) apply(sizer *processorSizer) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	count, liftedCount := sizer.count, sizer.maxCount
-	if l.blockingCallCount.Swap(0) > sporadicCallCount || count == sizer.maxCount {
+	callCount := l.blockingCallCount.Swap(0)
+	switch {
+	case callCount > frequentCallCount:
+		count, liftedCount = max(sizer.maxCount, sizer.readingCount), 0
+	case callCount > sporadicCallCount || count == sizer.maxCount:
 		count, liftedCount = sizer.maxCount, 0
 	}
 	l.liftedCount.Store(int64(liftedCount))
 	runtime.GOMAXPROCS(count)
 }
 
-// AdjustProcessorCount keeps GOMAXPROCS between 1 and maxCount, and never returns.
+// AdjustProcessorCount keeps GOMAXPROCS between 1 and maxCount, except under many uncached reads. It never returns.
 func AdjustProcessorCount(maxCount int) {
-	sizer := processorSizer{count: maxCount, maxCount: maxCount}
+	sizer := processorSizer{count: maxCount, maxCount: maxCount, readingCount: min(runtime.GOMAXPROCS(0), MaxReadingProcessorCount)}
 	lastTime, lastCPUTime := time.Now(), measureCPUTime()
 	for interval := busySampleInterval; ; {
 		processors.apply(&sizer)

@@ -36,10 +36,10 @@ func TestProcessorCountFollowsTheLoad(t *testing.T) {
 }
 
 func TestBlockingCallsGetAllProcessors(t *testing.T) {
-	sizer := &processorSizer{count: 1, maxCount: 3}
+	sizer := &processorSizer{count: 1, maxCount: 3, readingCount: 5}
 	defer processors.apply(&processorSizer{count: runtime.GOMAXPROCS(0), maxCount: runtime.GOMAXPROCS(0)})
 	processors.apply(sizer)
-	for _, testCase := range []struct{ callCount, expectedDuring, expectedAfter int }{{0, 1, 1}, {sporadicCallCount, 3, 1}, {sporadicCallCount + 1, 3, 3}, {0, 3, 1}} {
+	for _, testCase := range []struct{ callCount, expectedDuring, expectedAfter int }{{0, 1, 1}, {sporadicCallCount, 3, 1}, {sporadicCallCount + 1, 3, 3}, {frequentCallCount + 1, 3, 5}, {frequentCallCount, 5, 3}, {0, 3, 1}} {
 		for range testCase.callCount {
 			PrepareToBlock()
 		}

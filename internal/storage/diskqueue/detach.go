@@ -85,13 +85,17 @@ func (q *Queue) Open(requester Requester, fileSystem filesystem.FileSystem, path
 	return file, nil
 }
 
-// readTurn executes o, which is file.ReadAt.
+// readTurn executes o, which is file.ReadAt after a miss in the page cache.
 func (q *Queue) readTurn(o *operation, file filesystem.File, destination []byte, offset int64) (int, error) {
 	var count int
 	target := destination
 	read := func() (err error) {
 		q.recordRead(o, file, makeRange(offset, len(target)))
-		count, err = file.ReadAt(target, offset)
+		if o.Class == SmallRead {
+			count, err = filesystem.ReadUncached(file, target, offset)
+		} else {
+			count, err = file.ReadAt(target, offset)
+		}
 		return err
 	}
 	if !q.isDetached(o) {
