@@ -3,14 +3,17 @@
 # Usage: suite.sh BINARY GROUP...
 # A GROUP is appends, scale, memory, reads, tls, latency, device or sustained; the last two need fio.
 # Environment: DISK_DIRECTORY (/var/tmp) and TMPFS_DIRECTORY (/dev/shm), each with 25 GB free; sustained needs 50 GB.
+# CASE_PATTERN, a regular expression, selects cases by name.
 set -euo pipefail
 binary=${1:?BINARY is required} disk=${DISK_DIRECTORY:-/var/tmp} tmpfs=${TMPFS_DIRECTORY:-/dev/shm}
+case_pattern=${CASE_PATTERN:-.}
 synced_append_flags=(--rw=write --numjobs=3 --fallocate=none --create_on_open=1 --fdatasync=1)
 shift
 
 # Usage: run_case NAME PARENT_DIRECTORY CHAIN_COUNT SECONDS PROFILE CONNECTIONS [BENCH_FLAGS...]
 run_case() {
   local figures
+  [[ $1 =~ $case_pattern ]] || return 0
   figures=$("$(dirname "$0")/measure.sh" "$binary" "$2" "$3" "$4" --profile "$5" --connections "$6" --verify-every 100 "${@:7}") || exit_code=1
   echo "$1 $figures"
 }
@@ -18,6 +21,7 @@ run_case() {
 # Usage: run_fio NAME PARENT_DIRECTORY [FIO_FLAGS...]
 run_fio() {
   local directory
+  [[ $1 =~ $case_pattern ]] || return 0
   directory=$(mktemp -d -p "$2")
   fio --name=job --directory="$directory" --group_reporting --output-format=json --runtime=2 "${@:3}" |
     jq -r --arg name "$1" '.jobs[0] | "\($name) iops=\(.read.iops + .write.iops | round) mb_per_s=\((.read.bw_bytes + .write.bw_bytes) / 1e6 | round)"'
@@ -35,8 +39,13 @@ run_appends() {
 }
 
 run_scale() {
-  PROCESS_COUNT=3 run_case 20-chains-4k "$tmpfs" 20 3 4k 3000 --zipf 0.5
-  PROCESS_COUNT=3 run_case 20-chains-mixed "$tmpfs" 20 3 mixed 3000 --zipf 0.5
+  local flag profile
+  for flag in '' --secure; do
+    for profile in 4k mixed; do
+      DEV_FLAGS=$flag PROCESS_COUNT=3 run_case "20-chains-$profile$flag" "$tmpfs" 20 3 "$profile" 3000 --zipf 0.5
+    done
+  done
+  run_case 20-chains-average "$disk" 20 5 mixed 450 --rate 7100
   run_case 8m-one-prefix "$tmpfs" 4 2 8m 1 --in-flight 16 --prefixes 1
 }
 
@@ -48,7 +57,7 @@ run_memory() {
 # Appends bypass the page cache, so a large data set is uncached at first.
 run_reads() {
   run_case cached-4k "$disk" 1 2 4k 256 --read-fraction 1 --data-set-bytes 16MB
-  run_case cold-4k "$disk" 1 1 4k 256 --read-fraction 1 --data-set-bytes 1500MB
+  run_case cold-4k "$disk" 1 1 4k 256 --read-fraction 1 --data-set-bytes 2GB
   run_case cold-1m "$disk" 1 1 1m 16 --read-fraction 1 --data-set-bytes 5GB
   run_case cold-interleaved "$disk" 1 1 4k 64 --in-flight 1 --prefixes 256 --read-fraction 1 --data-set-bytes 3GB --read-bytes 1MiB
 }
@@ -82,6 +91,23 @@ run_device() {
 run_sustained() {
   run_fio sustained-fio "$disk" "${synced_append_flags[@]}" --direct=1 --bs=4m --size=14g --runtime=40
   run_case sustained-mixed "$disk" 1 40 mixed 512 --zipf 1 --max-bytes 15GB
+  run_case sustained-4k "$disk" 1 40 4k 512 --zipf 1
+  run_case sustained-one-client "$disk" 1 40 4k 1
+  run_case sustained-average "$disk" 20 40 mixed 450 --rate 7100
+  run_sustained_reads
+}
+
+# The reads would soon bring the whole data set into the page cache, so the log is evicted twice a second.
+run_sustained_reads() {
+  local directory
+  directory=$(mktemp -d -p "$disk")
+  while [[ -d $directory ]]; do
+    find "$directory" -path '*/logs/*.log' -exec dd if={} iflag=nocache count=0 status=none \; 2>/dev/null || true
+    sleep 0.5
+  done &
+  run_case sustained-cold-4k "$directory" 1 40 4k 256 --read-fraction 1 --data-set-bytes 2GB
+  rmdir "$directory"
+  wait
 }
 
 exit_code=0
