@@ -34,13 +34,10 @@ const (
 	unstripedDivisor = 16
 )
 
-var isRotating = knob("ROTATE", 0) > 0
-
 // stripeSender holds the stripe streams of one stream to the successor. Replica.mutex guards it.
 type stripeSender struct {
-	chain      *transport.Conn
-	stripes    []*stripe
-	pieceCount int
+	chain   *transport.Conn
+	stripes []*stripe
 }
 
 // stripe is the sending end of a stripe stream.
@@ -61,7 +58,7 @@ type stripeStream struct {
 // short round trip. chain stays usable if that fails, as it does with an earlier release.
 func (r *Replica) openStripes(chain *transport.Conn, address string) {
 	sender, roundTrip := &stripeSender{chain: chain}, handshakeTimeout
-	for range knob("STRIPES", stripeCount) {
+	for range stripeCount {
 		id := r.lastStripeID.Add(1)
 		stream, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log, Kind: protocol.StreamStripe, ID: id})
 		if err != nil {
@@ -83,9 +80,7 @@ func (r *Replica) openStripes(chain *transport.Conn, address string) {
 	r.stripes = sender
 	r.Logger.Debug("replication stream striped", "epoch", r.log.Number)
 	for _, stripe := range sender.stripes {
-		if limitBytes := knob("SNDBUF", minStripeWindowBytes>>10) << 10; limitBytes > 0 {
-			platform.LimitBacklog(stripe.socket, limitBytes)
-		}
+		platform.LimitBacklog(stripe.socket, max(minStripeWindowBytes, int(roundTrip.Seconds()*stripeBytesPerSecond)))
 		r.Runtime.Go(func() {
 			_, _ = stripe.ReadHeader() // The successor sends nothing, so this is the end of the stream.
 			chain.Close()
@@ -122,9 +117,6 @@ func (s *stripeSender) sendBytes(body *buffer.Buffer, start, end, stripeBytes in
 
 // selectStripe returns the stripe with the fewest bytes in flight, so a faster path gets more pieces.
 func (s *stripeSender) selectStripe() (selected *stripe) {
-	if s.pieceCount++; isRotating {
-		return s.stripes[s.pieceCount%len(s.stripes)]
-	}
 	leastBytes := math.MaxInt
 	for _, stripe := range s.stripes {
 		if sizeBytes := int(stripe.queuedBytes.Load()) + platform.MeasureBacklog(stripe.socket); sizeBytes < leastBytes {
