@@ -27,7 +27,7 @@ Each stripe may have 192 KiB in flight, or more on a path of over 4 ms.
 ## What was tried
 
 Three 4-core servers with TLS, 450 connections, runs of 3 or 4 s. Equal settings differ by up to a factor of two, because each new connection draws its path.
-The variants were switches of a prototype that was not kept; they differ from the code only in the constants and in the choice of the stripe.
+The commit "Add switches for stripes in rotation and without a limit" has the variants, rewritten on the final wire format.
 
 | With a slow head, single runs | 4 KiB, thousands/s | Mixed, MB/s |
 | --- | --- | --- |
