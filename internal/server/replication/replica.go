@@ -261,7 +261,7 @@ func (r *Replica) runWriter() {
 		err := r.WriteBatches(batches)
 		duration := r.Runtime.Now().Sub(start).Abs()
 		r.mutex.Lock()
-		r.groups.recordWrite(duration)
+		r.groups.recordWrite(duration, batches[len(batches)-1].Range().End-batches[0].Offset)
 		if err == nil {
 			r.progress.Durable = batches[len(batches)-1].Range().End
 		}
