@@ -390,7 +390,7 @@ func TestZerosAreWrittenOnlyForALogThatGrows(t *testing.T) {
 			m.writeAtRate(batchCount, 10*time.Millisecond)
 			time.Sleep(time.Hour)
 			usedBytes := m.disks.UsedBytes("/data/disk0/logs") + m.disks.UsedBytes("/data/disk0/spare")
-			limitBytes := 5 * uint64(batchCount) * reuseBatchBytes
+			limitBytes := 3 * uint64(batchCount) * reuseBatchBytes
 			if actual := m.Health().ReusedSegmentCount > 0; actual != expectedReuse || usedBytes > limitBytes {
 				t.Errorf("after %d batches: is_reused=%t used_bytes=%d, expected %t and at most %d", batchCount, actual, usedBytes, expectedReuse, limitBytes)
 			}
@@ -400,7 +400,7 @@ func TestZerosAreWrittenOnlyForALogThatGrows(t *testing.T) {
 
 func TestZerosWaitWhileTheLogNeedsTheBandwidth(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
-		// The log takes 41 of the disk's 105 MB/s.
+		// The log takes 41 of the disk's 52 MB/s.
 		if chunkCount := m.writeAtRate(4000, 200*time.Microsecond); chunkCount > 1 {
 			t.Errorf("%d chunks of zeros were written, expected only the one that measures the disk", chunkCount)
 		}

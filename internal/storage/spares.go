@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -21,27 +20,15 @@ const (
 	// A freed segment is deleted if a reader keeps it open for unpinTimeout.
 	unpinTimeout  = 2 * time.Second
 	unpinInterval = 10 * time.Millisecond
-
-	// Zeros are written once the live log has 1/firstPrewriteDivisor of a segment. A file has twice the length that
-	// the process has logged, and at least 1/minPrewriteDivisor of a segment, so a quiet server uses little space.
-	firstPrewriteDivisor = 256
-	minPrewriteDivisor   = 16
-	// Writing zeros takes at most 1/prewriteTimeDivisor of a disk's time, and only while the live log
-	// needs less than 1/liveRateDivisor of the rate at which the disk takes them.
-	prewriteTimeDivisor = 4
-	liveRateDivisor     = 8
-	// While the live log needs more, its rate is measured every prewritePollInterval, and the disk's every prewriteProbeInterval.
-	prewritePollInterval  = 250 * time.Millisecond
-	prewriteProbeInterval = 10 * time.Second
 )
 
-var errSpareReleased = errors.New("the disk has failed or needs the space")
+var errSpareReleased = errors.New("the spare file is not needed, or its disk has failed or needs the space")
 
 // spareState is guarded by Store.mutex.
 type spareState struct {
-	// liveBytes were written to the live log since Open. No zeros are written before they reach prewriteStartBytes.
-	liveBytes, prewriteStartBytes uint64
-	isPrewriting                  bool
+	// liveBytes were written to the live log since Open. No file of zeros starts or continues before they reach prewriteDueBytes.
+	liveBytes, prewriteDueBytes uint64
+	isPrewriting                bool
 	// reusedSegmentCount is reported as Health.ReusedSegmentCount.
 	reusedSegmentCount uint64
 }
@@ -158,89 +145,4 @@ func (s *Store) finishSpare(spare disk.Spare, err error) {
 	}
 	spare.Discard()
 	spare.Disk.RefreshSpace()
-}
-
-// recordLiveWrite starts to write zeros if the segment after writer would have no spare file. It needs the mutex.
-func (s *Store) recordLiveWrite(writer *segmentWriter, sizeBytes uint64) {
-	state := &s.spares
-	state.liveBytes += sizeBytes
-	capacityBytes := s.computeSpareCapacity()
-	isDue := state.liveBytes >= max(state.prewriteStartBytes, capacityBytes/firstPrewriteDivisor) && writer.extent.Length() >= writer.spare.CapacityBytes/2
-	if !isDue || state.isPrewriting {
-		return
-	}
-	state.prewriteStartBytes = state.liveBytes + capacityBytes/firstPrewriteDivisor
-	if s.disks.SpareBytes() > 0 {
-		return
-	}
-	// The short files after a start count as one segment in the choice of a disk.
-	d := writer.extent.segment.Disk
-	if shortBytes := max(capacityBytes/minPrewriteDivisor, 2*state.liveBytes); shortBytes < capacityBytes {
-		capacityBytes = shortBytes
-	} else {
-		d = s.disks.Select(capacityBytes)
-	}
-	if d == nil || d.IsInMemory() {
-		return
-	}
-	spare := segment.NewSpare(s.runtime, d, capacityBytes, true)
-	if !spare.Register(0) {
-		return
-	}
-	state.isPrewriting = true
-	pacer := &prewritePacer{store: s, spare: spare, sampleTime: s.runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64}
-	s.tasks.Start(func() {
-		err := segment.SpareWriter{Spare: spare, AwaitTurn: pacer.awaitTurn}.WriteZeros()
-		s.finishSpare(spare, err)
-		s.withMutex(func() {
-			state.isPrewriting = false
-			if err != nil {
-				state.prewriteStartBytes = state.liveBytes + capacityBytes
-			}
-		})
-	})
-}
-
-// prewritePacer leaves a disk to the live log, apart from the bandwidth that this cannot use.
-type prewritePacer struct {
-	store             *Store
-	spare             disk.Spare
-	chunkStartTime    time.Time
-	meanChunkDuration time.Duration
-	// sampleBytes is spareState.liveBytes at sampleTime, and liveRate the bytes per second before that.
-	sampleTime  time.Time
-	sampleBytes uint64
-	liveRate    float64
-}
-
-// awaitTurn admits the first chunk at once, which measures the disk.
-func (p *prewritePacer) awaitTurn(sizeBytes uint64) error {
-	s := p.store
-	if sizeBytes > 0 {
-		duration := min(s.runtime.Now().Sub(p.chunkStartTime).Abs(), time.Second)
-		p.meanChunkDuration += (duration - p.meanChunkDuration) / time.Duration(min(8, sizeBytes/segment.SpareChunkBytes))
-		isRunning := s.tasks.Sleep((prewriteTimeDivisor - 1) * duration)
-		for waited := time.Duration(0); isRunning && waited < prewriteProbeInterval && !p.hasSpareBandwidth(); waited += prewritePollInterval {
-			isRunning = s.tasks.Sleep(prewritePollInterval)
-		}
-	}
-	p.chunkStartTime = s.runtime.Now()
-	return s.checkSpare(p.spare, sizeBytes)
-}
-
-func (p *prewritePacer) hasSpareBandwidth() bool {
-	return p.measureLiveRate()*p.meanChunkDuration.Seconds() < segment.SpareChunkBytes/liveRateDivisor
-}
-
-func (p *prewritePacer) measureLiveRate() float64 {
-	const minSampleDuration = 50 * time.Millisecond
-	now := p.store.runtime.Now()
-	if elapsed := now.Sub(p.sampleTime).Abs(); elapsed >= minSampleDuration {
-		var liveBytes uint64
-		p.store.withMutex(func() { liveBytes = p.store.spares.liveBytes })
-		p.liveRate = float64(liveBytes-p.sampleBytes) / elapsed.Seconds()
-		p.sampleTime = now
-		p.sampleBytes = liveBytes
-	}
-	return p.liveRate
 }

@@ -181,7 +181,7 @@ func Open(config Config) (*Store, error) {
 // that recovery needs. No other call may be in progress.
 func (s *Store) Close() error {
 	var writers []*segmentWriter
-	s.withMutex(func() {
+	s.update(func() {
 		writers = slices.Clone(s.writers)
 		s.tasks.Stop()
 		s.disks.Stop()

@@ -82,7 +82,8 @@ func (s *Store) trimUnlessOpen(g segment.Segment) error {
 // trimOverwriters ends the open segments on d that have unwritten space.
 func (s *Store) trimOverwriters(d *disk.Disk) {
 	var segments []segment.Segment
-	s.withMutex(func() {
+	// A file of zeros that was deleted keeps its space until its task wakes.
+	s.update(func() {
 		for _, writer := range s.writers {
 			if writer.spare.Disk == d {
 				segments = append(segments, writer.extent.segment)

@@ -35,7 +35,7 @@ const (
 	footerBytes           = batch.Alignment
 	fingerprintBytes      = 4
 	// SpareChunkBytes is the unit in which a spare file is read, and a new one is written.
-	SpareChunkBytes = 512 << 10
+	SpareChunkBytes = 256 << 10
 	// The end of a recycled file is normally one write of at most recycledChunkBytes, which spares a hard disk its seeks.
 	recycledChunkBytes = 4 << 20
 )

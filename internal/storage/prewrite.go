@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"math"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+// Without a spare file, the next segment is written with zeros. They keep pace with the live log, so an
+// idle server writes none, and servers that share a device cause no burst. See journal/log-reuse.md.
+const (
+	// The first file starts after 1/firstPrewriteDivisor of a segment.
+	firstPrewriteDivisor = 256
+	// A file has 1/minPrewriteDivisor of a segment, and 1/prewriteGrowthDivisor of what the process
+	// has logged. With zerosPerLiveByte it is then complete before the previous one is full.
+	minPrewriteDivisor    = 16
+	prewriteGrowthDivisor = 3
+	zerosPerLiveByte      = 1.5
+	// Zeros take at most 1/prewriteTimeDivisor of a disk's time, and are written only while the live
+	// log needs less than 1/liveRateDivisor of the rate at which the disk takes them.
+	prewriteTimeDivisor = 4
+	liveRateDivisor     = 8
+	// While the live log needs more, its rate is measured every prewritePollInterval, and the disk's every prewriteProbeInterval.
+	prewritePollInterval  = 250 * time.Millisecond
+	prewriteProbeInterval = 10 * time.Second
+	// While the live log is idle, a file that was deleted for its space is closed within prewriteIdleInterval.
+	prewriteIdleInterval = 5 * time.Second
+)
+
+// recordLiveWrite follows a write of writer, and starts or continues a file of zeros. It needs the mutex.
+func (s *Store) recordLiveWrite(writer *segmentWriter, sizeBytes uint64) {
+	state := &s.spares
+	state.liveBytes += sizeBytes
+	capacityBytes := s.computeSpareCapacity()
+	if state.liveBytes < max(state.prewriteDueBytes, capacityBytes/firstPrewriteDivisor) {
+		return
+	}
+	if state.isPrewriting {
+		state.prewriteDueBytes = math.MaxUint64
+		s.changed.Broadcast()
+		return
+	}
+	state.prewriteDueBytes = state.liveBytes + capacityBytes/firstPrewriteDivisor
+	if s.disks.SpareBytes() > 0 {
+		return
+	}
+	// The short files after a start count as one segment in the choice of a disk.
+	d := writer.extent.segment.Disk
+	if shortBytes := capacityBytes/minPrewriteDivisor + state.liveBytes/prewriteGrowthDivisor; shortBytes < capacityBytes {
+		capacityBytes = shortBytes
+	} else {
+		d = s.disks.Select(capacityBytes)
+	}
+	if d == nil || d.IsInMemory() {
+		return
+	}
+	if spare := segment.NewSpare(s.runtime, d, capacityBytes, true); spare.Register(0) {
+		state.isPrewriting = true
+		pacer := &prewritePacer{store: s, spare: spare, sampleTime: s.runtime.Now(), sampleBytes: state.liveBytes, liveRate: math.MaxInt64, paidBytes: state.liveBytes}
+		s.tasks.Start(pacer.writeZeros)
+	}
+}
+
+// prewritePacer writes one file of zeros with the bandwidth that the live log cannot use.
+type prewritePacer struct {
+	store             *Store
+	spare             disk.Spare
+	chunkStartTime    time.Time
+	meanChunkDuration time.Duration
+	// paidBytes is the value of spareState.liveBytes that the chunks so far have required.
+	paidBytes uint64
+	// sampleBytes is spareState.liveBytes at sampleTime, and liveRate the bytes per second before that.
+	sampleTime  time.Time
+	sampleBytes uint64
+	liveRate    float64
+}
+
+func (p *prewritePacer) writeZeros() {
+	s := p.store
+	err := segment.SpareWriter{Spare: p.spare, AwaitTurn: p.awaitTurn}.WriteZeros()
+	s.finishSpare(p.spare, err)
+	s.withMutex(func() {
+		s.spares.isPrewriting = false
+		s.spares.prewriteDueBytes = s.spares.liveBytes
+		if err != nil {
+			s.spares.prewriteDueBytes += p.spare.CapacityBytes
+		}
+	})
+}
+
+// awaitTurn admits the first chunk at once, which measures the disk.
+func (p *prewritePacer) awaitTurn(sizeBytes uint64) error {
+	s := p.store
+	if sizeBytes > 0 {
+		duration := min(s.runtime.Now().Sub(p.chunkStartTime).Abs(), time.Second)
+		p.meanChunkDuration += (duration - p.meanChunkDuration) / time.Duration(min(8, sizeBytes/segment.SpareChunkBytes))
+		isRunning := s.tasks.Sleep((prewriteTimeDivisor - 1) * duration)
+		p.awaitLiveBytes(sizeBytes)
+		for waited := time.Duration(0); isRunning && waited < prewriteProbeInterval && !p.hasSpareBandwidth(); waited += prewritePollInterval {
+			isRunning = s.tasks.Sleep(prewritePollInterval)
+		}
+	}
+	if s.disks.SpareBytes() > p.spare.CapacityBytes {
+		return errSpareReleased // The archiver has freed segments.
+	}
+	p.chunkStartTime = s.runtime.Now()
+	return s.checkSpare(p.spare, sizeBytes)
+}
+
+// awaitLiveBytes waits until the live log has grown enough for the next chunk, or the file is abandoned.
+func (p *prewritePacer) awaitLiveBytes(sizeBytes uint64) {
+	s := p.store
+	chunkLiveBytes := uint64(math.Round(segment.SpareChunkBytes / zerosPerLiveByte))
+	s.withMutex(func() {
+		// The credit covers one of the largest batches. A time without spare bandwidth earns no later burst of zeros.
+		const maxCreditBytes = 8 << 20
+		p.paidBytes = max(p.paidBytes, s.spares.liveBytes-min(s.spares.liveBytes, maxCreditBytes)) + chunkLiveBytes
+		s.spares.prewriteDueBytes = p.paidBytes
+	})
+	mayContinue := func() bool { return s.spares.liveBytes >= p.paidBytes || s.checkSpare(p.spare, sizeBytes) != nil }
+	for !s.waitUntil(prewriteIdleInterval, mayContinue) {
+	}
+}
+
+func (p *prewritePacer) hasSpareBandwidth() bool {
+	return p.measureLiveRate()*p.meanChunkDuration.Seconds() < segment.SpareChunkBytes/liveRateDivisor
+}
+
+func (p *prewritePacer) measureLiveRate() float64 {
+	const minSampleDuration = 50 * time.Millisecond
+	now := p.store.runtime.Now()
+	if elapsed := now.Sub(p.sampleTime).Abs(); elapsed >= minSampleDuration {
+		var liveBytes uint64
+		p.store.withMutex(func() { liveBytes = p.store.spares.liveBytes })
+		p.liveRate = float64(liveBytes-p.sampleBytes) / elapsed.Seconds()
+		p.sampleTime = now
+		p.sampleBytes = liveBytes
+	}
+	return p.liveRate
+}
