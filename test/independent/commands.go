@@ -30,6 +30,8 @@ func defineLoadCommand(flags *flag.FlagSet) func(context.Context, io.Writer) err
 	var options load.Options
 	defineTargetFlags(flags, &options.Target)
 	defineListFlag(flags, &options.Target.HTTPEndpoints, "http-endpoints", "HOST:PORT,... of the servers' HTTP interfaces")
+	defineListFlag(flags, &options.Target.S3Endpoints, "s3-endpoints", "HOST:PORT,... of the servers' S3 interfaces")
+	flags.StringVar(&options.Target.S3CredentialsFile, "s3-credentials-file", "", "the admin token's S3 credentials")
 	defineLoadFlags(flags, &options)
 	duration := flags.Duration("duration", time.Minute, "time after which no request starts")
 	historyPath := flags.String("history", loadHistoryName, "output file")

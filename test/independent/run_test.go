@@ -38,8 +38,8 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	err := runCommand(t.Context(), []string{
 		"run", "--binary", binary, "--dir", filepath.Join(directory, "run"), "--seed", seed,
 		"--workers", "6", "--bytes-per-second", "2000000", "--burst-bytes", "16000000",
-		"--episodes", "pause-heads,crash-after-receipt,kill-server,empty-disk,kill-archiving-chain,lose-archive-disk,flip-pack-bits,overload,scans",
-		"--server-flags", "--pack-size=1MiB,--segment-size=1MiB", "--", "--archive-disks", "2", "--base-port", reserveBasePort(t),
+		"--episodes", "pause-heads,crash-after-receipt,kill-server,empty-disk,kill-archiving-chain,lose-archive-disk,flip-pack-bits,overload,scans,kill-head-in-handover",
+		"--server-flags", "--pack-size=1MiB,--segment-size=1MiB", "--", "--s3", "--archive-disks", "2", "--base-port", reserveBasePort(t),
 	}, &report)
 	t.Logf("seed=%s\n%s", seed, &report)
 	if err != nil {

@@ -62,6 +62,7 @@ var promises = []struct {
 	{"receipts", "a receipt describes its request and at least 2 copies", (*index).checkReceipts},
 	{"retries", "a key or a pinned append stores one blob", (*index).checkRetries},
 	{"objects", "a name has one content", (*index).checkObjects},
+	{"handover", "a key keeps its receipt when its slot moves", (*index).checkHandovers},
 	{"cat", "each blob once, in the order of the calls", (*index).checkStreams},
 	{"errors", "a valid request gets only documented errors", (*index).checkErrors},
 	{"recovery", "the cluster becomes healthy without an operator", (*index).checkRecovery},

@@ -44,6 +44,10 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"stale file size", "P3", "omits", func(f *fixture) { f.fileListing.Entries[0].Size-- }},
 		{"incomplete cat", "P3", "omits", func(f *fixture) { f.cat.Blobs = f.cat.Blobs[:3] }},
 		{"false not_found", "P3", "not found", func(f *fixture) { f.get.Outcome = history.NotFound }},
+		{"object vanishes after a get", "P3", "not found", func(f *fixture) {
+			f.put.Outcome, f.repeatedPut.Outcome = history.Unavailable, history.Unavailable
+			f.add(history.Operation{Kind: history.Get, Name: objectName, Outcome: history.NotFound})
+		}},
 		{"incomplete object listing", "P3", "omits", func(f *fixture) { f.objectListing.Entries = nil }},
 
 		{"stale epoch is served", "P4", "answered in epoch=1", func(f *fixture) { f.staleRead.Outcome = history.OK }},
@@ -54,6 +58,7 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		}},
 
 		{"failure without a fault", "P5", "failed", func(f *fixture) { f.firstAppend.Outcome = history.Unavailable }},
+		{"put fails without a fault", "P5", "failed", func(f *fixture) { f.put.Outcome = history.NoSpace }},
 		{"append waits too long", "P5", "was waiting", func(f *fixture) { f.probe.End = f.probe.Start.Add(16 * time.Second) }},
 		{"probe resumes late", "P5", "no receipt", func(f *fixture) { f.probe.End = f.fault.End.Add(15*time.Second + time.Millisecond) }},
 
@@ -73,14 +78,30 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"pinned append is stored twice", "retries", "2 blobs", func(f *fixture) { f.add(newChunk(probeBlob, 9)) }},
 		{"key is stored twice before a crash", "retries", "2 blobs", func(f *fixture) {
 			f.fault.HidesRecords = true
+			f.remove(f.keyAfterHandover)
 			f.add(newChunk(keyedBlob, 9))
 		}},
 
 		{"colliding put succeeds", "objects", "disagrees", func(f *fixture) { f.conflictingPut.Outcome = history.OK }},
 		{"get keeps a colliding file", "objects", "disagrees", func(f *fixture) { f.get.Payload = collidingBytes }},
 		{"equal put is refused", "objects", "was refused", func(f *fixture) { f.conflictingPut.Payload = objectContent }},
-		{"refused put is stored", "objects", "no put", func(f *fixture) { f.put.Outcome = history.Overloaded }},
+		{"refused put is stored", "objects", "no put", func(f *fixture) { f.put.Outcome, f.repeatedPut.Outcome = history.Overloaded, history.Overloaded }},
+		{"exclusive put of an existing name", "objects", "exclusive", func(f *fixture) { f.repeatedPut.IsExclusive = true }},
+		{"two exclusive puts win", "objects", "exclusive", func(f *fixture) {
+			f.put.IsExclusive, f.repeatedPut.IsExclusive = true, true
+			f.repeatedPut.Start = f.put.Start
+		}},
+		{"only exclusive put is refused", "objects", "no put", func(f *fixture) {
+			f.remove(f.repeatedPut)
+			f.put.IsExclusive, f.put.Outcome = true, history.Written
+		}},
+		{"two owners list a name", "objects", "is repeated", func(f *fixture) { f.objectListing.Entries = slices.Repeat(f.objectListing.Entries, 2) }},
 		{"listed object is absent", "objects", "entry=", func(f *fixture) { f.objectListing.Entries[0].Name += "x" }},
+
+		{"new owner misses a key after a crash", "handover", "new receipt", func(f *fixture) {
+			f.fault.HidesRecords = true
+			f.keyAfterHandover.Receipt = f.add(newChunk(keyedBlob, 9)).Range
+		}},
 
 		{"repeated blob", "cat", "is repeated", func(f *fixture) { f.cat.Blobs = append(f.cat.Blobs, keyedBlob) }},
 		{"foreign blob", "cat", "not stored", func(f *fixture) { f.cat.Blobs = append(f.cat.Blobs, payload.Payload{Size: 1}) }},
@@ -122,6 +143,10 @@ func TestPermittedBehaviorIsAccepted(t *testing.T) {
 		"append with an unknown outcome is stored": func(f *fixture) {
 			f.secondAppend.Outcome = history.Unavailable
 			f.secondAppend.HasShortTimeout = true
+		},
+		"exclusive put of equal bytes is refused": func(f *fixture) {
+			f.put.IsExclusive = true
+			f.repeatedPut.IsExclusive, f.repeatedPut.Outcome = true, history.Written
 		},
 		"unwritten during the write":      func(f *fixture) { f.write.Start = f.unwrittenRead.Start.Add(-time.Millisecond) },
 		"unwritten within the clock skew": func(f *fixture) { f.read.Outcome, f.ClockSkew = history.Unwritten, 10*time.Second },

@@ -53,6 +53,7 @@ type fixture struct {
 	firstAppend, secondAppend, keyedAppend, repeatedKey, conflictingKey *history.Operation
 	reservation, write, conflictingWrite, read, unwrittenRead           *history.Operation
 	put, conflictingPut, get, objectListing, fileListing, cat           *history.Operation
+	keyAfterHandover, repeatedPut                                       *history.Operation
 	staleRead, probe, lastEpochReport, firstChunk, readBack             *history.Operation
 }
 
@@ -85,6 +86,9 @@ func newFixture() *fixture {
 	f.probe = f.add(newAppend(probeBlob, 4))
 	f.probe.IsProbe = true
 	f.probe.IsPinned = true
+
+	f.add(history.Operation{Kind: history.EpochReport, Epoch: 2, HasNoSlots: true})
+	f.keyAfterHandover = f.add(*f.keyedAppend)
 
 	f.firstChunk = f.add(newChunk(firstBlob, 0))
 	for index, blob := range []payload.Payload{secondBlob, keyedBlob, reservedBlob, probeBlob} {
@@ -121,6 +125,7 @@ func (f *fixture) addBlobs() {
 func (f *fixture) addObject() {
 	f.add(history.Operation{Kind: history.Get, Name: objectName, Outcome: history.NotFound})
 	f.put = f.add(history.Operation{Kind: history.Put, Name: objectName, Payload: objectContent})
+	f.repeatedPut = f.add(*f.put)
 	f.conflictingPut = f.add(history.Operation{Kind: history.Put, Name: objectName, Payload: collidingBytes, Outcome: history.Written})
 	f.get = f.add(history.Operation{Kind: history.Get, Name: objectName, Payload: objectContent})
 	f.objectListing = f.add(history.Operation{Kind: history.ListObjects, Name: "n/objects/", Entries: []history.Entry{{Name: objectName, Size: blobSize}}})

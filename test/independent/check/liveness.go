@@ -11,10 +11,10 @@ import (
 // resumeTimeout is the time after the end of a fault in which appends must succeed.
 const resumeTimeout = 15 * time.Second
 
-// checkLiveness requires that no append fails or waits once resumeTimeout has passed without a fault.
+// checkLiveness requires that no append or put fails or waits once resumeTimeout has passed without a fault.
 func (x *index) checkLiveness(verdict *Verdict) {
 	var probes operations
-	for _, operation := range x.byKind[history.Append] {
+	for _, operation := range slices.Concat(x.byKind[history.Append], x.byKind[history.Put]) {
 		if operation.IsProbe {
 			probes = append(probes, operation)
 		}
@@ -25,8 +25,8 @@ func (x *index) checkLiveness(verdict *Verdict) {
 		if !x.isBefore(faultEnd.Add(resumeTimeout), operation.End) {
 			continue
 		}
-		verdict.require(!operation.Outcome.IsTransient(), "the append failed more than %s after any fault: %v", resumeTimeout, operation)
-		verdict.require(operation.End.Sub(operation.Start) <= resumeTimeout, "the append was waiting %s after any fault: %v", resumeTimeout, operation)
+		verdict.require(!operation.Outcome.IsTransient(), "the write failed more than %s after any fault: %v", resumeTimeout, operation)
+		verdict.require(operation.End.Sub(operation.Start) <= resumeTimeout, "the write was waiting %s after any fault: %v", resumeTimeout, operation)
 	}
 	x.checkProbes(verdict, groupByName(probes))
 }

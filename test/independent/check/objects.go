@@ -27,12 +27,27 @@ func (x *index) checkObjects(verdict *Verdict) {
 	}
 	for _, put := range filterByOutcome(x.byKind[history.Put], history.Written) {
 		final := finalGets[put.Name]
-		verdict.require(final != nil && final.Payload != put.Payload, "the put was refused although its name holds no other bytes: %v", put)
+		verdict.require(final != nil && (final.Payload != put.Payload || put.IsExclusive), "the put was refused although its name holds no other bytes: %v", put)
+	}
+	for _, puts := range putsByName {
+		x.checkExclusivePuts(verdict, filterByOutcome(puts, history.OK))
 	}
 	for _, listing := range x.listSuccessful(history.ListObjects) {
+		verdict.require(len(indexEntries(listing)) == len(listing.Entries), "a name is repeated in %v", listing)
 		for _, entry := range listing.Entries {
 			final := finalGets[entry.Name]
 			verdict.require(final != nil && final.Payload.Size == entry.Size, "entry=%v of %v disagrees with the final %v", entry, listing, final)
+		}
+	}
+}
+
+// checkExclusivePuts requires that an exclusive one of a name's successful puts can have created the object.
+func (x *index) checkExclusivePuts(verdict *Verdict, puts operations) {
+	for _, exclusive := range puts {
+		for _, other := range puts {
+			if exclusive.IsExclusive && other != exclusive {
+				verdict.require(!other.IsExclusive && !x.isBefore(other.End, exclusive.Start), "the exclusive %v succeeded besides %v", exclusive, other)
+			}
 		}
 	}
 }

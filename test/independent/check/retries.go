@@ -11,18 +11,13 @@ import (
 // checkRetries requires one receipt and one stored blob for each key and each pinned
 // append, unless a fault may have hidden the first copy from an attempt.
 func (x *index) checkRetries(verdict *Verdict) {
-	type scopedKey struct{ prefix, key string }
-	attemptsByKey := map[scopedKey]operations{}
 	var groups []operations
 	for _, operation := range x.byKind[history.Append] {
-		if operation.Key != "" {
-			key := scopedKey{operation.Name, operation.Key}
-			attemptsByKey[key] = append(attemptsByKey[key], operation)
-		} else if operation.IsPinned {
+		if operation.Key == "" && operation.IsPinned {
 			groups = append(groups, operations{operation})
 		}
 	}
-	for _, attempts := range attemptsByKey {
+	for _, attempts := range x.groupByKey() {
 		groups = append(groups, attempts)
 		x.checkKey(verdict, attempts)
 	}
@@ -36,6 +31,19 @@ func (x *index) checkRetries(verdict *Verdict) {
 		verdict.require(len(chunks) <= 1 || isExcused, "%d blobs are stored for %v", len(chunks), attempts)
 	}
 	verdict.Note = fmt.Sprintf("excused_duplicates=%d", excusedCount)
+}
+
+type scopedKey struct{ prefix, key string }
+
+func (x *index) groupByKey() map[scopedKey]operations {
+	attemptsByKey := map[scopedKey]operations{}
+	for _, operation := range x.byKind[history.Append] {
+		if operation.Key != "" {
+			key := scopedKey{operation.Name, operation.Key}
+			attemptsByKey[key] = append(attemptsByKey[key], operation)
+		}
+	}
+	return attemptsByKey
 }
 
 // checkKey requires that one receipt stands for one payload, and that only other bytes are refused.

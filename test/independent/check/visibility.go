@@ -39,17 +39,23 @@ func (x *index) checkFileListing(verdict *Verdict, listing *history.Operation) {
 	}
 }
 
+// checkObjectVisibility also counts an object that a get returned, whose put may have no response.
 func (x *index) checkObjectVisibility(verdict *Verdict) {
-	puts := x.listSuccessful(history.Put)
-	putsByName := groupByName(puts)
+	firstSeen := map[string]*history.Operation{}
+	for _, operation := range x.listSuccessful(history.Put, history.Get) {
+		if first := firstSeen[operation.Name]; first == nil || operation.End.Before(first.End) {
+			firstSeen[operation.Name] = operation
+		}
+	}
 	for _, get := range filterByOutcome(x.byKind[history.Get], history.NotFound) {
-		verdict.require(len(x.listEndedBefore(putsByName[get.Name], get.Start)) == 0, "an acknowledged object is not found: %v", get)
+		first := firstSeen[get.Name]
+		verdict.require(first == nil || !x.isBefore(first.End, get.Start), "an acknowledged object is not found: %v after %v", get, first)
 	}
 	for _, listing := range x.listSuccessful(history.ListObjects) {
 		sizes := indexEntries(listing)
-		for _, put := range x.listEndedBefore(puts, listing.Start) {
-			if strings.HasPrefix(put.Name, listing.Name) {
-				verdict.require(sizes[put.Name] == put.Payload.Size, "%v omits %v", listing, put)
+		for name, first := range firstSeen {
+			if strings.HasPrefix(name, listing.Name) && x.isBefore(first.End, listing.Start) {
+				verdict.require(sizes[name] == first.Payload.Size, "%v omits %v", listing, first)
 			}
 		}
 	}

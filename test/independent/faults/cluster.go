@@ -21,6 +21,7 @@ type node struct {
 	Name               string   `json:"name"`
 	Kind               string   `json:"kind"`
 	HTTPAddress        string   `json:"http_address"`
+	S3Address          string   `json:"s3_address"`
 	DataDirectories    []string `json:"data_directories"`
 	ArchiveDirectories []string `json:"archive_directories"`
 	Command            []string `json:"command"`
@@ -58,11 +59,15 @@ func (c *Cluster) NewTarget(namespace string) session.Target {
 	target := session.Target{Endpoints: c.endpoints, Namespace: namespace}
 	for _, server := range c.listNodes("server") {
 		target.HTTPEndpoints = append(target.HTTPEndpoints, server.HTTPAddress)
+		if server.S3Address != "" {
+			target.S3Endpoints = append(target.S3Endpoints, server.S3Address)
+		}
 		target.Binary = server.Command[0]
 	}
 	tokenFile := filepath.Join(c.directory, "admin.token")
 	if _, err := os.Stat(tokenFile); err == nil {
 		target.TokenFile = tokenFile
+		target.S3CredentialsFile = filepath.Join(c.directory, "admin.s3-credentials")
 		target.CAFile = filepath.Join(c.directory, "authority", "ca.crt")
 	}
 	return target

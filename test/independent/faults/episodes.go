@@ -17,6 +17,8 @@ type episode struct {
 	damagesFiles bool
 	// needsArchive is true if the servers must have archive disks.
 	needsArchive bool
+	// needsTwoChains is true if the episode moves slots.
+	needsTwoChains bool
 	// isLoadOnly is true if the episode must cause no epoch change and no failed append.
 	isLoadOnly bool
 }
@@ -40,6 +42,10 @@ var episodes = []episode{
 	{name: "lose-archive-disk", inject: (*injector).loseArchiveDisk, needsArchive: true},
 	{name: "lose-log-disks", inject: (*injector).loseLogDisks, needsArchive: true},
 	{name: "flip-pack-bits", inject: (*injector).flipPackBits, needsArchive: true, damagesFiles: true},
+	{name: "handover", inject: (*injector).handSlotsOver, needsTwoChains: true},
+	{name: "kill-head-in-handover", inject: (*injector).killHeadInHandover, needsTwoChains: true},
+	{name: "pause-in-handover", inject: (*injector).pauseChainInHandover, needsTwoChains: true},
+	{name: "kill-cluster-in-handover", inject: (*injector).killClusterInHandover, needsTwoChains: true, hidesRecords: true},
 	{name: "overload", inject: (*injector).sendOverload},
 	{name: "pause-all", inject: (*injector).pauseAllUnderOverload},
 	{name: "scans", inject: (*injector).scanAndVerify, isLoadOnly: true},
@@ -56,8 +62,10 @@ func ListEpisodeNames() []string {
 }
 
 // selectEpisodes returns the named episodes, or without names all that the cluster supports.
-func selectEpisodes(names []string, hasArchive bool) ([]episode, error) {
-	isUnsupported := func(candidate episode) bool { return candidate.needsArchive && !hasArchive }
+func selectEpisodes(names []string, hasArchive bool, chainCount int) ([]episode, error) {
+	isUnsupported := func(candidate episode) bool {
+		return candidate.needsArchive && !hasArchive || candidate.needsTwoChains && chainCount < 2
+	}
 	if len(names) == 0 {
 		return slices.DeleteFunc(slices.Clone(episodes), isUnsupported), nil
 	}
@@ -68,7 +76,7 @@ func selectEpisodes(names []string, hasArchive bool) ([]episode, error) {
 			return nil, fmt.Errorf("episode=%q is not one of %v", name, ListEpisodeNames())
 		}
 		if isUnsupported(episodes[index]) {
-			return nil, fmt.Errorf("episode=%q needs a cluster with archive disks", name)
+			return nil, fmt.Errorf("episode=%q does not support has_archive=%t and chain_count=%d", name, hasArchive, chainCount)
 		}
 		selected = append(selected, episodes[index])
 	}

@@ -42,24 +42,30 @@ type injector struct {
 	burstBytes int64
 	// chains is the status of the healthy cluster before the episode.
 	chains []client.ChainStatus
+	// handoverCounts holds how often each chain was closed.
+	handoverCounts map[int]int
 }
 
 // Run injects episodes in random order, each once before any is repeated. It records the
 // requests that episodes send in operations. It stops at the first failed recovery.
 func Run(ctx context.Context, cluster *Cluster, options Options, faults *history.Recorder[history.Fault], operations *history.Recorder[history.Operation]) error {
-	selected, err := selectEpisodes(options.EpisodeNames, len(cluster.listNodes("server")[0].ArchiveDirectories) > 0)
-	if err != nil {
-		return err
-	}
 	// The workers of the load use the streams from 0 upwards.
 	random := rand.New(rand.NewPCG(options.Seed, math.MaxUint64))
-	i := &injector{cluster: cluster, target: cluster.NewTarget(options.Namespace), random: random, recorder: operations, burstBytes: options.BurstBytes}
+	i := &injector{
+		cluster: cluster, target: cluster.NewTarget(options.Namespace), random: random, recorder: operations,
+		burstBytes: options.BurstBytes, handoverCounts: map[int]int{},
+	}
+	var err error
 	i.session, err = session.Open(i.target, 0, operations)
 	if err != nil {
 		return err
 	}
 	defer i.session.Close()
 	if err := i.waitUntilHealthy(ctx); err != nil {
+		return err
+	}
+	selected, err := selectEpisodes(options.EpisodeNames, len(cluster.listNodes("server")[0].ArchiveDirectories) > 0, len(i.chains))
+	if err != nil {
 		return err
 	}
 	deadline := time.Now().Add(options.Duration)

@@ -42,6 +42,7 @@ const (
 	GoClient Interface = "go"
 	CLI      Interface = "cli"
 	HTTP     Interface = "http"
+	S3       Interface = "s3"
 )
 
 // Outcome is OK, an error code of the HTTP interface, or Undocumented.
@@ -118,6 +119,8 @@ type Operation struct {
 
 	Key      string `json:"key,omitempty"`
 	IsPinned bool   `json:"is_pinned,omitempty"`
+	// IsExclusive marks a put that must be refused if its name exists, whatever the content.
+	IsExclusive bool `json:"is_exclusive,omitempty"`
 	// Writer names the Go client of an append, if it sends such appends one at a time.
 	Writer string `json:"writer,omitempty"`
 	// IsProbe marks a series of pinned appends that measures the recovery of one chain.
@@ -127,6 +130,8 @@ type Operation struct {
 	// Epoch is non-zero in an EpochReport and in a request that names an epoch of Chain.
 	Chain int    `json:"chain,omitempty"`
 	Epoch uint64 `json:"epoch,omitempty"`
+	// HasNoSlots is true in an EpochReport of a chain that owns no slot of names and keys.
+	HasNoSlots bool `json:"has_no_slots,omitempty"`
 
 	// Receipt, Checksum and Copies are the response to an append, a reservation or a write.
 	Receipt  Range  `json:"receipt,omitzero"`

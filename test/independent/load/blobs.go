@@ -1,6 +1,8 @@
 package load
 
 import (
+	"context"
+
 	"github.com/rivenmoor/chainstore/test/independent/history"
 	"github.com/rivenmoor/chainstore/test/independent/payload"
 )
@@ -61,6 +63,15 @@ func (w *worker) repeatKey() {
 	}
 	request := history.Operation{Kind: history.Append, Name: original.Name, Key: original.Key, Payload: w.drawCompetitor(original.Payload)}
 	w.publish(&w.receipts, w.execute(request))
+}
+
+// repeatAcknowledgedKeys repeats appends that store nothing new, so that many repeats follow each handover.
+func repeatAcknowledgedKeys(ctx context.Context, w *worker) {
+	for w.sleep(ctx, w.Interval/4) {
+		if original, ok := w.keyedAppends.draw(w.random); ok && original.Outcome == history.OK {
+			w.execute(history.Operation{Kind: history.Append, Name: original.Name, Key: original.Key, Payload: original.Payload})
+		}
+	}
 }
 
 // raceOnReservation sends overlapping writes and a read into a new reservation, and then reads all of it.

@@ -36,6 +36,8 @@ type shared struct {
 	// These hold acknowledged operations, and the prefixes of streams, for other workers to read.
 	receipts, keyedAppends, puts sample[*history.Operation]
 	streams                      sample[string]
+	// putAttempts also holds puts that failed, and may become visible later.
+	putAttempts sample[*history.Operation]
 }
 
 // worker is one client. It is not safe for concurrent use.
@@ -87,7 +89,7 @@ func Run(ctx context.Context, options Options, recorder *history.Recorder[histor
 }
 
 func listRoles(workerCount int, probes []*history.Operation) []role {
-	roles := []role{reportEpochs}
+	roles := []role{reportEpochs, repeatAcknowledgedKeys}
 	for _, probe := range probes {
 		roles = append(roles, newProbeRole(probe), newFencingRole(probe), newFencingRole(probe))
 	}

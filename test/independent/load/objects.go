@@ -17,19 +17,29 @@ func (w *worker) raceOnObject() {
 	first := history.Operation{Kind: history.Put, Name: directory + w.newName(), Payload: payload.NewColliding(w.random, w.drawObjectSize())}
 	second := first
 	second.Payload = w.drawCompetitor(first.Payload)
-	results := w.executeConcurrently(history.Operation{Kind: history.Get, Name: first.Name}, first, second)
+	results := w.executeConcurrently(w.routeToS3(history.Operation{Kind: history.Get, Name: first.Name}), w.routeToS3(first), w.routeToS3(second))
 	w.publish(&w.puts, results[1:]...)
+	w.putAttempts.add(w.random, results[1])
+}
+
+// routeToS3 selects S3 for one request in three, if the cluster has it. Half of those puts are exclusive.
+func (w *worker) routeToS3(request history.Operation) history.Operation {
+	if len(w.Target.S3Endpoints) > 0 && request.Interface == "" && w.random.IntN(3) == 0 {
+		request.Interface = history.S3
+		request.IsExclusive = request.Kind == history.Put && w.random.IntN(2) == 0
+	}
+	return request
 }
 
 func (w *worker) repeatPut() {
-	if original, ok := w.puts.draw(w.random); ok {
-		w.execute(history.Operation{Kind: history.Put, Name: original.Name, Payload: w.drawCompetitor(original.Payload)})
+	if original, ok := w.putAttempts.draw(w.random); ok {
+		w.execute(w.routeToS3(history.Operation{Kind: history.Put, Name: original.Name, Payload: w.drawCompetitor(original.Payload)}))
 	}
 }
 
 // getObject reads an object. The CLI must overwrite a local file that has its size and checksum.
 func (w *worker) getObject() {
-	original, ok := w.puts.draw(w.random)
+	original, ok := w.putAttempts.draw(w.random)
 	if !ok {
 		return
 	}
@@ -38,11 +48,11 @@ func (w *worker) getObject() {
 		request.Interface = history.CLI
 		request.Payload = payload.NewColliding(w.random, original.Payload.Size)
 	}
-	w.execute(request)
+	w.execute(w.routeToS3(request))
 }
 
 func (w *worker) listObjects() {
 	if original, ok := w.puts.draw(w.random); ok {
-		w.execute(history.Operation{Kind: history.ListObjects, Name: path.Dir(original.Name) + "/"})
+		w.execute(w.routeToS3(history.Operation{Kind: history.ListObjects, Name: path.Dir(original.Name) + "/"}))
 	}
 }

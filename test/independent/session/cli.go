@@ -44,11 +44,11 @@ func (d cliDriver) send(ctx context.Context, operation *history.Operation, data 
 	case history.Write:
 		return d.requestReceipt(ctx, operation, data, "write", target.File, fmt.Sprint(target.Offset))
 	case history.Read:
-		content, err := d.runCommand(ctx, nil, "read", target.File, fmt.Sprint(target.Offset), fmt.Sprint(target.Length))
+		content, err := d.target.RunCommand(ctx, nil, "read", target.File, fmt.Sprint(target.Offset), fmt.Sprint(target.Length))
 		setContent(operation, content)
 		return err
 	case history.Put:
-		_, err := d.runCommand(ctx, data, "put", "-", operation.Name)
+		_, err := d.target.RunCommand(ctx, data, "put", "-", operation.Name)
 		return err
 	case history.Get:
 		return d.getObject(ctx, operation, data)
@@ -74,7 +74,7 @@ func (d cliDriver) getObject(ctx context.Context, operation *history.Operation, 
 	if err := os.WriteFile(path, previousContent, 0o600); err != nil {
 		return err
 	}
-	if _, err := d.runCommand(ctx, nil, "get", "--overwrite", operation.Name, path); err != nil {
+	if _, err := d.target.RunCommand(ctx, nil, "get", "--overwrite", operation.Name, path); err != nil {
 		return err
 	}
 	content, err := os.ReadFile(path)
@@ -83,7 +83,7 @@ func (d cliDriver) getObject(ctx context.Context, operation *history.Operation, 
 }
 
 func (d cliDriver) listBlobs(ctx context.Context, operation *history.Operation) error {
-	output, err := d.runCommand(ctx, nil, "cat", "--json", operation.Name)
+	output, err := d.target.RunCommand(ctx, nil, "cat", "--json", operation.Name)
 	if err != nil {
 		return err
 	}
@@ -105,18 +105,18 @@ func (d cliDriver) requestReceipt(ctx context.Context, operation *history.Operat
 }
 
 func (d cliDriver) requestJSON(ctx context.Context, result any, input []byte, arguments ...string) error {
-	output, err := d.runCommand(ctx, input, append(arguments, "--json")...)
+	output, err := d.target.RunCommand(ctx, input, append(arguments, "--json")...)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(output, result)
 }
 
-// runCommand returns the command's stdout. The end of ctx kills the process.
-func (d cliDriver) runCommand(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, d.target.Binary, arguments...)
-	command.Env = append(os.Environ(), "CHAINSTORE_ENDPOINTS="+strings.Join(d.target.Endpoints, ","),
-		"CHAINSTORE_CA_FILE="+d.target.CAFile, "CHAINSTORE_TOKEN_FILE="+d.target.TokenFile)
+// RunCommand runs the CLI and returns its stdout. The end of ctx kills the process.
+func (t Target) RunCommand(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, t.Binary, arguments...)
+	command.Env = append(os.Environ(), "CHAINSTORE_ENDPOINTS="+strings.Join(t.Endpoints, ","),
+		"CHAINSTORE_CA_FILE="+t.CAFile, "CHAINSTORE_TOKEN_FILE="+t.TokenFile)
 	var stderr strings.Builder
 	command.Stdin = bytes.NewReader(input)
 	command.Stderr = &stderr

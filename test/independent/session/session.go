@@ -1,4 +1,4 @@
-// Package session sends operations through the Go client, the CLI or HTTP, and records them.
+// Package session sends operations through the Go client, the CLI, HTTP or S3, and records them.
 package session
 
 import (
@@ -26,11 +26,12 @@ type Session struct {
 	// Client is the session's Go client. Calls that bypass Execute are not recorded.
 	Client   *client.Client
 	http     *httpDriver
+	s3       *s3Driver
 	cli      cliDriver
 	recorder *history.Recorder[history.Operation]
 }
 
-// Open returns a session that sends its HTTP requests to the endpoint at httpIndex, modulo their number.
+// Open returns a session that sends its HTTP and S3 requests to the endpoints at httpIndex, modulo their number.
 func Open(target Target, httpIndex int, recorder *history.Recorder[history.Operation]) (*Session, error) {
 	config, err := target.loadClientConfig()
 	if err != nil {
@@ -44,6 +45,13 @@ func Open(target Target, httpIndex int, recorder *history.Recorder[history.Opera
 	if len(target.HTTPEndpoints) > 0 {
 		opened.http = newHTTPDriver(target.HTTPEndpoints[httpIndex%len(target.HTTPEndpoints)], config, target.HTTPBytesPerSecond)
 	}
+	if len(target.S3Endpoints) > 0 {
+		opened.s3, err = newS3Driver(target.S3Endpoints[httpIndex%len(target.S3Endpoints)], target.S3CredentialsFile, config)
+		if err != nil {
+			opened.Close()
+			return nil, err
+		}
+	}
 	return opened, nil
 }
 
@@ -52,6 +60,9 @@ func (s *Session) Close() {
 	_ = s.Client.Close() // No call is in progress.
 	if s.http != nil {
 		s.http.client.CloseIdleConnections()
+	}
+	if s.s3 != nil {
+		s.s3.transport.CloseIdleConnections()
 	}
 }
 
@@ -79,6 +90,8 @@ func (s *Session) selectDriver(selected history.Interface) driver {
 		return s.cli
 	case history.HTTP:
 		return s.http
+	case history.S3:
+		return s.s3
 	default:
 		return goDriver{s.Client}
 	}

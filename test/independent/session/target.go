@@ -14,10 +14,12 @@ import (
 type Target struct {
 	Endpoints     []string
 	HTTPEndpoints []string
+	// S3Endpoints is empty for a cluster without S3.
+	S3Endpoints []string
 	// Binary is the path of the chainstore executable.
 	Binary string
-	// CAFile and TokenFile are empty for a cluster without credentials.
-	CAFile, TokenFile string
+	// CAFile, TokenFile and S3CredentialsFile are empty for a cluster without credentials.
+	CAFile, TokenFile, S3CredentialsFile string
 	// Namespace is the first segment of every prefix and object name. Nothing else may write below it.
 	Namespace string
 	// HTTPBytesPerSecond limits each HTTP connection in each direction, unless it is 0.
