@@ -76,7 +76,9 @@ func (s *subject) addHistory(ctx context.Context) error {
 			return s.runCommand(ctx, "admin", "add-chain", "server-3", "server-4", "server-5")
 		}},
 		{"age chain 1", func(ctx context.Context) error { return s.ageChain(ctx, 1) }},
-		{"replace a server", func(ctx context.Context) error { return s.runCommand(ctx, "admin", "replace", "server-5") }},
+		{"replace a server", func(ctx context.Context) error {
+			return s.runCommand(ctx, "admin", "replace", "server-5", "--wait", "1h")
+		}},
 	} {
 		start := time.Now()
 		if err := step.run(ctx); err != nil {
