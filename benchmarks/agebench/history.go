@@ -72,9 +72,7 @@ func (s *subject) addHistory(ctx context.Context) error {
 		{"revoke tokens", s.revokeTokens},
 		{"age chain 0", func(ctx context.Context) error { return s.ageChain(ctx, 0) }},
 		{"fill chain 0", s.fillFirstChain},
-		{"add chain 1", func(ctx context.Context) error {
-			return s.runCommand(ctx, "admin", "add-chain", "server-3", "server-4", "server-5")
-		}},
+		{"add chain 1", s.addChain},
 		{"age chain 1", func(ctx context.Context) error { return s.ageChain(ctx, 1) }},
 		{"replace a server", func(ctx context.Context) error {
 			return s.runCommand(ctx, "admin", "replace", "server-5", "--wait", "1h")
@@ -87,6 +85,10 @@ func (s *subject) addHistory(ctx context.Context) error {
 		log.Printf("%s: %v", step.name, time.Since(start).Round(time.Millisecond))
 	}
 	return nil
+}
+
+func (s *subject) addChain(ctx context.Context) error {
+	return s.runCommand(ctx, "admin", "add-chain", "server-3", "server-4", "server-5")
 }
 
 func (s *subject) revokeTokens(ctx context.Context) error {

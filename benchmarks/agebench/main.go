@@ -95,6 +95,9 @@ func prepareSubject(ctx context.Context, clusterDirectory string, isAged bool) (
 	err = s.storeFixture(ctx)
 	if err == nil && isAged {
 		err = s.addHistory(ctx)
+	} else if err == nil {
+		// A listing asks every chain, so both clusters have two, of which one takes data.
+		err = errors.Join(s.addChain(ctx), s.runCommand(ctx, "admin", "set-weight", "1", "0"))
 	}
 	if err != nil {
 		s.close()
