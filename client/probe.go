@@ -16,6 +16,13 @@ import (
 // waits behind them. So a connection that stays quiet after a probe has a server that is
 // paused, dead or cut off. See journal/flow-control.md.
 
+// An alternative that answers later than usual is itself short of processors, as the suspected
+// server probably is. That one then gets slowAnswerMultiple times the excess, up to maxSlowAnswerDelay.
+const (
+	slowAnswerMultiple = 6
+	maxSlowAnswerDelay = time.Second
+)
+
 // minBusyDelay exceeds the time after which a head reports a stall, so that a probe's backoff delays no move.
 const minBusyDelay = 150 * time.Millisecond
 
@@ -96,6 +103,18 @@ func (s *probeState) computeBackoff() time.Duration {
 		return 0
 	}
 	return min(2*delay, placement.MaxProbeDelay)
+}
+
+// computeMoveTime returns when the last answer shows that this chain does better than one that has
+// been suspected since suspicionStart. The suspicion must outlast its round trip and its queue.
+func (s *probeState) computeMoveTime(suspicionStart time.Time, usualDelay time.Duration) time.Time {
+	roundTrip := s.answerTime.Sub(s.sendTime)
+	var queueDelay time.Duration
+	if s.load != nil {
+		queueDelay = s.load.QueueDelay
+	}
+	slowAnswerDelay := min(slowAnswerMultiple*max(roundTrip+queueDelay-usualDelay, 0), maxSlowAnswerDelay)
+	return laterTime(s.answerTime.Add(roundTrip), suspicionStart.Add(queueDelay+slowAnswerDelay))
 }
 
 // addWatcher ignores nil.

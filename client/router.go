@@ -252,9 +252,8 @@ func (r *router) startAvoidance(chain *chainView, cause avoidanceCause, now time
 // none yet it returns -1, and the caller tries again at retryTime or when watcher is notified.
 //
 // The evidence is the answer to a probe that was sent during the suspicion. It counts only
-// once the suspicion has outlasted it by the probe's round trip and the chain's queue delay.
-// So nothing moves if every server is paused or overloaded, or if this client's own link or
-// processor is.
+// from computeMoveTime on. So nothing moves if every server is paused or overloaded, or if this
+// client's own link or processor is.
 func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time, watcher platform.Signal, isExcluded func(index int) bool) (index int, retryTime time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -285,10 +284,7 @@ func (r *router) findAlternative(ranking []uint32, suspicionStart, now time.Time
 		case !state.acceptsWrites():
 			unusable = append(unusable, chain)
 		default:
-			readyTime := state.answerTime.Add(state.answerTime.Sub(state.sendTime))
-			if state.load != nil {
-				readyTime = laterTime(readyTime, suspicionStart.Add(state.load.QueueDelay))
-			}
+			readyTime := state.computeMoveTime(suspicionStart, r.timers[roleHead].ProbeDelay())
 			if !now.Before(readyTime) {
 				for _, skipped := range unusable {
 					r.startAvoidance(skipped, causeStall, now)
