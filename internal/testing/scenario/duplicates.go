@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,23 +44,27 @@ func runBacklog(ctx context.Context, options Options, report *Report) error {
 	clientsPerProcess := clientCount / processCount
 	return RunTestbed(ctx, options, Layout{Chains: cmp.Or(options.Chains, 4), HasLightWorkload: true}, func(t *Testbed) error {
 		return t.measureServers(ctx, report, func() error {
-			// Each client connects and makes one append before startTime.
-			startTime := time.Now().Add(5*time.Second + time.Duration(clientCount)*time.Millisecond)
+			// Each client connects and makes one append before the barrier.
+			barrier, err := newProcessBarrier(t.directory)
+			if err != nil {
+				return err
+			}
 			results := make([]bench.Result, processCount)
-			var processes errgroup.Group
+			processes, processContext := errgroup.WithContext(ctx)
+			processes.Go(func() error { return barrier.release(processContext, processCount) })
 			for index := range results {
 				processes.Go(func() error {
-					output, err := t.newCommand(ctx, "bench", "--json", "--profile=4k", fmt.Sprintf("--prefix=%s/%d", loadPrefix, index),
+					output, err := t.newCommand(processContext, "bench", "--json", "--profile=4k", fmt.Sprintf("--prefix=%s/%d", loadPrefix, index),
 						fmt.Sprint("--connections=", clientsPerProcess), fmt.Sprint("--in-flight=", inFlightCount), "--duration=5m",
 						fmt.Sprint("--max-bytes=", clientsPerProcess*blobsPerClient*loadBlobBytes),
-						fmt.Sprint("--start-at=", startTime.Unix()), fmt.Sprint("--verify-every=", blobsPerClient)).Output()
+						"--before-command="+barrier.formatWaitCommand(), fmt.Sprint("--verify-every=", blobsPerClient)).Output()
 					if json.Unmarshal(output, &results[index]) != nil || results[index].Mismatches > 0 {
 						return fmt.Errorf("bench process %d printed %q: %w", index, output, describeExit(err))
 					}
 					return nil
 				})
 			}
-			if err := processes.Wait(); err != nil {
+			if err := errors.Join(processes.Wait(), barrier.close()); err != nil {
 				return err
 			}
 			var total bench.Statistics

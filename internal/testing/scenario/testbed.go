@@ -201,8 +201,11 @@ func (t *Testbed) identifyCaller(caller, proxy *net.TCPAddr) string {
 	t.mutex.Lock()
 	pids := maps.Clone(t.commandPIDs)
 	t.mutex.Unlock()
-	for _, node := range t.cluster.Nodes() {
-		pids[node.Name] = node.PID
+	// The rules of slow links name no node as a caller, and searching the nodes' descriptors is slow.
+	if t.layout.HasProxies {
+		for _, node := range t.cluster.Nodes() {
+			pids[node.Name] = node.PID
+		}
 	}
 	// The lookup fails for a socket that is already closed, whose caller no longer matters.
 	name, _ := faultproxy.FindSocketOwner(pids, caller, proxy)
