@@ -17,7 +17,7 @@ const (
 	// timelyReceiptLimit consecutive receipts within half of the congested latency.
 	minMoveInterval    = 500 * time.Millisecond
 	maxMoveInterval    = time.Minute
-	timelyReceiptLimit = 16
+	timelyReceiptLimit = 3
 	// A client avoids the chain that it left for a random duration within these bounds.
 	minAvoidance, maxAvoidance = 5 * time.Second, time.Minute
 )

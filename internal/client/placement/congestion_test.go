@@ -30,7 +30,7 @@ func TestCongestionMovesAreRareInUniformOverload(t *testing.T) {
 	expectMoves(100, 8<<20, time.Second, 0)
 	expectMoves(130, 4096, 500*time.Millisecond, 6)
 	expectMoves(100, 4096, 500*time.Millisecond, 0)
-	expectMoves(16, 4096, 10*time.Millisecond, 0)
+	expectMoves(3, 4096, 10*time.Millisecond, 0)
 	expectMoves(3, 4096, 500*time.Millisecond, 1)
 }
 
