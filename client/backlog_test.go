@@ -172,3 +172,21 @@ func TestDialTimeoutsDoNotSpreadAnAppendOverChains(t *testing.T) {
 		m.appendText(c, "camera", "frame")
 	})
 }
+
+func TestShortBacklogOpensNoFurtherConnection(t *testing.T) {
+	const appendCount = 8
+	blob := string(generateBytes(4096))
+	runMockWithLoad(t, 3, func(m *mockCluster, c *Client) {
+		for id := range m.chains {
+			m.limitWriteRate(id, time.Second)
+		}
+		usedChains := map[int]bool{}
+		platform.RunParallel(m.process, appendCount, appendCount, func(int) {
+			chain, _ := m.appendText(c, "camera", blob)
+			usedChains[chain] = true
+		})
+		if len(usedChains) != 1 || len(c.pool.connections) != 1 {
+			t.Errorf("the client used the chains %v and has %d connections, expected one of each", usedChains, len(c.pool.connections))
+		}
+	})
+}

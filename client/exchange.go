@@ -153,7 +153,7 @@ func (e *exchange) finishCall(now time.Time) {
 	e.window.release(&e.slot, latency, now)
 	if e.role == roleTail {
 		c.router.recordRead(e.sizeBytes, latency)
-	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, call.sendTime.Sub(e.operation.startTime), now) {
+	} else if e.window != nil && c.router.recordReceipt(e.chain, e.sizeBytes, latency, now) {
 		c.pool.expire(call.conn, now)
 	}
 	e.breaker.recordOutcome(e.epoch, nil, now)

@@ -165,8 +165,8 @@ func (r *router) releaseChain(chain *chainView, sizeBytes int) {
 }
 
 // recordReceipt notes that chain answered a write after latency, and reports whether
-// appends now leave it as congested. The write had waited in the client for waitTime.
-func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency, waitTime time.Duration, now time.Time) (isLeaving bool) {
+// appends now leave it as congested.
+func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency time.Duration, now time.Time) (isLeaving bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.timers[roleHead].ObserveResponse(sizeBytes, latency)
@@ -177,7 +177,7 @@ func (r *router) recordReceipt(chain *chainView, sizeBytes int, latency, waitTim
 	chain.load.nextRecoveryProbe = now.Add(recoveryProbeInterval)
 	// A backlog spreads over the chains by itself. Moves would only lengthen the interval until
 	// the next one, which the client needs once the backlog is gone.
-	if waitTime >= queueJoinDelays[0] {
+	if chain.smallWindow.hasBacklog() {
 		return false
 	}
 	return r.congestion.Observe(&chain.load.congestion, sizeBytes, latency, now, r.topology.runtime.Uint64)

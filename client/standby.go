@@ -55,7 +55,7 @@ func (f *failover) addDueStandbys(now time.Time) (wakeTime time.Time) {
 		if dueTime := c.queueTime.Add(delay); now.Before(dueTime) {
 			return dueTime
 		}
-		if c.progress.current < delay/2 || !f.addStandby(now) {
+		if c.progress.current < delay/2 || !c.window.hasBacklog() || !f.addStandby(now) {
 			break
 		}
 	}

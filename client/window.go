@@ -24,6 +24,9 @@ const (
 	maxSmallWindowDelay = time.Second
 	// minLargeWindowBytes keeps several blobs of a slow upload at the head, so that it misses no turn.
 	minLargeWindowBytes = 4 << 20
+	// A queue below minBacklogBytes does not justify a connection to another chain. Thousands of
+	// clients with a few queued appends each would spend more on connecting than on those.
+	minBacklogBytes = 20 << 10
 	// writeOverheadBytes is charged for the bookkeeping of each write.
 	writeOverheadBytes = 512
 )
@@ -191,6 +194,13 @@ func (w *sendWindow) addSlotCount(tag admission.Tag, delta int) int {
 		delete(w.slotCounts, tag)
 	}
 	return count
+}
+
+// hasBacklog reports whether about minBacklogBytes are queued.
+func (w *sendWindow) hasBacklog() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.waiters) > 0 && len(w.waiters)*w.waiters[0].sizeBytes >= minBacklogBytes
 }
 
 func (w *sendWindow) recordProgress(progressTime time.Time) {

@@ -9,6 +9,8 @@ var _ = registerMutants([]mutant{
 		[]edit{{"../client/window.go", "granted.sizeBytes = 0", "granted.sizeBytes += 0"}}},
 	{"P5", "The scrubber keeps its rate beside a backlog", nameScript("TestScrubberSlowsWhileWritesQueue"),
 		[]edit{{"server/repair/scrub.go", "QueueDelay >= backlogDelay", "QueueDelay < 0"}}},
+	{"P5", "A few queued appends connect to further chains", testID{"client", "TestShortBacklogOpensNoFurtherConnection"},
+		[]edit{{"../client/window.go", "minBacklogBytes = 20 << 10", "minBacklogBytes = 0"}}},
 	{"P5", "A client queues writes without bound", testID{"client", "TestFullClientRefusesAtOnceAndRecovers"},
 		[]edit{{"../client/pending.go", "l.usedBytes > 0 &&", "l.usedBytes < 0 &&"}}},
 })
