@@ -15,6 +15,7 @@ func TestScenarioAtALimit(t *testing.T) {
 	}{
 		{"pause-all", "links-2s", 4 * time.Second, 3, 40},
 		{"surge", "links-300-full", 4 * time.Second, 3, 40},
+		{"surge", "links-300-full-no-deadline", 4 * time.Second, 3, 40},
 		{"duplicates", "backlog", 0, 2, 1000},
 		{"slow-link", "8mbit-100ms", 6 * time.Second, 2, 0},
 		{"neighbors", "slow-readers", 2 * time.Second, 1, 100},

@@ -96,7 +96,10 @@ func listSurgeCases() (cases []Case) {
 				Case{name, surge{limit, percent, 0, surgeAppendTimeout}.run},
 				Case{name + "-full", surge{limit, percent, 1.0 / 3, surgeAppendTimeout}.run})
 		}
-		cases = append(cases, Case{limit.name + "-150-no-deadline", surge{limit, 150, 0, 0}.run})
+		cases = append(cases,
+			Case{limit.name + "-150-no-deadline", surge{limit, 150, 0, 0}.run},
+			Case{limit.name + "-300-no-deadline", surge{limit, 300, 0, 0}.run},
+			Case{limit.name + "-300-full-no-deadline", surge{limit, 300, 1.0 / 3, 0}.run})
 	}
 	return cases
 }
@@ -153,17 +156,15 @@ func (s surge) run(ctx context.Context, options Options, report *Report) error {
 }
 
 func (s surge) reportFigures(report *Report, appends *timeline, capacity float64, times surgeTimes) {
-	failedCount, overloadedCount := appends.countFailures()
+	failedCount := appends.countAppends(func(a timedAppend) bool { return a.err != nil && !a.hasDeadline })
 	loadEnd := times.lastOffer
-	failures := newFigure("failed_appends", failedCount)
 	if s.appendTimeout == 0 {
 		loadEnd = times.lastReturn
-		failures = failures.atMost(0)
 	}
 	report.add(newFigure("goodput_of_capacity", appends.computeGoodput(times.start, times.lastOffer)/capacity).atLeast(0.95).markSpeed(),
 		newFigure("last_surge_append_s", times.lastReturn.Sub(times.lastOffer).Seconds()),
 		newFigure("normal_latency_after_s", findNormalTime(appends, times, loadEnd).Sub(loadEnd).Seconds()).atMost(5).markSpeed(),
-		failures, newFigure("overloaded_appends", overloadedCount))
+		newFigure("failed_appends", failedCount).atMost(0), newFigure("expired_appends", appends.countFailures()-failedCount))
 }
 
 // findNormalTime returns the start of the first second from loadEnd on whose median and p99 are at

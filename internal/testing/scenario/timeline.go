@@ -2,12 +2,10 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/bench"
 	"github.com/rivenmoor/chainstore/internal/ops/history"
 )
@@ -23,8 +21,9 @@ const (
 )
 
 type timedAppend struct {
-	start, end time.Time
-	err        error
+	start, end  time.Time
+	err         error
+	hasDeadline bool
 }
 
 // timeline holds the appends of open loops. Its other methods are called after the loops have ended.
@@ -48,17 +47,18 @@ type openLoop struct {
 func (l *timeline) runOpenLoop(ctx context.Context, load openLoop, during func(*bench.Load) error) error {
 	config := bench.Config{
 		Profile: "4k", Prefix: loadPrefix + "/" + load.name, Connections: load.clientCount, Rate: load.appendsPerSecond,
-		AppendTimeout: load.appendTimeout, VerifyEvery: verifyInterval, OnAppend: l.addAppend,
+		AppendTimeout: load.appendTimeout, VerifyEvery: verifyInterval,
+		OnAppend: func(ended bench.Append) { l.addAppend(ended, load.appendTimeout > 0) },
 	}
 	_, err := l.testbed.RunLoad(ctx, config, during)
 	return err
 }
 
-func (l *timeline) addAppend(ended bench.Append) {
+func (l *timeline) addAppend(ended bench.Append, hasDeadline bool) {
 	l.testbed.addOperation(ended.Operation())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.appends = append(l.appends, timedAppend{ended.Start, ended.End, ended.Err})
+	l.appends = append(l.appends, timedAppend{ended.Start, ended.End, ended.Err, hasDeadline})
 }
 
 func (l *timeline) countAppends(isCounted func(timedAppend) bool) (count int) {
@@ -106,22 +106,18 @@ func (l *timeline) logIntervals(start, end time.Time) {
 	}
 }
 
-// countFailures returns the number of failed appends, and how many of them were refused as overloaded.
-func (l *timeline) countFailures() (failedCount, overloadedCount int) {
-	failedCount = l.countAppends(func(a timedAppend) bool { return a.err != nil })
-	return failedCount, l.countAppends(func(a timedAppend) bool { return errors.Is(a.err, client.ErrOverloaded) })
+func (l *timeline) countFailures() int {
+	return l.countAppends(func(a timedAppend) bool { return a.err != nil })
 }
 
 // reportSuccess adds the figures of a load in which every append must succeed in time.
 func (l *timeline) reportSuccess(report *Report) {
-	failedCount, _ := l.countFailures()
-	report.add(newFigure("failed_appends", failedCount).atMost(0),
+	report.add(newFigure("failed_appends", l.countFailures()).atMost(0),
 		newFigure("slowest_append_s", l.computeLatency(time.Time{}, time.Now(), 1).Seconds()).atMost(history.RecoveryTimeout.Seconds()))
 }
 
 func (l *timeline) reportCopies(ctx context.Context, report *Report, maxPercent float64) error {
-	failedCount, _ := l.countFailures()
-	return l.testbed.reportCopies(ctx, report, len(l.appends)-failedCount, maxPercent)
+	return l.testbed.reportCopies(ctx, report, len(l.appends)-l.countFailures(), maxPercent)
 }
 
 // reportCopies compares the number of blobs that are stored below loadPrefix with receiptCount.
