@@ -73,6 +73,10 @@ With one in flight, the last version on tmpfs takes 0.93 and 0.90 for a new dire
 Keyed appends miss the goal of 1.2. A log record cannot be withdrawn, so the round trip precedes the commit, and digests have no locality. A Bloom filter of
 the frozen keys would remove it, at 10 bits per key in each head's memory, which is per-blob state. Not built.
 
+## What the simulation found
+
+One seed in about 1,000 crashed an earlier owner. It had restarted with its history but without a cluster map, and the proof of absence reads the map's lost ranges.
+
 ## Not covered
 
 If a rollback forks a map version and only one branch has a handover, its slots stay unavailable until the map next changes. The simulation rolls back epochs, not maps.

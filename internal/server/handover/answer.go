@@ -17,9 +17,10 @@ const queriesPerTask = 16
 func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenRequest) {
 	platform.GrowStack()
 	view := r.Epochs.View()
-	if !view.History.Contains(frozen.End) {
+	// A restarted server has its history, but no map if the stored one is damaged.
+	if !view.History.Contains(frozen.End) || r.Topology.Snapshot().Chain == nil {
 		r.Epochs.RequestCatchUp()
-		request.Fail(protocol.Errorf(protocol.Unavailable, "%s does not know epoch %v", r.Name, frozen.End))
+		request.Fail(protocol.Errorf(protocol.Unavailable, "%s does not know epoch %v, or has no cluster map", r.Name, frozen.End))
 		return
 	}
 	answers := make([]protocol.FrozenAnswer, len(frozen.Queries))

@@ -48,6 +48,9 @@ func (f *fixture) Find(*epoch.View, lookup.Search) ([]record.Entry, error) { ret
 func (f *fixture) Snapshot() *topology.Snapshot {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.clusterMap == nil {
+		return &topology.Snapshot{}
+	}
 	return &topology.Snapshot{Map: f.clusterMap, Chain: &f.clusterMap.Chains[0], Peers: f.peers}
 }
 

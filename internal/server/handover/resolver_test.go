@@ -108,18 +108,23 @@ func TestAnswerNeedsTheFreezeAndAProof(t *testing.T) {
 	for _, testCase := range []struct {
 		name            string
 		checksumOffset  uint64
+		lacksMap        bool
 		findError       error
 		key             record.Digest
 		expectedOutcome protocol.FrozenOutcome
 	}{
 		{name: "proven", expectedOutcome: protocol.FrozenAbsent},
 		{name: "another history", checksumOffset: 1},
+		{name: "no cluster map", lacksMap: true},
 		{name: "unproven object", findError: protocol.Unavailable, expectedOutcome: protocol.FrozenFailed},
 		{name: "unproven key", findError: protocol.Unavailable, key: record.Digest{1}, expectedOutcome: protocol.FrozenFailed},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			f := newFixture(t)
 			f.findError = testCase.findError
+			if testCase.lacksMap {
+				f.clusterMap = nil
+			}
 			frozen := &protocol.FrozenRequest{End: f.view.Projection.ID(), Queries: []protocol.FrozenQuery{{Name: "name", Key: testCase.key}}}
 			frozen.End.Checksum += testCase.checksumOffset
 			body, _ := servertest.Call(t, func(request *transport.Request) { NewResolver(f.buildConfig()).Answer(request, frozen) })
