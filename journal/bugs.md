@@ -175,3 +175,23 @@ Someone who wrote none of these changes reviewed each of them.
 | The budget's tests | Pools replaced it | Order, timeouts and the advancing queue have equivalents. One caller gets 200 HTTP streams instead of 250, as documented. The check that they return their memory and their share was lost, and is back |
 | `TestDamagedCheckpointCostsOnlyTime`, `TestFailedUploadResumesWithAnotherBlobSize` | A checkpoint also records requests | The same exact byte counts, for the receipts alone. Neither damages a request line |
 | `TestFullLogDiskSlowsAppendsAndMembersGetIdenticalPacks` | A restart can leave a second copy of a pack | As strict: the same bytes, and the copy must be reclaimed |
+
+### Tests that changed with log reuse and handovers
+
+The reviewer again wrote none of them. Changes that only follow a new signature are left out.
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| `overload surge` | Its 5 s began when the last append had returned, however late | Stricter in when the 5 s start, and in the p99. **Weaker in its load:** the surge's appends now have a 4 s deadline, so only one case, at 150%, keeps a backlog. No limit covers failed appends of the base load |
+| The link-limited scenarios | The servers reach each other without proxies | As strict. Those links never had a limit |
+| The scenarios' warm-up under a CPU limit, 3 s instead of 9 | The measured 20 s cover a segment and its index | Accepted. The offered load follows the measured capacity |
+| The simulation's admission of damage | A reused file is longer than its batches | The same rule, with the synced length for the file's size |
+| The simulation's ledger and its steps of archiving | A segment can become a spare file instead of being deleted | As strict: the rename passes the check of a deletion. Two invariants on old content are new |
+| The in-memory filesystem | It truncates, and renames across directories | Stricter: a power loss can leave both names or neither. It assumes that a later write makes a truncation durable |
+| The simulation's probes, and the fixture of the full-disk tests | The ranking follows free space | The same assertions, on a prefix that prefers its chain at any use |
+| `TestSegmentOutlivesAPackThatWasDamagedBeforeItsReclamation` | The rename to a spare file must fail too | As strict |
+| `TestIdentityHasVersion2BeforeTheFirstPack` | Recycling raises the version to 3 | As strict, and it requires 3 before the first recycling |
+| "object in another chain's slot" in `TestHandleDecidesEachWrite` | It moved to the head's tests of slots | Stricter: it also checks the referral |
+| `expectPendingMembers` in the rule scripts | The history keeps only provisional seals whole | Stricter: it also checks that the seal is final |
+| The middle member's tests | A member also dials other streams | The same assertions on the chain's stream |
+| `TestGroupsGrowOnlyWhileEverySyncIsSlow` | A group's size follows the sync's fixed cost | Exact values again, and one more step |
