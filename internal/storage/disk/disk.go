@@ -11,6 +11,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// A hard log disk keeps 150 ms between background syncs for segments of 256 MiB, each of which needs about five.
+const syncSpacingBytesPerSecond = 1.8e9
+
 // Disk is one data directory. With a reserve of R bytes, it is full below 2R of
 // available space, which leaves space for the batches in flight and for manifests. It
 // takes no batch below R/2, which leaves space for indexes and projections. The main reserve
@@ -78,6 +81,8 @@ func (s *Set) newDisk(known knownDisk) *Disk {
 	}
 	if d.IsArchive {
 		d.Queue.MarkArchive()
+	} else if s.HasArchive() {
+		d.Queue.SpaceSyncs(time.Duration(float64(s.config.SegmentBytes) / syncSpacingBytesPerSecond * float64(time.Second)))
 	}
 	return d
 }

@@ -17,6 +17,11 @@ type binding struct {
 
 func (b binding) run(execute func() error) error { return b.queue.Run(b.requester, 0, execute) }
 
+func (b binding) runSync(execute func() error) error {
+	b.queue.AwaitSyncTurn()
+	return b.run(execute)
+}
+
 type boundFileSystem struct {
 	filesystem.FileSystem
 	binding
@@ -55,7 +60,7 @@ func (f *boundFileSystem) Rename(oldPath, newPath string) error {
 }
 
 func (f *boundFileSystem) SyncDirectory(directory string) error {
-	return f.run(func() error { return f.FileSystem.SyncDirectory(directory) })
+	return f.runSync(func() error { return f.FileSystem.SyncDirectory(directory) })
 }
 
 type boundFile struct {
@@ -87,4 +92,4 @@ func (f *boundFile) Truncate(sizeBytes int64) error {
 	return f.run(func() error { return f.File.Truncate(sizeBytes) })
 }
 
-func (f *boundFile) Sync() error { return f.run(f.File.Sync) }
+func (f *boundFile) Sync() error { return f.runSync(f.File.Sync) }

@@ -130,6 +130,9 @@ type Queue struct {
 	endTimes [ClassCount]time.Time
 	// While pauseCount is positive, no operation starts beside one of class Live.
 	pauseCount int
+	// liveWriteTime is when a transfer of class Live last ended. lastSyncTurn is the latest that AwaitSyncTurn has granted.
+	liveWriteTime, lastSyncTurn time.Time
+	syncInterval                time.Duration
 	// latestLoad is nil once it has ended.
 	latestLoad *sharedLoad
 	// lastRead is where the latest read ended.
@@ -370,6 +373,9 @@ func (q *Queue) complete(o *operation) {
 	q.endTimes[o.Class] = now
 	if o.Class == Live {
 		q.liveCount--
+		if o.measuredCost > 0 {
+			q.liveWriteTime = now
+		}
 	} else {
 		q.activeCount--
 		q.activeCost -= o.cost

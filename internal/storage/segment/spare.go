@@ -127,6 +127,7 @@ func (w SpareWriter) Recycle(old Slice) error {
 		return err
 	}
 	defer file.Close()
+	w.Spare.Disk.Queue.AwaitSyncTurn() // The write takes as long as a sync.
 	return w.completeFile(file, recycledChunkBytes, old.Length(), table)
 }
 
@@ -203,5 +204,6 @@ func (w SpareWriter) completeFile(file filesystem.File, chunkBytes, recycledByte
 		}
 		offset += sizeBytes
 	}
+	w.Spare.Disk.Queue.AwaitSyncTurn()
 	return w.Spare.Disk.TrackWrite(diskqueue.Archive, 0, file.Sync)
 }
