@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,17 @@ func TestSeedsWithBackgroundFaults(t *testing.T) {
 		p := drawArchiveProfile(s)
 		p.limitToBackgroundFaults()
 		return p
-	}, *seedCount/20, []string{"log: disk failed", "fault: many readers"})
+	}, *seedCount/20, []string{"fault: many readers"})
+}
+
+// Concurrent faults end each other's hangs, so few of those seeds have one that is long enough to fail the disk.
+func TestSeedsWithLongHangsOfAnArchiveDisk(t *testing.T) {
+	runSeeds(t, func(s *scheduler.Scheduler) profile {
+		p := drawArchiveProfile(s)
+		p.limitToBackgroundFaults()
+		p.faults = slices.DeleteFunc(slices.Clone(backgroundFaults), func(f *fault) bool { return f.name != "hung archive disk" })
+		p.injectorCount = 1
+		p.maxHoldDuration = time.Minute
+		return p
+	}, *seedCount/40, []string{"log: disk failed"})
 }
