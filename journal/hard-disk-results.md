@@ -98,7 +98,7 @@ that the case's final restart discards: with packs of 128 MiB, which finish soon
 
 A trace of each sync shows 16 MiB in 121 to 130 ms, which is a ceiling of about 128 MB/s. The window of 32 MiB admits no larger groups.
 At 100 MB/s the groups have 5 to 12 MiB and take 65 to 105 ms, and a new segment adds about 90 ms. An append waits for two groups, so the median
-is about 250 ms. [The roofline](packs.md#a-hard-disk-for-the-log) is a p99 of 148 ms. Prewritten segments would lower it, and are not built.
+is about 250 ms. [The roofline](packs.md#a-hard-disk-for-the-log) is a p99 of 148 ms. [Overwriting log space](log-reuse.md) has lowered it since.
 
 The first three runs of 60 s took only 3,571, 4,691 and 4,205 appends/s, and 1,808 appends failed in the first. Earlier runs had lasted 15 s, and hid that.
 The first guesses were the clients' windows and the archiver's reads. But the syncs slowed to 150 to 340 ms from the tenth second, when the scrubber starts.

@@ -108,7 +108,7 @@ Each step is one run of 7,500 offered appends/s on a busy machine, for 15 to 30 
 
 Roofline: a sync that extends a file costs 37 ms, so 100 MB/s needs a cycle of 74 ms with the disk always busy. An append waits
 one to two cycles, which puts p99 at 148 ms before any index, new segment or catalog flush. The target of 150 ms needs syncs over written
-blocks, at 10 ms: a pool of prewritten segments that are reused in place. That is not built.
+blocks, at 10 ms: a pool of prewritten segments that are reused in place. [That was built later](log-reuse.md).
 
 ## Results
 
