@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,7 @@ import (
 
 // commands is the root of the command tree.
 type commands struct {
+	// Version is the first field, for selectGrammar.
 	Version kong.VersionFlag `help:"Print the version and the commit."`
 
 	demoCommands
@@ -98,7 +100,7 @@ func runCommand(env *environment, arguments []string) error {
 		arguments = slices.Concat(arguments, []string{"--help"})
 	}
 	hasExited := false
-	parser, err := kong.New(&commands{},
+	parser, err := kong.New(selectGrammar(arguments[0]),
 		kong.Name("chainstore"),
 		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
 		kong.Vars{"version": readVersion()},
@@ -129,6 +131,20 @@ func runCommand(env *environment, arguments []string) error {
 	err = selected.Run(env)
 	auditCommand(env, selected, err)
 	return err
+}
+
+// selectGrammar returns a new commands, or only its part for the command called name. Building the
+// parser of all commands takes 13 ms, which is 5% of a cat of 38 MB.
+func selectGrammar(name string) any {
+	fields := reflect.VisibleFields(reflect.TypeFor[commands]())
+	index := slices.IndexFunc(fields, func(field reflect.StructField) bool {
+		_, isCommand := field.Tag.Lookup("cmd")
+		return isCommand && cmp.Or(field.Tag.Get("name"), strings.ToLower(field.Name)) == name
+	})
+	if index < 0 {
+		return &commands{}
+	}
+	return reflect.New(reflect.StructOf([]reflect.StructField{fields[0], fields[index]})).Interface()
 }
 
 // decodeString keeps an argument's bytes. The parser's own decoder replaces invalid
