@@ -181,6 +181,8 @@ func runSaturatedIngest(t *testbed) error {
 }
 
 func runCat(t *testbed, readerCounts ...int) error {
+	// Many readers should finish the data set, so that nothing is in flight at the end. One needs only a sample.
+	singleReaderDuration := min(getDuration(), 15*time.Second)
 	data, err := t.prepareDataSet()
 	if err != nil {
 		return err
@@ -192,11 +194,15 @@ func runCat(t *testbed, readerCounts ...int) error {
 				return err
 			}
 		}
-		if err := t.report(fmt.Sprint("readers-", readerCount), getDuration(), t.newCatLoad(data, readerCount)); err != nil {
+		duration := getDuration()
+		if readerCount == 1 {
+			duration = singleReaderDuration
+		}
+		if err := t.report(fmt.Sprint("readers-", readerCount), duration, t.newCatLoad(data, readerCount)); err != nil {
 			return err
 		}
 	}
-	return t.report("cat-command", getDuration(), t.newCatCommandLoad(data))
+	return t.report("cat-command", singleReaderDuration, t.newCatCommandLoad(data))
 }
 
 func runGet(t *testbed) error {
