@@ -181,15 +181,19 @@ func TestRecordOfAPackIsCheckedOnTheDevice(t *testing.T) {
 			t.Error("a range that is no payload counts as a record")
 		}
 		var damaged []byte
-		for _, b := range m.log.batches[:10] {
+		for _, b := range m.log.batches[:90] {
 			for position := range b.Entries {
 				if payload := b.Payload(&b.Entries[position]); len(payload) > len(damaged) {
 					damaged = payload
 				}
 			}
 		}
-		path := m.findFiles(`\.pack$`)[0]
-		m.disks.FlipBit(path, int64(bytes.Index(m.disks.Content(path), damaged[len(damaged)-16:])))
+		// The middle of the largest payload shares its block with no index.
+		for _, path := range m.findFiles(`\.pack$`) {
+			if offset := bytes.Index(m.disks.Content(path), damaged[len(damaged)/2:][:16]); offset >= 0 {
+				m.disks.FlipBit(path, int64(offset))
+			}
+		}
 		if !slices.ContainsFunc(listMissing(), func(payload []byte) bool { return bytes.Equal(payload, damaged) }) {
 			t.Error("a record with a damaged payload counts as intact")
 		}
