@@ -75,7 +75,7 @@ the frozen keys would remove it, at 10 bits per key in each head's memory, which
 
 ## What the simulation found
 
-One seed in about 1,000 crashed an earlier owner. It had restarted with its history but without a cluster map, and the proof of absence reads the map's lost ranges.
+One of the first 500 completed seeds of `TestHandoverSeeds` after the last optimization crashed an earlier owner. It had restarted with its history but without a cluster map, and the proof of absence reads the map's lost ranges.
 
 ## Not covered
 
