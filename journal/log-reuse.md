@@ -63,7 +63,12 @@ Bold figures are from an idle 32-core VM. The others are single runs of 28 to 50
 
 The rate was 7,460 to 7,500 appends/s in every bold run since, and no append failed. The median is 157 to 176 ms without spare files, and 42 ms with them.
 
-The target of 150 ms is missed.
+The target of 150 ms is missed. A segment still has five commits, or writes that take as long. With packs of 4 GiB the catalog's flush is four times rarer,
+and the first step lasts four times longer; that was not measured. Zeros for three packs at each start would remove the first step, but would fill an idle server's disk.
+
+A second client doubled the load for 8 s, in two runs on the busy VM. No append failed, but the slowest took 31 s in the first step, and 21 and 23 s in the second.
+Its processors were short, so the log took only 101 and about 140 MB/s, and the excess of 800 MB drained slowly. Clients get equal shares of a saturated
+chain, so those that drew the largest blobs wait until the whole backlog is gone. In arrival order the longest wait would be about 8 s. That was not tried.
 
 Wrong guesses:
 
