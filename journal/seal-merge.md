@@ -24,6 +24,10 @@ bits in one block or in the header. A majority vote would have needed three copi
 The first version merged only above the watermark. A committed batch with a damaged header on every member then read
 `data_lost`: recovery leaves it unindexed, and repair fetches only indexed bytes. Reports now also list the unindexed bytes in the last 512 MiB.
 
+That still covered only logs with an open seal. One seed in about 1,600 had a dead proposer's final seal commit 4 ms after the crash. No later seal
+looked at that log, and it read `data_lost` for good. Recovery now remembers where it found invalid bytes, and every report lists those *remnants* of any log.
+A restart always leads to a seal, so the merge precedes the next answer. The proposer merges only what two servers list, which spares it every lone torn write.
+
 ## A batch that cannot be merged
 
 If it was acknowledged, it must read `data_lost`. If a power loss tore it on every member, the log must end before it,

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -36,6 +37,18 @@ func (s *Store) ListFragments(log cluster.EpochID, bounds rangeset.Range, exclud
 		return nil, err
 	}
 	return fragments, nil
+}
+
+// ListInvalidRanges returns the ranges in which recovery found no intact batch, and that are still not Indexed. It does no I/O.
+func (s *Store) ListInvalidRanges() (ranges []protocol.LogRange) {
+	var invalid map[cluster.EpochID]rangeset.Set
+	s.withMutex(func() { invalid = maps.Clone(s.invalidRanges) })
+	for _, log := range slices.SortedFunc(maps.Keys(invalid), compareLogs) {
+		for _, r := range invalid[log].Subtract(s.State(log).Indexed) {
+			ranges = append(ranges, protocol.LogRange{Log: log, Range: r})
+		}
+	}
+	return ranges
 }
 
 // ReadFragment returns the unverified bytes of a part of a fragment. Its start is aligned.

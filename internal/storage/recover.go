@@ -240,6 +240,7 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 			for _, view.Range = range state.Indexed.Gaps(view.Range) {
 				if !isFirstPass {
 					s.logger.Warn("recovery found invalid log bytes", "path", view.Segment.Path(), "range", view.Range)
+					s.withMutex(func() { s.invalidRanges[view.Segment.Log] = s.invalidRanges[view.Segment.Log].Add(view.Range) })
 				}
 				s.adoptSpans(view, func(found segment.Span) bool {
 					return found.IsIntact || !isFirstPass && found.End <= max(committedLength, state.RecordedWatermark)

@@ -42,6 +42,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -126,6 +127,8 @@ type Store struct {
 	// changed announces that an extent was closed, unlocked or indexed.
 	changed platform.Condition
 	logs    map[cluster.EpochID]*logTable
+	// invalidRanges holds the stored bytes in which recovery found no intact batch.
+	invalidRanges map[cluster.EpochID]rangeset.Set
 	// regressionCount may be read without the mutex.
 	regressionCount atomic.Uint64
 	// removedExtentCount is reported as Health.RemovedExtentCount.
@@ -158,7 +161,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
-		logs: map[cluster.EpochID]*logTable{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
+		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
@@ -139,6 +140,28 @@ func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 		}
 		s.startMembers(s.machines...)
 		s.expectRepaired(blobs...)
+	})
+}
+
+func TestR15DamagedHeadersOfAFinallySealedLogAreMerged(t *testing.T) {
+	runScript(t, func(s *script) {
+		receipt := s.appendBlob("sealed")
+		s.killAll()
+		s.startMembers(s.machines...)
+		s.expectPendingMembers(1)
+		s.killAll()
+		for index, m := range s.machines {
+			path, offset := m.findPayload("sealed")
+			m.disks.FlipBit(path, offset/batch.Alignment*batch.Alignment+int64(30*index))
+			// The crash came before the log was indexed.
+			for _, other := range m.disks.ListFiles("/") {
+				if strings.HasSuffix(other, ".idx") || strings.Contains(other, "/catalog-") {
+					m.disks.Delete(other)
+				}
+			}
+		}
+		s.startMembers(s.machines...)
+		s.sendRead(receipt).expectData("sealed")
 	})
 }
 

@@ -50,6 +50,7 @@ type Store interface {
 	State(log cluster.EpochID) storage.LogState
 	VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error)
 	ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) ([]protocol.Fragment, error)
+	ListInvalidRanges() []protocol.LogRange
 	IsDamageProven(log cluster.EpochID, r rangeset.Range) bool
 }
 

@@ -72,6 +72,8 @@ func (s *fakeStore) State(cluster.EpochID) storage.LogState {
 	return storage.LogState{Indexed: rangeset.Set{{End: s.indexedBytes}}}
 }
 
+func (*fakeStore) ListInvalidRanges() []protocol.LogRange { return nil }
+
 func (s *fakeStore) ListFragments(cluster.EpochID, rangeset.Range, rangeset.Set) ([]protocol.Fragment, error) {
 	return nil, s.fragmentError
 }

@@ -196,6 +196,7 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 	// The reports in members share their logs with those in reports.
 	if index := slices.Index(sealedNames, p.Name); index >= 0 && len(p.members) >= 2 {
 		p.mergeFragments(&p.reports[index])
+		p.mergeRemnants()
 	}
 	for {
 		switch {

@@ -61,6 +61,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 			m.startExclusive(&m.isRereading, func() { m.rereadRanges(log, unread) })
 		}
 	}
+	response.Remnants = m.listRemnants(view.History, request.Logs)
 	health := m.Store.Health()
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount

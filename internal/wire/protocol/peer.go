@@ -132,6 +132,14 @@ type SealResponse struct {
 	MissingBytes uint64 `json:"missing_bytes"`
 	// Logs correspond to SealRequest.Logs.
 	Logs []LogReport `json:"logs"`
+	// Remnants are of other logs, whose seals are final.
+	Remnants []Remnant `json:"remnants,omitempty"`
+}
+
+// Remnant holds stored bytes of a log that recovery could not index, so that repair does not see them.
+type Remnant struct {
+	Log       cluster.EpochID `json:"log"`
+	Fragments []Fragment      `json:"fragments"`
 }
 
 // LogRange is a range of one log.
