@@ -1,7 +1,7 @@
 # One thread from the socket to the disk
 
 Two changes were kept. A server sizes `GOMAXPROCS` from its CPU usage, and it writes the log through io_uring. Together they halve the CPU
-per append at the archive's average load. At saturation they gain little.
+per append at the archive's average load. They save 14% on 20 saturated chains, and almost nothing on one.
 
 Unless stated, figures are three alternating runs on an idle 32-core VM with one ext4 disk, and CPU is that of the three servers per append.
 Figures marked "shared" are single runs on a busy machine, with the variants side by side.
@@ -57,12 +57,31 @@ stops the whole process. With the worker, a server under `fsfreeze` still answer
 | 20 chains on tmpfs, 4 KiB, saturated: µs | 74, 69, 71 | 60, 61, 61 |
 | Its thousands/s | 236, 254, 246 | 259, 253, 250 |
 
+A second series, on a later commit that has [direct offsets](direct-offsets.md) and [overwrites spare files](log-reuse.md):
+
+| Work | Before | After |
+| --- | --- | --- |
+| 7,100 mixed/s on 20 chains: µs; switches | 1,651, 1,697, 1,547; 41 | 853, 856, 800; 15 |
+| The kernel's own threads besides, µs | 41, 44, 39 | 75, 78, 65 |
+| Its p50; p99, ms | 5.6, 6.1, 5.8; 19, 27, 19 | 4.6, 5.4, 4.8; 22, 27, 29 |
+| 7,500 mixed/s on one chain, with reads and 8 MiB blobs: µs | 249, 251, 241 | 199, 207, 203 |
+| Its p99, ms | 11.3, 12.8, 14.4 | 14.8, 15.3, 13.0 |
+| 4 KiB, 512 connections: thousands/s; µs | 93, 86, 81; 71, 71, 73 | 89, 81, 78; 69, 71, 69 |
+| Mixed on tmpfs: thousands/s; µs | 77, 72, 70; 116, 126, 130 | 76, 70, 72; 121, 128, 128 |
+| One client: p50, ms; µs | 0.84, 0.84, 0.84; 1,276, 1,319, 1,299 | 0.91, 0.85, 0.71; 971, 981, 791 |
+| The same with io_uring alone | | 0.94, 0.91, 0.87; 1,188, 1,138, 1,098 |
+
+So there are costs. One saturated chain on disk was 3 to 6% slower in this series, and between 3% slower and 3% faster in the first. The worker adds about 0.07 ms to a lone append,
+which the single processor wins back. The p99 at moderate load was higher in 5 of these 6 pairs, after being lower in all 3 of the first series. In the second, 60 servers were also writing zeros to the one disk.
+
+Both series kept 60% of the processors busy. The fixed margin below, and spare files through io_uring, came afterwards and were not measured by themselves on an idle machine.
+
 ## Rules for the processors
 
 Every 50 ms the server reads its CPU time. With less than a quarter of a core to spare it takes all 8. After 0.5 s it keeps its peak plus 0.4.
 
 - **Margin.** At 4 KiB saturation, targets of 35, 60 and 80% utilization gave 68 to 76, 69 to 71 and 64 to 68 µs at equal throughput.
-  A fixed margin is as tight for a busy server, and leaves a single processor more room.
+  The fixed margin is about as tight as the last for a busy server, and leaves a single processor more room.
 - **Blocking calls.** Wrong guess: that the monitor frees a blocked thread's processor in 20 µs. After a quiet period it sleeps 10 ms at a time, and needs two
   passes. In a test program with a 30 ms call every 0.8 s, 12 of 15 calls delayed a timer by 8 to 18 ms. So reads, syncs and deletions first restore all processors
   (`platform.PrepareToBlock`), and then none did. A server without io_uring, or with a buffered log on a hard disk, thus behaves as before.
@@ -93,7 +112,7 @@ bytes from a connection that admission has stopped.
 
 **Average load.** A batch needs 13 wake-ups. Each member has the worker and the completion. The head adds its timer and the watermark, the middle the batch and the watermark, and the tail
 the batch and two offsets. An append adds its arrival. At 0.8 batches per append that is 11.4 switches, or 620 µs. So 500 µs needs fewer batches. With 6 ms between batches instead of 3,
-an append cost 641 to 747 µs instead of 800 to 856, and its median rose by 1.4 ms.
+an append cost 641 to 747 µs instead of 800 to 856, and its median rose by 1.4 ms. [batching.md](batching.md) has the delay that was chosen.
 
 **Saturation.** The profile is flat: receipts 22%, reading sockets 12%, the poller and scheduler 11%, the disk 12%, forwarding 6%, the index 5%, copies, allocation and checksums about 4% each.
-The monitor fell from 7% to under 1%, and the worker took that. One read and one receipt for each independent client are a third of the cost, and no other item is worth 5 µs. 40 µs is out of reach with them.
+The monitor fell from 7% to under 1%, and the worker took that. One read and one receipt for each independent client are a third of the cost, and none of the attempts above removed any other item. 40 µs was not reached.
