@@ -21,10 +21,14 @@ const (
 )
 
 // OS is the FileSystem of a Linux process.
-type OS struct{}
+type OS struct {
+	// HasOneDisk allows writes through io_uring. The kernel completes such a write on the thread that submitted
+	// it. That thread runs other tasks meanwhile, so one of them could make the write wait for a hung disk.
+	HasOneDisk bool
+}
 
 // Open implements FileSystem.
-func (OS) Open(path string, flags Flags) (File, error) {
+func (o OS) Open(path string, flags Flags) (File, error) {
 	mode := unix.O_RDONLY
 	if flags&Create != 0 {
 		mode = unix.O_RDWR | unix.O_CREAT | unix.O_EXCL
@@ -56,7 +60,7 @@ func (OS) Open(path string, flags Flags) (File, error) {
 	if flags == 0 {
 		return bufferedFile{file}, nil
 	}
-	return newDirectFile(file), nil
+	return newDirectFile(file, o.HasOneDisk), nil
 }
 
 // MakeDirectory implements FileSystem.
