@@ -291,11 +291,9 @@ func (u *upload) writeManifest(ctx context.Context, m *manifest.Manifest) (Objec
 		u.reportCopies(m)
 		return newObject(u.name, m.Summary), nil
 	}
-	if !errors.Is(err, ErrWritten) {
+	// A retry keeps its request ID and gets the receipt, so ErrWritten means that another call has the name.
+	if !errors.Is(err, ErrWritten) || u.requiresNew {
 		return Object{}, err
-	}
-	if u.requiresNew {
-		return u.confirmOwn(ctx, m)
 	}
 	return u.confirmTaken(ctx)
 }

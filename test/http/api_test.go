@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -206,7 +207,23 @@ func testObjectRanges(t *testing.T, c caller) {
 	}
 }
 
-func testObjectIsImmutable(_ *testing.T, c caller) {
+func testObjectIsImmutable(t *testing.T, c caller) {
+	for round := range 10 {
+		statuses := make([]int, 6)
+		var group sync.WaitGroup
+		for index := range statuses {
+			group.Go(func() {
+				if actual, err := c.sendRequest("PUT", fmt.Sprint("/v1/objects/exclusive/", round), []byte("lock"), "If-None-Match", "*"); err == nil {
+					statuses[index] = actual.StatusCode
+				}
+			})
+		}
+		group.Wait()
+		slices.Sort(statuses)
+		if expected := []int{201, 412, 412, 412, 412, 412}; !slices.Equal(statuses, expected) {
+			t.Errorf("concurrent uploads with If-None-Match: statuses = %v, expected %v", statuses, expected)
+		}
+	}
 	const path = "/v1/objects/immutable"
 	c.expectError(400, "checksum_mismatch", "PUT", path, []byte("damaged"), "X-Checksum", client.ComputeChecksum([]byte("first")).String())
 	etag := c.expectStatus(201, "PUT", path, []byte("first"), "If-None-Match", "*").Header.Get("Etag")

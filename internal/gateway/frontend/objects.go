@@ -57,7 +57,7 @@ func (x *Exchange) SetValidators(current Validators) {
 }
 
 // CheckPutPreconditions lets "If-None-Match: *" skip the upload of a stored object.
-// It need not be atomic with the write, because a name is written once anyway.
+// AppendPutConditions repeats that condition atomically with the write.
 func (x *Exchange) CheckPutPreconditions(name string, describe func(client.Object) Validators) error {
 	if !hasWritePreconditions(x.Request) {
 		return nil
@@ -70,6 +70,25 @@ func (x *Exchange) CheckPutPreconditions(name string, describe func(client.Objec
 		return err
 	}
 	_, err = CheckPreconditions(x.Request, current)
+	return err
+}
+
+// requiresNew reports whether the write must fail if the object exists. Programs use that as a lock.
+func (x *Exchange) requiresNew() bool { return x.Request.Header.Get("If-None-Match") == "*" }
+
+// AppendPutConditions adds the request's condition to the options of its write, whose error goes to ClassifyConflict.
+func (x *Exchange) AppendPutConditions(options []client.PutOption) []client.PutOption {
+	if x.requiresNew() {
+		return append(options, client.RequireNew())
+	}
+	return options
+}
+
+// ClassifyConflict returns the answer to a write that has ended with err.
+func (x *Exchange) ClassifyConflict(err error) error {
+	if x.requiresNew() && errors.Is(err, protocol.Written) {
+		return protocol.Errorf(PreconditionFailed, `If-None-Match is "*", but object %q exists`, x.Name)
+	}
 	return err
 }
 

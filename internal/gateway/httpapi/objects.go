@@ -97,9 +97,10 @@ func (h *handler) putObject(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	object, err := h.SelectClient(streamBytes).PutObject(x.Context, x.Name, body, client.BufferBytes(windowBytes))
+	options := x.AppendPutConditions([]client.PutOption{client.BufferBytes(windowBytes)})
+	object, err := h.SelectClient(streamBytes).PutObject(x.Context, x.Name, body, options...)
 	if err != nil {
-		return err
+		return x.ClassifyConflict(err)
 	}
 	x.describeObject(object)
 	return x.sendCreated(objectsPath+frontend.EscapePath(x.Name), object)

@@ -173,9 +173,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
 		return newAttributes(c.tag, c.upload.Metadata, c.checksum, findPartSize(c.parts))
 	})}
-	if x.requiresNew() {
-		options = append(options, client.RequireNew())
-	}
+	options = x.AppendPutConditions(options)
 	if c.size > 0 && existing.Name == "" {
 		object, err := h.Client.ComposeObject(x.Context, x.Name, c.parts, digest.checksum, digest.computeSHA256(), options...)
 		if !errors.Is(err, protocol.Written) {
@@ -192,7 +190,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 			object, err = h.BulkClient.PutObject(x.Context, x.Name, source, append(options, client.BufferBytes(windowBytes))...)
 			return err
 		})
-	return object, x.classifyConflict(err)
+	return object, x.ClassifyConflict(err)
 }
 
 // findPartSize returns the size that all parts have, except for a smaller last one, or else zero.

@@ -170,11 +170,9 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 		client.BufferBytes(windowBytes),
 		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum, 0) }),
 	}
-	if x.requiresNew() {
-		options = append(options, client.RequireNew())
-	}
+	options = x.AppendPutConditions(options)
 	object, err := h.SelectClient(source.boundSize()).PutObject(x.Context, formatStoredName(x.Name), source, options...)
-	return object, x.classifyConflict(err)
+	return object, x.ClassifyConflict(err)
 }
 
 // checkWriteConditions saves the upload of a request whose conditions fail.
@@ -187,16 +185,6 @@ func (x *exchange) checkWriteConditions() error {
 	})
 	if errors.Is(err, frontend.PreconditionFailed) && !exists {
 		return errNoSuchKey
-	}
-	return err
-}
-
-// requiresNew reports whether the write must fail if the object exists. Programs use that as a lock.
-func (x *exchange) requiresNew() bool { return x.Request.Header.Get("If-None-Match") == "*" }
-
-func (x *exchange) classifyConflict(err error) error {
-	if x.requiresNew() && errors.Is(err, protocol.Written) {
-		return protocol.Errorf(frontend.PreconditionFailed, `If-None-Match is "*", but object %q exists`, x.Name)
 	}
 	return err
 }
