@@ -24,7 +24,14 @@ groups:
 
       # A server spreads its files over the disks of a class, so their sum is what runs out.
       - record: server_class:available_disk_space:ratio
-        expr: sum by (server, class) (chainstore_disk_available_bytes) / sum by (server, class) (chainstore_disk_size_bytes)
+        expr: sum by (server, chain, class) (chainstore_disk_available_bytes) / sum by (server, chain, class) (chainstore_disk_size_bytes)
+
+      # A full chain that has handed over all its names and keys needs no operator.
+      # The chains that own them alert when space runs out everywhere.
+      - record: chain:full_without_slots:bool
+        expr: >
+          max by (chain) (chainstore_full and on (instance) chainstore_serving == 1) == 1
+          and max by (chain) (chainstore_chain_slots and on (instance) chainstore_serving == 1) == 0
 
       - alert: ChainstoreServerDown
         expr: up{job="chainstore"} == 0
@@ -89,7 +96,7 @@ groups:
           summary: "Disk {{ $labels.disk }} ({{ $labels.path }}) of {{ $labels.server }} has failed or is missing."
 
       - alert: ChainstoreDiskSpaceLow
-        expr: server_class:available_disk_space:ratio < 0.1
+        expr: server_class:available_disk_space:ratio < 0.1 unless on (chain) chain:full_without_slots:bool
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -112,25 +119,25 @@ groups:
 
       - alert: ChainstoreArchiveFull
         # A pack, of 4 GiB by default, must fit on one disk.
-        expr: max by (server) (chainstore_disk_available_bytes{class="archive"}) < 5 * 2^30
+        expr: max by (server, chain) (chainstore_disk_available_bytes{class="archive"}) < 5 * 2^30 unless on (chain) chain:full_without_slots:bool
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "No archive disk of {{ $labels.server }} has space for a pack, so its log disks fill."
 
       - alert: ChainstoreScrubOverdue
-        # A server raises its rate for a pass every 90 days.
+        # A server raises its rate for a pass every 28 days.
         expr: max by (server) (chainstore_disk_scrub_age_seconds) > 100 * 24 * 3600
         labels: {severity: warning}
         annotations:
           summary: "A disk of {{ $labels.server }} was last scrubbed {{ $value | humanizeDuration }} ago."
 
       - alert: ChainstoreServerFull
-        expr: chainstore_full == 1
+        expr: chainstore_full == 1 unless on (chain) chain:full_without_slots:bool
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.server }} is full, so chain {{ $labels.chain }} refuses blobs."
+          summary: "{{ $labels.server }} is full, so chain {{ $labels.chain }} refuses blobs, and it still owns names and keys."
 
       - alert: ChainstoreCertificateExpiring
         # Scrapes fail once the certificate has expired.

@@ -65,7 +65,7 @@ func (c *undrainCommand) Run(env *environment) error {
 
 type setWeightCommand struct {
 	Chain  uint32  `arg:"" help:"ID of the chain."`
-	Weight float64 `arg:"" help:"Relative to the default of 1. At 0 the chain takes no new data."`
+	Weight float64 `arg:"" help:"Relative to the default of 1. At 0 the chain takes no new data, and hands its object names and idempotency keys to other chains."`
 	changeFlags
 }
 

@@ -70,6 +70,7 @@ func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
 	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))
 	if local.ClientConfig().TLS != nil {
 		fmt.Fprintf(output, "  export CHAINSTORE_CA_FILE=%s CHAINSTORE_TOKEN_FILE=%s\n", quoteShellWord(local.CAFile()), quoteShellWord(local.TokenFile()))
+		fmt.Fprintf(output, "  %s admin token create reader.token --role read --deployment %s\n", program, quoteShellWord(local.Directory()))
 		// Other users of the machine could read a token among curl's arguments.
 		curl = `sed 's/^/Authorization: Bearer /' "$CHAINSTORE_TOKEN_FILE" | curl -sS -H @- --cacert "$CHAINSTORE_CA_FILE"`
 		origin = "https://" + nodes[0].HTTPAddress

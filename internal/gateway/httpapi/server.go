@@ -51,7 +51,7 @@ func newHandler(config Config) *handler {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		metrics.NewCollector(config.Status, config.CertificateExpiry),
+		metrics.NewCollector(config.Status, config.ClusterMap, config.CertificateExpiry),
 		config.ProbeRegistry,
 		config.Metrics,
 		collectors.NewGoCollector(),

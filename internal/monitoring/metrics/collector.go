@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -19,13 +20,14 @@ import (
 // Prometheus treats as absent, while the server knows no projection.
 type Collector struct {
 	status            func() protocol.ServerStatus
+	clusterMap        func() *cluster.Map
 	certificateExpiry func() time.Time
 }
 
-// NewCollector returns a collector over status. certificateExpiry is nil if the
-// server has no certificate.
-func NewCollector(status func() protocol.ServerStatus, certificateExpiry func() time.Time) *Collector {
-	return &Collector{status: status, certificateExpiry: certificateExpiry}
+// NewCollector returns a collector over status. clusterMap returns nil until the server has a map.
+// certificateExpiry is nil if the server has no certificate.
+func NewCollector(status func() protocol.ServerStatus, clusterMap func() *cluster.Map, certificateExpiry func() time.Time) *Collector {
+	return &Collector{status: status, clusterMap: clusterMap, certificateExpiry: certificateExpiry}
 }
 
 // Describe implements prometheus.Collector. It sends nothing, which registers an
@@ -39,6 +41,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	if status.Projection != nil {
 		s.labels["chain"] = strconv.FormatUint(uint64(status.Projection.Chain), 10)
 		s.addChain(&status)
+		s.addSlots(c.clusterMap(), status.Projection.Chain)
 	}
 	s.addServer(&status)
 	s.addCounters(status.Counters)
@@ -78,6 +81,15 @@ func (s scrape) addChain(status *protocol.ServerStatus) {
 	s.addGauge("chain_repairing_members", "Members of that epoch that are still being repaired.", float64(repairingCount))
 	s.addGauge("chain_provisional_seals", "Earlier epochs whose length is not final.", float64(provisionalCount))
 	s.addGauge("chain_stored_bytes", "Visible length of all of the chain's logs.", float64(status.StoredBytes))
+}
+
+// addSlots emits nothing if clusterMap lacks chain, because a zero silences the alerts about space.
+func (s scrape) addSlots(clusterMap *cluster.Map, chain uint32) {
+	if clusterMap == nil || int(chain) >= len(clusterMap.Chains) {
+		return
+	}
+	slotCount := clusterMap.ListOwnedSlots()[chain].Length()
+	s.addGauge("chain_slots", "Slots of object names and idempotency keys that the chain owns, of 65,536.", float64(slotCount))
 }
 
 func (s scrape) addServer(status *protocol.ServerStatus) {

@@ -49,7 +49,7 @@ func gatherText(t *testing.T, status protocol.ServerStatus, certificateExpiry fu
 	requests := NewRequests()
 	requests.Observe("append", "201", time.Millisecond)
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, certificateExpiry), requests, RegistryProbe(probeRegistry))
+	registry.MustRegister(NewCollector(func() protocol.ServerStatus { return status }, getClusterMap, certificateExpiry), requests, RegistryProbe(probeRegistry))
 	families, err := registry.Gather()
 	if err != nil {
 		t.Fatalf("Gather: %v", err)
@@ -67,6 +67,14 @@ func probeRegistry(time.Duration) (protocol.RegistryNode, error) {
 	return protocol.RegistryNode{SizeBytes: 70, QuotaBytes: 80}, nil
 }
 
+// getClusterMap returns 8 chains of 8,192 slots. Chain 4 has handed 192 of its slots over.
+func getClusterMap() *cluster.Map {
+	clusterMap := cluster.NewMap("test", make([][]cluster.Server, 8))
+	start := clusterMap.Chains[4].Slots.Start
+	clusterMap.Handovers = []cluster.Handover{{Chain: 4, Grants: []cluster.Grant{{SlotRange: cluster.SlotRange{Start: start, End: start + 192}}}}}
+	return clusterMap
+}
+
 func getExpiry() time.Time { return time.Unix(2000, 0) }
 
 func TestCollectorExportsStatus(t *testing.T) {
@@ -77,6 +85,7 @@ func TestCollectorExportsStatus(t *testing.T) {
 		`chainstore_chain_members{chain="4",server="s"} 3`,
 		`chainstore_chain_repairing_members{chain="4",server="s"} 1`,
 		`chainstore_chain_provisional_seals{chain="4",server="s"} 1`,
+		`chainstore_chain_slots{chain="4",server="s"} 8000`,
 		`chainstore_missing_bytes{chain="4",server="s"} 4096`,
 		`chainstore_alarms{chain="4",server="s"} 1`,
 		`chainstore_appends_total{chain="4",server="s"} 6`,
@@ -107,6 +116,13 @@ func TestCollectorOmitsUnknownValues(t *testing.T) {
 		if strings.Contains(actual, name) {
 			t.Errorf("a spare without credentials exports %s", name)
 		}
+	}
+}
+
+func TestCollectorOmitsSlotsOfAChainThatTheMapLacks(t *testing.T) {
+	status := protocol.ServerStatus{Projection: cluster.NewProjection(cluster.Configuration{Chain: 8, Epoch: 1})}
+	if actual := gatherText(t, status, nil); strings.Contains(actual, "chainstore_chain_slots") {
+		t.Error("chain 8 exports chainstore_chain_slots, although the map has chains 0 to 7")
 	}
 }
 

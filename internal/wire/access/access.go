@@ -114,10 +114,13 @@ func (p Principal) AuthorizeName(name string) error {
 
 // AuthorizeListing checks that every name that starts with namePrefix is in one of p's scopes.
 func (p Principal) AuthorizeListing(namePrefix string) error {
-	if !p.coversListing(namePrefix) {
-		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's %s", namePrefix, p.describeScopes("/"))
+	if p.coversListing(namePrefix) {
+		return nil
 	}
-	return nil
+	if namePrefix == "" {
+		return protocol.Errorf(protocol.PermissionDenied, "a listing of every name is outside the token's %s", p.describeScopes("/"))
+	}
+	return protocol.Errorf(protocol.PermissionDenied, "%.1100q is outside the token's %s", namePrefix, p.describeScopes("/"))
 }
 
 // describeScopes quotes the first scopes, each followed by suffix, and counts the rest.

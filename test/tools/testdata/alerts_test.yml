@@ -155,6 +155,39 @@ tests:
           - {labels: '{alertname="ChainstoreRepairBacklog"}', value: 1}
           - {labels: '{alertname="ChainstoreServerFull"}', value: 1}
 
+  - name: a chain without slots runs low, fills up, and gets slots back
+    interval: 1m
+    input_series:
+      - series: 'chainstore_serving{instance="a",server="a",chain="0"}'
+        values: 1x200
+      - series: 'chainstore_chain_slots{instance="a",server="a",chain="0"}'
+        values: 0x119 100x80
+      - series: 'chainstore_full{instance="a",server="a",chain="0"}'
+        values: 0x59 1x140
+      - series: 'chainstore_disk_size_bytes{instance="a",server="a",chain="0",class="archive"}'
+        values: 1e12x200
+      - series: 'chainstore_disk_available_bytes{instance="a",server="a",chain="0",class="archive"}'
+        values: 1e10x59 1e9x140
+      # A removed server has an old cluster map.
+      - series: 'chainstore_serving{instance="b",server="b",chain="0"}'
+        values: 0x200
+      - series: 'chainstore_chain_slots{instance="b",server="b",chain="0"}'
+        values: 100x200
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
+      - expr: *firing
+        eval_time: 115m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="ChainstoreArchiveFull"}', value: 1}
+          - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
+          - {labels: '{alertname="ChainstoreServerFull"}', value: 1}
+
   - name: the archive fills, the archiver stops, and the log disk fills
     interval: 1m
     input_series:
