@@ -13,8 +13,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// partRootPointers keeps a Part under about 500 bytes, since a caller may hold thousands.
-const partRootPointers = 8
+const (
+	// partRootPointers keeps a Part under about 500 bytes, since a caller may hold thousands.
+	partRootPointers = 8
+	// partPieceBytes is the largest read of a part. Concurrent uploads of parts have no larger blobs.
+	partPieceBytes = 2 << 20
+)
 
 // Part locates stored content that can become a range of one object. The zero value is empty.
 type Part struct{ root manifest.Node }
@@ -64,7 +68,8 @@ func (c *Client) WriteParts(ctx context.Context, w io.Writer, name string, parts
 	for _, part := range parts {
 		totalBytes += part.Size()
 	}
-	stream := c.newReadStream(ctx, uint64(totalBytes), options, func(piece *buffer.Buffer) error { return writeAll(w, piece.Bytes) })
+	deliver := func(piece *buffer.Buffer) error { return writeAll(w, piece.Bytes) }
+	stream := c.newReadStreamOfPieces(ctx, uint64(totalBytes), selectBufferBytes(options), partPieceBytes, deliver)
 	defer stream.close()
 	err := c.walkParts(ctx, name, parts, func(file string, blob manifest.BlobPointer) error {
 		return stream.submitRange(fileRange{file, blob.File.Chain, blob.Offset, blob.Length})

@@ -50,8 +50,12 @@ type readStream struct {
 
 // newReadStream returns a stream of totalBytes. deliver must not change a piece.
 func (c *Client) newReadStream(ctx context.Context, totalBytes uint64, options []TransferOption, deliver func(piece *buffer.Buffer) error) *readStream {
-	bufferBytes := selectBufferBytes(options)
-	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, maxPieceBytes)
+	return c.newReadStreamOfPieces(ctx, totalBytes, selectBufferBytes(options), maxPieceBytes, deliver)
+}
+
+// newReadStreamOfPieces is newReadStream with pieces of at most largestBytes. Smaller pieces allow more in flight.
+func (c *Client) newReadStreamOfPieces(ctx context.Context, totalBytes uint64, bufferBytes, largestBytes int, deliver func(piece *buffer.Buffer) error) *readStream {
+	pieceLimit := min(bufferBytes/4/minPieceBytes*minPieceBytes, largestBytes)
 	maxDepth := min(bufferBytes/pieceLimit, maxReadDepth)
 	s := &readStream{client: c, pieceBytes: minPieceBytes, pieceLimit: uint64(pieceLimit), depthLimit: minTransferDepth}
 	if totalBytes <= s.pieceLimit {

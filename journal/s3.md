@@ -82,3 +82,48 @@ empty the local directory.
 minio-go 7.4.1's `functional_tests.go` ran in full mode against `dev --secure --s3`, without KMS, and with Signature Version 4 also for its `V2` tests.
 Before the fixes and with Version 2, 26 checks passed. Then 63 passed, 58 reported `NotImplemented`, and 21 failed: 11 delete or overwrite, 4 expect a part's
 checksum in a read, 4 do not accept `NotImplemented`, and 2 expect an error for an existing bucket. S3's first region answers those with 200 too.
+
+## Speed
+
+`benchmarks/s3.sh` ran three times on an idle 32-core machine, the systems in turn, with minio-go as the client and one endpoint. Every large object and
+every 50th small one was read back and compared.
+
+4 KiB puts per second, all on one ext4 disk. chainstore has one chain. SeaweedFS 4.18 has 3 volume servers with `fsync`; I did not check that its replicas
+sync. MinIO (2025-01-20) is one process with 2 data and 2 parity drives.
+
+| Writers | chainstore | SeaweedFS | MinIO |
+| --- | --- | --- | --- |
+| 1 | 584, 659, 681 | 161, 169, 233 | 285, 242, 211 |
+| 64 | 13,759, 14,963, 15,731 | 4,726, 5,074, 5,346 | 1,057, 901, 837 |
+| 256 | 27,690, 28,470, 27,964 | 5,790, 6,984, 6,760 | 1,041, 862, 856 |
+
+By medians that is 2.7, 2.9 and 4.1 times the faster peer. The target was 2.
+
+MB/s for 2 GB on 2 chains. Parts and ranges are 8 MiB, 10 at a time, as in the AWS CLI. The Go client's read checks the SHA-256, and S3's only a CRC.
+
+| Transfer | On disk | On tmpfs |
+| --- | --- | --- |
+| Go `PutObject` | 822, 1,181, 970 | 1,289, 1,270, 1,318 |
+| S3 multipart upload | 277, 416, 440 | 378, 671, 661 |
+| S3 `PutObject` | 238, 181, 191 | 238, 509, 513 |
+| Go read | 747, 1,252, 1,260 | 1,236, 1,280, 1,271 |
+| Go read without SHA-256 | 3,338, 3,170, 3,663 | 2,851, 2,944, 2,972 |
+| S3 ranges | 1,394, 2,413, 2,801 | 2,235, 2,586, 2,777 |
+| S3 `GetObject` | 759, 1,466, 1,861 | 1,958, 1,786, 1,866 |
+
+Reads meet the target of 80%. Against the Go client without SHA-256, ranges reach 72% on disk and 88% on tmpfs, and one `GetObject` 44% and 63%.
+**Uploads miss it**: 43% and 51% in parts, and 20% and 39% in one request. One request cannot exceed MD5's 610 MB/s, which is 47%. I did not find why it is slower on disk.
+The cases run in the table's order, so the later ones write to a fuller page cache.
+
+I had expected the hashing of parts to keep up with the upload. A log of its rounds showed 100 to 200 MB/s while parts arrived, so about 70% of it
+was left for the end. As one of 11 streams it had a window of 4.4 MB, and its reads queued behind the upload's writes on shared connections.
+These runs of 1.5 GB on tmpfs shared 14 cores with other work, so only the ratios to the Go client's upload mean something:
+
+| Version | Share of the Go client, three alternating runs | MB/s for 1 GB, two runs at a lower load |
+| --- | --- | --- |
+| As measured above | 48%, 47%, 37% | 405, 355 |
+| A window of 40 MiB, in pieces of 2 MiB | 49%, 50%, 62% | 478, 635 |
+| And connections of its own (chosen) | 53%, 56%, 53% | 803, 773, against the Go client's 1,122 and 1,320 |
+
+The last version was not measured on the idle machine. It still misses. A byte costs the gateway an MD5, a receive, a send, a second receive and a SHA-256, on at most 8
+processors that also serve its chain, and the hash itself then runs at 0.8 to 1.1 GB/s. Storing no SHA-256 for these objects would remove the last two.

@@ -184,7 +184,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	var object client.Object
 	err = x.relayContent(c.size,
 		func(destination io.Writer, windowBytes int) error {
-			return h.BulkClient.WriteParts(x.Context, destination, x.Name, c.parts, client.BufferBytes(windowBytes))
+			return h.PartReader.WriteParts(x.Context, destination, x.Name, c.parts, client.BufferBytes(windowBytes))
 		},
 		func(source io.Reader, windowBytes int) (err error) {
 			object, err = h.BulkClient.PutObject(x.Context, x.Name, source, append(options, client.BufferBytes(windowBytes))...)
@@ -214,7 +214,7 @@ func (h *handler) hashParts(x *exchange, c *completion) (*partsDigest, error) {
 	if digest == nil || digest.algorithm != algorithm {
 		digest = newPartsDigest(algorithm)
 	}
-	if err := digest.addParts(x.Context, h.Gateway, x.Memory.Caller, x.Name, c.parts[len(digest.parts):]); err != nil {
+	if err := digest.addParts(x.Context, h.Config, x.Memory.Caller, x.Name, c.parts[len(digest.parts):]); err != nil {
 		return nil, err
 	}
 	if algorithm != "" {

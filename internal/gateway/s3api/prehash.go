@@ -22,8 +22,8 @@ const (
 	maxPrehashedUploads = 64
 	// maxWaitingParts bounds the parts of one upload that wait to be hashed.
 	maxWaitingParts = 2048
-	// hashWindowBytes of read-ahead keep one core hashing.
-	hashWindowBytes = 16 << 20
+	// hashWindowBytes of read-ahead keep one core hashing while the upload's writes delay each read.
+	hashWindowBytes = 40 << 20
 )
 
 // partsDigest covers a sequence of parts. It is not safe for concurrent use, and unusable after an error.
@@ -55,23 +55,23 @@ func (d *partsDigest) Write(data []byte) (int, error) {
 func (d *partsDigest) computeSHA256() client.SHA256 { return client.SHA256(d.sha256.Sum(nil)) }
 
 // addParts reads parts of the object called name.
-func (d *partsDigest) addParts(ctx context.Context, gateway *frontend.Gateway, caller admission.Caller, name string, parts []client.Part) error {
+func (d *partsDigest) addParts(ctx context.Context, config Config, caller admission.Caller, name string, parts []client.Part) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	memory := frontend.MemoryLease{Controller: gateway.Admission, Caller: caller}
+	memory := frontend.MemoryLease{Controller: config.Admission, Caller: caller}
 	defer memory.Release()
-	windowBytes, err := memory.AcquireWindow(hashWindowBytes)
+	windowBytes, err := memory.AcquireFullWindow(hashWindowBytes)
 	if err != nil {
 		return err
 	}
 	d.parts = append(d.parts, parts...)
-	return frontend.ClassifyReadError(gateway.BulkClient.WriteParts(ctx, d, name, parts, client.BufferBytes(windowBytes)))
+	return frontend.ClassifyReadError(config.PartReader.WriteParts(ctx, d, name, parts, client.BufferBytes(windowBytes)))
 }
 
 // prehasher hashes the parts that this server stores, from number 1 up to the first gap. It is safe for concurrent use.
 type prehasher struct {
-	gateway *frontend.Gateway
+	config Config
 	// mutex guards uploads and every prehashedUpload in it.
 	mutex   sync.Mutex
 	uploads *simplelru.LRU[string, *prehashedUpload]
@@ -87,9 +87,9 @@ type prehashedUpload struct {
 	running   sync.WaitGroup
 }
 
-func newPrehasher(gateway *frontend.Gateway) *prehasher {
+func newPrehasher(config Config) *prehasher {
 	uploads, _ := simplelru.NewLRU[string, *prehashedUpload](maxPrehashedUploads, nil) // Fails only for a size below 1.
-	return &prehasher{gateway: gateway, uploads: uploads}
+	return &prehasher{config: config, uploads: uploads}
 }
 
 // addPart does not block.
@@ -115,7 +115,7 @@ func (p *prehasher) addPart(x *exchange, upload *multipartUpload, number int, pa
 	caller := x.Memory.Caller
 	state.running.Go(func() {
 		for parts := p.takeReadyParts(state); len(parts) > 0; parts = p.takeReadyParts(state) {
-			if state.digest.addParts(ctx, p.gateway, caller, upload.Name, parts) != nil {
+			if state.digest.addParts(ctx, p.config, caller, upload.Name, parts) != nil {
 				state.digest = nil
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -18,6 +19,8 @@ const unknownOperation = "s3_unknown"
 // Config holds the dependencies of the S3 interface.
 type Config struct {
 	*frontend.Gateway
+	// PartReader is like Gateway.BulkClient. It reads parts back, on connections where no upload is queued.
+	PartReader *client.Client
 	// VerifyAccessKey returns the principal of accessKeyID if isSigner accepts its secret. It is
 	// nil on a cluster without credentials, where every caller is an admin.
 	VerifyAccessKey func(accessKeyID string, isSigner func(secret string) bool) (access.Principal, error)
@@ -30,7 +33,7 @@ type handler struct {
 
 // NewHandler returns the handler for a server of config.Gateway.
 func NewHandler(config Config) http.Handler {
-	return &handler{Config: config, prehasher: newPrehasher(config.Gateway)}
+	return &handler{Config: config, prehasher: newPrehasher(config)}
 }
 
 func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -45,7 +45,11 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 		httpConfig.VerifyToken = config.Credentials.VerifyToken
 		httpConfig.CertificateExpiry = config.Credentials.Expiry
 	}
-	s3Config := s3api.Config{Gateway: gateway}
+	partReader, err := newGatewayClient(config, storageServer)
+	if err != nil {
+		return err
+	}
+	s3Config := s3api.Config{Gateway: gateway, PartReader: partReader}
 	if config.Credentials != nil && config.S3Address != "" {
 		verifier, err := config.Credentials.LoadS3Verifier()
 		if err != nil {
@@ -59,15 +63,19 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 	)
 }
 
-// newGateway returns a gateway whose clients connect on first use.
-func newGateway(config Config, storageServer *server.Server) (*frontend.Gateway, error) {
+// newGatewayClient returns a client with connections of its own, which it opens on first use.
+func newGatewayClient(config Config, storageServer *server.Server) (*client.Client, error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
 	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
-	store, err := client.New(clientConfig)
+	return client.New(clientConfig)
+}
+
+func newGateway(config Config, storageServer *server.Server) (*frontend.Gateway, error) {
+	store, err := newGatewayClient(config, storageServer)
 	if err != nil {
 		return nil, err
 	}
-	bulkStore, err := client.New(clientConfig)
+	bulkStore, err := newGatewayClient(config, storageServer)
 	if err != nil {
 		return nil, err
 	}
