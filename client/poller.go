@@ -53,7 +53,7 @@ type poller struct {
 // pollOutcome describes the failures of the running task since its last answer.
 type pollOutcome struct {
 	err *Error
-	// isAllRefused is true if every server refused or closed the connection.
+	// isAllRefused is true if every server refused or closed its latest connection.
 	isAllRefused bool
 	// hasDialFailure is true if some server was not listening, as during a restart.
 	hasDialFailure bool
@@ -147,9 +147,10 @@ type pollSession struct {
 	failures    pollFailures
 }
 
-// pollFailures counts the requests that failed since the last answer.
+// pollFailures describes the requests that failed since the last answer.
 type pollFailures struct {
-	count, refusalCount int
+	// closedAddresses are the servers whose latest failure was a refused or closed connection.
+	closedAddresses []string
 	// refusedAddresses are the servers with a failure that isCredentialFailure accepts.
 	refusedAddresses        []string
 	err                     *Error
@@ -169,7 +170,7 @@ func (s *pollSession) publishOutcome() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	failures := &s.failures
-	s.outcome = pollOutcome{failures.err, failures.refusalCount >= max(s.addressCount, failures.count), failures.hasDialFailure}
+	s.outcome = pollOutcome{failures.err, len(failures.closedAddresses) >= s.addressCount, failures.hasDialFailure}
 	if len(s.watchers) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
 		s.isRunning = false
 		s.outcome = pollOutcome{}
@@ -278,10 +279,10 @@ func (s *pollSession) handleResponse(p *probe) {
 func (s *pollSession) recordFailure(address string, err error) {
 	failures := &s.failures
 	failure := classifyError(err)
-	failures.count++
+	failures.closedAddresses = slices.DeleteFunc(failures.closedAddresses, func(closed string) bool { return closed == address })
 	failures.isLocal = isLocalFailure(err)
 	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal {
-		failures.refusalCount++
+		failures.closedAddresses = append(failures.closedAddresses, address)
 		if isDialFailure(err) {
 			failures.hasDialFailure = true
 		} else {

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
@@ -51,7 +54,11 @@ func TestStatusAndEpochsFollowFailures(t *testing.T) {
 func TestAppendToHTTPPortReportsWrongProtocol(t *testing.T) {
 	t.Parallel()
 	// Like a server's HTTP port, it sends nothing until it has a whole request line.
-	httpServer := httptest.NewServer(http.NotFoundHandler())
+	httpServer := httptest.NewUnstartedServer(http.NotFoundHandler())
+	// The first refusal comes so late that the client has counted the server as silent.
+	delayOnce := sync.OnceFunc(func() { time.Sleep(time.Second) })
+	httpServer.Config.ConnState = func(net.Conn, http.ConnState) { delayOnce() }
+	httpServer.Start()
 	defer httpServer.Close()
 	// The timeout exceeds commandTimeout, so only an early failure passes.
 	newShell(t, nil).newCommand("append", "camera", "--endpoints", httpServer.Listener.Addr().String(), "--timeout", "1h").
