@@ -75,13 +75,17 @@ func (w *worker) execute(request history.Operation) *history.Operation {
 	return w.executeConcurrently(request)[0]
 }
 
-// executeConcurrently is execute for racing requests. One in ten has a short timeout.
+// executeConcurrently is execute for racing requests. One in ten has a short timeout,
+// and half of the puts through HTTP or S3 are exclusive.
 func (w *worker) executeConcurrently(requests ...history.Operation) []*history.Operation {
 	results := make([]*history.Operation, len(requests))
 	var group sync.WaitGroup
 	for index, request := range requests {
 		if request.Interface == "" {
 			request.Interface = w.drawInterface()
+		}
+		if request.Kind == history.Put && (request.Interface == history.HTTP || request.Interface == history.S3) {
+			request.IsExclusive = w.random.IntN(2) == 0
 		}
 		if w.random.IntN(10) == 0 {
 			timeout := w.drawDuration(maxShortTimeout)

@@ -22,11 +22,10 @@ func (w *worker) raceOnObject() {
 	w.putAttempts.add(w.random, results[1])
 }
 
-// routeToS3 selects S3 for one request in three, if the cluster has it. Half of those puts are exclusive.
+// routeToS3 selects S3 for one request in three, if the cluster has it.
 func (w *worker) routeToS3(request history.Operation) history.Operation {
 	if len(w.Target.S3Endpoints) > 0 && request.Interface == "" && w.random.IntN(3) == 0 {
 		request.Interface = history.S3
-		request.IsExclusive = request.Kind == history.Put && w.random.IntN(2) == 0
 	}
 	return request
 }

@@ -59,7 +59,11 @@ func (d *httpDriver) send(ctx context.Context, operation *history.Operation, dat
 		header := map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", target.Offset, target.End()-1)}
 		return d.requestContent(ctx, operation, httpRequest{method: http.MethodGet, path: "files/" + target.File, header: header})
 	case history.Put:
-		_, err := d.requestBody(ctx, httpRequest{method: http.MethodPut, path: "objects/" + operation.Name, body: data})
+		request := httpRequest{method: http.MethodPut, path: "objects/" + operation.Name, body: data}
+		if operation.IsExclusive {
+			request.header = map[string]string{"If-None-Match": "*"}
+		}
+		_, err := d.requestBody(ctx, request)
 		return err
 	case history.Get:
 		return d.requestContent(ctx, operation, httpRequest{method: http.MethodGet, path: "objects/" + operation.Name})
@@ -152,6 +156,10 @@ func (d *httpDriver) requestBody(ctx context.Context, request httpRequest) ([]by
 	failure := &client.Error{}
 	if json.Unmarshal(body, failure) != nil || failure.Code == "" {
 		return nil, fmt.Errorf("status=%d without an error code: %q", response.StatusCode, body)
+	}
+	// Only an exclusive put has a precondition.
+	if response.StatusCode == http.StatusPreconditionFailed {
+		failure.Code = client.ErrWritten
 	}
 	return nil, failure
 }
