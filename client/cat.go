@@ -83,14 +83,15 @@ func LowMemory() CatOption {
 	}
 }
 
-// Follow makes Cat go on with new blobs. The iteration then ends only with an error,
+// Follow makes Cat poll for new blobs. The iteration then ends only with an error,
 // which wraps the context's error once that has ended.
 func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 
 // Cat returns the blobs of exactly prefix, each once, in each writer's order. Different
 // writers are interleaved by the heads' clocks. It includes every blob that had its
 // receipt before the call, and never a blob without those that its writer had stored
-// before sending it. It fails if any chain is unreadable.
+// before sending it. It fails if any chain is unreadable. A Blob has the location of its
+// earliest copy, which may differ from its receipt.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
 // an object's name, or if the first release stored that object's blobs under it.

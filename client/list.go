@@ -75,6 +75,7 @@ func StartAfter(name string) ListOption { return func(o *listOptions) { o.after 
 
 // Delimited makes ListObjects list one directory level: names that have a "/" after
 // the prefix collapse into one entry, whose name ends in that "/".
+// StartAfter("a/b/c") then omits the directory "a/b/", which sorts before it.
 func Delimited() ListOption { return func(o *listOptions) { o.isDelimited = true } }
 
 // PageEntries makes a listing fetch at most count entries of a chain at a time, for a caller

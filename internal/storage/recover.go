@@ -18,6 +18,10 @@ import (
 // Recover loads the catalog and examines the logs that it does not cover up to their
 // final length. It must be called once, before any access to a log. It cannot fail: Health
 // reports a disk that was not read and a catalog that is being rebuilt.
+//
+// It adopts the packs and the valid indexes of those logs. It syncs the remaining segments, because a
+// failed write can leave their size only in the page cache, and trims and scans them with direct reads.
+// Below a recorded watermark or a final length, it adopts a batch with a bad payload as damaged.
 func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 	handle, err := s.catalog.Load(s.loadExtents)
 	if err != nil {

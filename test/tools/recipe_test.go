@@ -49,11 +49,16 @@ func readCodeBlocks(t *testing.T, heading string) (recipes []recipe) {
 }
 
 // loadRecipes returns the first and the last code block of each tool's section, and
-// makes the page's Python module importable.
+// makes deploy/chainstore_fsspec.py importable.
 func loadRecipes(t *testing.T, f fixture) (open, secure []recipe) {
 	t.Helper()
+	module, err := os.ReadFile("../../deploy/chainstore_fsspec.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A copy keeps Python's cache out of the repository.
 	moduleDirectory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(moduleDirectory, "chainstore_fsspec.py"), []byte(readCodeBlocks(t, "Python module")[0].code), 0o666); err != nil {
+	if err := os.WriteFile(filepath.Join(moduleDirectory, "chainstore_fsspec.py"), module, 0o666); err != nil {
 		t.Fatal(err)
 	}
 	for tool, expected := range f.expectedOutputs {
