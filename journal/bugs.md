@@ -129,7 +129,7 @@ Each replacement was checked by someone who did not write it.
 
 ### Expectations that changed with the behaviour after b6cd9d4
 
-Someone who wrote none of these changes reviewed each of them. In every row the old expectation no longer holds.
+A model that wrote none of these changes reviewed each of them. In every row the old expectation no longer holds.
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
@@ -152,7 +152,7 @@ Someone who wrote none of these changes reviewed each of them. In every row the 
 
 ### Tests that changed with archive disks and flow control
 
-Someone who wrote none of these changes reviewed each of them.
+A model that wrote none of these changes reviewed each of them.
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
@@ -178,7 +178,7 @@ Someone who wrote none of these changes reviewed each of them.
 
 ### Tests that changed with log reuse and handovers
 
-The reviewer again wrote none of them. Changes that only follow a new signature are left out.
+The model that reviewed these again wrote none of them. Changes that only follow a new signature are left out.
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
