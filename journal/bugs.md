@@ -182,7 +182,7 @@ The model that reviewed these again wrote none of them. Changes that only follow
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
-| `overload surge` | Its 5 s began when the last append had returned, however late | Stricter in when the 5 s start, and in the p99. **Weaker in its load:** the surge's appends now have a 4 s deadline, so only one case, at 150%, keeps a backlog. No limit covers failed appends of the base load |
+| `overload surge` | Its 5 s began when the last append had returned, however late | Stricter in when the 5 s start, and in the p99. It was weaker in its load: with a new 4 s deadline, only one case kept a backlog, and the base load could fail. The cases without a deadline are back at 300%, and no append without one may fail |
 | The link-limited scenarios | The servers reach each other without proxies | As strict. Those links never had a limit |
 | The scenarios' warm-up under a CPU limit, 3 s instead of 9 | The measured 20 s cover a segment and its index | Accepted. The offered load follows the measured capacity |
 | The simulation's admission of damage | A reused file is longer than its batches | The same rule, with the synced length for the file's size |
@@ -195,3 +195,8 @@ The model that reviewed these again wrote none of them. Changes that only follow
 | `expectPendingMembers` in the rule scripts | The history keeps only provisional seals whole | Stricter: it also checks that the seal is final |
 | The middle member's tests | A member also dials other streams | The same assertions on the chain's stream |
 | `TestGroupsGrowOnlyWhileEverySyncIsSlow` | A group's size follows the sync's fixed cost | Exact values again, and one more step |
+| `TestSeedsWithBackgroundFaults` no longer requires a failed disk | Its seeds reached one by chance | As strict. The seeds and the oracle are the same, and `TestSeedsWithLongHangsOfAnArchiveDisk` requires that path under that oracle |
+| `TestRecordOfAPackIsCheckedOnTheDevice` | The flipped bit could share its block with an index | Stricter: only the payload's own check can now find it. If no bit is flipped, the test fails |
+| `duplicates backlog` | Its processes start at a barrier, not at a time | As strict: the same load and limits |
+| `TestCongestionMovesAreRareInUniformOverload` | A client may move again after 3 timely receipts, not 16 | It follows the constant. The bound of 6 moves in uniform overload is unchanged |
+| `TestAppendToHTTPPortReportsWrongProtocol` | The first refusal is slow | Stricter |
