@@ -156,7 +156,7 @@ func (s *subject) changeEpoch(ctx context.Context, current *cluster.Projection) 
 	if len(current.Members) != cluster.ReplicaCount || current.Tail() != current.Members[cluster.ReplicaCount-1] {
 		return nil, fmt.Errorf("epoch %d lacks a complete member", current.Epoch)
 	}
-	request := protocol.SealRequest{ClusterID: current.ClusterID, Chain: current.Chain, Epoch: current.ID(), Logs: []cluster.EpochID{current.ID()}}
+	request := protocol.SealRequest{ClusterID: current.ClusterID, Chain: current.Chain, Epoch: current.ID(), Logs: []cluster.EpochID{current.ID()}, MapFormat: cluster.LatestFormat}
 	reports := make([]protocol.SealResponse, len(current.Members))
 	err := runConcurrently(len(reports), func(index int) error {
 		return s.peers[current.Members[index].Address].CallJSON(ctx, protocol.TypeSeal, request, &reports[index], callTimeout)
@@ -171,6 +171,7 @@ func (s *subject) changeEpoch(ctx context.Context, current *cluster.Projection) 
 	configuration := current.Configuration
 	configuration.Epoch++
 	configuration.Parent = current.ID()
+	configuration.Grants = nil
 	configuration.Seals = []cluster.Seal{{Epoch: current.Epoch, Length: length}}
 	configuration.Reason = "the benchmark simulates the restart of a server"
 	configuration.Time = time.Now().UTC().Truncate(time.Millisecond)
