@@ -2,9 +2,11 @@ package batch
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -13,6 +15,9 @@ import (
 // SectorBytes is the smallest unit in which a power loss tears a write.
 const SectorBytes = 512
 
+// metadataLengthStart is the offset of that field in a header.
+const metadataLengthStart = 64
+
 // Damage describes a batch that Merge cannot reconstruct.
 type Damage struct {
 	// Length is that of the batch. Without valid metadata it is the distance to the
@@ -20,6 +25,8 @@ type Damage struct {
 	Length int
 	// invalid holds the regions that no copy supplies.
 	invalid []region
+	// position is the encoded log and offset that the header should have. It is nil if some metadata is valid.
+	position []byte
 }
 
 // LocateDamage examines copies, at least one of which is not empty, after Merge has failed on them.
@@ -44,7 +51,7 @@ func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 			}
 		}
 	}
-	return Damage{Length: length, invalid: []region{metadata}}
+	return Damage{Length: length, invalid: []region{metadata}, position: codec.AppendUint64(record.AppendLog(nil, log), offset)}
 }
 
 // IsCorruption reports whether a torn write cannot explain the damage in source.
@@ -53,6 +60,10 @@ func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 // A torn write leaves a short file, or whole sectors of zeros or of stale bytes. So each
 // invalid region must have one flipped bit, or match another server's copy in every sector.
 func (d Damage) IsCorruption(source []byte, others [][]byte) bool {
+	// Members overwrite equal files, so damaged old content after the end of their logs matches too.
+	if d.position != nil && !hasPosition(source, d.position) {
+		return false
+	}
 	for _, r := range d.invalid {
 		if len(source) < r.end {
 			return false
@@ -63,6 +74,22 @@ func (d Damage) IsCorruption(source []byte, others [][]byte) bool {
 		}
 	}
 	return len(d.invalid) > 0
+}
+
+// hasPosition reports whether source starts with a header that names position, or whose checksum shows that it did.
+func hasPosition(source, position []byte) bool {
+	if len(source) < HeaderBytes {
+		return false
+	}
+	if bytes.HasPrefix(source[checksumStart:], position) {
+		return true
+	}
+	metadataBytes := int(binary.LittleEndian.Uint32(source[metadataLengthStart:]))
+	if metadataBytes < HeaderBytes || metadataBytes > len(source) {
+		return false
+	}
+	restored := checksum.Compute(position).Extend(source[checksumStart+len(position) : metadataBytes])
+	return uint64(restored) == binary.LittleEndian.Uint64(source[len(magicAndVersion):])
 }
 
 // ListTornRanges returns the log ranges of b that a torn write may have missed: the padding, and
