@@ -34,4 +34,5 @@ One chain and three registry nodes with TLS, on tmpfs, on a heavily loaded machi
 | Issue 9,000 tokens | 0.96, 0.88, 1.02 s |
 | Revoke them | 0.45, 0.81, 1.38 s |
 
+On a quieter machine, they later took 0.47, 0.52 and 0.48 s, and 0.37, 0.38 and 0.40 s. Revoking 100,000 took 1.3 to 2.0 s.
 After 127,000 revocations in bulk the map had 980 bytes and 13 lists.
