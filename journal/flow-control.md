@@ -14,7 +14,7 @@ or a new connection, added load. At 90% of the capacity, one pause of 3 s starte
 | Does the chain commit? | The same timeout | The head says so in the probe's answer, from its own commit intervals |
 | Would another chain do better? | Assumed, within a budget of moves | It must answer a probe, and the suspicion must outlast that round trip and its queue |
 | What happens to the first copy? | It is stored | It is canceled. A stalled head stops batching, and a resumed one reads for 20 ms first |
-| Where does a backlog wait? | In sockets and in the head | In the client, behind a window of 0.5 s of the measured rate plus 16 KiB |
+| Where does a backlog wait? | In sockets and in the head | In the client, behind a window of 0.5 s of the measured rate plus 4 KiB |
 | What does the timeout count? | Everything | Time in which no byte moves, no queue advances and no server answers |
 
 Rejected without building them:
@@ -56,9 +56,7 @@ The window gains nothing measurable in these two workloads. It stays because onl
 
 ## Known limits
 
-- Under a CPU limit, an open loop gets 63 to 89% of a closed loop's rate, so the backlog of a pause at 90% does not drain
-  ([results](overload-scenarios.md#pauses-surges-and-copies)). The cause is not established. A backlog uses three times the connections
-  with a third of the depth each, so fewer receipts share a system call. Sending and serving a client's writes in bursts is untried.
+- Under a CPU limit, the spare capacity is about as large as the variation of the processor's speed ([overload-cpu.md](overload-cpu.md)).
 - Without a context deadline, a surge's backlog is served in full, which takes far longer than 5 s.
 - One append of 8 MiB at 100 Mbit/s reaches 76 to 87% of curl's rate. A new client first needs two connections and two topology requests.
 

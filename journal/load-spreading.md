@@ -30,4 +30,6 @@ chain, which doubles the heads' connections and splits every prefix over two cha
 A client closes its connection to the chain that it leaves. A congested chain is still preferred to a stalled or full one; before, with
 every chain marked, appends went to the first whatever its state.
 
+The interval between moves was first reset by 16 timely receipts in a row, which hardly happened on real machines. It is now 3, and the model's figures are unchanged.
+
 The runs on separate machines are in journal/scale.md. Their machines differed from those of the 608 ms run, so they do not isolate this change.

@@ -142,6 +142,23 @@ Calibration of one chain on 2-core machines: 5,450 appends/s at 4 KiB, and 54 MB
     the tunnel and steal time were not measured. 5 chains were full at the end of each run, and chains held 3.5 to 8.0 GB. In the last 5 s the p99 rose to 702 and
     875 ms, and 3 to 5% fewer appends completed. Attempt 11 had 7 full chains, so **this is not the same overload**: a longer run would have exceeded the
     capacity of the remaining chains, which no flow control can prevent.
+14. A quarter of that cluster (5 chains, 37,500 appends/s), with a UDP echo between the machines and every slow append's chain. Heads took 4,000 to 12,000
+    appends/s, and the slowest had 13 to 28% steal time. 81% of the appends above 250 ms followed the pause of a middle server, 2% the kill, and under 1% the pause of a head.
+    The pause sent a quarter of its chain's clients to a head that was saturated already, and **they stayed there for 6 s after it**: the interval between a client's
+    moves was reset only by 16 timely receipts in a row, so it had grown to many seconds. With 3, the head recovered within 1 s in three runs. Appends above 250 ms around
+    the pause numbered 80,000 before, and 3,300 and 13,900 after. A limit of 75 or 100 ms for a late receipt, and a longer avoidance, made no difference beyond the spread.
+    Appends that are in a batch when a later member pauses still take 450 to 700 ms: 130 to 400 ms until the head reports the stall, and then the hedge delay.
+15. 7f9dd9e, the setup of attempt 13 with a pause of each role, twice on the same machines. A first try missed its start time and sent no load. None of the 63,000,000 appends failed, and all
+    80 histories passed P5. No server exceeded 448 MiB.
+
+    | Run | p50, ms | p99, ms | p99.9 of the best, median and worst process, ms | The longest, ms | Appends above 250 ms (31,500 allowed) | Chain sizes, MiB |
+    | --- | --- | --- | --- | --- | --- | --- |
+    | 1 | 27 | 247 | 392, 404, **421** | 1,407 | 305,517 | 4,012 to 7,809 (full) |
+    | 2 | 20 | 144 | 238, 250, **270** | 778 | 31,615 | 5,345 to 7,691 |
+
+    **The target is still missed, and the faults are no longer the cause.** The 5 s after each pause had 2,400 to 5,300 slow appends in run 1, like any other 5 s, and 465 to 774 in run 2.
+    Nearly every second with many slow appends had UDP echoes of 60 to 250 ms between that chain's machines, whose steal time was up to 36%. The last 5 s of run 1, when the
+    fastest chains were full, had 38% of its slow appends.
 
 Attempts 1 to 8 here, 1 to 11 above and the first fault runs used about 700 core-hours, the attempts up to 10 here and 14 above
 about 420, and the later ones 258.
