@@ -200,3 +200,13 @@ The model that reviewed these again wrote none of them. Changes that only follow
 | `duplicates backlog` | Its processes start at a barrier, not at a time | As strict: the same load and limits |
 | `TestCongestionMovesAreRareInUniformOverload` | A client may move again after 3 timely receipts, not 16 | It follows the constant. The bound of 6 moves in uniform overload is unchanged |
 | `TestAppendToHTTPPortReportsWrongProtocol` | The first refusal is slow | Stricter |
+
+## Found by the first long run of seeds with packs and reuse
+
+| Seed, at commit | Fault | Fix |
+| --- | --- | --- |
+| 202532 and 304058, 7f9dd9e | Damaged old content on two members became a corrupt batch | [Only a header of that position counts](log-reuse.md) |
+| 408291, 4901007 | A server received a pack, but could not read its summary. The other copies were then lost, and the range read `data_lost` beside the intact file | The disk counts as unread, so recovery adopts the file in the background |
+| 414952, 4901007 | Full disks kept a chain from storing an epoch, and a rollback then removed it. Every server reported a failed adoption for good, so none proposed | A successful poll of the registry clears that state |
+
+Two windows of the second kind remain: while a complete pack is being installed, and while the catalog has no space for it.

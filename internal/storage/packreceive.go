@@ -353,8 +353,13 @@ func (s *Store) installReceivedPack(file segment.Segment) error {
 	}
 	_, removed, err := s.replaceWithPack(file)
 	s.withMutex(func() { s.requestReclamationOf(removed) })
-	if err == nil {
+	switch {
+	case err == nil:
 		s.logger.Info("received a pack", "log", id.Log, "range", id.Range, "path", file.Path())
+	case errors.Is(err, errExtentsChanged), filesystem.IsNoSpace(err), filesystem.IsResourceShortage(err):
+	case !s.State(id.Log).Indexed.Contains(id.Range):
+		// The file may become the last copy, so the disk proves no loss until recovery has adopted it.
+		file.Disk.CheckRecoveryError(err)
 	}
 	return err
 }

@@ -7,4 +7,10 @@ var _ = registerMutants([]mutant{
 	{"R11", "Damaged old content counts as a corrupt batch", testID{"internal/format/batch", "TestOnlyAHeaderOfThePositionCanBeCorrupt"}, []edit{
 		{"format/batch/damage.go", "d.position != nil && ", "false && d.position != nil && "},
 	}},
+	{"R17", "A received pack that was unreadable once is forgotten", nameScript("TestR17ReceivedPackIsAdoptedAfterAReadError"), []edit{
+		{"storage/packreceive.go", "file.Disk.CheckRecoveryError(err)", ""},
+	}},
+	{"R16", "A server stays failed for an epoch that a rollback removed", testID{"internal/server/epoch", "TestAdoptionStopsFailingIfARollbackRemovesTheEpoch"}, []edit{
+		{"server/epoch/catchup.go", "t.isAdoptionFailing.Store(false)", "_ = t"},
+	}},
 })

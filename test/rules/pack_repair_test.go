@@ -167,6 +167,29 @@ func TestReceivedPackReplacesAPartlyHeldWindow(t *testing.T) {
 	})
 }
 
+func TestR17ReceivedPackIsAdoptedAfterAReadError(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.rollBackWithinWindow()
+		// Once c has all of the pack, it cannot read it for a while, and its peers supply nothing more.
+		var isReceived, isReadable bool
+		s.c.filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
+			return !isReceived || frameType != protocol.TypeFetch && frameType != protocol.TypeFetchPack
+		}
+		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			isReceived = isReceived || operation == memoryfilesystem.OperationRename && strings.Contains(path, ".pack")
+			if !isReadable && operation == memoryfilesystem.OperationRead && strings.HasSuffix(path, ".pack") {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.c.start()
+		s.waitUntil("c has received the pack", func() bool { return isReceived })
+		s.sleep(time.Second)
+		isReadable = true
+		s.waitUntilComplete(s.c)
+	})
+}
+
 func TestR17ReceivedPackNeverReplacesTheLastGoodCopy(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.rollBackWithinWindow()

@@ -90,6 +90,10 @@ func (t *Tracker) SynchronizeWithRegistry() error {
 		default:
 			err = t.Adopt(projections)
 			if len(projections) < protocol.MaxHistoryPage {
+				if err == nil {
+					// A rollback may have removed the epoch that could not be stored.
+					t.isAdoptionFailing.Store(false)
+				}
 				return err
 			}
 		}

@@ -75,6 +75,27 @@ func newConfirmingPeer(t *testing.T, name string, answer protocol.ConfirmRespons
 	return servertest.NewPeer(t, name, func(request *transport.Request) { request.Reply([]byte{byte(answer)}, nil) })
 }
 
+func TestAdoptionStopsFailingIfARollbackRemovesTheEpoch(t *testing.T) {
+	tracker := openTracker(t)
+	tracker.Store.(*fakeStore).putError = errors.New("the disk is full")
+	tracker.Topology = refreshingTopology{tracker.Topology}
+	for _, step := range []struct {
+		latest   *cluster.Projection
+		expected bool
+	}{{thirdEpoch, true}, {secondEpoch, false}} {
+		tracker.Registry = fakeRegistry{projections: []*cluster.Projection{step.latest}}
+		err := tracker.SynchronizeWithRegistry()
+		if actual := tracker.IsAdoptionFailing(); actual != step.expected || (err != nil) != step.expected {
+			t.Errorf("registry at epoch %d: IsAdoptionFailing = %t, error = %v; expected %t", step.latest.Epoch, actual, err, step.expected)
+		}
+	}
+}
+
+// refreshingTopology always has the registry's map.
+type refreshingTopology struct{ Topology }
+
+func (refreshingTopology) RefreshMap() error { return nil }
+
 func TestAdmitWedgesOnAnUnknownEpochUntilAConfirmation(t *testing.T) {
 	for _, testCase := range []struct {
 		name               string
