@@ -3,7 +3,7 @@
 The review and the checker share no author with the code under test. The first round ran on one machine. The
 [second round](#second-round) added separate machines and power loss. The [third round](#third-round) added full chains.
 The [fourth round](#fourth-round) is the first whose checker is in the repository. The [fifth round](#fifth-round) added archive
-disks, overload and slow links.
+disks, overload and slow links, and the [sixth](#sixth-round) log reuse, handovers and S3.
 
 ## Method
 
@@ -412,3 +412,74 @@ passed every verdict. The checker now reports an early read-back.
 | 12cfdd6 | 3 | 3 archive disks | 124,125 | 22 | Pass |
 
 Not exercised: hard disks, a hung or full archive disk, damaged packs on separate machines, and an upgrade.
+
+## Sixth round
+
+Log reuse, io_uring, slot handovers, bundles and S3 were new, and the checker's author wrote none of them. No run found a violation. The review of
+changed tests is in [bugs.md](bugs.md#tests-that-changed-with-log-reuse-and-handovers).
+
+| New promise | Check |
+| --- | --- |
+| A key has one receipt across handovers | The verdict `handover`, which no fault excuses. Four episodes close a chain; three of them interrupt it just after the epoch that freezes its slots |
+| A name stays write-once, found and listed once | `objects` and `P3`, which now also count an object that only a get has shown |
+| Puts work after a handover | `P5` covers puts |
+| S3 has the same objects | A third of the requests for objects use it, with multipart uploads and pages of 10 entries |
+| One put with `If-None-Match: *` succeeds | `objects`, over HTTP and S3 |
+| Reused log space and bundles lose nothing | `P1` and `P2`, with crashes in those states |
+
+Each new assertion rejects a hand-made history. A build whose new owner asks no earlier one failed `P3`, `retries` and `handover` after one handover.
+
+### Separate machines
+
+The product was that of 4901007, with TLS, on nine 2-core servers, 3 registry machines and 2 load machines. Segments had 4 MiB and packs 8 MiB.
+Chain 0 had archive disks. Chain 1 had one disk, so it wrote through io_uring over zeros. Both had their log in an ext4 image on the volume that loses power.
+Chain 2 had archive directories directly on that volume, which keeps direct writes. The faults took 10 minutes, and the chains stored 6.2 GB.
+
+There were 19 power losses: 6 of one server, 12 of a chain, and one of all servers and the registry. A script stopped each server in the chosen phase, and listed its files.
+
+| Phase | Power loss of | Evidence |
+| --- | --- | --- |
+| A pack is being written | A head\*; a tail; chain 0, twice (once\*) | A `.pack.tmp` on each |
+| A segment is being recycled | Chain 0 | A spare file without a footer on each member, which the power loss removed |
+| A recycled segment is being overwritten | Chain 0 under overload on capped disks; all servers | The live segment's footer named about 4 MB of old content, on 2 of 3 members, and on all 6 with archive disks |
+| The same, without a stop | Chain 2's head; chain 2, twice (once under overload) | That footer at the restart, on 1, 3 and 1 members |
+| Zeros are being overwritten | A tail\*; a head; chain 1, twice (once\*) | The live segment had the footer of a file of zeros on each |
+| An archive disk is being rebuilt | Its server; chain 0; chain 2 | 4 of 34, 4 of 77 and 4 of 66 packs had returned |
+| Slots are frozen and not yet published | Chain 0\*; all servers | Each member of the old owner had the epoch with the grants, and a map without them. One member lost that epoch |
+| The log disks are full | Chain 1 | It owned no slots then, so **a full chain's handover ran only on one machine** |
+
+\* These five lost no direct write; see the wrong guess below.
+
+Four more handovers ran during a partition of the old owner's head, a 4 s pause of all servers under overload, slow and lossy links, and an 8 s pause of a recipient.
+Each chain gave all its slots away twice. The other faults were a one-way partition and the partition of a whole earlier owner.
+
+| Verdict | Assertions, 1,491,287 operations | Violations |
+| --- | --- | --- |
+| P1 | 612,168 | 0 |
+| P2 | 1,902,704 | 0 |
+| P3 | 169 million | 0 |
+| P4 | 175,161 | 0 |
+| P5 | 218,045; the slowest probe took 5.4 s | 0 |
+| R18 | 9,391 | 0 |
+| Retries | 402,255, none excused | 0 |
+| Handover | 11,107 | 0 |
+| Objects | 202,509 | 0 |
+| Receipts, `cat`, errors | 5.2 million | 0 |
+
+Afterwards all chains were healthy, and `verify` found 9 replicas intact. Two load processes replaced three others for the last minutes, so 183 pairs of a probe and a fault were undecided.
+Apart from calls with a short timeout, 2 appends of the Go client failed as `unavailable` during faults. 656 pinned appends got `no_space` from the full chain. 535 HTTP and S3 requests
+failed; those have no second server to try.
+
+**Wrong guess:** that an ext4 image which is shut down without a journal flush loses its unsynced direct writes. The shutdown itself sends one cache flush.
+A control block, written without a sync before each power loss, survived the first five. I then cut the loop device's size before the shutdown, which rejects that flush,
+and the block was lost every time. The fifth round had no such control, so its log probably kept its direct writes too.
+
+### One machine
+
+| Code | Variant | Operations | Faults | Result |
+| --- | --- | ---: | ---: | --- |
+| Just before 7e476ea | 3 chains with archive disks on ext4, TLS, S3, 6 handovers | 173,585 | 41 | Pass |
+| The same | 3 chains that fill up in turn, 4 handovers, 4 crashes | 230,906 | | Pass |
+| 6c9f45c, then 8000408 | One chain to epoch 425, with empty and old disks. Each server ended with a bundle | 339,110 | 255 | Pass |
+
+Not exercised: hard disks, XFS, bundles under power loss, a rolling upgrade, S3 copies and presigned URLs.
