@@ -1,6 +1,35 @@
 # The speed targets that were missed
 
-[baseline.md](baseline.md) has the figures, and [trade-offs.md](trade-offs.md) the larger attempts. The attempts here are single
+## Separate machines
+
+Three sets of 4-core machines, with TLS for chainstore only, 450 connections, and three alternating runs of 2 to 6 s. The relay is `socat` twice and `iperf3` with 16 connections.
+The first set is at commit `5fbb808`, and the others at `20839f1`, which has the same replication code. The second is the third with another head.
+
+| | | Now | b6cd9d4 | NATS |
+| --- | --- | --- | --- | --- |
+| A slow tail. Relay: 111, 99, 101 MB/s | 4 KiB, thousands/s | 17.4, 16.8, 16.6 | 11.9, 13.7, 12.1 | 17.1, 16.2, 16.4 |
+| | Mixed, MB/s | 88, 88, 79 | 56, 54, 53 | 114, 115, 109 |
+| | Its p99, ms | 149, 113, 179 | 226, 281, 226 | 184, 146, 152 |
+| | One client, p50, ms | 7.7, 8.1, 8.7 | 8.1, 9.3, 9.4 | 7.7, 9.1, 8.4 |
+| No slow link. Relay: 204, 221, 263 | 4 KiB | 20.3, 21.2, 22.4 | 18.7, 17.6, 21.1 | 20.6, 20.5, 19.7 |
+| | Mixed | 140, 143, 162 | 126, 155, 166 | 140, 144, 152 |
+| | Its p99 | 112, 80, 113 | 87, 81, 71 | 135, 111, 95 |
+| | One client | 7.8, 6.8, 6.8 | 9.2, 8.0, 7.3 | 7.2, 6.3, 7.1 |
+| An unsteady head. Relay: 12, 22, 90 | 4 KiB | 16.7, 3.9, 6.3 | 9.5, 2.6, 3.8 | 16.3, 12.4, 11.2 |
+| | Mixed | 14, 25, 65 | 6, 15, 39 | 75, 94, 70 |
+| | Its p99 | 640, 452, 187 | 1,304, 699, 392 | 834, 443, 243 |
+| | One client | 21.5, 16.0, 14.3 | 22.5, 20.1, 15.4 | 8.2, 7.7, 14.6 |
+
+All three targets are missed. The [stripes](striped-links.md) gain 20 to 120% where a link is slow. Where none is, they gain nothing, and the mixed p99 is up to 60% worse.
+
+- **4 KiB, 1.5 times NATS or 90% of the relay:** 1.0 times, and 35 to 70%. Both systems reach the same rate, and the head is a third idle. The likely limit is the tunnel's
+  rate of small packets, since each append is a request and a receipt on its own connection. That was not proven.
+- **Mixed, ahead of NATS:** 0.7 to 1.0 times in the steady sets. With the slow tail it is 79 to 89% of the relay. Every byte crosses the slowest link, whereas NATS commits without its slowest server.
+- **One client, 25% less:** 4 to 21% less. [Five hops instead of six](direct-offsets.md) allow 17%.
+
+## Before the new data path
+
+The rest of this file predates it. [baseline.md](baseline.md) has the figures, and [trade-offs.md](trade-offs.md) the larger attempts. The attempts here are single
 2 to 5 s runs with the switches of prototypes that were not kept; equal settings differ by about 5% on one VM. The bare
 reference chain, which has no index or epochs, misses the same one-chain targets. The rooflines and profiles predate
 [huge pages](huge-pages.md), which took the mixed profile past its target.

@@ -53,7 +53,7 @@ Stripes alone raised the rate but not the p99. Eight congestion windows overflow
 
 Reno instead of the limit gave 66 MB/s and 294 ms in one run. Where the client's link was the limit, stripes changed nothing at 4 KiB: 15,900 against 15,700/s.
 
-The slowest append of 1.9 s did not recur: the slowest in any of these runs took 0.9 s. Retransmission timeouts are the likely cause, but that is not proven.
+The slowest append of 1.9 s did not recur: the slowest in any of these runs took 0.9 s, and 1.1 s in [the final runs](missed-targets.md#separate-machines). Retransmission timeouts are the likely cause, but that is not proven.
 
 Roofline: the slowest of the three links with many connections. Every byte crosses each of them once.
 
