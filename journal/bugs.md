@@ -210,3 +210,6 @@ The model that reviewed these again wrote none of them. Changes that only follow
 | 414952, 4901007 | Full disks kept a chain from storing an epoch, and a rollback then removed it. Every server reported a failed adoption for good, so none proposed | A successful poll of the registry clears that state |
 
 Two windows of the second kind remain: while a complete pack is being installed, and while the catalog has no space for it.
+
+Seed 503333 fails at fb674bc, and is not fixed: a write waits 10 s for a hung archive disk. The trace shows a fault of the model. `timeddisk` passes a read of
+cached bytes to the simulated device, which hangs it, whereas the real read has `RWF_NOWAIT` and returns. Correcting that changes the schedule of many seeds.
