@@ -39,6 +39,8 @@ type serverConn struct {
 	// announcedInterval is the one in the body of the last notice, or zero.
 	announcedInterval time.Duration
 	observeWait       admission.WaitObserver
+	// isDetached ends the reader, because another task may still be reading the closed connection.
+	isDetached bool
 }
 
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
@@ -80,7 +82,7 @@ func (c *serverConn) waitForFirstFrame(isReserved bool) error {
 func (c *serverConn) serveRequests(isReserved bool) {
 	c.updateDeadline()
 	err := c.waitForFirstFrame(isReserved)
-	for err == nil {
+	for err == nil && !c.isDetached {
 		err = c.serveRequest()
 		c.updateDeadline()
 	}

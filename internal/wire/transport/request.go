@@ -141,5 +141,6 @@ func (r *Request) sendResponse(responseType protocol.Type, prefix []byte, payloa
 func (r *Request) Detach() *Conn {
 	r.ReleaseBody()
 	r.finish()
+	r.conn.isDetached = true
 	return r.conn.Conn
 }
