@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -147,6 +148,8 @@ func TestIdleArchiverExaminesOnlyTheLiveLogAndRarely(t *testing.T) {
 			m.writeLog(log)
 		}
 		time.Sleep(duration)
+		// A poll that is due at this instant belongs to the first interval.
+		synctest.Wait()
 		callCount.Store(0)
 		time.Sleep(duration)
 		if actual, expected := callCount.Load(), int64(duration/(5*time.Second)); actual > expected {
