@@ -64,6 +64,7 @@ Bold figures are from an idle 32-core VM. The others are single runs of 28 to 50
 | Fewer commits | 696; 1,855 | 416; 922 |
 | Groups sized by F alone | **449, 417, 302; 939, 990, 447** | **198, 255, 188; 264, 326, 257** |
 | 150 ms between background syncs | 1,056; 2,630 | 252; 374 |
+| [The same, three more runs](hard-disk-results.md#a-hard-disk-for-the-log) | 389, 475, 455; 686, 1,070, 1,334 | 218, 265, 43,450; 295, 767, 54,591 |
 
 The rate was 7,460 to 7,500 appends/s in every bold run since, and no append failed. The median is 157 to 176 ms without spare files, and 42 ms with them.
 
