@@ -26,7 +26,8 @@ cost 31 to 48 µs per append from one 2 s interval to the next, in every categor
 
 ## Changes
 
-These are single runs on a busy machine, unless stated. [flow-control-results.md](flow-control-results.md) has the final ones.
+These are single runs on a busy machine, unless stated. [overload-results.md](overload-results.md) has the final ones.
+**They do not show that the backlog now drains:** P5 held in only 2 of the 13 runs with these changes.
 
 | Finding | Change | Effect |
 | --- | --- | --- |
@@ -52,7 +53,7 @@ The servers of these cases now reach each other directly, and the proxies of `sl
 
 - **The end of a surge.** It was the return of the last append, however late. 20 s at 300% leave 40 s of excess work, so no system has a normal
   latency 5 s after the last offer unless appends are given up. The surge's appends now have a deadline of 4 s, the 5 s start at the last offer, and
-  the p99 must recover as well as the median. The `no-deadline` cases keep the earlier workload, in which no append may fail. They report how long the backlog takes.
+  the p99 must recover as well as the median. No other append may fail. The `no-deadline` cases keep the earlier workload, in which no append may fail. They report how long the backlog takes.
 - **Shedding by default** was rejected. A limit on the waiting time that is short enough for the surge fails the backlog of a 4 s pause, and an instrument would
   lose data that it could have stored a minute later.
 - **The capacity** had been measured after the scrubber's start, which lowered the offered load by a tenth. The scrubber now yields to the closed loop, so that tenth is offered again.
