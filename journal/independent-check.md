@@ -446,7 +446,7 @@ There were 19 power losses: 6 of one server, 12 of a chain, and one of all serve
 | Zeros are being overwritten | A tail\*; a head; chain 1, twice (once\*) | The live segment had the footer of a file of zeros on each |
 | An archive disk is being rebuilt | Its server; chain 0; chain 2 | 4 of 34, 4 of 77 and 4 of 66 packs had returned |
 | Slots are frozen and not yet published | Chain 0\*; all servers | Each member of the old owner had the epoch with the grants, and a map without them. One member lost that epoch |
-| The log disks are full | Chain 1 | It owned no slots then, so **a full chain's handover ran only on one machine** |
+| The log disks are full | Chain 1 | It owned no slots then, so no handover followed. The repeats below have one |
 
 \* These five lost no direct write; see the wrong guess below.
 
@@ -473,6 +473,25 @@ failed; those have no second server to try.
 **Wrong guess:** that an ext4 image which is shut down without a journal flush loses its unsynced direct writes. The shutdown itself sends one cache flush.
 A control block, written without a sync before each power loss, survived the first five. I then cut the loop device's size before the shutdown, which rejects that flush,
 and the block was lost every time. The fifth round had no such control, so its log probably kept its direct writes too.
+
+### Repeats after the last fixes
+
+Two shorter runs had the same layout with one load machine. Every stop hit its phase, and every power loss of an image lost the control block.
+
+| | fb674bc | 9b064a8 |
+| --- | --- | --- |
+| Time under load | 350 s | 225 s |
+| Operations | 623,314 | 376,019 |
+| Power losses, one of them of all servers and the registry | 11 | 8 |
+| Of those, while a pack was written; while a segment was recycled; in an overwrite of zeros | 1; 1; 2 | 1; 1; 1 |
+| While an archive disk was rebuilt, with an unfinished pack | 3, at 4 of 19, 37 and 45 packs | 2, at 4 of 26 and 32 packs |
+| Between the freeze and the publication of slots | 3, one of a full chain | 2, one of a full chain |
+| Other faults | A partition during a handover; overloads; a pause of all | 30 ms of delay on every server, with an overload, a handover, a partition and a pause of all |
+| Slowest probe, which waited for space on the full chain | 12.2 s | 6.9 s |
+| Violations; excused duplicates | 0; 0 | 0; 0 |
+
+`verify` found all 9 replicas intact after both. On fb674bc one server restarted in its rebuild before its peers, and logged that an unused pack had
+the only valid copy. It restored the range from that file.
 
 ### One machine
 
