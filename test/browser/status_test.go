@@ -181,9 +181,11 @@ func TestStuckRepairShowsNoEstimate(t *testing.T) {
 	receipt, err := f.Client.Append(t.Context(), "lab", blob)
 	testutil.RequireNoError(t, err)
 	f.openPage(f.URL)
+	var directories []string
 	for _, node := range f.Nodes()[:3] {
-		testutil.InvertStoredBytes(t, node.DataDirectories[0], blob[1000:1032], 1)
+		directories = append(directories, node.DataDirectories[0])
 	}
+	testutil.InvertStoredBytes(t, directories, blob[1000:1032], 1)
 	if _, err := f.Client.Verify(t.Context(), nil); err != nil {
 		t.Fatalf("verify after damage to %s: %v", receipt.File, err)
 	}

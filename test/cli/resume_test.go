@@ -151,12 +151,12 @@ func testLostBlob(s *shell) {
 	s.run("put", "-r", "stored", "lost/stored")
 	arguments := []string{"sync", "staged", "lost/staged", "--marker", "done", "--settle", "0s"}
 	s.newCommand(arguments...).requireExit("unwritten")
+	var directories []string
 	for _, node := range s.cluster.Nodes() {
-		for _, directory := range node.DataDirectories {
-			testutil.InvertStoredBytes(s, directory, []byte(stored[1000:1032]), 1)
-			testutil.InvertStoredBytes(s, directory, []byte(staged[1000:1032]), 1)
-		}
+		directories = append(directories, node.DataDirectories...)
 	}
+	testutil.InvertStoredBytes(s, directories, []byte(stored[1000:1032]), 1)
+	testutil.InvertStoredBytes(s, directories, []byte(staged[1000:1032]), 1)
 	// The second comparison shows that the first one has changed nothing.
 	for range 2 {
 		s.newCommand("compare", "stored", "lost/stored").requireFailure("data lost", "keep its source")

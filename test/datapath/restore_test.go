@@ -19,11 +19,11 @@ import (
 // damageEveryCopy inverts length bytes of every stored copy of content, from index on.
 func (f *damageFixture) damageEveryCopy(t *testing.T, content []byte, index, length int) {
 	t.Helper()
+	var directories []string
 	for _, node := range f.cluster.Nodes() {
-		for _, directory := range node.DataDirectories {
-			testutil.InvertStoredBytes(t, directory, content[index:index+32], length)
-		}
+		directories = append(directories, node.DataDirectories...)
 	}
+	testutil.InvertStoredBytes(t, directories, content[index:index+32], length)
 }
 
 func (f *damageFixture) readObject(t *testing.T, name string) ([]byte, error) {

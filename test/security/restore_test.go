@@ -142,11 +142,11 @@ func connectToHead(t *testing.T, c *deploymenttest.Cluster, writer caller, chain
 }
 
 func damageEveryCopy(t *testing.T, c *deploymenttest.Cluster, pattern []byte, length int) {
+	var directories []string
 	for _, server := range c.Inventory.Servers {
-		for _, directory := range server.ListDataDirectories() {
-			testutil.InvertStoredBytes(t, directory, pattern, length)
-		}
+		directories = append(directories, server.ListDataDirectories()...)
 	}
+	testutil.InvertStoredBytes(t, directories, pattern, length)
 }
 
 func expectObjectContent(t *testing.T, c *deploymenttest.Cluster, name string, expected []byte) {
