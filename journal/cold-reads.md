@@ -90,3 +90,22 @@ because 16 raised the CPU per cached read from 46 to 55 µs and gains appends no
 
 io_uring was not built. It could remove the blocked threads, the context switches and the device notifications, which are about 15% of the profile, and that is short of
 the 50% more that the target needs. Direct reads would also leave the page cache empty, since appends bypass it, and so end cached reads.
+
+## A ring, and more processors
+
+io_uring was built after all, as one ring on which concurrent reads share a submission. The variants are switches of the commit "Add switches for a ring of reads and for measured batch delays".
+Three alternating runs of 1 s on a data set of 1 GB, which is partly cached by the end. `fio` gave 144, 171 and 112 thousand reads/s.
+
+| Variant | Thousand reads/s | CPU per read, µs |
+| --- | --- | --- |
+| 8 processors, 3 blocked threads | 72, 73, 75 | 95 |
+| The ring | 73, 79, 80 | 95 |
+| The ring, with `POSIX_FADV_RANDOM` | 77, 93, 90 | 87 |
+| 16 processors, 6 blocked threads | 75, 70, 75 | 129 |
+| The same with `POSIX_FADV_RANDOM` | 108, 106, 114 | 105 |
+
+Neither more processors nor the end of read-ahead was enough alone, which is why earlier runs had dismissed each. The ring was reverted: it gained less, and would need one instance per device. It was not tried with 16 processors.
+
+The product takes up to 16 processors while it makes over 20,000 blocking calls a second. A client's small read starts its own range with `POSIX_FADV_WILLNEED`, so other readers of the file keep their read-ahead.
+That gave 89,000 and 84,000 reads/s on 2 GB, beside 73,000 for b6cd9d4, at 120 µs instead of 95. It is 49 to 61% of `fio`, and below the prototype; the larger data set may explain that.
+The roofline is still 85 to 90%. Spreading small reads over all three members was not built.

@@ -1,5 +1,39 @@
 # The speed targets that were missed
 
+## Conclusion
+
+The new data path misses every target. It lowers the CPU per append at the average load by about 60%, and helps on slow links. At saturation on one machine it is no faster than
+b6cd9d4, and with 20 chains its median is up to 2% lower, its mixed p99 over twice as high. The designs are in [log-reuse.md](log-reuse.md), [run-to-completion.md](run-to-completion.md),
+[direct-offsets.md](direct-offsets.md), [striped-links.md](striped-links.md), [zero-copy.md](zero-copy.md) and [batching.md](batching.md).
+
+These are three alternating runs of `suite.sh` at commit `f3c93b1`, on two 32-core VMs. In runs marked \*, the host withheld 250 to 380 s of CPU time, so only the third
+disk runs compare directly. The 40 s runs were on the second VM, without a peer or b6cd9d4. Cold reads have no 40 s run, and b6cd9d4 has no run with TLS.
+
+| Work | Now | For 40 s | b6cd9d4 | Peer | Target |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB on disk, thousands/s | 52.7\*, 67.9, 79.4 | 49.1 | 76.7\*, 26.6\*, 81.2 | NATS 17.1\*, 21.7\*, 35.4; `fio` 1,037\*, 1,107, 1,576 MB/s | 4 times, or 90% of a third |
+| Mixed on disk, thousands/s | 42.1\*, 45.3, 44.7 | | 12.3\*, 36.3\*, 48.6 | | |
+| Mixed on tmpfs, thousands/s | 68.3, 73.1, 74.1 | | 61.0, 73.0, 72.6 | NATS 60.8, 61.2, 61.4 | 2 times |
+| One client, p50, ms | 1.31\*, 0.95, 1.26 | 0.71 | 3.49\*, 1.39\*, 1.06 | SeaweedFS 1.67\*, 1.60\*, 1.34 | 0.6 |
+| CPU, 4 KiB, µs | 74\*, 75, 67 | 59 | 71\*, 91\*, 67 | NATS 234\*, 222\*, 172 | 40 |
+| CPU, mixed, µs | 101\*, 97, 93 | | 152\*, 111\*, 98 | | 60 |
+| CPU at 7,100/s on 20 chains, µs | 1,186\*, 667, 788 | 580 | 1,066\*, 1,184\*, 1,684 | | 500 |
+| Its p99, ms | 3,099\*, 11.0, 16.0 | 50 | 400\*, 195\*, 13.5 | | No worse |
+| 20 chains, 4 KiB, thousands/s | 217, 236, 237; TLS 165, 187, 182 | | 217, 239, 259 | | 350 |
+| 20 chains, mixed, GB/s | 1.42, 1.72, 1.72; TLS 1.05, 1.23, 1.17 | | 1.74, 1.75, 1.96 | | 2.5 |
+| Its p99 without TLS, ms | 595, 827, 911 | | 375, 374, 322 | | |
+| Cold 4 KiB reads, thousands/s | 17.4\*, 88.6, 84.3 | | 27.9\*, 61.4\*, 73.4 | `fio` 94\*, 180, 137 | 80% |
+
+| Miss | Bottleneck |
+| --- | --- |
+| 4 KiB: 2.2 times NATS, 62 to 75% of a third of `fio` | 512 clients divided by 6 ms, spread over [eight stages](#where-a-4-kib-append-waits). Over 40 s, [the disk slows](#the-disks-sustained-rate) |
+| Mixed on tmpfs: 1.2 times | The same closed loop: each batch is copied, sent, verified and written in sequence |
+| One client: 0.71 to 1.26 ms | A sync of three writers on one device, and five wake-ups of other processes |
+| CPU at saturation | One socket read and one receipt per independent client, in a flat profile |
+| CPU at the average load: 580 to 788 µs | 13 wake-ups per batch. Fewer batches need a wait above 5 ms. The p99 of 50 ms was not investigated; zeros raise the device's bytes 2.5 times |
+| 20 chains: 67 to 69% of the targets | Clients and servers share 32 cores. The higher mixed p99 was not investigated |
+| Cold reads: 49 to 61% | 120 µs of CPU per read in the tail; see [cold-reads.md](cold-reads.md) |
+
 ## Separate machines
 
 Three sets of 4-core machines, with TLS for chainstore only, 450 connections, and three alternating runs of 2 to 6 s. The relay is `socat` twice and `iperf3` with 16 connections.
