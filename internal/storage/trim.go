@@ -48,7 +48,7 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 		for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: g.Start + s.computeMaxSegmentBytes()}) {
 			if e.segment == g {
 				last = e
-				state = *e
+				state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile}
 			}
 		}
 	})
