@@ -35,6 +35,15 @@ type Heartbeat struct {
 	Watermark uint64 `json:"watermark,omitempty"`
 	// Reaches lists the servers that are answering this one's heartbeats.
 	Reaches []string `json:"reaches,omitempty"`
+	// A link test sends Padding over a new connection, and the response repeats it. UnverifiedLinks lists the
+	// servers in Reaches that have yet to pass this server's test, and FailedLinks those that keep failing it.
+	Padding         string   `json:"padding,omitempty"`
+	UnverifiedLinks []string `json:"unverified_links,omitempty"`
+	FailedLinks     []string `json:"failed_links,omitempty"`
+	// ChangeReason is why this member needs a successor to Epoch, whether or not it can propose one.
+	ChangeReason string `json:"change_reason,omitempty"`
+	// CommitStall is how long batches of Epoch have waited for Watermark to move.
+	CommitStall time.Duration `json:"commit_stall,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.
