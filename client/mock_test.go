@@ -71,6 +71,8 @@ type mockChain struct {
 	isHolding bool
 	// isForgetful makes the chain keep no record, so that a long test stays fast.
 	isForgetful bool
+	// incompleteCount is the number of members that lack bytes.
+	incompleteCount int
 }
 
 type mockServer struct {
@@ -248,6 +250,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 			read := protocol.ReadRequest{Epoch: index.Epoch, Name: index.File, Offset: index.Range.Start, Length: index.Range.Length()}
 			response, err = s.serveRead(read.Append(nil))
 		}
+	case protocol.TypeCopies:
+		response = transport.EncodeJSON(protocol.CopiesResponse{CopyCount: len(chain.projection.Members) - chain.incompleteCount, MapVersion: m.Version})
 	case protocol.TypeSpace:
 		response = transport.EncodeJSON(chain.projection.Chain)
 		if chain.isFull {

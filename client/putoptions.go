@@ -2,11 +2,7 @@ package client
 
 import (
 	"context"
-	"math"
 	"time"
-
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/manifest"
 )
 
 type uploadOption func(*upload)
@@ -38,38 +34,8 @@ func (u *upload) waitToSend(ctx context.Context, sizeBytes int) error {
 }
 
 // ReportCopies makes a successful PutObject or CompareObject set copyCount: the lowest number
-// of complete members among the chains that hold the object.
+// of complete members among the chains that hold the object. Each of them is asked. If one
+// does not answer, CompareObject fails, and PutObject sets 0.
 func ReportCopies(copyCount *int) PutOption {
 	return uploadOption(func(u *upload) { u.copyCount = copyCount })
-}
-
-// reportCopies follows the requests for m and its blobs, which have updated the projections.
-func (u *upload) reportCopies(m *manifest.Manifest) {
-	if u.copyCount == nil {
-		return
-	}
-	clusterMap := u.client.topology.clusterMap.Load()
-	// The manifest is on the slot's owner or on an earlier one.
-	owner, earlier := clusterMap.TraceSlot(cluster.ComputeSlot([]byte(u.name)))
-	chainIDs := []uint32{owner}
-	for _, tenure := range earlier {
-		chainIDs = append(chainIDs, tenure.Chain)
-	}
-	switch {
-	case m.Root.Height > 1:
-		// The root does not show the chains of the content blobs.
-		for chainID := range uint32(len(clusterMap.Chains)) {
-			chainIDs = append(chainIDs, chainID)
-		}
-	case !m.IsWithheld():
-		for _, pointer := range m.Root.Pointers {
-			chainIDs = append(chainIDs, pointer.File.Chain)
-		}
-	}
-	*u.copyCount = math.MaxInt
-	for _, chainID := range chainIDs {
-		if projection := u.client.topology.findChain(chainID).projection.Load(); projection != nil {
-			*u.copyCount = min(*u.copyCount, projection.FindMember(projection.Tail().Name)+1)
-		}
-	}
 }

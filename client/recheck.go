@@ -74,8 +74,12 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	depth := min(max(b.bufferBytes/2/record.MaxBlobBytes, 1), maxUploadDepth)
 	checks := newPipeline(ctx, b.client.runtime, depth, b.retainIfLost)
 	defer checks.close()
-	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) { return b.existing.loadIndexToCompare(ctx, pointer) }
+	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) {
+		b.addBlobChain(pointer.File.Chain)
+		return b.existing.loadIndexToCompare(ctx, pointer)
+	}
 	err := b.existing.walkBlobs(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
+		b.addBlobChain(pointer.File.Chain)
 		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}}
 		if b.hasSource {
 			var err error

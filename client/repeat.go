@@ -20,7 +20,9 @@ func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 		// The manifest is lost, and the head may be able to restore it from the content.
 		switch comparison := u.compareInline(ctx); {
 		case comparison == nil:
-			u.reportCopies(&manifest.Manifest{})
+			if err := u.reportExistingCopies(ctx); err != nil {
+				return Object{}, err
+			}
 			return u.client.StatObject(ctx, u.name)
 		case errors.Is(comparison, errOtherContent):
 			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
@@ -44,10 +46,12 @@ func (u *upload) confirmExisting(ctx context.Context, existing *ObjectReader) (O
 	if errors.Is(err, errOtherContent) {
 		err = protocol.Errorf(ErrWritten, "object %q exists with other bytes (%s)", u.name, existing.describeContent())
 	}
+	if err == nil {
+		err = u.reportExistingCopies(ctx)
+	}
 	if err != nil {
 		return Object{}, err
 	}
-	u.reportCopies(existing.manifest)
 	return existing.Object, nil
 }
 

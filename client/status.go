@@ -159,10 +159,10 @@ func addSlots(chains []ChainStatus, m *cluster.Map) {
 func (s *ChainStatus) addMember(projection *cluster.Projection, index int, report *ServerStatus) {
 	member := projection.Members[index]
 	added := MemberStatus{Name: member.Name, Address: member.Address, Role: projection.Role(index), Reachable: report != nil}
-	isCurrent := report != nil && report.Projection.ID() == projection.ID() && report.Incarnation == member.Incarnation
+	isCurrent := report != nil && report.CopyReport().IsFromMember(projection)
 	s.Writable = s.Writable && isCurrent && report.IsServing && !report.IsFull
 	if isCurrent {
-		added.MissingBytes = report.MissingBytes
+		added.MissingBytes = report.CopyReport().MissingBytes
 		added.UnarchivedBytes = report.UnarchivedBytes
 		s.Full = s.Full || report.IsFull
 		s.HandoverObstacle = cmp.Or(s.HandoverObstacle, report.HandoverObstacle)

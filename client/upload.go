@@ -97,6 +97,8 @@ type upload struct {
 	pending *buffer.Buffer
 	// hasher covers the bytes before pending, and pending too once that is final.
 	hasher *contentHasher
+	// blobChains are the chains of the blobs that were stored or checked so far.
+	blobChains []uint32
 }
 
 func (c *Client) newUpload(name string, source io.Reader, options []PutOption) (*upload, error) {
@@ -196,7 +198,11 @@ func (u *upload) newBuilder(ctx context.Context) *manifest.Builder {
 	return &manifest.Builder{Layout: u.layout, StoreIndex: func(encoded []byte) (manifest.BlobPointer, error) {
 		blob := buffer.Copy(encoded)
 		defer blob.Release()
-		return u.appendBlob(ctx, u.newBlobRecord(), blob, 0)
+		pointer, err := u.appendBlob(ctx, u.newBlobRecord(), blob, 0)
+		if err == nil {
+			u.addBlobChain(pointer.File.Chain)
+		}
+		return pointer, err
 	}}
 }
 
@@ -219,6 +225,7 @@ func (u *upload) appendContent(ctx context.Context, add func(manifest.BlobPointe
 		// A buffer that another task released would stay in that processor's private
 		// slot of the pool, which nearly doubles the memory of a long upload.
 		stored.blob.Release()
+		u.addBlobChain(stored.pointer.File.Chain)
 		return add(stored.pointer)
 	})
 	defer appends.close()
@@ -286,9 +293,9 @@ func (u *upload) writeManifest(ctx context.Context, m *manifest.Manifest) (Objec
 	}
 	m.UnixNanos = u.client.runtime.Now().UnixNano()
 	object := record.Record{Kind: record.KindObject, Name: u.name, Attributes: m.Append(nil)}
-	_, err := u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
+	receipt, err := u.client.writeBytes(ctx, object, m.Encode(), appendOptions{})
 	if err == nil {
-		u.reportCopies(m)
+		u.reportNewCopies(ctx, receipt)
 		return newObject(u.name, m.Summary), nil
 	}
 	// A retry keeps its request ID and gets the receipt, so ErrWritten means that another call has the name.

@@ -19,7 +19,7 @@ var operationNames = map[protocol.Type]string{
 	protocol.TypeCompare: "compare", protocol.TypeRead: "read", protocol.TypeIndex: "read_index", protocol.TypeList: "list",
 	protocol.TypeStatus: "status", protocol.TypeRegistryStatus: "registry_status", protocol.TypeHistory: "epochs", protocol.TypeUsage: "usage",
 	protocol.TypeChangeMap: "change_map", protocol.TypeVerify: "verify", protocol.TypeLosses: "list_losses", protocol.TypeFreeze: "freeze",
-	protocol.TypeCompactRevocations: "compact_revocations", protocol.TypeRevocationList: "list_revocations",
+	protocol.TypeCopies: "count_copies", protocol.TypeCompactRevocations: "compact_revocations", protocol.TypeRevocationList: "list_revocations",
 }
 
 // writeOperationNames refine "write". They equal those of HTTP.

@@ -38,6 +38,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeCompare:        {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleCompare},
 		protocol.TypeRead:           {access.Describe, smallRequestBytes, false, s.handleRead},
 		protocol.TypeIndex:          {access.Describe, smallRequestBytes, false, s.handleIndex},
+		protocol.TypeCopies:         {access.Describe, smallRequestBytes, false, answerJSONAsync(s.countCopies)},
 		protocol.TypeList:           {access.Read, smallRequestBytes, false, s.handleList},
 		protocol.TypeUsage:          {access.Read, smallRequestBytes, false, s.handleUsage},
 		protocol.TypeStatus:         {access.Monitor, smallRequestBytes, true, s.handleStatus},
@@ -157,7 +158,17 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 }
 
 func (s *Server) handleStatus(_ *session, request *transport.Request) error {
-	request.ReplyJSON(s.Status(), nil)
+	var query protocol.StatusRequest
+	if len(request.Body.Bytes) > 0 {
+		if err := request.DecodeJSON(&query); err != nil {
+			return err
+		}
+	}
+	if query.ConfirmsEpoch {
+		s.config.Runtime.Go(func() { request.ReplyJSON(s.confirmStatus(), nil) })
+	} else {
+		request.ReplyJSON(s.Status(), nil)
+	}
 	return nil
 }
 

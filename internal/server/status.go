@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -11,8 +13,28 @@ import (
 // maxReportedLogs bounds ServerStatus.Missing.
 const maxReportedLogs = 16
 
+// statusConfirmationTimeout keeps a server that cannot confirm its epoch from counting as down.
+const statusConfirmationTimeout = time.Second
+
 // ConnectionCount returns the number of open connections of the wire protocol.
 func (s *Server) ConnectionCount() int { return s.transport.ConnectionCount() }
+
+// confirmStatus is Status after an attempt to confirm the epoch. It blocks.
+func (s *Server) confirmStatus() protocol.ServerStatus {
+	view := s.epochs.View()
+	var isConfirmed atomic.Bool
+	if view.IsServing() {
+		finished := s.config.Runtime.NewSignal()
+		s.epochs.StartConfirmation(view, func(err error) {
+			isConfirmed.Store(err == nil)
+			finished.Notify()
+		})
+		finished.Wait(s.tasks.Context(), statusConfirmationTimeout)
+	}
+	status := s.Status()
+	status.IsEpochConfirmed = isConfirmed.Load() && status.Projection.ID() == view.Projection.ID()
+	return status
+}
 
 // Status returns this server's view of itself. It does not block.
 func (s *Server) Status() protocol.ServerStatus {
@@ -23,7 +45,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.config.Store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
-		Memory: s.Admission().Status(), PeakRates: s.manager.ListPeakRates(),
+		Memory: s.Admission().Status(), PeakRates: s.manager.ListPeakRates(), CountsFailedDisks: true,
 		Counters: protocol.Counters{
 			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors, ArchivedBytes: health.ArchivedBytes,
 			ReusedSegments: health.ReusedSegmentCount,

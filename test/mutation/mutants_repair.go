@@ -6,7 +6,16 @@ var _ = registerMutants([]mutant{
 		{"server/repair/source.go", "case fetch.Range.IsEmpty():", "case fetch.Range.IsEmpty() || !r.Epochs.View().IsServing():"},
 	}},
 	{"R14", "A retiring server leaves before the others hold everything", nameScript("TestR14RetiringServerStaysUntilTheOthersHoldEverything"), []edit{
-		{"server/membership/replacement.go", " || *heartbeat.MissingBytes > 0", ""},
+		{"wire/protocol/copies.go", " && *report.MissingBytes == 0", ""},
+	}},
+	{"R14", "A retiring server leaves without a replacement", nameScript("TestR14RetiringServerStaysWithoutItsReplacement"), []edit{
+		{"server/membership/replacement.go", "len(staying) >= cluster.ReplicaCount", "len(staying) >= 2"},
+	}},
+	{"R14", "A server in an old epoch is a complete copy", testID{"internal/ops/admin", "TestPlansDescribeCopiesOrRefuse"}, []edit{
+		{"wire/protocol/copies.go", "isConfirmed := false", "isConfirmed := true"},
+	}},
+	{"R14", "A status claims a confirmation that failed", nameScript("TestR14OnlyTheLatestEpochIsConfirmedInAStatus"), []edit{
+		{"server/status.go", "isConfirmed.Store(err == nil)", "isConfirmed.Store(true)"},
 	}},
 	{"R14", "A retiring server leaves although a provisional seal lists it", nameScript("TestR14RetiringServerStaysWhileAProvisionalSealListsIt"), []edit{
 		{"server/membership/replacement.go", "slices.Contains(seal.PendingMembers, name)", "false && slices.Contains(seal.PendingMembers, name)"},

@@ -45,6 +45,7 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 	requests := []frameRequest{
 		{protocol.TypeTopology, classDiscover, empty, false},
 		{protocol.TypeSpace, classWrite, encodeJSON(epoch), false},
+		{protocol.TypeCopies, classDescribe, encodeJSON(epoch), false},
 		{protocol.TypeUsage, classRead, empty, false},
 		{protocol.TypeStatus, classMonitor, nil, false},
 		{protocol.TypeRegistryStatus, classMonitor, nil, false},

@@ -247,6 +247,8 @@ func describeRepair(c *Chain) (texts []string) {
 			}
 		} else if member.Condition != ServerRepairing {
 			continue
+		} else if member.isUnchecked() {
+			text = member.Name + " has not proven yet that its copy is complete"
 		}
 		texts = append(texts, text)
 	}

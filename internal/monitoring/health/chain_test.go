@@ -35,6 +35,7 @@ func TestAssessChain(t *testing.T) {
 		{"alarm", func(c *chain, _ *report) { c.Alarms = []string{"a: text"} }, "degraded [alarm]"},
 		{"provisional seal", func(c *chain, _ *report) { c.ProvisionalSeals = []client.ProvisionalSeal{{}} }, "degraded [provisional seal]"},
 		{"missing bytes", func(c *chain, _ *report) { c.Members[0].MissingBytes = new(uint64(1)) }, "repairing [repairing]"},
+		{"unknown missing bytes", func(_ *chain, r *report) { r.IsServing = true }, "repairing [repairing]"},
 		{"low space", func(_ *chain, r *report) { r.Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 9}} }, "healthy [low space]"},
 		{"space on both classes of disk", setAvailableBytes(26, 11), "healthy []"},
 		{"low archive space", setAvailableBytes(100, 9), "healthy [low space]"},

@@ -77,10 +77,15 @@ func (s *Server) selectCondition(state cluster.ServerState, isReachable bool) st
 		return ServerRetiring
 	case s.Role == roleAbsent:
 		return ServerReturning
-	case s.Role == "repairing" || s.MissingBytes != nil && *s.MissingBytes > 0:
+	case s.Role == "repairing" || s.MissingBytes != nil && *s.MissingBytes > 0 || s.isUnchecked():
 		return ServerRepairing
 	}
 	return ServerServing
+}
+
+// isUnchecked reports whether a serving member does not know yet what it lacks.
+func (s *Server) isUnchecked() bool {
+	return s.Report != nil && s.Report.IsServing && s.Report.CopyReport().MissingBytes == nil
 }
 
 // sumClassSpace returns the space of a server's archive disks, or of its log disks.

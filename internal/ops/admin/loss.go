@@ -105,6 +105,7 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 		return nil, err
 	}
 	plan := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}
+	plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
 	status := s.Statuses[name]
 	if slices.Contains(server.LostDisks, diskName) {
 		plan.addEffect("disk %s of %s is already lost", diskName, name)
@@ -125,13 +126,11 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	}
 	nextServer := plan.Next.FindChain(name).FindServer(name)
 	nextServer.LostDisks = append(nextServer.LostDisks, disk.ID)
-	// A server may still count the bytes of a failed disk as held.
-	remaining := slices.DeleteFunc(s.listCompleteCopies(chain), func(other string) bool { return other == name && disk.State == protocol.DiskFailed })
+	remaining := s.listCompleteCopies(chain)
 	plan.addEffect("%s abandons disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
 	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
 		return nil, err
 	}
-	plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
 	return plan.finish(s.Map)
 }
 

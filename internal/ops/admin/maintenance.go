@@ -11,61 +11,72 @@ import (
 // minimumCopies is the number of members that a chain needs to accept writes.
 const minimumCopies = 2
 
-// selectServers returns the names of the chain servers that have one of names or
-// run on a host that has. A host contributes only its active and drained servers.
-func selectServers(m *cluster.Map, names []string) ([]string, error) {
-	var selected []string
+// selectServers returns the names of the chain servers that have one of names or run on a host
+// that has. It returns a host's retiring servers separately, since their state cannot change.
+func selectServers(m *cluster.Map, names []string) (selected, retiring []string, err error) {
 	for _, name := range names {
 		isKnown := false
 		for _, server := range listUsableServers(m) {
-			isKnown = isKnown || server.Name == name || server.Host == name
-			if server.Name == name && server.State == cluster.ServerRetiring {
-				return nil, refusef("server %s is being replaced, and leaves its chain by itself", name)
+			if server.Name != name && server.Host != name {
+				continue
 			}
-			if (server.Name == name || server.Host == name) && server.State != cluster.ServerRetiring &&
-				findSpare(m, server.Name) < 0 && !slices.Contains(selected, server.Name) {
+			isKnown = true
+			switch {
+			case server.Name == name && server.State == cluster.ServerRetiring:
+				return nil, nil, refusef("server %s is being replaced, and leaves its chain by itself", name)
+			case findSpare(m, server.Name) >= 0 || slices.Contains(selected, server.Name) || slices.Contains(retiring, server.Name):
+			case server.State == cluster.ServerRetiring:
+				retiring = append(retiring, server.Name)
+			default:
 				selected = append(selected, server.Name)
 			}
 		}
 		if !isKnown {
-			return nil, invalidf("cluster map version %d has no server or host called %q that is not lost", m.Version, name)
+			return nil, nil, invalidf("cluster map version %d has no server or host called %q that is not lost", m.Version, name)
 		}
 	}
-	return selected, nil
+	return selected, retiring, nil
 }
 
-// planState sets the state of the servers and hosts called names.
-func planState(s Snapshot, names []string, state cluster.ServerState) (plan *Plan, selected []string, err error) {
-	if selected, err = selectServers(s.Map, names); err != nil {
-		return nil, nil, err
+// planState sets the state of the servers and hosts called names, and returns the result of selectServers.
+func planState(s Snapshot, names []string, state cluster.ServerState) (plan *Plan, selected, retiring []string, err error) {
+	if selected, retiring, err = selectServers(s.Map, names); err != nil {
+		return nil, nil, nil, err
 	}
 	plan = &Plan{Next: s.Map.Next()}
 	for _, name := range selected {
-		chain := plan.Next.FindChain(name)
-		chain.FindServer(name).State = state
-		plan.watchedChains = append(plan.watchedChains, chain.ID)
+		plan.Next.FindChain(name).FindServer(name).State = state
 	}
-	if len(selected) == 0 {
+	for _, name := range slices.Concat(selected, retiring) {
+		plan.watchedChains = append(plan.watchedChains, s.Map.FindChain(name).ID)
+	}
+	if len(plan.watchedChains) == 0 {
 		plan.addEffect("%q has no server in a chain; no chain's copies change", names)
 	}
-	return plan, selected, nil
+	return plan, selected, retiring, nil
 }
 
-// PlanDrain takes the servers and hosts called names out of their chains. It
-// refuses to remove a member unless two complete copies stay in its chain.
+// PlanDrain takes the servers and hosts called names out of their chains. It refuses unless
+// two complete copies stay in each chain without them, and without the hosts' retiring servers.
 func PlanDrain(s Snapshot, names []string) (*Plan, error) {
-	plan, selected, err := planState(s, names, cluster.ServerDrained)
+	plan, selected, retiring, err := planState(s, names, cluster.ServerDrained)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range selected {
+	isRetiring := func(name string) bool { return slices.Contains(retiring, name) }
+	for _, name := range slices.Concat(selected, retiring) {
 		chain := plan.Next.FindChain(name)
-		before, after := s.listCompleteCopies(chain), s.listCompleteCopies(chain, cluster.ServerDrained)
-		if len(after) < minimumCopies {
+		before := s.listCompleteCopies(chain)
+		after := slices.DeleteFunc(s.listCompleteCopies(chain, cluster.ServerDrained), isRetiring)
+		switch {
+		case len(after) < minimumCopies:
 			return nil, refusef("draining %s would leave chain %d with %s, and it needs %d to accept appends; see `chainstore status`",
 				name, chain.ID, formatCopies(after), minimumCopies)
+		case isRetiring(name):
+			plan.addEffect("%s is being replaced, and leaves chain %d when it stops; the chain then goes from %d to %s", name, chain.ID, len(before), formatCopies(after))
+		default:
+			plan.addEffect("%s leaves chain %d, which goes from %d to %s; it keeps its data", name, chain.ID, len(before), formatCopies(after))
 		}
-		plan.addEffect("%s leaves chain %d, which goes from %d to %s; it keeps its data", name, chain.ID, len(before), formatCopies(after))
 	}
 	plan.describePending = func(s Snapshot) string {
 		for _, name := range selected {
@@ -87,7 +98,7 @@ func PlanDrain(s Snapshot, names []string) (*Plan, error) {
 
 // PlanUndrain lets the servers and hosts called names rejoin their chains.
 func PlanUndrain(s Snapshot, names []string) (*Plan, error) {
-	plan, selected, err := planState(s, names, cluster.ServerActive)
+	plan, selected, retiring, err := planState(s, names, cluster.ServerActive)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +106,14 @@ func PlanUndrain(s Snapshot, names []string) (*Plan, error) {
 		chain := plan.Next.FindChain(name)
 		plan.addEffect("%s rejoins chain %d, which has %s, and copies what it missed", name, chain.ID, formatCopies(s.listCompleteCopies(chain)))
 	}
-	plan.describePending = func(s Snapshot) string { return s.describePendingServers(selected) }
+	for _, name := range retiring {
+		plan.addEffect("%s is being replaced, and is a member of chain %d while it runs", name, s.Map.FindChain(name).ID)
+	}
+	plan.describePending = func(s Snapshot) string {
+		// A retiring server may have left the map, or be down permanently.
+		running := slices.DeleteFunc(slices.Clone(retiring), func(name string) bool { return s.Statuses[name] == nil })
+		return s.describePendingServers(slices.Concat(selected, running))
+	}
 	return plan.finish(s.Map)
 }
 
@@ -130,7 +148,6 @@ func PlanReplace(s Snapshot, name, spareName string) (*Plan, error) {
 	if server.State != cluster.ServerLost {
 		plan.addEffect("%s leaves the cluster map once the other servers hold everything; keep its disks until then", name)
 	}
-	remaining = slices.DeleteFunc(remaining, func(other cluster.Server) bool { return other.State == cluster.ServerDrained })
 	plan.describePending = func(s Snapshot) string {
 		if pending := s.describePendingServers(listNames(remaining)); pending != "" {
 			return pending

@@ -47,12 +47,28 @@ func commitEpoch(s Snapshot, seals []cluster.Seal, memberNames ...string) {
 	for _, name := range memberNames {
 		s.Statuses[name].Projection = projection
 		s.Statuses[name].IsServing = true
+		s.Statuses[name].IsEpochConfirmed = true
 	}
 }
 
 type fault func(Snapshot)
 
 func stopServer(name string) fault { return func(s Snapshot) { delete(s.Statuses, name) } }
+
+// omitConfirmations makes the servers answer as those of an older release, or as those that cannot confirm their epoch.
+func omitConfirmations(s Snapshot) {
+	for _, status := range s.Statuses {
+		status.IsEpochConfirmed = false
+	}
+}
+
+// failDisk leaves MissingBytes at 0, which countsFailedDisks makes credible.
+func failDisk(name string, countsFailedDisks bool) fault {
+	return func(s Snapshot) {
+		s.Statuses[name].Disks[0].State = protocol.DiskFailed
+		s.Statuses[name].CountsFailedDisks = countsFailedDisks
+	}
+}
 
 func restartServer(name string) fault { return func(s Snapshot) { s.Statuses[name].Incarnation++ } }
 
@@ -112,12 +128,18 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"drain during repair", []fault{damageRange("b", 0, 1)}, drain("a"), "", "1 complete copy (c)"},
 		{"drain beside restarted server", []fault{restartServer("b")}, drain("a"), "", "1 complete copy (c)"},
 		{"drain retiring server", []fault{setState("a", cluster.ServerRetiring)}, drain("a"), "", "being replaced"},
+		{"drain without confirmations", []fault{omitConfirmations}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
+		{"drain beside failed disk of an older release", []fault{failDisk("b", false)}, drain("a"), "", "1 complete copy (c)"},
+		{"drain beside repaired disk", []fault{failDisk("b", true)}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
+		{"drain host of retiring server", []fault{setState("a", cluster.ServerRetiring), stopServer("b")}, drain("host-a"), "", "1 complete copy (c)"},
 		{"drain unknown server", nil, drain("q"), "", `"q"`},
 
 		{"lose stopped server", []fault{stopServer("a")}, loseServers(false, "a"), "keeps 2 complete copies (b, c)", ""},
 		{"lose running server", nil, loseServers(true, "a"), "", "still answers"},
 		{"lose last copy", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(false, "a"), "", "last copy"},
 		{"lose last copy on request", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(true, "a"), "warning: server a may hold", ""},
+		{"lose servers beside unconfirmed epoch", []fault{omitConfirmations, stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
+		{"lose servers beside failed disk", []fault{failDisk("c", false), stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
 		{"lose pending server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
 		{"lose whole chain", []fault{stopServer("a"), stopServer("b"), stopServer("c")}, loseServers(true, "a", "b", "c"), "", "no server left"},
 		{"lose spare", nil, loseServers(false, "s"), "spare s leaves", ""},
@@ -145,7 +167,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"add short chain", nil, addChain("x", "y"), "", "needs 3 servers"},
 		{"set fractional delay", nil, func(s Snapshot) (*Plan, error) { return PlanSpareDelay(s, time.Millisecond) }, "", "1ms"},
 
-		{"rebuild with lost server", []fault{stopServer("a"), stopServer("s")}, rebuild("a"), "a never joins again", ""},
+		{"rebuild with lost server", []fault{omitConfirmations, stopServer("a")}, rebuild("a"), "a never joins again", ""},
 		{"rebuild with silent server", []fault{stopServer("a")}, rebuild(), "", "--lost a"},
 		{"rebuild with missing disk", []fault{unmountDisk("a")}, rebuild(), "", "is missing"},
 		{"rebuild with two lost servers", []fault{stopServer("a"), stopServer("b")}, rebuild("a", "b"), "", "could have formed an epoch"},
@@ -168,6 +190,37 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 				t.Errorf("plan = %+v, %v; expected a change with effect %q", plan, err, testCase.expectedEffect)
 			}
 		})
+	}
+}
+
+func TestWaitLastsUntilTheCopyIsComplete(t *testing.T) {
+	replace := func(s Snapshot) (*Plan, error) { return PlanReplace(s, "a", "") }
+	undrain := func(s Snapshot) (*Plan, error) { return PlanUndrain(s, []string{"host-b"}) }
+	loseDisk := func(s Snapshot) (*Plan, error) { return PlanDeclareDiskLost(s, "b", "2", false) }
+	addLostDisk := func(s Snapshot) { s.Map.Chains[0].FindServer("b").LostDisks = []string{"2"} }
+	for _, testCase := range []struct {
+		name     string
+		faults   []fault
+		plan     planner
+		expected string
+	}{
+		{"undrain of an older release", []fault{omitConfirmations}, undrain, ""},
+		{"undrain with failed disk", []fault{failDisk("b", false)}, undrain, "b is repairing"},
+		{"undrain of retiring server", []fault{setState("b", cluster.ServerRetiring), damageRange("b", 0, 1)}, undrain, "b is repairing"},
+		{"repeated loss of a disk", []fault{addLostDisk, damageRange("b", 0, 1)}, loseDisk, "b is repairing"},
+		{"replacement with drained server", []fault{setState("a", cluster.ServerLost), setState("b", cluster.ServerDrained), stopServer("b")}, replace, "b does not answer"},
+	} {
+		snapshot := buildSnapshot()
+		for _, inject := range testCase.faults {
+			inject(snapshot)
+		}
+		plan, err := testCase.plan(snapshot)
+		if err != nil {
+			t.Fatalf("%s: %v", testCase.name, err)
+		}
+		if actual := plan.describePending(snapshot); actual != testCase.expected {
+			t.Errorf("%s: pending = %q, expected %q", testCase.name, actual, testCase.expected)
+		}
 	}
 }
 

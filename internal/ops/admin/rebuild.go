@@ -145,6 +145,7 @@ func listChainServers(m *cluster.Map) []cluster.Server { return listUsableServer
 // planRebuild returns the map to restore, after checking that every server that
 // could know a newer epoch is heard or lost.
 func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, error) {
+	s.isRebuild = true
 	plan, err := PlanDeclareServersLost(s, lostNames, acceptsDataLoss)
 	if err != nil {
 		return nil, err

@@ -81,7 +81,7 @@ func callInParallel(servers []cluster.Server, call func(index int) error) error 
 // FetchStatus returns the status of the server at address.
 func (s *Session) FetchStatus(ctx context.Context, address string) (*protocol.ServerStatus, error) {
 	status := &protocol.ServerStatus{}
-	return status, s.callServer(ctx, address, protocol.TypeStatus, nil, status)
+	return status, s.callServer(ctx, address, protocol.TypeStatus, protocol.StatusRequest{ConfirmsEpoch: true}, status)
 }
 
 // FetchClusterMap returns the newest map that a sample of the servers has.

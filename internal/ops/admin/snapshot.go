@@ -6,6 +6,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ type Snapshot struct {
 	Map *cluster.Map
 	// Statuses is indexed by server name, and lacks the servers that did not answer.
 	Statuses map[string]*protocol.ServerStatus
+
+	// isRebuild is true if the registry is empty, and every server either answers or is being declared lost.
+	isRebuild bool
 }
 
 // Plan is a checked change of the cluster map.
@@ -95,20 +99,24 @@ func (s Snapshot) findLatestProjection(chain *cluster.Chain) *cluster.Projection
 	return latest
 }
 
-// listCompleteCopies returns the servers of chain that are known to hold every
-// committed byte: processes of its latest epoch that lack nothing. Servers whose
-// state is lost or one of excludedStates do not count.
+// listCompleteCopies applies protocol.ListCompleteCopies to chain. Servers whose state is lost
+// or one of excludedStates do not count.
 func (s Snapshot) listCompleteCopies(chain *cluster.Chain, excludedStates ...cluster.ServerState) []string {
-	var names []string
 	latest := s.findLatestProjection(chain)
+	var reports []protocol.CopyReport
 	for _, server := range chain.UsableServers() {
-		status := s.Statuses[server.Name]
-		if status != nil && !slices.Contains(excludedStates, server.State) && status.Projection.ID() == latest.ID() &&
-			latest.HasProcess(server.Name, status.Incarnation) && status.MissingBytes != nil && *status.MissingBytes == 0 {
-			names = append(names, server.Name)
+		if status := s.Statuses[server.Name]; status != nil && status.CopyReport().IsFromMember(latest) {
+			reports = append(reports, status.CopyReport())
 		}
 	}
-	return names
+	// No server can confirm through an empty registry. But a receipt of a newer epoch needs two
+	// servers that know it, and a rebuild lacks at most one here.
+	if s.isRebuild && len(reports) > 0 && len(reports) >= len(latest.Members)-1 {
+		reports[0].IsEpochConfirmed = true
+	}
+	return slices.DeleteFunc(protocol.ListCompleteCopies(latest, reports), func(name string) bool {
+		return slices.Contains(excludedStates, chain.FindServer(name).State)
+	})
 }
 
 // describeIncomplete says why the server called name is not yet a serving, full
@@ -121,8 +129,10 @@ func (s Snapshot) describeIncomplete(chain *cluster.Chain, name string) string {
 		return name + " does not answer"
 	case !status.IsServing || status.Projection.ID() != latest.ID():
 		return fmt.Sprintf("%s is not serving in chain %d", name, chain.ID)
-	case status.MissingBytes == nil || *status.MissingBytes > 0 || latest.Members[latest.FindMember(name)].Repairing:
+	case latest.Members[latest.FindMember(name)].Repairing:
 		return name + " is repairing"
+	case !slices.Contains(s.listCompleteCopies(chain), name):
+		return cmp.Or(s.describeUnadopted(chain), name+" is repairing")
 	}
 	return ""
 }

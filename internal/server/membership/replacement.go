@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // PlanMapChange returns the next cluster map if a retiring server of this chain
@@ -47,25 +48,23 @@ func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) 
 	return nil
 }
 
-// isReplaced reports whether the chain no longer needs the server called name:
-// no provisional seal lists it, and at least 2 active servers, all that there
-// are, hold everything.
+// isReplaced reports whether the chain no longer needs the server called name: no provisional
+// seal lists it, and the servers that stay are ReplicaCount or more complete copies. A drained
+// server stays, so the removal waits for its return.
 func (m *Monitor) isReplaced(name string, chain *cluster.Chain, history *cluster.History) bool {
 	if slices.ContainsFunc(history.ProvisionalSeals(), func(seal cluster.Seal) bool { return slices.Contains(seal.PendingMembers, name) }) {
 		return false
 	}
-	completeCount := 0
-	for _, server := range chain.Servers {
-		if server.State != cluster.ServerActive {
-			continue
+	var reports []protocol.CopyReport
+	for _, server := range chain.UsableServers() {
+		if heartbeat, isAnswering := m.FindHeartbeat(server.Name); isAnswering {
+			reports = append(reports, heartbeat.CopyReport())
 		}
-		heartbeat, isAnswering := m.FindHeartbeat(server.Name)
-		if !isAnswering || !heartbeat.IsServing || heartbeat.Epoch != m.projection.ID() || heartbeat.MissingBytes == nil || *heartbeat.MissingBytes > 0 {
-			return false
-		}
-		completeCount++
 	}
-	return completeCount >= 2
+	complete := protocol.ListCompleteCopies(m.projection, reports)
+	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
+	isIncomplete := func(server cluster.Server) bool { return !slices.Contains(complete, server.Name) }
+	return len(staying) >= cluster.ReplicaCount && !slices.ContainsFunc(staying, isIncomplete)
 }
 
 // planRecall puts a server back into the map, as retiring, if its removal raced with an

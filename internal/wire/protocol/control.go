@@ -210,6 +210,12 @@ type LatencyHistogram struct {
 	Sum     time.Duration              `json:"sum_ns"`
 }
 
+// StatusRequest asks for a ServerStatus.
+type StatusRequest struct {
+	// ConfirmsEpoch makes the server try, for up to a second, to set IsEpochConfirmed.
+	ConfirmsEpoch bool `json:"confirms_epoch,omitempty"`
+}
+
 // ServerStatus is one server's view of itself.
 type ServerStatus struct {
 	Name        string `json:"name"`
@@ -222,12 +228,17 @@ type ServerStatus struct {
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsServing is true if Projection names this process and it is not sealed.
 	IsServing bool `json:"is_serving"`
+	// IsEpochConfirmed is true if the server confirmed, after the request arrived, that
+	// Projection is its chain's latest. Older releases omit it.
+	IsEpochConfirmed bool `json:"is_epoch_confirmed,omitempty"`
 	// IsFull is true if the server has no space for blobs.
 	IsFull bool `json:"is_full"`
 	// StoredBytes is the visible length of all of the chain's logs.
 	StoredBytes uint64 `json:"stored_bytes"`
 	// MissingBytes of them are absent or damaged here. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes"`
+	// CountsFailedDisks is true if MissingBytes includes the content of every failed disk. Older releases omit it.
+	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`

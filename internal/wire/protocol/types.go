@@ -16,7 +16,7 @@ const (
 	TypeWrite          Type = 12 // WriteRequest, Receipt
 	TypeRead           Type = 13 // ReadRequest, checksum (8 bytes) and data
 	TypeList           Type = 14 // ListRequest, ListResponse
-	TypeStatus         Type = 15 // empty, ServerStatus
+	TypeStatus         Type = 15 // empty or StatusRequest, ServerStatus
 	TypeRegistryStatus Type = 16 // empty, []RegistryNode
 	TypeHistory        Type = 17 // HistoryRequest, HistoryResponse
 	TypeSpace          Type = 18 // cluster.EpochID, the chain's ID; NoSpace if the chain takes no blob
@@ -24,6 +24,7 @@ const (
 	TypeIndex          Type = 20 // IndexRequest, checksum (8 bytes) and data
 	TypeCancel         Type = 21 // the call ID of an earlier request (8 bytes), no response
 	TypeUsage          Type = 25 // UsageRequest, UsageResponse
+	TypeCopies         Type = 26 // cluster.EpochID, CopiesResponse
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.

@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// CopyReport is what one server states about its copy of its chain's logs.
+type CopyReport struct {
+	Name        string
+	Incarnation uint64
+	Epoch       cluster.EpochID
+	IsServing   bool
+	// IsEpochConfirmed is true if the server has just confirmed that Epoch is the chain's latest.
+	IsEpochConfirmed bool
+	// MissingBytes is nil while unknown.
+	MissingBytes *uint64
+}
+
+// CopyReport returns the part of h that ListCompleteCopies needs.
+func (h *Heartbeat) CopyReport() CopyReport {
+	return CopyReport{Name: h.Name, Incarnation: h.Incarnation, Epoch: h.Epoch, IsServing: h.IsServing, MissingBytes: h.MissingBytes}
+}
+
+// CopyReport returns the part of s that ListCompleteCopies needs.
+func (s *ServerStatus) CopyReport() CopyReport {
+	report := CopyReport{Name: s.Name, Incarnation: s.Incarnation, Epoch: s.Projection.ID(), IsServing: s.IsServing, IsEpochConfirmed: s.IsEpochConfirmed}
+	if s.CountsFailedDisks || !slices.ContainsFunc(s.Disks, func(disk DiskStatus) bool { return disk.State == DiskFailed }) {
+		report.MissingBytes = s.MissingBytes
+	}
+	return report
+}
+
+// IsFromMember reports whether r comes from a process that projection names, and that has adopted it.
+func (r CopyReport) IsFromMember(projection *cluster.Projection) bool {
+	return r.Epoch == projection.ID() && projection.HasProcess(r.Name, r.Incarnation)
+}
+
+// ListCompleteCopies defines a complete copy. It returns the servers that are proven to hold
+// every committed byte: members of projection that lack nothing, provided that no newer epoch
+// exists. reports has at most one entry per server. What is unknown counts as no copy.
+//
+// No newer epoch exists if a member has confirmed that, or if all members of a writable epoch
+// still serve in it, because its successor requires one of them to be fenced.
+func ListCompleteCopies(projection *cluster.Projection, reports []CopyReport) []string {
+	var names []string
+	servingCount := 0
+	isConfirmed := false
+	for _, report := range reports {
+		if !report.IsFromMember(projection) {
+			continue
+		}
+		if report.IsServing {
+			servingCount++
+		}
+		isConfirmed = isConfirmed || report.IsEpochConfirmed
+		if report.MissingBytes != nil && *report.MissingBytes == 0 {
+			names = append(names, report.Name)
+		}
+	}
+	if isConfirmed || servingCount >= 2 && servingCount == len(projection.Members) {
+		return names
+	}
+	return nil
+}
+
+// CopiesResponse counts the complete copies of a chain.
+type CopiesResponse struct {
+	CopyCount int `json:"copy_count"`
+	// MapVersion is that of the server's cluster map.
+	MapVersion uint64 `json:"map_version"`
+}
