@@ -3,42 +3,126 @@
 It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE.
 """
 
-import json, os, pathlib, ssl, urllib.parse
+import contextlib, os, pathlib, re, ssl, urllib.parse
+from collections.abc import Iterator
+from http import HTTPStatus
+from typing import Any
 
-import yarl
-from fsspec.implementations.http import HTTPFileSystem
+import aiohttp, yarl
+from fsspec.asyn import sync_wrapper
+from fsspec.implementations.http import HTTPFileSystem, has_magic
 
 
 class ChainstoreFileSystem(HTTPFileSystem):
-    def __init__(self, **options):
+    def __init__(self, **options: Any) -> None:
         if "TOKEN_FILE" in os.environ:
             options["headers"] = {"Authorization": "Bearer " + pathlib.Path(os.environ["TOKEN_FILE"]).read_text().strip()}
         if "CA_FILE" in os.environ:
             options["ssl"] = ssl.create_default_context(cafile=os.environ["CA_FILE"])
+        # The server redirects a directory's name to its index, and aiohttp would decode the path on the way.
+        options["allow_redirects"] = False
         super().__init__(**options)
 
-    def encode_url(self, name):
+    def encode_url(self, name: str) -> yarl.URL:
         return yarl.URL(os.environ["URL"] + "/v1/objects/" + urllib.parse.quote(name), encoded=True)
 
-    async def _ls(self, name, detail=True, **_):
-        headers = {**self.kwargs.get("headers", {}), "Accept": "application/json"}
-        index = json.loads(await self._cat_file((name.rstrip("/") + "/").lstrip("/"), headers=headers))
-        entries = [
+    def _raise_not_found_for_status(self, response: aiohttp.ClientResponse, name: str) -> None:
+        """Accept only a response about an object."""
+        check_status(response, name)
+        if is_directory(response):
+            raise IsADirectoryError(name)
+
+    async def _ls(self, name: str, detail: bool = True, **_: Any) -> list[dict[str, Any]] | list[str]:
+        try:
+            entries = await self._list_directory(name)
+        except FileNotFoundError:
+            entries = [await self._info(name)]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    # HTTPFileSystem binds ls to its own _ls, which parses the links of the HTML index.
+    ls = sync_wrapper(_ls)
+
+    async def _list_directory(self, name: str) -> list[dict[str, Any]]:
+        session = await self.set_session()
+        url = self.encode_url((name.rstrip("/") + "/").lstrip("/")).with_query(format="json")
+        with convert_connection_errors(name):
+            async with session.get(url, **self.kwargs) as response:
+                check_status(response, name)
+                index = await response.json()
+        return [
             {"name": entry["name"].rstrip("/"), "size": entry.get("size", 0), "type": "file" if "size" in entry else "directory"}
             for entry in index["entries"]
         ]
-        return entries if detail else [entry["name"] for entry in entries]
 
-    async def _info(self, name, **_):
+    async def _info(self, name: str, **_: Any) -> dict[str, Any]:
         session = await self.set_session()
-        async with session.head(self.encode_url(name), allow_redirects=True, **self.kwargs) as response:
-            self._raise_not_found_for_status(response, name)
-            if response.url.path.endswith("/"):
-                return {"name": name.rstrip("/"), "size": 0, "type": "directory"}
-            return {"name": name, "size": response.content_length, "type": "file"}
+        with convert_connection_errors(name):
+            async with session.head(self.encode_url(name), **self.kwargs) as response:
+                check_status(response, name)
+        if is_directory(response):
+            return {"name": name.rstrip("/"), "size": 0, "type": "directory"}
+        return {"name": name, "size": response.content_length, "type": "file"}
 
-    async def _exists(self, name, **_):
-        return await super()._exists(name, strict=True)
+    async def _find_type(self, name: str) -> str | None:
+        """Return None if name is absent. A name that is both an object and a directory is a file."""
+        try:
+            return (await self._info(name))["type"]
+        except FileNotFoundError:
+            return None
 
-    async def _isfile(self, name, **_):
-        return await self._exists(name) and (await self._info(name))["type"] == "file"
+    async def _exists(self, name: str, **_: Any) -> bool:
+        return await self._find_type(name) is not None
+
+    async def _isfile(self, name: str, **_: Any) -> bool:
+        return await self._find_type(name) == "file"
+
+    async def _isdir(self, name: str) -> bool:
+        return await self._find_type(name) == "directory"
+
+    def _open(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
+        if mode == "rb":
+            info = self.info(name)
+            if info["type"] == "directory":
+                raise IsADirectoryError(name)
+            size = size or info["size"]
+        return super()._open(name, mode, size=size, **options)
+
+    async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, **options: Any) -> Any:
+        # fsspec would copy nothing and report no error.
+        if isinstance(name, str) and not recursive and not has_magic(name) and await self._isdir(name):
+            raise IsADirectoryError(name)
+        return await super()._get(name, local_path, recursive=recursive, **options)
+
+    async def _get_file(self, name: str, local_path: Any, *arguments: Any, **options: Any) -> None:
+        try:
+            await super()._get_file(name, local_path, *arguments, **options)
+        except IsADirectoryError:
+            # A recursive get passes each directory too. The error can also be about local_path.
+            if not await self._isdir(name):
+                raise
+            os.makedirs(local_path, exist_ok=True)
+
+
+def is_directory(response: aiohttp.ClientResponse) -> bool:
+    return response.status == HTTPStatus.TEMPORARY_REDIRECT or response.url.path.endswith("/")
+
+
+def check_status(response: aiohttp.ClientResponse, name: str) -> None:
+    if response.status == HTTPStatus.NOT_FOUND:
+        raise FileNotFoundError(name)
+    response.raise_for_status()
+    # The server's own redirect is relative and adds a slash. Any other is a proxy's.
+    location = response.headers.get("Location", "")
+    if response.status >= HTTPStatus.MULTIPLE_CHOICES and not re.fullmatch("[^/]+/", location):
+        raise aiohttp.ClientError(f"the request for {name!r} got status {response.status} with Location {location!r}; correct the variable URL")
+
+
+@contextlib.contextmanager
+def convert_connection_errors(name: str) -> Iterator[None]:
+    """Raise no OSError except for proven absence: fsspec's walk takes every OSError for an empty directory."""
+    try:
+        yield
+    except FileNotFoundError:
+        raise
+    except OSError as error:
+        raise aiohttp.ClientConnectionError(f"look up {name!r}: {error!r}") from error

@@ -1,11 +1,13 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
+import socket
 from pathlib import Path
 
+import aiohttp
 from chainstore_fsspec import ChainstoreFileSystem
 
 filesystem = ChainstoreFileSystem()
-entries = filesystem.find("lab1/run-7", detail=True, on_error="raise")
+entries = filesystem.find("lab1/run-7", detail=True)
 for name, entry in entries.items():
     content = filesystem.cat_file(name)
     assert entry["size"] == filesystem.info(name)["size"] == len(content), name
@@ -21,3 +23,47 @@ assert filesystem.isdir(directory) and not filesystem.isfile(directory)
 assert not filesystem.exists("lab1/run-7/empty#absent")
 expected = sorted(name for name in entries if name.startswith(directory + "/") and name.endswith(".txt"))
 assert expected and filesystem.glob(directory + "/*.txt") == expected
+
+children = {name: entry for name, entry in entries.items() if name.rpartition("/")[0] == directory}
+assert filesystem.ls(directory, detail=False) == sorted(children)
+assert filesystem.ls(directory) == list(children.values())
+assert filesystem.ls(expected[0]) == [entries[expected[0]]]
+assert filesystem.find(expected[0]) == expected[:1]
+
+
+def expect_error(error_type, function, *arguments, **options):
+    try:
+        result = function(*arguments, **options)
+    except error_type:
+        return
+    raise AssertionError(f"{function.__name__}{arguments} returned {result!r:.200}, expected {error_type.__name__}")
+
+
+expect_error(FileNotFoundError, filesystem.ls, "lab1/run-7/absent")
+for name in directory, directory + "/":
+    expect_error(IsADirectoryError, filesystem.cat_file, name)
+    expect_error(IsADirectoryError, filesystem.open, name)
+    expect_error(IsADirectoryError, filesystem.get, name, "file")
+expect_error(IsADirectoryError, filesystem.cat, "lab1/run-7/*")
+
+copy_directory = Path.home() / "lab1/run-7"
+filesystem.get("lab1/run-7", str(copy_directory), recursive=True)
+copies = {str(path.relative_to(Path.home())): path.read_bytes() for path in copy_directory.rglob("*") if path.is_file()}
+assert copies == {name: Path(name.removeprefix("lab1/")).read_bytes() for name in entries}
+
+# A socket that is bound and does not listen refuses every connection.
+refusing_socket = socket.socket()
+refusing_socket.bind(("127.0.0.1", 0))
+
+
+class FailingFileSystem(ChainstoreFileSystem):
+    def encode_url(self, name):
+        url = super().encode_url(name)
+        return url.with_port(refusing_socket.getsockname()[1]) if name == directory + "/" else url
+
+
+failing = FailingFileSystem()
+expect_error(aiohttp.ClientError, failing.find, "lab1/run-7")
+expect_error(aiohttp.ClientError, failing.glob, "lab1/run-7/**/*.txt")
+expect_error(aiohttp.ClientError, list, failing.walk("lab1/run-7"))
+expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "failing"), recursive=True)
