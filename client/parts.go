@@ -80,6 +80,15 @@ func (c *Client) WriteParts(ctx context.Context, w io.Writer, name string, parts
 	return stream.drain()
 }
 
+// ComputePartsChecksum returns the checksum of what WriteParts gives, and reads no content.
+func (c *Client) ComputePartsChecksum(ctx context.Context, name string, parts []Part) (sum Checksum, err error) {
+	err = c.walkParts(ctx, name, parts, func(_ string, blob manifest.BlobPointer) error {
+		sum = sum.Combine(blob.Checksum, blob.Length)
+		return nil
+	})
+	return sum, err
+}
+
 // ComposeObject creates the object called name from its parts, and copies no content. The caller
 // states the checksum and the digest of what WriteParts gives. At least one part must have content.
 // It fails with ErrWritten if another call has created the object, whatever its content.

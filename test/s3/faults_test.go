@@ -2,12 +2,15 @@ package s3_test
 
 import (
 	"bytes"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
@@ -64,8 +67,24 @@ func TestUploadSurvivesItsServerAndOutageIsNotAbsence(t *testing.T) {
 	requests.Go(func() {
 		// The response has begun with white space when the copy fails.
 		actual := c.send(t, "PUT", findName("lab/copy", 0), nil, "X-Amz-Copy-Source", spread)
-		if actual.bodyError == nil || !strings.HasPrefix(string(actual.body), "<?xml") || strings.Contains(string(actual.body), "Result") {
-			t.Errorf("copy: body = %q, %v; expected white space and an abort", actual.body, actual.bodyError)
+		var failure struct {
+			XMLName xml.Name `xml:"Error"`
+			Code    string
+		}
+		if err := xml.Unmarshal(actual.expect(t, "200").body, &failure); err != nil || failure.Code != "ServiceUnavailable" || !actual.Close {
+			t.Errorf("copy: body = %q, %v, close = %t; expected white space, an error document and the end of the connection", actual.body, err, actual.Close)
+		}
+	})
+	requests.Go(func() {
+		// minio-go does not look for an error document in a 200 response.
+		store, err := minio.New(strings.TrimPrefix(c.cluster.FormatS3URL(0), "http://"), &minio.Options{Region: region, Transport: c.transport, MaxRetries: 1})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		destination := minio.CopyDestOptions{Bucket: "lab", Object: strings.TrimPrefix(findName("lab/copy", 0), "lab/")}
+		if result, err := store.CopyObject(t.Context(), destination, minio.CopySrcOptions{Bucket: "lab", Object: strings.TrimPrefix(spread, "lab/")}); err == nil {
+			t.Errorf("minio-go's copy = %+v, expected an error", result)
 		}
 	})
 	c.send(t, "GET", findName("lab/absent", 0), nil).expect(t, "404 NoSuchKey")

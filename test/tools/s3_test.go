@@ -173,6 +173,9 @@ func TestS3ToolsUnderFailures(t *testing.T) {
 	s := startS3Suite(t, false)
 	s.runEachTool(t, func(t *testing.T, tool s3Tool) {
 		s.requireSteps(t, tool, tool.name, "write", "read")
+		if tool.name == "samtools" {
+			s.requireSteps(t, tool, tool.name, "overwrite")
+		}
 
 		// The server has acted on a request whose response is damaged, so a retry repeats the write.
 		var responseCount atomic.Int64

@@ -21,6 +21,32 @@ func Compute(data []byte) Sum { return Sum(crc64nvme.Checksum(data)) }
 // Extend returns the checksum of the bytes that s covers followed by data.
 func (s Sum) Extend(data []byte) Sum { return Sum(crc64nvme.Update(uint64(s), data)) }
 
+// Combine returns the checksum of the bytes that s covers followed by the nextBytes bytes that next covers.
+func (s Sum) Combine(next Sum, nextBytes uint64) Sum {
+	// Each appended byte multiplies s by x^8. The initial value and the final XOR cancel out.
+	for power := polynomialOne >> 8; nextBytes > 0; nextBytes >>= 1 {
+		if nextBytes&1 != 0 {
+			s = multiplyPolynomials(s, power)
+		}
+		power = multiplyPolynomials(power, power)
+	}
+	return s ^ next
+}
+
+// polynomialOne is x^0 in the reflected bit order of the CRC.
+const polynomialOne Sum = 1 << 63
+
+// multiplyPolynomials returns a * b modulo the CRC's generator.
+func multiplyPolynomials(a, b Sum) (product Sum) {
+	for term := polynomialOne; term != 0; term >>= 1 {
+		if a&term != 0 {
+			product ^= b
+		}
+		b = b>>1 ^ (b&1)*reflectedPolynomial
+	}
+	return product
+}
+
 func (s Sum) String() string { return fmt.Sprintf("%s%016x", textPrefix, uint64(s)) }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -52,6 +52,8 @@ type Exchange struct {
 	Status      int
 	isCommitted bool
 	isBodyRead  bool
+	// AcceptsLateError is true if the committed response can still end in an error document.
+	AcceptsLateError bool
 	// isReadInterrupted is the only field that changes while another goroutine is in Read.
 	isReadInterrupted atomic.Bool
 }

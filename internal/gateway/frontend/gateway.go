@@ -72,14 +72,15 @@ func (g *Gateway) SelectClient(sizeBytes int64) *client.Client {
 }
 
 // Serve runs one request. dispatch returns its label for metrics and logs. sendError writes
-// the status and the body for a failure of dispatch, unless the response has begun.
+// the status and the body for a failure of dispatch, unless the response has begun
+// without Exchange.AcceptsLateError.
 func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispatch func(*Exchange) (operation string, err error), sendError func(*Exchange, error)) {
 	start := time.Now()
 	x := newExchange(g, writer, request)
 	defer x.Memory.Release()
 
 	operation, err := dispatch(x)
-	isAborted := err != nil && x.isCommitted
+	isAborted := err != nil && x.isCommitted && !x.AcceptsLateError
 	if err != nil && !isAborted {
 		x.EndTokenChecks()
 		sendError(x, err)

@@ -157,6 +157,9 @@ func (x *exchange) planCompletion(upload *multipartUpload, parts []storedPart) (
 
 // createFromParts creates the object, or finds that it has the same bytes. existing is zero if there was none.
 func (h *handler) createFromParts(x *exchange, c *completion, existing client.Object) (client.Object, error) {
+	if err := h.checkPartsChecksum(x, c, existing); err != nil {
+		return client.Object{}, err
+	}
 	digest, err := h.hashParts(x, c)
 	if err != nil {
 		return client.Object{}, err
@@ -191,6 +194,18 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 			return err
 		})
 	return object, x.ClassifyConflict(err)
+}
+
+// checkPartsChecksum refuses most other content without reading it, and so in time for a status code.
+func (h *handler) checkPartsChecksum(x *exchange, c *completion, existing client.Object) error {
+	if existing.Name == "" {
+		return nil
+	}
+	actual, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, c.parts)
+	if err == nil && actual != existing.Checksum {
+		return newOtherBytesError(existing)
+	}
+	return frontend.ClassifyReadError(err)
 }
 
 // findPartSize returns the size that all parts have, except for a smaller last one, or else zero.

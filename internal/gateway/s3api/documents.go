@@ -62,8 +62,8 @@ func (x *exchange) readXML(document any) error {
 }
 
 // sendSlowResult answers with the document of a write that can take minutes. As in S3, white space
-// keeps the connection alive meanwhile. A later failure aborts it, since not every client looks
-// for an error in a 200 response. write must not touch the response.
+// keeps the connection alive meanwhile, and a later failure is an error document in the 200
+// response. The AWS CLI would exit with 0 after an abort. write must not touch the response.
 func (x *exchange) sendSlowResult(write func() (document any, err error)) error {
 	x.Header.Set("Content-Type", xmlContentType)
 	finished := make(chan struct{})
@@ -75,6 +75,7 @@ func (x *exchange) sendSlowResult(write func() (document any, err error)) error 
 	}()
 	isCommitted := <-hasStarted
 	if err != nil {
+		x.AcceptsLateError = isCommitted
 		return err
 	}
 	x.EndTokenChecks()
@@ -98,6 +99,8 @@ func (x *exchange) sendWhiteSpace(finished <-chan struct{}) (hasStarted bool) {
 		if !x.Request.ProtoAtLeast(1, 1) {
 			return false
 		}
+		// The write may still fail. See sendError.
+		x.CloseAfterResponse()
 		if _, err := io.WriteString(x, text); err != nil {
 			return hasStarted
 		}

@@ -85,7 +85,14 @@ type errorDocument struct {
 	Message string
 }
 
-// sendError replaces an uncommitted response with err.
+// lateErrorDocument ends a 200 response. minio-go decodes any root element of a copy's response
+// as the result, and fails only because LastModified is not a time.
+type lateErrorDocument struct {
+	errorDocument
+	LastModified string
+}
+
+// sendError replaces an uncommitted response with err, or ends that of sendSlowResult.
 func sendError(x *frontend.Exchange, err error) {
 	failure := protocol.AsError(err)
 	answer, isKnown := answerByCode[failure.Code]
@@ -97,10 +104,18 @@ func sendError(x *frontend.Exchange, err error) {
 	if failure.Code == protocol.Written {
 		document.Message = lockedMessage + failure.Message
 	}
+	x.Status = answer.status
+	if x.AcceptsLateError {
+		_ = xml.NewEncoder(x).Encode(lateErrorDocument{errorDocument: document}) // A write error means that the caller has disconnected.
+		return
+	}
+	// htslib reports a failed upload only if errno is set, which its next connect does.
+	if x.Request.URL.Query().Has("uploadId") {
+		x.CloseAfterResponse()
+	}
 	maps.DeleteFunc(x.Header, func(name string, _ []string) bool {
 		return !slices.Contains(keptErrorHeaders, name) && (name != "Content-Range" || failure.Code != frontend.RangeNotSatisfiable)
 	})
 	x.Header.Set("Cache-Control", "no-store")
-	x.Status = answer.status
 	_ = sendXML(x, document) // A write error means that the caller has disconnected.
 }

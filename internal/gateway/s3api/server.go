@@ -70,11 +70,14 @@ func (h *handler) admitRequest(x *exchange, route *route) error {
 	if err := h.authorizeRequest(x, route.permission); err != nil {
 		return err
 	}
-	if err := cmp.Or(route.checkSupport(x), x.checkTarget()); err != nil {
-		x.discardBody()
-		return err
+	err := cmp.Or(route.checkSupport(x), x.checkTarget())
+	if err == nil {
+		err = x.Admit()
 	}
-	return x.Admit()
+	if err != nil {
+		x.discardBody()
+	}
+	return err
 }
 
 func (h *handler) authorizeRequest(x *exchange, permission access.Permission) error {

@@ -4,6 +4,9 @@ case $1 in
     samtools view --bam --fast --no-PG -o "$name" "$SOURCE/reads.bam"
     samtools index "$name"
     ;;
+  overwrite)
+    if samtools view --bam --no-PG --header-only -o "$name" "$SOURCE/reads.bam"; then exit 1; fi
+    ;;
   read)
     samtools view -o region.sam "$name" "$REGION"
     rm ./*.bai

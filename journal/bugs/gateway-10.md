@@ -1,0 +1,12 @@
+# gateway-10: `aws s3 cp` exits with 0 after an aborted 200 response
+
+- **Found by** a model acting as a tester: with one chain down, a copy exited with 0, printed nothing and stored nothing.
+- **Cause.** A slow copy or completion sent 200 after 2 s, and reported a later failure by aborting the connection. aws-cli 2.34.24 loses a
+  `ConnectionClosedError`, because its failure callback raises on `response=None`.
+- **Fix.** The response ends in an `<Error>` document, as in S3. A refusal for overload now also reads the request's body, so that it is no reset.
+- **The document has an empty `LastModified`.** minio-go 7.4.1 decodes any root element of a copy's response as the result, so a plain `<Error>`
+  would have moved the false success to that client (`api-copy-object.go`). The empty time makes its decoder fail.
+- **Test.** `TestUploadSurvivesItsServerAndOutageIsNotAbsence` in test/s3. It expected the abort, and now expects the document, and an error from minio-go.
+  The script exits with 0.
+- **Cost.** A response that took over 2 s closes its connection (see gateway-11). botocore retries a late refusal as it does a 500.
+- **Remains.** The CLI's fault also shows when the server process dies or the network drops all three attempts. No answer of a server can change that.

@@ -1,0 +1,39 @@
+package s3_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// testOtherBytesAreRefusedBeforeHashing completes an upload whose part cannot be read, so only its pointer can give the refusal.
+func testOtherBytesAreRefusedBeforeHashing(t *testing.T, c caller, bucket string) {
+	name := bucket + "/a"
+	c.cluster.PutObject(t, name, []byte("ACGT"))
+	target := c.createUpload(t, name)
+	_, uploadID, _ := strings.Cut(target, "=")
+
+	receipt, err := c.cluster.Client.Append(t.Context(), bucket+"/stream", []byte("A"))
+	testutil.RequireNoError(t, err)
+	file, err := protocol.ParseFileName(receipt.File)
+	testutil.RequireNoError(t, err)
+	other := []byte("TGCA")
+	root := manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: 1000, Length: 4, Span: 4, Checksum: checksum.Compute(other)}}}
+	record, err := json.Marshal(map[string][]byte{"location": root.Append(nil)})
+	testutil.RequireNoError(t, err)
+	describe := func() client.Attributes { return client.Attributes{Tag: strings.Trim(formatMD5Tag(other), `"`)} }
+	_, err = c.cluster.Client.PutObject(t.Context(), fmt.Sprintf(".chainstore/uploads/%s/parts/00001.0.A", uploadID), bytes.NewReader(record), client.WithAttributes(describe))
+	testutil.RequireNoError(t, err)
+
+	if !c.completeUpload(t, target, formatPartElement(1, other)).expect(t, "403 AccessDenied").Close {
+		t.Error("the connection stays open after the refusal, so samtools would exit with 0")
+	}
+}
