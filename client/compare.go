@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -74,6 +75,13 @@ func (o *operation) compareBlob(r *compareRequest) error {
 	if err != nil {
 		return err
 	}
+	if r.IsDigestVerified {
+		if err := access.AuthorizeCaller(o.ctx, access.Administer); err != nil {
+			return err
+		}
+	}
+	// An older head refuses the flag, so only a comparison that a manifest directs has it.
+	r.IsReadForbidden = r.payload != nil && r.Key == record.Digest{} && access.AuthorizeCaller(o.ctx, access.Read) != nil
 	_, err = o.callChain(file.Chain, r)
 	if errors.Is(err, ErrInvalidArgument) {
 		return o.compareByReading(r.receipt, r.payload)

@@ -39,6 +39,9 @@ type Object struct {
 	ModificationTime time.Time `json:"modification_time,omitzero"`
 	// Tag is that of the uploader's Attributes. The S3 interface keeps its ETag there.
 	Tag string `json:"tag,omitempty"`
+	// IsUnreadable marks a listed object whose record is malformed or needs a newer release.
+	// It then has only a Name.
+	IsUnreadable bool `json:"unreadable,omitempty"`
 }
 
 // IsDirectory reports whether o stands for the names below it in a Delimited
@@ -60,9 +63,14 @@ func (o Object) describeContent() string {
 	return fmt.Sprintf("size=%d checksum=%v sha256=%v", o.Size, o.Checksum, o.SHA256)
 }
 
+// newerManifestError is the ErrUnavailable that no retry ends.
+type newerManifestError struct{ error }
+
+func (e newerManifestError) Unwrap() error { return e.error }
+
 func newManifestError(name string, cause error) error {
 	if errors.Is(cause, manifest.ErrNewerVersion) {
-		return protocol.Errorf(ErrUnavailable, "manifest of object %q needs a newer release of this program: %v", name, cause)
+		return newerManifestError{protocol.Errorf(ErrUnavailable, "manifest of object %q needs a newer release of this program: %v", name, cause)}
 	}
 	return protocol.Errorf(ErrDataLost, "manifest of object %q is malformed: %v", name, cause)
 }
@@ -92,7 +100,8 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 			}
 			summary, err := manifest.DecodeSummary(entry.Attributes)
 			if err != nil {
-				return newManifestError(entry.Name, err)
+				// Nothing can delete the record, so an error would end every listing above it for ever.
+				return emit(Object{Name: entry.Name, IsUnreadable: true})
 			}
 			if object := newObject(entry.Name, summary); settings.times.Contains(object.Time) {
 				return emit(object)

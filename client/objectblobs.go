@@ -97,10 +97,11 @@ func (c *Client) listStreamFiles(ctx context.Context, query protocol.Query, emit
 
 // dropObjectFiles removes the files of prefix whose every byte belongs to the object of
 // that name. Any other byte may be an append's, so its file stays, as all do if the
-// manifest is lost.
+// manifest is lost, cannot be decoded or has a false pointer.
 func (c *Client) dropObjectFiles(ctx context.Context, prefix string, files []File) ([]File, error) {
 	objectBytes, err := c.measureBlobsUnderName(ctx, prefix)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDataLost) || errors.Is(err, ErrUnwritten) {
+	isPermanent := slices.ContainsFunc([]error{ErrNotFound, ErrDataLost, ErrUnwritten, ErrChecksumMismatch, ErrInvalidArgument}, func(code error) bool { return errors.Is(err, code) })
+	if isPermanent || errors.As(err, new(newerManifestError)) {
 		return files, nil
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -95,6 +96,9 @@ func (c *Client) checkRange(ctx context.Context, r fileRange) error {
 
 // readPiece returns a verified range of at most MaxBlobBytes. The caller releases it.
 func (c *Client) readPiece(ctx context.Context, r fileRange) (*buffer.Buffer, error) {
+	if err := access.AuthorizeCaller(ctx, access.Read); err != nil {
+		return nil, err
+	}
 	request := r.newRequest(protocol.ReadData)
 	_, err := c.startOperation(ctx).callChain(r.chain, request)
 	return request.data, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -19,6 +20,9 @@ const memberAvoidance = 2 * time.Second
 // readStripe is readPiece from the member that has the stripe with stripeIndex of the file.
 // Every client chooses the same one, so that only one page cache holds the bytes.
 func (c *Client) readStripe(ctx context.Context, r fileRange, stripeIndex uint64) (*buffer.Buffer, error) {
+	if err := access.AuthorizeCaller(ctx, access.Read); err != nil {
+		return nil, err
+	}
 	number := uint64(crc32.ChecksumIEEE([]byte(r.file))) + stripeIndex
 	if chain, reader, isFound := c.selectReader(r.chain, number); isFound {
 		request := r.newRequest(protocol.ReadData)

@@ -130,3 +130,41 @@ func TestVersion1BlobsAreNotAStream(t *testing.T) {
 		}
 	})
 }
+
+func TestBadRecordAffectsOnlyItsOwnName(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		const pointerCount = 40_000
+		storeRoot := func(name string, pointer manifest.BlobPointer, count int) {
+			stored := manifest.Manifest{Root: manifest.Node{Height: 2, Pointers: slices.Repeat([]manifest.BlobPointer{pointer}, count)}}
+			stored.Size = stored.Root.Span()
+			m.storeManifest(c, name, stored.Append(nil), stored.Encode())
+		}
+		for name, storeObject := range map[string]func(name string, index manifest.BlobPointer){
+			"lab/empty-attributes": func(name string, _ manifest.BlobPointer) { m.storeManifest(c, name, nil, []byte{0}) },
+			"lab/future":           func(name string, _ manifest.BlobPointer) { m.storeManifest(c, name, []byte{4}, []byte{4}) },
+			"lab/repeated-index":   func(name string, index manifest.BlobPointer) { storeRoot(name, index, pointerCount) },
+			"lab/wrong-chain":      func(name string, index manifest.BlobPointer) { index.File.Chain = 9; storeRoot(name, index, 1) },
+			"lab/wrong-checksum":   func(name string, index manifest.BlobPointer) { index.Checksum++; storeRoot(name, index, 1) },
+		} {
+			content, err := m.appendObjectBlob(c, name, []byte("x"))
+			m.requireSuccess(err)
+			content.Span = 1
+			index, err := m.appendObjectBlob(c, name, manifest.Node{Height: 1, Pointers: slices.Repeat([]manifest.BlobPointer{content}, pointerCount)}.Append(nil))
+			m.requireSuccess(err)
+			index.Span = pointerCount
+			storeObject(name, index)
+		}
+		_, err := c.PutObject(t.Context(), "lab/intact", strings.NewReader("ACGT"))
+		m.requireSuccess(err)
+
+		objects, err := collectValues(c.ListObjects(t.Context(), "lab/"))
+		m.requireSuccess(err)
+		expected := []Object{{Name: "lab/empty-attributes", IsUnreadable: true}, {Name: "lab/future", IsUnreadable: true}}
+		if len(objects) != 6 || !slices.Equal(objects[:2], expected) || objects[2].Size != 4 {
+			t.Errorf("objects = %+v, expected 6 that start with %+v and the intact one", objects, expected)
+		}
+		if files, err := collectValues(c.ListFiles(t.Context(), "lab")); err != nil || len(files) != 5 {
+			t.Errorf("files = %+v, %v; expected the file of each of the 5 prefixes", files, err)
+		}
+	})
+}

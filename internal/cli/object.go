@@ -180,6 +180,9 @@ func (c *listCommand) Run(env *environment) error {
 			if object.IsDirectory() {
 				return fmt.Sprintf("%35s  %s", "directory", object.Name)
 			}
+			if object.IsUnreadable {
+				return fmt.Sprintf("%35s  %s", "unreadable", object.Name)
+			}
 			return fmt.Sprintf("%s  %13d  %s", object.Time.Format(time.RFC3339), object.Size, object.Name)
 		})
 	})

@@ -27,7 +27,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 			return err
 		}
 	}
-	mayRead := session.principal.Authorize(access.Read, nil) == nil
+	mayRead := !compare.IsReadForbidden && session.principal.Authorize(access.Read, nil) == nil
 	s.config.Runtime.Go(func() {
 		receipt, err := s.head.Compare(compare, payload, mayRead)
 		if err != nil {

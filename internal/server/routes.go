@@ -110,6 +110,9 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 	if err := session.principal.AuthorizeName(name); err != nil {
 		return err
 	}
+	if err := validateManifest(write); err != nil {
+		return err
+	}
 	s.head.Handle(write)
 	return nil
 }

@@ -51,7 +51,7 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 		for _, w := range writes {
 			s.c.isSyncBlocked = true
 			first := s.sendWrite(w).expectPending()
-			inFlight := s.sendWrite(s.withCollision(w, 0).asRetry()).expectPending()
+			inFlight := s.sendWrite(s.withCollision(w, 100).asRetry()).expectPending()
 			s.c.isSyncBlocked = false
 			first.expectReceipt()
 			inFlight.expectError(protocol.InvalidArgument)

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -20,6 +21,9 @@ const responseTimeout = 8 * time.Second
 
 // call is one request on its own connection. It is never retried.
 type call struct {
+	// isObjectRead makes expectData compare the manifest's inline content.
+	isObjectRead bool
+
 	script  *script
 	pending *transport.Call
 	done    platform.Signal
@@ -27,7 +31,7 @@ type call struct {
 
 func (s *script) send(m *machine, requestType protocol.Type, body []byte) *call {
 	done := s.control.NewSignal()
-	return &call{s, transport.NewClient(s.control, s.sockets, m.host.Address, "").Start(requestType, body, nil, done), done}
+	return &call{script: s, pending: transport.NewClient(s.control, s.sockets, m.host.Address, "").Start(requestType, body, nil, done), done: done}
 }
 
 func (s *script) sendJSON(m *machine, requestType protocol.Type, request any) *call {
@@ -87,7 +91,13 @@ func (c *call) expectNextChain(expected uint32) {
 
 func (c *call) expectData(expected string) {
 	c.script.Helper()
-	expectEqual(c.script, "data", string(c.expectReply()[protocol.ReadChecksumBytes:]), expected)
+	data := c.expectReply()[protocol.ReadChecksumBytes:]
+	if c.isObjectRead {
+		object, err := manifest.Decode(data)
+		c.script.requireNoError(err)
+		data = object.Inline
+	}
+	expectEqual(c.script, "data", string(data), expected)
 }
 
 func (c *call) expectReport() (report protocol.SealResponse) {
@@ -102,11 +112,18 @@ type write struct {
 	payload string
 }
 
+// newWrite gives an object payload as its inline content.
 func (s *script) newWrite(kind record.Kind, name string, offset uint64, payload string) write {
 	s.lastSequence++
+	var attributes []byte
+	if kind == record.KindObject {
+		content := []byte(payload)
+		object := manifest.Manifest{Summary: manifest.Summary{Size: uint64(len(content)), Checksum: checksum.Compute(content)}, Inline: content}
+		attributes, payload = object.Append(nil), string(object.Encode())
+	}
 	logRecord := record.Record{
 		Kind: kind, Name: name, Offset: offset, Length: uint64(len(payload)), Checksum: checksum.Compute([]byte(payload)),
-		Request: record.RequestID{Writer: record.Digest{1}, Sequence: s.lastSequence},
+		Request: record.RequestID{Writer: record.Digest{1}, Sequence: s.lastSequence}, Attributes: attributes,
 	}
 	return write{protocol.WriteRequest{Record: logRecord}, payload}
 }
@@ -183,7 +200,9 @@ func (s *script) sendRead(receipt protocol.Receipt) *call {
 
 func (s *script) sendObjectRead(name string) *call {
 	request := protocol.ReadRequest{Epoch: s.readLatestProjection().ID(), Mode: protocol.ReadManifest, Name: name}
-	return s.send(s.findTail(), protocol.TypeRead, request.Append(nil))
+	read := s.send(s.findTail(), protocol.TypeRead, request.Append(nil))
+	read.isObjectRead = true
+	return read
 }
 
 func (s *script) sendListingTo(m *machine, epoch cluster.EpochID, mapVersion uint64) *call {

@@ -161,7 +161,7 @@ func TestOpenCluster(t *testing.T) {
 		"Metadata": testMetadata, "InvalidNames": testInvalidNames, "Unsupported": testUnsupportedFeatures, "Copy": testCopy, "Buckets": testBuckets,
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
-		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing,
+		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
 	})
 }
 

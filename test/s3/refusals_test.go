@@ -14,6 +14,25 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// encodeUnwrittenPart returns a client.Part with the size and the checksum of content, and without its bytes.
+func (c caller) encodeUnwrittenPart(t *testing.T, bucket string, content []byte) []byte {
+	receipt, err := c.cluster.Client.Append(t.Context(), bucket+"/stream", []byte("A"))
+	testutil.RequireNoError(t, err)
+	file, err := protocol.ParseFileName(receipt.File)
+	testutil.RequireNoError(t, err)
+	length := uint64(len(content))
+	return manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: 1000, Length: length, Span: length, Checksum: checksum.Compute(content)}}}.Append(nil)
+}
+
+// testHeadReadsNoContent matters because a token that may not read can send HEAD.
+func testHeadReadsNoContent(t *testing.T, c caller, bucket string) {
+	var part client.Part
+	testutil.RequireNoError(t, part.UnmarshalBinary(c.encodeUnwrittenPart(t, bucket, []byte("ACGT"))))
+	_, err := c.cluster.Client.ComposeObject(t.Context(), bucket+"/a", []client.Part{part}, 0, client.SHA256{1})
+	testutil.RequireNoError(t, err)
+	c.send(t, "HEAD", bucket+"/a", nil, "Range", "bytes=0-0,2-2").expect(t, "206")
+}
+
 // testOtherBytesAreRefusedBeforeHashing completes an upload whose part cannot be read, so only its pointer can give the refusal.
 func testOtherBytesAreRefusedBeforeHashing(t *testing.T, c caller, bucket string) {
 	name := bucket + "/a"
@@ -21,13 +40,8 @@ func testOtherBytesAreRefusedBeforeHashing(t *testing.T, c caller, bucket string
 	target := c.createUpload(t, name)
 	_, uploadID, _ := strings.Cut(target, "=")
 
-	receipt, err := c.cluster.Client.Append(t.Context(), bucket+"/stream", []byte("A"))
-	testutil.RequireNoError(t, err)
-	file, err := protocol.ParseFileName(receipt.File)
-	testutil.RequireNoError(t, err)
 	other := []byte("TGCA")
-	root := manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: 1000, Length: 4, Span: 4, Checksum: checksum.Compute(other)}}}
-	record, err := json.Marshal(map[string][]byte{"location": root.Append(nil)})
+	record, err := json.Marshal(map[string][]byte{"location": c.encodeUnwrittenPart(t, bucket, other)})
 	testutil.RequireNoError(t, err)
 	describe := func() client.Attributes { return client.Attributes{Tag: strings.Trim(formatMD5Tag(other), `"`)} }
 	_, err = c.cluster.Client.PutObject(t.Context(), fmt.Sprintf(".chainstore/uploads/%s/parts/00001.0.A", uploadID), bytes.NewReader(record), client.WithAttributes(describe))

@@ -93,14 +93,17 @@ func putVersion1Object(t *testing.T, c *deploymenttest.Cluster, writer caller, n
 		testutil.RequireNoError(t, err)
 		stored.Root = manifest.Node{Height: 1, Pointers: []manifest.BlobPointer{{File: file, Offset: uint64(receipt.Offset), Length: stored.Size, Checksum: stored.Checksum, Span: stored.Size}}}
 	}
+	testutil.RequireNoError(t, writeManifest(t, c, writer, name, stored.Append(nil), stored.Encode()))
+}
+
+func writeManifest(t *testing.T, c *deploymenttest.Cluster, writer caller, name string, attributes, encoded []byte) error {
 	head, epoch := connectToHead(t, c, writer, c.FetchClusterMap().SlotOwner(cluster.ComputeSlot([]byte(name))))
-	encoded := stored.Encode()
 	write := protocol.WriteRequest{Epoch: epoch, Record: record.Record{
 		Kind: record.KindObject, Name: name, Length: uint64(len(encoded)), Checksum: client.ComputeChecksum(encoded),
-		Request: record.RequestID{Sequence: stored.Size}, Attributes: stored.Append(nil),
+		Request: record.RequestID{Writer: record.ComputeKey(name, "writer"), Sequence: 1}, Attributes: attributes,
 	}}
 	_, err := head.Call(t.Context(), protocol.TypeWrite, append(write.Append(nil), encoded...), nil, requestTimeout)
-	testutil.RequireNoError(t, err)
+	return err
 }
 
 func TestAppendTokenRepeatsAnObjectWithoutSHA256(t *testing.T) {

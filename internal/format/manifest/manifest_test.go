@@ -13,8 +13,10 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
+const indexStride = record.MaxBlobBytes
+
 // memoryTree is a tree whose content blobs have Offset equal to their content offset,
-// and whose index blobs have Offset equal to their index in indexBlobs.
+// and whose index blobs have Offset equal to indexStride times their index in indexBlobs.
 type memoryTree struct {
 	root       Node
 	indexBlobs [][]byte
@@ -25,7 +27,7 @@ func buildTree(t testing.TB, layout Layout, blobCount int) *memoryTree {
 	tree := &memoryTree{}
 	builder := Builder{Layout: layout, StoreIndex: func(encoded []byte) (BlobPointer, error) {
 		tree.indexBlobs = append(tree.indexBlobs, encoded)
-		return BlobPointer{Offset: uint64(len(tree.indexBlobs) - 1), Length: uint64(len(encoded))}, nil
+		return BlobPointer{Offset: uint64(len(tree.indexBlobs)-1) * indexStride, Length: uint64(len(encoded))}, nil
 	}}
 	var err error
 	for index := range blobCount {
@@ -42,7 +44,7 @@ func buildTree(t testing.TB, layout Layout, blobCount int) *memoryTree {
 
 func (tree *memoryTree) loadIndex(pointer BlobPointer) ([]byte, error) {
 	tree.loadCount++
-	return tree.indexBlobs[pointer.Offset], nil
+	return tree.indexBlobs[pointer.Offset/indexStride], nil
 }
 
 func (tree *memoryTree) checkWalk(t *testing.T, r rangeset.Range) {
@@ -100,6 +102,17 @@ func TestWalkRejectsIndexBlobOfAnotherSpan(t *testing.T) {
 	tree.indexBlobs[0] = tree.indexBlobs[1]
 	if err := tree.root.Walk(rangeset.Range{End: 1}, tree.loadIndex, nil); !errors.As(err, new(*MalformedIndexError)) {
 		t.Errorf("error = %v, expected a MalformedIndexError", err)
+	}
+}
+
+func TestWalkRejectsOverlappingIndexBlobs(t *testing.T) {
+	for _, shiftBytes := range []uint64{0, 1} {
+		tree := buildTree(t, Layout{BlobBytes: 2, RootPointers: 2, IndexPointers: 3}, 6)
+		tree.root.Pointers[1].Offset = tree.root.Pointers[0].Offset + shiftBytes
+		err := tree.root.Walk(rangeset.Range{End: 12}, tree.loadIndex, func(BlobPointer, rangeset.Range) error { return nil })
+		if !errors.As(err, new(*MalformedIndexError)) {
+			t.Errorf("shift=%d: error = %v, expected a MalformedIndexError", shiftBytes, err)
+		}
 	}
 }
 

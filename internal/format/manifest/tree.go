@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -76,8 +77,20 @@ func (b *Builder) Finish() (Node, error) {
 
 // Walk calls visit, in content order, for each content blob that overlaps r, with
 // the overlap relative to the start of the blob. It calls loadIndex only for the
-// index blobs on the way.
+// index blobs on the way. These must not overlap, so the work is bounded by the stored bytes.
 func (n Node) Walk(r rangeset.Range, loadIndex func(BlobPointer) ([]byte, error), visit func(blob BlobPointer, part rangeset.Range) error) error {
+	loaded := map[record.FileName]rangeset.Set{}
+	return n.walkSubtree(r, func(pointer BlobPointer) ([]byte, error) {
+		blob := rangeset.Range{Start: pointer.Offset, End: pointer.Offset + pointer.Length}
+		if loaded[pointer.File].Gaps(blob).Length() < blob.Length() {
+			return nil, &MalformedIndexError{Blob: pointer, Cause: errors.New("it overlaps an earlier index blob of the object")}
+		}
+		loaded[pointer.File] = loaded[pointer.File].Add(blob)
+		return loadIndex(pointer)
+	}, visit)
+}
+
+func (n Node) walkSubtree(r rangeset.Range, loadIndex func(BlobPointer) ([]byte, error), visit func(blob BlobPointer, part rangeset.Range) error) error {
 	var start uint64
 	for _, pointer := range n.Pointers {
 		overlap := r.Intersect(rangeset.Range{Start: start, End: start + pointer.Span})
@@ -91,7 +104,7 @@ func (n Node) Walk(r rangeset.Range, loadIndex func(BlobPointer) ([]byte, error)
 		default:
 			var child Node
 			if child, err = n.loadChild(pointer, loadIndex); err == nil {
-				err = child.Walk(part, loadIndex, visit)
+				err = child.walkSubtree(part, loadIndex, visit)
 			}
 		}
 		if err != nil {

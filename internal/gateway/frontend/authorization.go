@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"net/http"
@@ -51,6 +52,12 @@ func (x *Exchange) CheckToken() error {
 // EndTokenChecks is called once a write is stored, so that the end of the token no longer
 // turns the answer into a refusal.
 func (x *Exchange) EndTokenChecks() { x.permission = "" }
+
+// DelegateContext returns the context for an upload. That may follow the pointers of an existing
+// manifest, which any writer can forge, so it has only the caller's permissions.
+func (x *Exchange) DelegateContext() context.Context {
+	return access.WithCaller(x.Context, x.Principal)
+}
 
 func checkOrigin(request *http.Request) error {
 	if err := crossOrigin.Check(request); err != nil {

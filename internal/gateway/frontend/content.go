@@ -52,6 +52,11 @@ func (x *Exchange) sendRange(part ByteRange, copyRange RangeCopier) error {
 
 // sendMultipart sends a multipart/byteranges body. Its closing boundary marks it as complete.
 func (x *Exchange) sendMultipart(size int64, parts []ByteRange, copyRange RangeCopier) error {
+	body := multipart.NewWriter(x)
+	x.Header.Set("Content-Type", "multipart/byteranges; boundary="+body.Boundary())
+	if x.Request.Method == http.MethodHead {
+		return nil
+	}
 	var largestBytes int64
 	for _, part := range parts {
 		largestBytes = max(largestBytes, part.Length)
@@ -60,8 +65,6 @@ func (x *Exchange) sendMultipart(size int64, parts []ByteRange, copyRange RangeC
 	if err != nil {
 		return err
 	}
-	body := multipart.NewWriter(x)
-	x.Header.Set("Content-Type", "multipart/byteranges; boundary="+body.Boundary())
 	for _, part := range parts {
 		header := textproto.MIMEHeader{"Content-Type": {StoredContentType}, "Content-Range": {part.formatContentRange(size)}}
 		if err := copyRange(&lazyPart{body: body, header: header}, part, windowBytes); err != nil {

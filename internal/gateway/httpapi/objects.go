@@ -98,7 +98,7 @@ func (h *handler) putObject(x *exchange) error {
 		return err
 	}
 	options := x.AppendPutConditions([]client.PutOption{client.BufferBytes(windowBytes)})
-	object, err := h.SelectClient(streamBytes).PutObject(x.Context, x.Name, body, options...)
+	object, err := h.SelectClient(streamBytes).PutObject(x.DelegateContext(), x.Name, body, options...)
 	if err != nil {
 		return x.ClassifyConflict(err)
 	}

@@ -190,7 +190,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 			return h.PartReader.WriteParts(x.Context, destination, x.Name, c.parts, client.BufferBytes(windowBytes))
 		},
 		func(source io.Reader, windowBytes int) (err error) {
-			object, err = h.BulkClient.PutObject(x.Context, x.Name, source, append(options, client.BufferBytes(windowBytes))...)
+			object, err = h.BulkClient.PutObject(x.DelegateContext(), x.Name, source, append(options, client.BufferBytes(windowBytes))...)
 			return err
 		})
 	return object, x.ClassifyConflict(err)

@@ -171,7 +171,7 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum, 0) }),
 	}
 	options = x.AppendPutConditions(options)
-	object, err := h.SelectClient(source.boundSize()).PutObject(x.Context, formatStoredName(x.Name), source, options...)
+	object, err := h.SelectClient(source.boundSize()).PutObject(x.DelegateContext(), formatStoredName(x.Name), source, options...)
 	return object, x.ClassifyConflict(err)
 }
 

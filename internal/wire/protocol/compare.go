@@ -34,9 +34,11 @@ type CompareRequest struct {
 	// IsDigestVerified states that the payload is part of content whose SHA-256 equals
 	// its object's. Only a caller that may administer the cluster can set it.
 	IsDigestVerified bool
-	Name             string
-	Offset           uint64
-	Length           uint64
+	// IsReadForbidden makes the head answer a gateway as it would a token that may not read.
+	IsReadForbidden bool
+	Name            string
+	Offset          uint64
+	Length          uint64
 	// Key is the blob's idempotency key, if it has one.
 	Key record.Digest
 	// Request and Checksum are encoded only for CompareOutcome.
@@ -51,7 +53,7 @@ func (r *CompareRequest) NamesFile() bool {
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *CompareRequest) Append(data []byte) []byte {
-	data = codec.AppendFlags(append(AppendEpoch(data, r.Epoch), byte(r.Target)), r.IsDigestVerified)
+	data = codec.AppendFlags(append(AppendEpoch(data, r.Epoch), byte(r.Target)), r.IsDigestVerified, r.IsReadForbidden)
 	data = append(data, r.Key[:]...)
 	data = codec.AppendVarint(codec.AppendVarint(codec.AppendString(data, r.Name), r.Offset), r.Length)
 	if r.Target == CompareOutcome {
@@ -66,7 +68,7 @@ func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch = ReadEpoch(decoder)
 	r.Target = CompareTarget(decoder.ReadUint8())
-	decoder.ReadFlags(&r.IsDigestVerified)
+	decoder.ReadFlags(&r.IsDigestVerified, &r.IsReadForbidden)
 	copy(r.Key[:], decoder.ReadBytes(uint64(len(r.Key))))
 	r.Name = decoder.ReadString()
 	r.Offset = decoder.ReadVarint()
