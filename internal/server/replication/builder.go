@@ -159,6 +159,7 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 	}
 }
 
+// buildBatch logs writes as one batch. Empty batches precede it if one of its blocks would otherwise imitate a header.
 func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	b.items = b.items[:0]
 	for index := range writes {
@@ -167,25 +168,40 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 		}
 		b.items = append(b.items, writes[index].Item)
 	}
-	header := batch.Header{Chain: b.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.Watermark(), UnixNanos: b.Runtime.Now().UnixNano()}
-	built, storage := batch.Build(header, b.items)
+	built, storage := batch.Build(b.newHeader(), b.items)
+	if safeOffset := built.FindSafeOffset(); safeOffset != b.offset {
+		storage.Release()
+		for b.offset < safeOffset {
+			empty, emptyStorage := batch.Build(b.newHeader(), nil)
+			b.logBatch(pendingBatch{Batch: empty, storage: emptyStorage})
+		}
+		built, storage = batch.Build(b.newHeader(), b.items)
+	}
 	clear(b.items)
-	b.throttle.debtBytes += float64(len(built.Bytes))
-	b.offset, b.loggedWatermark = built.Range().End, header.Watermark
 	for index := range writes {
-		b.recordsEnd, writes[index].Payload = b.offset, nil
+		b.recordsEnd, writes[index].Payload = built.Range().End, nil
 		writes[index].Waiter.ReleasePayload()
 	}
+	b.logBatch(pendingBatch{Batch: built, storage: storage, writes: writes, queue: queue})
+}
 
+func (b *builder) newHeader() batch.Header {
+	return batch.Header{Chain: b.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.Watermark(), UnixNanos: b.Runtime.Now().UnixNano()}
+}
+
+// logBatch extends the log with pending, or fails its writes if the replica is sealed.
+func (b *builder) logBatch(pending pendingBatch) {
+	b.throttle.debtBytes += float64(len(pending.Bytes))
+	b.offset, b.loggedWatermark = pending.Range().End, pending.Watermark
 	b.mutex.Lock()
 	isSealed := b.IsSealed()
 	if !isSealed {
-		b.acceptBatch(pendingBatch{Batch: built, storage: storage, writes: writes, queue: queue})
+		b.acceptBatch(pending)
 	}
 	b.mutex.Unlock()
 	if isSealed {
-		storage.Release()
-		failWrites(writes, ErrSealed)
+		pending.storage.Release()
+		failWrites(pending.writes, ErrSealed)
 	}
 }
 
