@@ -105,6 +105,7 @@ func runCommand(env *environment, arguments []string) error {
 		kong.Description("A replicated, write-once store for blobs and files. Try: chainstore demo"),
 		kong.Vars{"version": readVersion()},
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeString)),
+		kong.OptionFunc(registerDecimalMappers),
 		kong.Writers(env.stdout, env.stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Exit(func(int) { hasExited = true }))

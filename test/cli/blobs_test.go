@@ -19,6 +19,7 @@ func TestBlobCommands(t *testing.T) {
 		"idempotency key":         testIdempotencyKey,
 		"reserve and write":       testReserveAndWrite,
 		"direct requests":         testDirectRequests,
+		"zero-padded numbers":     testZeroPaddedNumbers,
 		"cat follows new blobs":   testCat,
 		"bad arguments and input": testBadInput,
 	})
@@ -63,6 +64,17 @@ func testReserveAndWrite(s *shell) {
 	s.newCommand("write", file, "1").withInput("2345").requireFailure("written")
 	s.newCommand("write", file, "0", "-").withInput("1234").requireSuccess()
 	checkEqual(s, "content", s.run("read", file, "0", "8"), "12345678")
+}
+
+func testZeroPaddedNumbers(s *shell) {
+	reservation := decodeJSON[client.Receipt](s, s.run("reserve", "padded", "0020"))
+	checkEqual(s, "reserved length", reservation.Length, 20)
+	written := decodeJSON[client.Receipt](s, s.newCommand("write", reservation.File, "0010").withInput("abcdefghij").requireSuccess())
+	checkEqual(s, "written offset", written.Offset, 10)
+	checkEqual(s, "content", s.run("read", reservation.File, "0010", "0010"), "abcdefghij")
+	checkEqual(s, "content", s.run("read", reservation.File, "0018", "02"), "ij")
+	s.run("epochs", "0", "--from=09")
+	s.newCommand("read", reservation.File, "0xa", "1").requireFailure("invalid argument", "decimal")
 }
 
 func testDirectRequests(s *shell) {
