@@ -33,14 +33,16 @@ type appendOptions struct {
 }
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
-// another, so that a stall leaves no second copy.
+// another, so that it is never stored twice. A retry also waits while that chain
+// cannot prove that the first attempt is absent.
 func Pinned() AppendOption {
 	return func(o appendOptions) appendOptions { o.isPinned = true; return o }
 }
 
 // WithIdempotencyKey makes every append of the same bytes with this prefix and key
 // return the first one's receipt, from any client and at any later time. Other bytes
-// are an error. The key selects the chain, and the append waits for it.
+// are an error. The key selects the chain, and the append waits for it. A new key also
+// waits while that chain cannot prove that the key is absent.
 func WithIdempotencyKey(key string) AppendOption {
 	return func(o appendOptions) appendOptions {
 		o.hasKey = true
@@ -124,7 +126,7 @@ func (c *Client) writeBytes(ctx context.Context, write record.Record, data []byt
 // writeRecord completes record from payload, which may be nil, and stores it. It assigns
 // a request ID unless the record has one.
 func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *buffer.Buffer, settings appendOptions) (Receipt, error) {
-	r := &writeRequest{WriteRequest: protocol.WriteRequest{Record: write}, payload: payload}
+	r := &writeRequest{WriteRequest: protocol.WriteRequest{IsPinned: settings.isPinned, Record: write}, payload: payload}
 	if r.Request.Sequence == 0 {
 		c.sequencer.assign(&r.Record)
 		defer c.sequencer.finish(r.Request.Sequence)

@@ -169,6 +169,7 @@ func (m *model) drawQuery() protocol.Query {
 		query.Kind = protocol.QueryObject
 	case choice < 7:
 		query.Kind, query.Key, query.Request, query.Limit = protocol.QueryRequest, sample.Key, record.RequestID{Sequence: sample.Request.Sequence}, 100
+		query.Name = ""
 	default:
 		query.Kind, query.Name = protocol.QueryFiles, sample.Name[:m.random.IntN(3)]
 		if choice < 9 {

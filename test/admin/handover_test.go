@@ -31,7 +31,7 @@ func TestSlotsPassBackAndForthAcrossARegistryRebuild(t *testing.T) {
 	load.WaitForProgress()
 	closeChain(0)
 
-	endFault := load.Recorder.StartFault("the registry is rebuilt", false)
+	endFault := load.Recorder.StartFault("the registry is rebuilt")
 	replaceRegistry(t, c)
 	c.Run("admin", "rebuild-registry")
 	c.WaitUntilHealthy()

@@ -48,7 +48,7 @@ func TestDeclaringServerLostMakesSealFinal(t *testing.T) {
 	load := c.StartLoad()
 	c.ExpectFailure("still answers", "admin", "declare-lost", "server", lost, "--accept-data-loss")
 
-	endFault := load.Recorder.StartFault("a chain crashes and one server stays down", true)
+	endFault := load.Recorder.StartFault("a chain crashes and one server stays down")
 	c.Kill(lost, servers[1].Name, servers[2].Name)
 	c.Restart(servers[1].Name)
 	c.Restart(servers[2].Name)
@@ -146,7 +146,7 @@ func TestRegistryIsRebuilt(t *testing.T) {
 	expectedHistory, err := c.Client.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)
 
-	endFault := load.Recorder.StartFault("the registry is lost", false)
+	endFault := load.Recorder.StartFault("the registry is lost")
 	replaceRegistry(t, c)
 	load.WaitForProgress()
 	c.ExpectFailure("rebuild-registry", "admin", "init-registry")
@@ -186,7 +186,7 @@ func TestRegistryIsRebuiltWithoutLostServer(t *testing.T) {
 	t.Parallel()
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	load := c.StartLoad()
-	endFault := load.Recorder.StartFault("the registry and a server are lost", false)
+	endFault := load.Recorder.StartFault("the registry and a server are lost")
 	replaceRegistry(t, c)
 	c.Kill("h0-s0")
 	expectText(t, c.Run("admin", "rebuild-registry", "--lost", "h0-s0"), "keeps 2 complete copies")

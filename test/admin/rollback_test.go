@@ -23,7 +23,7 @@ func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 3})
 	load := c.StartLoad()
 	majority := c.Inventory.Registry.Nodes[:2]
-	endFault := load.Recorder.StartFault("a majority of the registry is rolled back", false)
+	endFault := load.Recorder.StartFault("a majority of the registry is rolled back")
 	restartMajority := func(changeDirectory func(directory string)) {
 		c.Kill(majority[0].Name, majority[1].Name)
 		for _, node := range majority {

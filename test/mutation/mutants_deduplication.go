@@ -20,6 +20,22 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
 		{"server/lookup/search.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},
+		{"server/lookup/search.go", "Name: name, Request:", "Name: name[:0], Request:"},
+	}},
+	{"R4", "A key is stored without proof of absence", nameScript("TestR4IncompleteHeadDoesNotStoreAKeyAgain"), []edit{
+		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.IsPinned"},
+	}},
+	{"R4", "A pinned retry is stored without proof of absence", nameScript("TestR4KeyedAndPinnedAppendsWaitForAFinalSeal"), []edit{
+		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.hasKey()"},
+	}},
+	{"R4", "Records of other prefixes fill the page of a key", nameScript("TestR4RecordsOfOtherPrefixesDoNotHideAKey"), []edit{
+		{"server/lookup/search.go", "Name: name, Request:", "Name: name[:0], Request:"},
+	}},
+	{"R8", "A full page of other records proves absence", testID{"internal/server/lookup", "TestFullPageOfOtherRecordsProvesNoAbsence"}, []edit{
+		{"server/lookup/finder.go", "len(response.Entries) >= search.Limit", "len(response.Entries) > search.Limit"},
+	}},
+	{"R15", "A payload that imitates a batch is logged", testID{"internal/server/replication", "TestNoPayloadBlockIsABatchOfItsPosition"}, []edit{
+		{"server/replication/builder.go", "safeOffset != b.offset", "false"},
 	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
@@ -40,7 +56,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "original != nil || err != nil || w.NamesFile()", "original != nil && !w.IsForward || err != nil || w.NamesFile()"},
 	}},
 	{"R4", "A forward does not claim its key", nameScript("TestR4ForwardAndBlobOfAKeyExcludeEachOther"), []edit{
-		{"server/head/conflicts.go", "claimKey{key: w.Key}", "claimKey{key: w.item.Record.Key}"},
+		{"server/head/conflicts.go", "key: w.Key}", "key: w.item.Record.Key}"},
 	}},
 	{"R4", "A duplicate is answered without a confirmation", nameScript("TestR4StaleHeadDoesNotAnswerFromItsIndex"), []edit{
 		{"server/head/conflicts.go", "h.Epochs.Confirm(w.view)", "error(nil)"},

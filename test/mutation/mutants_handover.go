@@ -79,7 +79,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/slots.go", "case err != nil:\n\t\treturn nil, err\n\tcase earlier.Outcome", "case earlier.Outcome"},
 	}},
 	{"R19", "A key's miss in frozen logs needs no proof", headHandoverTest, []edit{
-		{"server/head/conflicts.go", "err != nil && search.EndEpoch > 0", "false"},
+		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.hasKey() && search.EndEpoch == 0 || w.IsPinned"},
 	}},
 	{"R19", "A 404 needs no proof of an earlier owner", tailHandoverTest, []edit{
 		{"server/tail/manifest.go", "\tcase err != nil:\n\t\treturn foundObject{}, err\n", "\tcase err != nil:\n"},

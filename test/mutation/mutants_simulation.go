@@ -5,12 +5,13 @@ var simulationSeeds = testID{"internal/testing/simulation", "TestSeedsUntilAViol
 // Mutants that check the simulation's invariants. The first two misbehave only where the
 // product's own log or an unrelated fault could be taken for an excuse.
 var _ = registerMutants([]mutant{
-	{"R4", "A keyed lookup fails in every even epoch", simulationSeeds, []edit{
+	{"R4", "A keyed lookup fails in every even epoch, and counts as a miss", simulationSeeds, []edit{
 		{"server/lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (record.Digest{}) && view.Projection.Epoch%2 == 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
 	}
 	err = repeatAfterLoss(func() (err error) {
 `},
+		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.IsPinned"},
 	}},
 	{"R1", "A member that replaced a disk acknowledges before its sync", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
 		{"storage/write.go", "	if err := filesystem.WriteAndSync(", `	if !isNew && s.config.FormatEmpty && len(s.finalLengths) > 0 && s.disks.HasLostDisk() {

@@ -29,8 +29,8 @@ var _ = registerMutants([]mutant{
 
 // Mutants that restore bugs which the simulation found.
 var _ = registerMutants([]mutant{
-	{"R4", "A head stores a key whose lookup a stalled disk has refused", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
-		{"server/head/conflicts.go", "if diskqueue.IsRefusal(err) {", "if diskqueue.IsRefusal(nil) {"},
+	{"R4", "A head stores a retry whose lookup a stalled disk has refused", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
+		{"server/head/conflicts.go", "diskqueue.IsRefusal(err)", "diskqueue.IsRefusal(nil)"},
 	}},
 	{"R14", "A read reports a block as lost that its copies can be merged into", nameScript("TestP1ReadMergesABlockThatIsDamagedInEveryPack"), []edit{
 		{"server/lookup/payload.go", "merged != nil {", "merged != nil && false {"},

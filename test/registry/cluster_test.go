@@ -78,7 +78,7 @@ func runUnderLoad(t *testing.T, config localcluster.Config, injectFaults func(*l
 	}
 
 	receipt := checkAppendAndRead(t, c.store)
-	endFault := c.recorder.StartFault(t.Name(), false)
+	endFault := c.recorder.StartFault(t.Name())
 	injectFaults(c)
 	endFault()
 	checkAppendAndRead(t, c.store)

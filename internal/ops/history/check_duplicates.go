@@ -22,26 +22,19 @@ func identifyAppend(o *Operation) appendIdentity {
 }
 
 // checkDuplicates verifies that an idempotency key has one receipt, and that a key or a
-// pinned append has one stored blob, unless a fault hid the first record from an attempt.
+// pinned append has one stored blob.
 func (c *checker) checkDuplicates(files []*fileEvidence) {
-	faults := slices.DeleteFunc(c.selectOperations(KindFault), func(fault *Operation) bool { return !fault.HidesRecords })
 	appends := slices.DeleteFunc(c.selectOperations(KindAppend), func(o *Operation) bool { return o.Key == "" && !o.IsPinned })
-	isExempt := map[appendIdentity]bool{}
-	for _, o := range appends {
-		if o.WasOriginalHidden || slices.ContainsFunc(faults, func(fault *Operation) bool { return !c.precedes(o, fault) && !c.precedes(fault, o) }) {
-			isExempt[identifyAppend(o)] = true
-		}
-	}
-
+	isReported := map[appendIdentity]bool{}
 	firstAppends := map[appendIdentity]*Operation{}
 	for _, o := range appends {
 		switch identity := identifyAppend(o); {
-		case o.Error != "" || isExempt[identity]:
+		case o.Error != "" || isReported[identity]:
 		case firstAppends[identity] == nil:
 			firstAppends[identity] = o
 		case firstAppends[identity].Result != o.Result:
 			c.addViolation("R4", fmt.Sprintf("idempotency key %q has two receipts", o.Key), o, firstAppends[identity])
-			isExempt[identity] = true
+			isReported[identity] = true
 		}
 	}
 
@@ -57,10 +50,10 @@ func (c *checker) checkDuplicates(files []*fileEvidence) {
 			blob := Descriptor{Name: file.name, Offset: seen.Start}
 			if first, exists := firstBlobs[identity]; !exists {
 				firstBlobs[identity] = blob
-			} else if first != blob && !isExempt[identity] {
+			} else if first != blob && !isReported[identity] {
 				c.addViolation("R4", fmt.Sprintf("append is stored at offset %d of file %s and at offset %d of file %s",
 					first.Offset, first.Name, blob.Offset, blob.Name), o, seen.witness)
-				isExempt[identity] = true
+				isReported[identity] = true
 			}
 		}
 	}

@@ -134,15 +134,9 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 		"moved append has two copies": {
 			newAppend(1, 0), newChunkListing(newChunk(1, 0), newChunk(1, blobBytes)), newRead(blobBytes, newPayload(1)),
 		},
-		"cat shows the other copy": {newAppend(1, 0), newCat(newChunk(1, blobBytes))},
-		"one write wins":           {newReserve(0, 4000), newWrite(1, 0), withError(newWrite(2, 500), protocol.Written), newChunkListing(newChunk(1, 0))},
-		"repeated key":             {withKey(newAppend(1, 0)), withKey(newAppend(1, 0))},
-		"key during a fault that hides records": {
-			withKey(newAppend(1, 0)), withKey(newAppend(1, blobBytes)), withTimes(Operation{Kind: KindFault, HidesRecords: true}, 2, 4),
-		},
-		"key whose first record was hidden": {
-			withKey(newAppend(1, 0)), modifyOperation(withKey(newAppend(1, blobBytes)), func(o *Operation) { o.WasOriginalHidden = true }),
-		},
+		"cat shows the other copy":            {newAppend(1, 0), newCat(newChunk(1, blobBytes))},
+		"one write wins":                      {newReserve(0, 4000), newWrite(1, 0), withError(newWrite(2, 500), protocol.Written), newChunkListing(newChunk(1, 0))},
+		"repeated key":                        {withKey(newAppend(1, 0)), withKey(newAppend(1, 0))},
 		"key refused with other bytes":        {withKey(newAppend(1, 0)), withError(withKey(newAppend(2, 0)), protocol.InvalidArgument)},
 		"one put wins":                        {newPut(1), withError(newPut(2), protocol.Written), newPut(1), newGet(1)},
 		"failed put appears":                  {withError(newPut(1), protocol.Unavailable), withError(newGet(1), protocol.NotFound), newGet(1)},

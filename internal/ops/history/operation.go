@@ -78,12 +78,6 @@ type Operation struct {
 	Server string `json:"server,omitempty"`
 	Chain  uint32 `json:"chain,omitempty"`
 	Epoch  uint64 `json:"epoch,omitempty"`
-	// HidesRecords marks a fault during which a chain may be unable to prove that a
-	// record is absent, so that a keyed or pinned append may be stored twice.
-	HidesRecords bool `json:"hides_records,omitempty"`
-	// WasOriginalHidden marks a keyed or pinned append that may be stored twice, because the
-	// injector of the faults saw them hide its first record from a later attempt.
-	WasOriginalHidden bool `json:"was_original_hidden,omitempty"`
 
 	// Error is empty if the operation succeeded.
 	Error   protocol.Code `json:"error,omitempty"`

@@ -30,11 +30,10 @@ func (r *Recorder) readClock() int64 {
 }
 
 // StartFault is called before a fault is injected, and end after it was undone.
-// See Operation.HidesRecords.
-func (r *Recorder) StartFault(description string, hidesRecords bool) (end func()) {
+func (r *Recorder) StartFault(description string) (end func()) {
 	start := r.readClock()
 	return func() {
-		r.sink(Operation{Kind: KindFault, Name: description, HidesRecords: hidesRecords, Start: start, End: r.readClock()})
+		r.sink(Operation{Kind: KindFault, Name: description, Start: start, End: r.readClock()})
 	}
 }
 

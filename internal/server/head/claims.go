@@ -12,11 +12,11 @@ import (
 
 const claimTimeout = 10 * time.Second
 
-// claimKey is the target of a write. Exactly one field is set.
+// claimKey is the target of a write. Exactly one field is set, and prefix accompanies a request or a key.
 type claimKey struct {
-	file, object string
-	request      record.RequestID
-	key          record.Digest
+	file, object, prefix string
+	request              record.RequestID
+	key                  record.Digest
 }
 
 type claim struct {

@@ -52,13 +52,14 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 	return receipt, nil
 }
 
-// findOutcome answers as a retry of the append would, but stores nothing. It takes only the blobs
+// findOutcome answers as a pinned retry would, but stores nothing. It takes only the blobs
 // of objects, since a checksum would let a caller find a short record by guessing.
 func (h *Head) findOutcome(view *epoch.View, request *protocol.CompareRequest) (*record.Entry, error) {
 	if !manifest.IsBlobPrefix(request.Name) {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "prefix %q is not that of an object's blobs", request.Name)
 	}
 	w := &Write{view: view}
+	w.IsPinned = true
 	w.Record = record.Record{Kind: record.KindAppend, Name: request.Name, Request: request.Request}
 	blob, err := h.fenceAndFindAppend(w)
 	if err != nil {

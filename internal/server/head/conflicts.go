@@ -14,7 +14,7 @@ import (
 // committed. Every competing record is therefore either committed and found, or
 // not yet admitted.
 func (h *Head) admitAfterLookup(w *Write) error {
-	key, claimed := claimKey{request: w.Record.Request}, rangeset.Range{End: 1}
+	key, claimed := claimKey{prefix: w.Name, request: w.Record.Request}, rangeset.Range{End: 1}
 	findOriginal := h.findOriginalAppend
 	switch {
 	case w.Kind == record.KindWrite:
@@ -22,7 +22,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	case w.Kind == record.KindObject:
 		key, findOriginal = claimKey{object: w.Name}, h.findOriginalObject
 	case w.hasKey():
-		key, findOriginal = claimKey{key: w.Key}, h.findOriginalOfKey
+		key, findOriginal = claimKey{prefix: w.selectPrefix(), key: w.Key}, h.findOriginalOfKey
 	}
 	if w.claim = h.claims.acquire(key, claimed); w.claim == nil {
 		return protocol.Errorf(protocol.Unavailable, "a competing write to %q was not committed within %v", w.Name, claimTimeout)
@@ -120,22 +120,20 @@ func (h *Head) findKey(w *Write, endEpoch uint64) (*record.Entry, error) {
 	return h.findRequest(w, lookup.NewForwardSearch(prefix, w.Key, w.Hop).Before(endEpoch))
 }
 
-// findRequest returns the first visible record that search matches. It returns nil if there is none,
-// or if that is unprovable for a search of the live log. It fails if the local index was only too
-// slow to answer, since a later attempt can find the record there.
+// findRequest returns the first visible record that search matches, or nil if there is none.
+// Only a plain retry also gets nil if that is unprovable. Even that one fails if the local
+// index was only too slow to answer, since a later attempt can find the record there.
 func (h *Head) findRequest(w *Write, search lookup.Search) (*record.Entry, error) {
 	entries, err := h.Finder.Find(w.view, search)
-	if diskqueue.IsRefusal(err) {
+	if err == nil {
+		return search.SelectMatch(entries), nil
+	}
+	if w.hasKey() || w.IsPinned || diskqueue.IsRefusal(err) {
 		return nil, err
 	}
-	if err != nil && search.EndEpoch > 0 {
-		return nil, err
-	}
-	if err != nil {
-		// Ingest goes on without proof, at the price of a possible second copy.
-		h.Logger.Debug("deduplication miss is unproven", "error", err)
-	}
-	return search.SelectMatch(entries), nil
+	// Ingest goes on without proof, at the price of a possible second copy, which readers drop.
+	h.Logger.Debug("deduplication miss is unproven", "error", err)
+	return nil, nil
 }
 
 // findOriginalWrite returns the visible record of an earlier attempt of a write,

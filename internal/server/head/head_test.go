@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
@@ -118,6 +119,14 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 
 		{"retry without an original", func(f *fixture) { f.write.IsRetry = true }, submitted},
 		{"retry whose miss is unproven", func(f *fixture) { f.write.IsRetry, f.findError = true, protocol.Unavailable }, submitted},
+		{"pinned retry without an original", func(f *fixture) { f.write.IsRetry, f.write.IsPinned = true, true }, submitted},
+		{"pinned retry whose miss is unproven", func(f *fixture) {
+			f.write.IsRetry, f.write.IsPinned, f.findError = true, true, protocol.Unavailable
+		}, protocol.Unavailable},
+		{"new key", func(f *fixture) { f.write.Key[0] = 1 }, submitted},
+		{"key whose miss is unproven", func(f *fixture) { f.write.Key[0], f.findError = 1, protocol.Unavailable }, protocol.Unavailable},
+		{"forwarded key whose miss is unproven", func(f *fixture) { f.write.Key[0], f.write.Hop, f.findError = 1, 1, protocol.Unavailable }, protocol.Unavailable},
+		{"key whose index is lost", func(f *fixture) { f.write.Key[0], f.findError = 1, protocol.Errorf(protocol.DataLost, "") }, protocol.DataLost},
 		{"retry while the index is on a stalled disk", func(f *fixture) {
 			f.write.IsRetry = true
 			f.findError = errors.Join(protocol.Errorf(protocol.Unavailable, ""), diskqueue.ErrStalled)
@@ -159,6 +168,17 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 			if actual != expected {
 				t.Errorf("receipt = %+v, expected %+v", actual, expected)
 			}
+		})
+	}
+}
+
+func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
+	for findError, expected := range map[error]error{nil: protocol.NotFound, protocol.Unavailable: protocol.Unavailable} {
+		servertest.RunCase(t, expected.Error(), func(t *testing.T) {
+			f := newFixture(t)
+			f.findError = findError
+			_, err := f.head.Compare(&protocol.CompareRequest{Target: protocol.CompareOutcome, Name: manifest.FormatBlobPrefix("object")}, nil, true)
+			servertest.ExpectError(t, err, expected)
 		})
 	}
 }

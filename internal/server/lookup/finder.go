@@ -91,8 +91,10 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	var responses []protocol.LookupResponse
 	local, localError := f.Answer(search.Requester, view.History, request)
 	for response := range f.queryServers(local, localError, request) {
+		// A request search has no next page, so a full one may have displaced the record.
+		isTruncated := search.Kind == protocol.QueryRequest && len(response.Entries) >= search.Limit
 		search.restrictResponse(&response)
-		if isSufficient(response.Entries) || len(provisional) == 0 && len(response.Gaps) == 0 {
+		if isSufficient(response.Entries) || !isTruncated && len(provisional) == 0 && len(response.Gaps) == 0 {
 			return response.Entries, nil
 		}
 		responses = append(responses, response)

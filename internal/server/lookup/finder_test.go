@@ -114,6 +114,20 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 	}
 }
 
+func TestFullPageOfOtherRecordsProvesNoAbsence(t *testing.T) {
+	servertest.RunCase(t, "index that ignores the name", func(t *testing.T) {
+		first := servertest.NewProjection(nil, nil, "a", "b")
+		view := &epoch.View{History: servertest.NewHistory(t, first), Projection: first, Replica: servertest.StartReplica(t, first, "a")}
+		local := fakeServer{hasEntry: true}
+		search := NewKeySearch("prefix", record.Digest{1})
+		for limit, expected := range map[int]error{1: protocol.Unavailable, 2: nil} {
+			search.Limit = limit
+			_, err := local.newFinder(servertest.NewSnapshot()).Find(view, search)
+			servertest.ExpectError(t, err, expected)
+		}
+	})
+}
+
 func TestCountUnattestedBytes(t *testing.T) {
 	for _, testCase := range []struct {
 		copies   string

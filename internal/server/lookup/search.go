@@ -15,24 +15,25 @@ func NewObjectSearch(name string) Search {
 
 // NewAttemptSearch finds the record of an append or a reservation without a key.
 func NewAttemptSearch(write *record.Record) Search {
-	return newRequestSearch(write.Request, record.Digest{}, func(entry *record.Entry) bool { return isInPrefix(entry, write.Name) && entry.Kind == write.Kind })
+	return newRequestSearch(write.Name+"/", write.Request, record.Digest{}, func(entry *record.Entry) bool { return isInPrefix(entry, write.Name) && entry.Kind == write.Kind })
 }
 
 // NewKeySearch finds the blob or the redirect of key.
 func NewKeySearch(prefix string, key record.Digest) Search {
-	return newRequestSearch(record.RequestID{}, key, func(entry *record.Entry) bool { return isInPrefix(entry, prefix) })
+	return newRequestSearch(prefix+"/", record.RequestID{}, key, func(entry *record.Entry) bool { return isInPrefix(entry, prefix) })
 }
 
 // NewForwardSearch finds the forward of key at hop.
 func NewForwardSearch(prefix string, key record.Digest, hop uint64) Search {
-	return newRequestSearch(record.RequestID{}, record.ComputeForwardKey(key, hop), func(entry *record.Entry) bool {
+	return newRequestSearch(prefix, record.RequestID{}, record.ComputeForwardKey(key, hop), func(entry *record.Entry) bool {
 		return entry.Kind == record.KindRedirect && entry.Name == prefix
 	})
 }
 
-func newRequestSearch(request record.RequestID, key record.Digest, matches func(*record.Entry) bool) Search {
+// newRequestSearch passes name to the index, since any client can use the same key or request ID under its own prefixes.
+func newRequestSearch(name string, request record.RequestID, key record.Digest, matches func(*record.Entry) bool) Search {
 	return Search{
-		Query:     protocol.Query{Kind: protocol.QueryRequest, Request: request, Key: key, Limit: protocol.MaxQueryLimit},
+		Query:     protocol.Query{Kind: protocol.QueryRequest, Name: name, Request: request, Key: key, Limit: protocol.MaxQueryLimit},
 		FromEpoch: 1, isMissExpected: true,
 		IsSufficient: func(entries []record.Entry) bool {
 			for index := range entries {

@@ -208,9 +208,12 @@ func (b *Builder) visitRequestRuns(query *protocol.Query, visit func(Run) bool) 
 			}
 		}
 	}
+	// A run is listed once for each of its records that matches.
+	isVisited := map[*memoryRun]bool{}
 	for _, run := range runs {
-		if !visit(run.Run) {
+		if !isVisited[run] && !visit(run.Run) {
 			return
 		}
+		isVisited[run] = true
 	}
 }

@@ -71,6 +71,11 @@ func (s *Search) Finish() ([]record.Entry, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
+	return s.selectPage(), nil
+}
+
+// selectPage sorts the entries, and returns the first distinct ones up to the limit.
+func (s *Search) selectPage() []record.Entry {
 	compare := func(a, b record.Entry) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), compareLogOrder(a, b)) }
 	isSame := func(a, b record.Entry) bool { return compare(a, b) == 0 }
 	// Of the entries that are the same, the first in this order is kept.
@@ -88,7 +93,7 @@ func (s *Search) Finish() ([]record.Entry, error) {
 	}
 	slices.SortStableFunc(s.entries, compare)
 	entries := slices.CompactFunc(s.entries, isSame)
-	return entries[:min(len(entries), s.Query.Limit)], nil
+	return entries[:min(len(entries), s.Query.Limit)]
 }
 
 func hasSameName(a, b record.Entry) bool { return a.Name == b.Name }
@@ -112,17 +117,36 @@ func (s *Search) addSource(from source) {
 	case protocol.QueryObjects:
 		s.addNames(from, tableObjects, s.findObjects)
 	case protocol.QueryRequest:
-		from.visitRequestRuns(query, func(run Run) bool {
-			for _, entry := range s.appendVisible(nil, &run, everyOffset) {
-				if hasKey := query.Key != (record.Digest{}); hasKey && entry.Key == query.Key || !hasKey && entry.Request == query.Request {
-					s.entries = append(s.entries, entry)
-				}
-			}
-			return s.err == nil
-		})
+		s.addRequests(from)
 	default:
 		s.err = fmt.Errorf("query kind %q is unknown", query.Kind)
 	}
+}
+
+// addRequests keeps only a page of records, because clients decide how many share a key or a request ID.
+func (s *Search) addRequests(from source) {
+	from.visitRequestRuns(&s.Query, func(run Run) bool {
+		for _, entry := range s.appendVisible(nil, &run, everyOffset) {
+			if matchesRequest(&s.Query, &entry) {
+				s.entries = append(s.entries, entry)
+			}
+		}
+		if len(s.entries) > 2*s.Query.Limit {
+			s.entries = s.selectPage()
+		}
+		return s.err == nil
+	})
+}
+
+func matchesRequest(query *protocol.Query, entry *record.Entry) bool {
+	directory := entry.Name[:strings.LastIndexByte(entry.Name, '/')+1]
+	if query.Name != "" && query.Name != entry.Name && query.Name != directory {
+		return false
+	}
+	if query.Key != (record.Digest{}) {
+		return entry.Key == query.Key
+	}
+	return entry.Request == query.Request
 }
 
 // appendVisible appends the visible records of run that overlap bounds.

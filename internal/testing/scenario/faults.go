@@ -26,7 +26,7 @@ type (
 func (t *Testbed) startFault(format string, arguments ...any) (end func()) {
 	description := fmt.Sprintf(format, arguments...)
 	t.options.Logger.Info("fault starts", "fault", description)
-	endRecord := t.recorder.StartFault(description, false)
+	endRecord := t.recorder.StartFault(description)
 	return func() {
 		endRecord()
 		t.options.Logger.Info("fault ends", "fault", description)

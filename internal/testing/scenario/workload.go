@@ -62,10 +62,10 @@ func (t *Testbed) saveHistory() error {
 }
 
 // AllowMissingRecords states that until end is called, disks may lack records
-// that they had, so that an idempotency key may get a second receipt. The
+// that they had, so that keyed and pinned appends may wait for a proof. The
 // history's own check of recovery is suspended meanwhile; WaitForAppends covers it.
 func (t *Testbed) AllowMissingRecords() (end func()) {
-	return t.recorder.StartFault("disks may lack records", true)
+	return t.recorder.StartFault("disks may lack records")
 }
 
 // RunWorkload calls injectFaults while clients issue random operations of every
@@ -101,7 +101,7 @@ func (t *Testbed) RunWorkload(ctx context.Context, report *Report, injectFaults 
 }
 
 // listProvisionalPeriods returns a fault for each epoch with a provisional seal, in
-// which absence has no proof. The proposers share this machine's clock.
+// which keyed and pinned appends wait. The proposers share this machine's clock.
 func (t *Testbed) listProvisionalPeriods(ctx context.Context) (periods []history.Operation, err error) {
 	const commitAllowance = 2 * time.Second
 	for chain := range t.chainPrefixes {
@@ -117,7 +117,7 @@ func (t *Testbed) listProvisionalPeriods(ctx context.Context) (periods []history
 			if hasProvisionalSeal(projection) {
 				periods = append(periods, history.Operation{
 					Kind: history.KindFault, Name: fmt.Sprintf("chain %d has a provisional seal in epoch %d", chain, projection.Epoch),
-					HidesRecords: true, Start: projection.Time.UnixNano(), End: end.UnixNano(),
+					Start: projection.Time.UnixNano(), End: end.UnixNano(),
 				})
 			}
 		}

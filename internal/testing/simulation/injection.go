@@ -126,7 +126,7 @@ func (s *simulation) injectFaults() {
 	}
 	s.injection.lossEpochs = map[uint32]uint64{}
 	s.injection.unmergedBatches = map[uint32][]batchID{}
-	endFaults := s.recorder.StartFault("fault phase", false)
+	endFaults := s.recorder.StartFault("fault phase")
 	s.injection.end = s.Now() + s.profile.faultDuration
 	s.runConcurrently(s.profile.injectorCount, func(int) {
 		for s.holdFor(s.DrawDuration(0, 2*s.profile.meanFaultGap)) {

@@ -13,8 +13,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// A head may store a request or a key a second time only if it could not find the first
-// record. This file decides that from the registry, the disks and the injected faults.
+// A head never stores a key or a pinned request a second time, and another request only if it could not find the
+// first record. This file decides that from the registry, the disks and the injected faults.
 
 // recordIndex holds every record that a server has written to a segment.
 type recordIndex struct {
@@ -28,16 +28,15 @@ type recordIndex struct {
 	arrivals map[attemptID]time.Duration
 	// forwardedKeys maps the digest of a forward to its idempotency key.
 	forwardedKeys map[record.Digest]record.Digest
-	// hiddenKeys and hiddenPayloads are the appends whose first record a fault hid from a later attempt.
-	hiddenKeys     map[record.Digest]bool
-	hiddenPayloads map[checksum.Sum]bool
+	// pinnedRequests holds the requests that were sent as pinned.
+	pinnedRequests map[record.RequestID]bool
 }
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
 		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Descriptor][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
-		hiddenKeys: map[record.Digest]bool{}, hiddenPayloads: map[checksum.Sum]bool{},
+		pinnedRequests: map[record.RequestID]bool{},
 	}
 }
 
@@ -62,6 +61,9 @@ func (s *simulation) observeWriteRequest(write *protocol.WriteRequest) {
 	attempt := attemptID{write.Request, write.Epoch.Number}
 	if _, exists := s.records.arrivals[attempt]; !exists {
 		s.records.arrivals[attempt] = s.Now()
+	}
+	if write.IsPinned {
+		s.records.pinnedRequests[write.Request] = true
 	}
 	if write.Key != (record.Digest{}) {
 		s.records.forwardedKeys[record.ComputeForwardKey(write.Key, write.Hop)] = write.Key
@@ -99,35 +101,32 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	}
 }
 
-// checkRepetition fails the run if second repeats first although its head could find first.
+// checkRepetition fails the run if second repeats first although it is keyed or pinned, or its head could find first.
 // Records of one key with different digests are the steps of a forward, which the history checks.
 func (s *simulation) checkRepetition(identity recordIdentity, first, second loggedRecord) {
 	projection := s.registry.projections[second.batch.log]
 	seal, isAncestor := s.registry.findSealAt(projection, first.batch.log)
 	isBeyondSeal := first.batch.log != second.batch.log && first.batch.logRange.End > seal.Length
+	needsProof := identity.key != record.Digest{} || s.records.pinnedRequests[identity.request]
 	var cause string
 	switch {
 	case !isAncestor:
 		cause = "a forked history"
-	case isBeyondSeal && seal.IsFinal():
+	case isBeyondSeal && seal.IsFinal(), !isBeyondSeal && first.Key != second.Key:
+		return
+	case needsProof:
+		s.failf("R4: epoch %d stores the keyed or pinned %+v, without a proof that %+v is absent", projection.Epoch, second, first)
 		return
 	case isBeyondSeal:
 		cause = "a provisional seal"
 	case !s.canFindBatch(projection, first.batch, s.records.arrivals[attemptID{second.Request, projection.Epoch}]):
 		cause = "faults of the head and its peers"
-	case first.Key == second.Key:
-		s.failf("R4: epoch %d stores %+v, although its head could find %+v", projection.Epoch, second, first)
-		return
 	default:
+		s.failf("R4: epoch %d stores %+v, although its head could find %+v", projection.Epoch, second, first)
 		return
 	}
 	s.counters["duplicate: first record hidden by "+cause]++
 	s.tracef("%+v is hidden from %+v by %s", first, second, cause)
-	if identity.key == (record.Digest{}) {
-		s.records.hiddenPayloads[second.Checksum] = true
-	} else {
-		s.records.hiddenKeys[identity.key] = true
-	}
 }
 
 // canFindBatch reports whether the head of projection, or a member that it could reach, had
@@ -150,16 +149,4 @@ func (s *simulation) canFindBatch(projection *cluster.Projection, id batchID, st
 		return !m.pauses.affects(start) && !m.outages.affects(start)
 	}
 	return isResponsive(head) && slices.ContainsFunc(projection.Members[1:], func(member cluster.Member) bool { return isResponsive(member) && hasCopy(member) })
-}
-
-// markHiddenAppends tells the history checker which appends may be stored twice.
-func (s *simulation) markHiddenAppends() {
-	for index := range s.operations {
-		o := &s.operations[index]
-		if o.Key != "" {
-			o.WasOriginalHidden = s.records.hiddenKeys[record.ComputeKey(o.Name, o.Key)]
-		} else if o.IsPinned {
-			o.WasOriginalHidden = s.records.hiddenPayloads[o.Checksum]
-		}
-	}
 }

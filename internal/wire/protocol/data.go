@@ -33,6 +33,9 @@ type WriteRequest struct {
 	Epoch cluster.EpochID
 	// IsRetry must be set if an earlier attempt with this request ID may be stored on this chain.
 	IsRetry bool
+	// IsPinned makes a retry without a key fail unless the head can prove that no earlier attempt
+	// is stored. It shares its bit with hop 1, which earlier releases ignore without a key.
+	IsPinned bool
 	// Hop counts the forwards that a keyed append has followed. At hop 0 the chain must
 	// own the key's slot.
 	Hop uint64
@@ -44,7 +47,7 @@ type WriteRequest struct {
 
 // Append appends the binary form of r, without the payload, to data.
 func (r *WriteRequest) Append(data []byte) []byte {
-	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1, r.Hop > 1, r.IsForward)
+	data = codec.AppendFlags(AppendEpoch(data, r.Epoch), r.IsRetry, r.Hop == 1 || r.IsPinned && r.Key == record.Digest{}, r.Hop > 1, r.IsForward)
 	if r.Hop > 1 {
 		data = codec.AppendVarint(data, r.Hop)
 	}
@@ -55,15 +58,18 @@ func (r *WriteRequest) Append(data []byte) []byte {
 func (r *WriteRequest) Decode(body []byte) (payload []byte, err error) {
 	decoder := codec.NewDecoder(body)
 	r.Epoch = ReadEpoch(decoder)
-	var isFirstHop, hasHop bool
-	decoder.ReadFlags(&r.IsRetry, &isFirstHop, &hasHop, &r.IsForward)
+	var isFirstHopOrPinned, hasHop bool
+	decoder.ReadFlags(&r.IsRetry, &isFirstHopOrPinned, &hasHop, &r.IsForward)
 	r.Hop = 0
 	if hasHop {
 		r.Hop = decoder.ReadVarint()
-	} else if isFirstHop {
-		r.Hop = 1
 	}
 	readRecord(decoder, &r.Record)
+	hasKey := r.Key != record.Digest{}
+	r.IsPinned = isFirstHopOrPinned && !hasKey
+	if isFirstHopOrPinned && hasKey && !hasHop {
+		r.Hop = 1
+	}
 	if decoder.Err() == nil {
 		if err := r.Validate(); err != nil {
 			return nil, err

@@ -35,6 +35,7 @@ var writeRequestCases = []struct {
 	expected error
 }{
 	{"append", func(*WriteRequest) {}, nil},
+	{"pinned append", func(r *WriteRequest) { r.IsPinned = true }, nil},
 	{"keyed append", func(r *WriteRequest) { r.Key = record.Digest{9} }, nil},
 	{"keyed append at hop 1", func(r *WriteRequest) { r.Key, r.Hop = record.Digest{9}, 1 }, nil},
 	{"forward", func(r *WriteRequest) {

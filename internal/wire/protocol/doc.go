@@ -45,8 +45,8 @@
 //	record         kind (1), flags (1: bit 0 has key), name (string), offset and length
 //	               (varints), checksum (8), writer (16), sequence and acknowledged sequence
 //	               (varints), key (16, optional), attributes (string)
-//	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1, bit 2 hop follows,
-//	               bit 3 forward), hop (varint, optional), record, payload
+//	write          epoch, flags (1: bit 0 retry, bit 1 hop is 1 with a key and pinned without,
+//	               bit 2 hop follows, bit 3 forward), hop (varint, optional), record, payload
 //	receipt        file (string), offset and length (varints), checksum (8), copies (1)
 //	read           epoch, ReadMode (1; bit 7 needs holder), name (string), offset and length (varints)
 //	read reply     CRC-64/NVME of the data (8), data; also the reply to TypeIndex
@@ -64,7 +64,8 @@
 //	announce piece the batch's size and the stream's ID (varints)
 //
 // A client must set the retry flag whenever an earlier attempt with that request ID may have
-// been stored on that chain. For the append role, a manifest has no metadata, and one extent with epoch 0
+// been stored on that chain. If the head cannot prove that it was not, a keyed or pinned write
+// gets unavailable or data_lost, and any other is stored. For the append role, a manifest has no metadata, and one extent with epoch 0
 // replaces inline content.
 //
 // # Slots

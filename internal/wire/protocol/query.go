@@ -32,7 +32,9 @@ const (
 	// QueryObject returns the object called Name.
 	QueryObject QueryKind = "object"
 	// QueryRequest returns, in log order, the records with Key, or with Request if
-	// Key is zero. It may omit records that their writer has acknowledged.
+	// Key is zero. It may omit records that their writer has acknowledged. Unless Name is
+	// empty, it returns only the records of that name or, if Name ends in "/", of the names
+	// directly below it. Earlier releases ignore Name.
 	QueryRequest QueryKind = "request"
 )
 

@@ -76,11 +76,6 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"equal bytes are refused", "retries", "was refused", func(f *fixture) { f.repeatedKey.Outcome = history.InvalidArgument }},
 		{"key is stored twice", "retries", "2 blobs", func(f *fixture) { f.add(newChunk(keyedBlob, 9)) }},
 		{"pinned append is stored twice", "retries", "2 blobs", func(f *fixture) { f.add(newChunk(probeBlob, 9)) }},
-		{"key is stored twice before a crash", "retries", "2 blobs", func(f *fixture) {
-			f.fault.HidesRecords = true
-			f.remove(f.keyAfterHandover)
-			f.add(newChunk(keyedBlob, 9))
-		}},
 
 		{"colliding put succeeds", "objects", "disagrees", func(f *fixture) { f.conflictingPut.Outcome = history.OK }},
 		{"get keeps a colliding file", "objects", "disagrees", func(f *fixture) { f.get.Payload = collidingBytes }},
@@ -98,8 +93,7 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"two owners list a name", "objects", "is repeated", func(f *fixture) { f.objectListing.Entries = slices.Repeat(f.objectListing.Entries, 2) }},
 		{"listed object is absent", "objects", "entry=", func(f *fixture) { f.objectListing.Entries[0].Name += "x" }},
 
-		{"new owner misses a key after a crash", "handover", "new receipt", func(f *fixture) {
-			f.fault.HidesRecords = true
+		{"new owner misses a key", "handover", "new receipt", func(f *fixture) {
 			f.keyAfterHandover.Receipt = f.add(newChunk(keyedBlob, 9)).Range
 		}},
 
@@ -136,10 +130,6 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 func TestPermittedBehaviorIsAccepted(t *testing.T) {
 	testCases := map[string]func(f *fixture){
 		"second copy of a plain append": func(f *fixture) { f.add(newChunk(firstBlob, 9)) },
-		"second copy after a crash of the chain": func(f *fixture) {
-			f.fault.HidesRecords = true
-			f.add(newChunk(probeBlob, 9))
-		},
 		"append with an unknown outcome is stored": func(f *fixture) {
 			f.secondAppend.Outcome = history.Unavailable
 			f.secondAppend.HasShortTimeout = true

@@ -1,15 +1,13 @@
 package check
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/test/independent/history"
 	"github.com/rivenmoor/chainstore/test/independent/payload"
 )
 
-// checkRetries requires one receipt and one stored blob for each key and each pinned
-// append, unless a fault may have hidden the first copy from an attempt.
+// checkRetries requires one receipt and one stored blob for each key and each pinned append.
 func (x *index) checkRetries(verdict *Verdict) {
 	var groups []operations
 	for _, operation := range x.byKind[history.Append] {
@@ -21,16 +19,10 @@ func (x *index) checkRetries(verdict *Verdict) {
 		groups = append(groups, attempts)
 		x.checkKey(verdict, attempts)
 	}
-	excusedCount := 0
 	for _, attempts := range groups {
 		chunks := x.listChunks(attempts)
-		isExcused := len(chunks) > 1 && slices.ContainsFunc(attempts, x.mayMissRecords)
-		if isExcused {
-			excusedCount++
-		}
-		verdict.require(len(chunks) <= 1 || isExcused, "%d blobs are stored for %v", len(chunks), attempts)
+		verdict.require(len(chunks) <= 1, "%d blobs are stored for %v", len(chunks), attempts)
 	}
-	verdict.Note = fmt.Sprintf("excused_duplicates=%d", excusedCount)
 }
 
 type scopedKey struct{ prefix, key string }
@@ -73,12 +65,4 @@ func (x *index) listChunks(attempts operations) operations {
 		isListed[attempt.Payload] = true
 	}
 	return chunks
-}
-
-// mayMissRecords reports whether attempt overlaps a fault that can leave a seal
-// provisional, or the time in which the chain recovers from it.
-func (x *index) mayMissRecords(attempt *history.Operation) bool {
-	return slices.ContainsFunc(x.Faults, func(fault *history.Fault) bool {
-		return fault.HidesRecords && !x.isBefore(attempt.End, fault.Start) && !x.isBefore(fault.End.Add(resumeTimeout), attempt.Start)
-	})
 }

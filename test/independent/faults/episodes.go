@@ -11,8 +11,6 @@ type episode struct {
 	name string
 	// inject causes the fault, and returns when every node is running again.
 	inject func(*injector, context.Context) error
-	// hidesRecords is true if all but one server of a chain, or all, lose their process.
-	hidesRecords bool
 	// damagesFiles is true if damage may stay on a disk until it is verified.
 	damagesFiles bool
 	// needsArchive is true if the servers must have archive disks.
@@ -25,9 +23,9 @@ type episode struct {
 
 var episodes = []episode{
 	{name: "kill-server", inject: (*injector).killServer},
-	{name: "kill-two-servers", inject: (*injector).killTwoServers, hidesRecords: true},
-	{name: "kill-chain", inject: (*injector).killChain, hidesRecords: true},
-	{name: "kill-cluster", inject: (*injector).killCluster, hidesRecords: true},
+	{name: "kill-two-servers", inject: (*injector).killTwoServers},
+	{name: "kill-chain", inject: (*injector).killChain},
+	{name: "kill-cluster", inject: (*injector).killCluster},
 	{name: "pause-heads", inject: (*injector).pauseHeads},
 	{name: "pause-until-removed", inject: (*injector).pauseUntilRemoved},
 	{name: "kill-registry", inject: (*injector).killRegistry},
@@ -36,16 +34,16 @@ var episodes = []episode{
 	{name: "empty-disk", inject: (*injector).emptyServerDisk},
 	{name: "old-disk", inject: (*injector).restoreOldDisk},
 	{name: "flip-bits", inject: (*injector).flipSegmentBits, damagesFiles: true},
-	{name: "crash-after-receipt", inject: (*injector).crashAfterReceipt, hidesRecords: true, damagesFiles: true},
+	{name: "crash-after-receipt", inject: (*injector).crashAfterReceipt, damagesFiles: true},
 	{name: "kill-archiving-server", inject: (*injector).killArchivingServer, needsArchive: true},
-	{name: "kill-archiving-chain", inject: (*injector).killArchivingChain, needsArchive: true, hidesRecords: true},
+	{name: "kill-archiving-chain", inject: (*injector).killArchivingChain, needsArchive: true},
 	{name: "lose-archive-disk", inject: (*injector).loseArchiveDisk, needsArchive: true},
 	{name: "lose-log-disks", inject: (*injector).loseLogDisks, needsArchive: true},
 	{name: "flip-pack-bits", inject: (*injector).flipPackBits, needsArchive: true, damagesFiles: true},
 	{name: "handover", inject: (*injector).handSlotsOver, needsTwoChains: true},
 	{name: "kill-head-in-handover", inject: (*injector).killHeadInHandover, needsTwoChains: true},
 	{name: "pause-in-handover", inject: (*injector).pauseChainInHandover, needsTwoChains: true},
-	{name: "kill-cluster-in-handover", inject: (*injector).killClusterInHandover, needsTwoChains: true, hidesRecords: true},
+	{name: "kill-cluster-in-handover", inject: (*injector).killClusterInHandover, needsTwoChains: true},
 	{name: "overload", inject: (*injector).sendOverload},
 	{name: "pause-all", inject: (*injector).pauseAllUnderOverload},
 	{name: "scans", inject: (*injector).scanAndVerify, isLoadOnly: true},

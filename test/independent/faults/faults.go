@@ -87,7 +87,7 @@ func Run(ctx context.Context, cluster *Cluster, options Options, faults *history
 }
 
 func (i *injector) runEpisode(ctx context.Context, selected episode) (*history.Fault, error) {
-	fault := &history.Fault{Name: selected.name, Start: time.Now(), HidesRecords: selected.hidesRecords, IsLoadOnly: selected.isLoadOnly}
+	fault := &history.Fault{Name: selected.name, Start: time.Now(), IsLoadOnly: selected.isLoadOnly}
 	err := selected.inject(i, ctx)
 	fault.End = time.Now()
 	if err != nil {

@@ -164,9 +164,6 @@ type Fault struct {
 	Start time.Time `json:"start"`
 	// End is when the last node was started or resumed.
 	End time.Time `json:"end"`
-	// HidesRecords is true if the fault can leave a seal provisional, which lets a
-	// keyed or pinned append be stored twice.
-	HidesRecords bool `json:"hides_records,omitempty"`
 	// IsLoadOnly is true for reads, background work or slow clients. They excuse no failure and no epoch change.
 	IsLoadOnly bool `json:"is_load_only,omitempty"`
 	// RecoveryError says why the cluster did not become healthy and intact afterwards.

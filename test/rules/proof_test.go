@@ -1,0 +1,69 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func (w write) asPinned() write {
+	w.IsPinned = true
+	return w
+}
+
+func TestR4KeyedAndPinnedAppendsWaitForAFinalSeal(t *testing.T) {
+	runScript(t, func(s *script) {
+		known := s.newKeyedAppend("known", "known")
+		knownReceipt := s.sendWrite(known).expectReceipt()
+		s.sleep(settleDuration)
+		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
+		keyed, pinned := s.newKeyedAppend("hidden", "keyed"), s.newAppend("pinned").asPinned()
+		keyedReceipt, pinnedReceipt := s.sendWrite(keyed).expectReceipt(), s.sendWrite(pinned).expectReceipt()
+		s.killAll()
+		s.a.disks.Restore(dataDirectory, oldDisksOfA)
+		s.b.disks.Restore(dataDirectory, oldDisksOfB)
+		s.a.start()
+		s.b.start()
+		s.waitForMembers(s.a, s.b)
+		s.expectPendingMembers(1, "c")
+
+		s.sendWrite(s.newKeyedAppend("hidden", "other")).expectError(protocol.Unavailable)
+		s.sendWrite(keyed.asForward(1)).expectError(protocol.Unavailable)
+		s.sendWrite(pinned.asRetry()).expectError(protocol.Unavailable)
+		expectEqual(s, "file of the known key", s.sendWrite(known).expectReceipt().File, knownReceipt.File)
+		s.sendWrite(s.newAppend("first attempt").asPinned()).expectReceipt()
+		s.sendWrite(s.newAppend("plain").asRetry()).expectReceipt()
+
+		s.c.start()
+		s.waitForFinalSeals()
+		s.waitForMembers(s.a, s.b, s.c)
+		expectEqual(s, "receipt of the key", s.sendWrite(keyed).expectReceipt(), keyedReceipt)
+		expectEqual(s, "receipt of the pinned append", s.sendWrite(pinned.asRetry()).expectReceipt(), pinnedReceipt)
+	})
+}
+
+func TestR4IncompleteHeadDoesNotStoreAKeyAgain(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.runWithoutC(func() { s.sendWrite(s.newKeyedAppend("key", "first")).expectReceipt() })
+		s.reorderMembers(s.c, s.a, s.b)
+		restoreLookups := s.c.dropFrames(protocol.TypeLookup)
+		s.sendWrite(s.newKeyedAppend("key", "other")).expectError(protocol.Unavailable)
+		restoreLookups()
+		s.sendWrite(s.newKeyedAppend("key", "other")).expectError(protocol.InvalidArgument)
+	})
+}
+
+func TestR4RecordsOfOtherPrefixesDoNotHideAKey(t *testing.T) {
+	runScript(t, func(s *script) {
+		keyed := s.newKeyedAppend("key", "first")
+		for index := range protocol.MaxQueryLimit {
+			foreign := s.newKeyedAppend("key", "foreign")
+			foreign.Name = fmt.Sprint("prefix/", index)
+			s.sendWrite(foreign).expectReceipt()
+		}
+		expected := s.sendWrite(keyed).expectReceipt()
+		expectEqual(s, "receipt", s.sendWrite(keyed).expectReceipt(), expected)
+		s.sendWrite(s.newKeyedAppend("key", "other")).expectError(protocol.InvalidArgument)
+	})
+}
