@@ -90,14 +90,15 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // Cat returns the blobs of exactly prefix, each once, in each writer's order. Different
 // writers are interleaved by the heads' clocks. It includes every blob that had its
 // receipt before the call, and never a blob without those that its writer had stored
-// before sending it. It fails if any chain is unreadable. A Blob has the location of its
+// before sending it. If the clocks agree, that holds for the blobs of all writers, also across
+// ResumeFrom. It fails if any chain is unreadable. A Blob has the location and time of its
 // earliest copy, which may differ from its receipt.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
 // an object's name, or if the first release stored that object's blobs under it.
 //
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
-// it does so in os.TempDir, with about 150 bytes for each.
+// it does so in os.TempDir, with about 160 bytes for each.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
 	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth}
 	for _, option := range options {
@@ -125,17 +126,14 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 				return err
 			}
 			scanTime := c.runtime.Now().Sub(start)
-			advance := merger.Advance
-			isLastScan := !settings.isFollowing && scanCount == 2
-			if isLastScan {
-				advance = merger.Finish
-			}
-			if err := c.readBlobs(ctx, &settings, advance, emit); err != nil {
+			if err := c.readBlobs(ctx, &settings, merger, emit); err != nil {
 				return err
 			}
+			// The blobs of the first scan have been emitted after the second, or else after the third.
+			isComplete := !merger.HasPending() || scanCount == 2 && !merger.HasDeferred() || scanCount == 3
 			var delay time.Duration
 			switch {
-			case isLastScan, !settings.isFollowing && !merger.HasPending():
+			case isComplete && !settings.isFollowing:
 				return nil
 			case !merger.HasPending():
 				delay = max(interval, followIdleRatio*scanTime)
@@ -163,8 +161,8 @@ func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 	return nil
 }
 
-// readBlobs emits the data of the selected records that advance releases, fetched ahead in batches.
-func (c *Client) readBlobs(ctx context.Context, settings *catOptions, advance func(context.Context, func(ordering.Record) error) error, emit func(Blob) error) error {
+// readBlobs emits the data of the selected records that merger releases, fetched ahead in batches.
+func (c *Client) readBlobs(ctx context.Context, settings *catOptions, merger *ordering.Merger, emit func(Blob) error) error {
 	// pendingSizes has the share of the window of each batch in flight.
 	var pendingSizes []int
 	isWindowFull := func() bool {
@@ -212,7 +210,7 @@ func (c *Client) readBlobs(ctx context.Context, settings *catOptions, advance fu
 		}
 		return err
 	}
-	err := advance(ctx, func(r ordering.Record) (err error) {
+	err := merger.Advance(ctx, func(r ordering.Record) (err error) {
 		if !settings.times.Contains(time.Unix(0, r.UnixNanos)) {
 			return nil
 		}

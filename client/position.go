@@ -90,8 +90,11 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 		chunks := s.scanned[r.File]
 		chunks.chunkCount++
 		s.scanned[r.File] = chunks
-		return merger.Add(r)
+		return s.addRecord(merger, r)
 	})
+	if err == nil {
+		err = s.addKeyCopies(ctx, merger)
+	}
 	if err != nil {
 		return err
 	}
@@ -99,5 +102,5 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 	if err := merger.Advance(ctx, discard); err != nil {
 		return classifySortError(ctx, err)
 	}
-	return classifySortError(ctx, merger.Finish(ctx, discard))
+	return classifySortError(ctx, merger.Advance(ctx, discard))
 }

@@ -33,6 +33,8 @@ type prefixScanner struct {
 	prefix string
 	// scanned holds, by file, the chunks that were found.
 	scanned map[string]scannedChunks
+	// keyCopies is empty between scans.
+	keyCopies []keyCopy
 }
 
 type scannedChunks struct {
@@ -65,7 +67,7 @@ func (c scannedChunks) listUnknownRanges(sizeBytes uint64) rangeset.Set {
 }
 
 func newPrefixScanner(c *Client, prefix string) *prefixScanner {
-	return &prefixScanner{c, prefix, map[string]scannedChunks{}}
+	return &prefixScanner{client: c, prefix: prefix, scanned: map[string]scannedChunks{}}
 }
 
 // scan gives merger at least the chunks that were visible when it began and that no
@@ -81,8 +83,11 @@ func (s *prefixScanner) scan(ctx context.Context, merger *ordering.Merger) error
 			return nil
 		}
 		found[r.File] = found[r.File].addChunk(rangeset.Range{Start: r.Offset, End: r.Offset + r.Length})
-		return merger.Add(r)
+		return s.addRecord(merger, r)
 	})
+	if err == nil {
+		err = s.addKeyCopies(ctx, merger)
+	}
 	if err == nil && merger.NeedsEarlierScans() {
 		err = s.listEarlierScans(ctx, merger)
 	}

@@ -5,7 +5,16 @@ var _ = registerMutants([]mutant{
 		{"client/ordering/record.go", "cmp.Compare(a.UnixNanos, b.UnixNanos), CompareLocations", "CompareLocations"},
 	}},
 	{"R4", "Cat does not wait for an older blob of another writer", testID{"internal/client/ordering", "TestAdvance"}, []edit{
-		{"client/ordering/merger.go", "r.UnixNanos > limitUnixNanos", "false && r.UnixNanos > limitUnixNanos"},
+		{"client/ordering/merger.go", "r.SortUnixNanos > limitUnixNanos", "false && r.SortUnixNanos > limitUnixNanos"},
+	}},
+	{"R4", "Cat ends before its deferred blobs", testID{"client", "TestCatHasNoGapWhileSequentialWritersAppend"}, []edit{
+		{"../client/cat.go", "!merger.HasDeferred()", "true"},
+	}},
+	{"R4", "Cat reports the time that it sorts by", testID{"client", "TestCatKeepsTimesAfterAClockError"}, []edit{
+		{"client/ordering/merger.go", "m.rememberBlob(&r)", "m.rememberBlob(&r); r.UnixNanos = r.SortUnixNanos"},
+	}},
+	{"R4", "Cat takes equal checksums of a key for equal bytes", testID{"client", "TestCatComparesTheBytesOfAKeyThatWasStoredTwice"}, []edit{
+		{"../client/keycopies.go", "!bytes.Equal(first.Bytes, second.Bytes)", "false && !bytes.Equal(first.Bytes, second.Bytes)"},
 	}},
 	{"R1", "A source that is open for writing is stored", testID{"internal/ops/transfer", "TestStableReaderRefusesFileWithWriter"}, []edit{
 		{"ops/transfer/source.go", "if state == WritersPresent {", "if false {"},

@@ -10,13 +10,13 @@
 //
 // Different writers are interleaved by time. A blob has the time of its earliest copy,
 // which lies within the call that stored it; a paused head may log an abandoned copy much
-// later. A stalled blob takes the time of its writer's next blob if that is earlier. That
+// later. A stalled blob is sorted by the time of its writer's next blob if that is earlier. That
 // time also lies within its call, and keeps the writer's order whatever the heads' clocks say.
 //
 // The next scan may find an older blob of another writer, which must itself wait a scan.
 // Later records then wait with it, but only for that one scan, so that a slow clock cannot
 // stop the stream. With equal clocks, a blob thus follows every blob that had its receipt
-// before it was sent.
+// before it was sent, and the stream has no gap after any scan.
 package ordering
 
 import (
@@ -29,8 +29,8 @@ import (
 )
 
 // Merger orders and deduplicates the records of successive scans. For each scan, call
-// Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance or
-// Finish. It is not safe for concurrent use.
+// Add with its new records, MarkEarlier if NeedsEarlierScans, and then Advance.
+// It is not safe for concurrent use.
 type Merger struct {
 	memoryLimit int
 	format      spill.Format[Record]
@@ -45,7 +45,8 @@ type Merger struct {
 	undecided map[identity]bool
 	// keyed is never evicted, because a key has no order that could rule out a copy.
 	// The value is the time of the earliest copy found, or keyTaken.
-	keyed *spill.Map
+	keyed       *spill.Map
+	firstCopies keyLocations
 	// deferredUnixNanos is the latest time of the records that the previous Advance
 	// deferred. The next one defers nothing up to that time.
 	deferredUnixNanos int64
@@ -61,6 +62,7 @@ func NewMerger(memoryLimit int) *Merger {
 	m := &Merger{
 		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: map[identity]bool{},
 		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
+		firstCopies: keyLocations{locations: spill.NewMap(memoryLimit), fileIndexes: map[string]int{}},
 	}
 	m.found = m.newSorter(compareRequests)
 	m.pending = m.newSorter(compareRequests)
@@ -77,6 +79,7 @@ func (m *Merger) Close() {
 	m.pending.Close()
 	m.evicted.Close()
 	m.keyed.Close()
+	m.firstCopies.locations.Close()
 }
 
 // Add takes a record that no earlier scan had. The scan must have begun after the
@@ -96,6 +99,7 @@ func (m *Merger) Add(r Record) error {
 			m.undecided[r.identity()] = false
 		}
 	}
+	r.SortUnixNanos = r.UnixNanos
 	m.found.Add(r)
 	return cmp.Or(m.found.Err(), m.evicted.Err(), m.keyed.Err())
 }
@@ -114,6 +118,10 @@ func (m *Merger) MarkEarlier(r Record) {
 // HasPending reports whether a record waits for another scan.
 func (m *Merger) HasPending() bool { return m.pending.Peek() != nil }
 
+// HasDeferred reports whether the last Advance held back a record of an earlier scan, because an
+// older blob had appeared. The next Advance emits both.
+func (m *Merger) HasDeferred() bool { return m.deferredUnixNanos != math.MinInt64 }
+
 // Advance ends the current scan and calls emit for the next part of the stream. After
 // an error only Close may be called.
 func (m *Merger) Advance(ctx context.Context, emit func(Record) error) error {
@@ -127,9 +135,9 @@ func (m *Merger) Advance(ctx context.Context, emit func(Record) error) error {
 	m.deferredUnixNanos = math.MinInt64
 	for released.Sort(); released.Peek() != nil; {
 		r := released.Pop()
-		if r.UnixNanos > limitUnixNanos {
+		if r.SortUnixNanos > limitUnixNanos {
 			m.pending.Add(r)
-			m.deferredUnixNanos = r.UnixNanos
+			m.deferredUnixNanos = r.SortUnixNanos
 			continue
 		}
 		m.rememberBlob(&r)
@@ -139,12 +147,6 @@ func (m *Merger) Advance(ctx context.Context, emit func(Record) error) error {
 	}
 	m.pending.Sort()
 	return cmp.Or(released.Err(), m.pending.Err(), m.evicted.Err())
-}
-
-// Finish is Advance for the last scan: it emits every record of the earlier scans.
-func (m *Merger) Finish(ctx context.Context, emit func(Record) error) error {
-	m.deferredUnixNanos = math.MaxInt64
-	return m.Advance(ctx, emit)
 }
 
 // releaseRecords merges found and pending. It adds the pending records and their
@@ -177,7 +179,7 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			continue
 		}
 		if isLastReleased && r.Request.Writer == last.Request.Writer {
-			r.UnixNanos = min(r.UnixNanos, last.UnixNanos)
+			r.SortUnixNanos = min(r.SortUnixNanos, last.SortUnixNanos)
 		}
 		last = r
 		isLastReleased = hasReleasedWriter && releasedWriter == r.Request.Writer
@@ -185,7 +187,7 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			released.Add(r)
 		} else {
 			m.pending.Add(r)
-			earliestPending = min(earliestPending, r.UnixNanos)
+			earliestPending = min(earliestPending, r.SortUnixNanos)
 		}
 	}
 	clear(m.undecided)

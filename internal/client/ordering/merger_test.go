@@ -109,19 +109,18 @@ func advanceMerger(t *testing.T, merger *Merger) (released []Record) {
 	return released
 }
 
-func TestFinishDefersNothing(t *testing.T) {
+func TestDeferredRecordFollowsTheOlderOneInTheNextScan(t *testing.T) {
 	merger := NewMerger(8)
 	defer merger.Close()
-	addRecords(t, merger, "a1@9")
-	advanceMerger(t, merger)
-	addRecords(t, merger, "b1@1")
-	var actual []Record
-	testutil.RequireNoError(t, merger.Finish(t.Context(), func(r Record) error {
-		actual = append(actual, r)
-		return nil
-	}))
-	if difference := cmp.Diff(parseRecords(t, "a1@9"), actual); difference != "" {
-		t.Errorf("stream differs (-expected +actual):\n%s", difference)
+	for index, step := range []struct {
+		scan                string
+		expectedCount       int
+		expectedHasDeferred bool
+	}{{"a1@9", 0, false}, {"b1@1", 0, true}, {"c1@2", 2, false}} {
+		addRecords(t, merger, step.scan)
+		if released := advanceMerger(t, merger); len(released) != step.expectedCount || merger.HasDeferred() != step.expectedHasDeferred {
+			t.Errorf("scan %d: released %+v with has_deferred=%t, expected %+v", index, released, merger.HasDeferred(), step)
+		}
 	}
 }
 
@@ -160,7 +159,7 @@ func TestMemoryLimitDoesNotChangeStream(t *testing.T) {
 func TestRecordFormatKeepsEveryField(t *testing.T) {
 	format := newRecordFormat()
 	for _, file := range []string{"a", "b", "a"} {
-		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, -5}
+		expected := Record{file, 1 << 40, 8 << 20, 1 << 63, record.RequestID{Writer: record.Digest{1, 15: 2}, Sequence: 1 << 50}, record.Digest{3, 15: 4}, -5, -6}
 		if data := format.Append(nil, &expected); len(data) != format.SizeBytes || format.Decode(data) != expected {
 			t.Errorf("%d bytes decode to %+v, expected %d bytes and %+v", len(data), format.Decode(data), format.SizeBytes, expected)
 		}

@@ -12,18 +12,21 @@ import (
 
 // Record is a visible chunk, with only the fields that order it and locate it.
 type Record struct {
-	File      string
-	Offset    uint64
-	Length    uint64
-	Checksum  checksum.Sum
-	Request   record.RequestID
-	Key       record.Digest
+	File     string
+	Offset   uint64
+	Length   uint64
+	Checksum checksum.Sum
+	Request  record.RequestID
+	Key      record.Digest
+	// UnixNanos is the time that the head stored.
 	UnixNanos int64
+	// SortUnixNanos is set by a Merger. It is UnixNanos, or the time of the writer's next blob if that is earlier.
+	SortUnixNanos int64
 }
 
 // NewRecord returns the record for a chunk of file.
 func NewRecord(file string, e *record.Entry) Record {
-	return Record{file, e.Offset, e.Length, e.Checksum, e.Request, e.Key, e.UnixNanos}
+	return Record{File: file, Offset: e.Offset, Length: e.Length, Checksum: e.Checksum, Request: e.Request, Key: e.Key, UnixNanos: e.UnixNanos}
 }
 
 func (r *Record) hasKey() bool { return r.Key != record.Digest{} }
@@ -61,8 +64,8 @@ func compareRequests(a, b Record) int {
 }
 
 func compareTimes(a, b Record) int {
-	if a.UnixNanos != b.UnixNanos {
-		return cmp.Compare(a.UnixNanos, b.UnixNanos)
+	if a.SortUnixNanos != b.SortUnixNanos {
+		return cmp.Compare(a.SortUnixNanos, b.SortUnixNanos)
 	}
 	return cmp.Or(compareSequences(&a, &b), compareRequests(a, b))
 }
@@ -78,7 +81,7 @@ func newRecordFormat() spill.Format[Record] {
 	var files []string
 	fileIndexes := map[string]uint32{}
 	return spill.Format[Record]{
-		SizeBytes: 2*4 + 4*8 + 2*digestBytes,
+		SizeBytes: 2*4 + 5*8 + 2*digestBytes,
 		Append: func(data []byte, r *Record) []byte {
 			fileIndex, isKnown := fileIndexes[r.File]
 			if !isKnown {
@@ -87,7 +90,7 @@ func newRecordFormat() spill.Format[Record] {
 				fileIndexes[r.File] = fileIndex
 			}
 			data = codec.AppendUint32(codec.AppendUint32(data, fileIndex), uint32(r.Length))
-			for _, field := range [...]uint64{r.Offset, uint64(r.Checksum), r.Request.Sequence, uint64(r.UnixNanos)} {
+			for _, field := range [...]uint64{r.Offset, uint64(r.Checksum), r.Request.Sequence, uint64(r.UnixNanos), uint64(r.SortUnixNanos)} {
 				data = codec.AppendUint64(data, field)
 			}
 			return append(append(data, r.Request.Writer[:]...), r.Key[:]...)
@@ -100,6 +103,7 @@ func newRecordFormat() spill.Format[Record] {
 			r.Checksum = checksum.Sum(d.ReadUint64())
 			r.Request.Sequence = d.ReadUint64()
 			r.UnixNanos = int64(d.ReadUint64())
+			r.SortUnixNanos = int64(d.ReadUint64())
 			r.Request.Writer = record.Digest(d.Remaining())
 			r.Key = record.Digest(d.Remaining()[digestBytes:])
 			return r
