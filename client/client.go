@@ -21,6 +21,7 @@ package client
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"net"
@@ -181,6 +182,7 @@ func (c *Client) Direct(address string, epoch uint64) *Client {
 // Invariant: every write with a sequence at or below acknowledged has returned,
 // and returned holds the higher sequences that have.
 type sequencer struct {
+	// writer is never sent. See deriveWriter.
 	writer record.Digest
 
 	mutex        sync.Mutex
@@ -191,11 +193,30 @@ type sequencer struct {
 
 // assign gives write the next request ID. The caller must end with finish.
 func (s *sequencer) assign(write *record.Record) {
+	writer := s.deriveWriter(write)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.last++
-	write.Request = record.RequestID{Writer: s.writer, Sequence: s.last}
+	write.Request = record.RequestID{Writer: writer, Sequence: s.last}
 	write.Acknowledged = s.acknowledged
+}
+
+// deriveWriter returns the writer ID for the prefix of write. Listings reveal it, and an index forgets
+// the requests of an ID that any record acknowledges, so it must not reveal the ID of another prefix.
+// All objects share one, since their retries are found by name.
+func (s *sequencer) deriveWriter(write *record.Record) record.Digest {
+	var prefix string
+	switch write.Kind {
+	case record.KindAppend, record.KindReserve:
+		prefix = write.Name
+	case record.KindWrite:
+		prefix, _ = record.SplitFileName(write.Name)
+	}
+	var storage [128]byte
+	digest := sha256.Sum256(append(append(storage[:0], s.writer[:]...), prefix...))
+	// A head estimates its number of clients from the first two bytes, to size its batches.
+	copy(digest[:2], s.writer[:])
+	return record.Digest(digest[:len(s.writer)])
 }
 
 // finish records that the write with sequence will not be retried.

@@ -37,11 +37,20 @@ var _ = registerMutants([]mutant{
 	{"R15", "A payload that imitates a batch is logged", testID{"internal/server/replication", "TestNoPayloadBlockIsABatchOfItsPosition"}, []edit{
 		{"server/replication/builder.go", "safeOffset != b.offset", "false"},
 	}},
+	{"R4", "A retry under another prefix refuses a first attempt", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
+		{"server/head/attempts.go", "maphash.String(h.seed, w.Name)", "0"},
+	}},
+	{"R4", "An acknowledgment from another scope refuses a retry", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
+		{"server/head/attempts.go", "range w.Scopes", "range w.Scopes[:0]"},
+	}},
+	{"R4", "A listing reveals the writer ID of other prefixes", testID{"client", "TestWriterIDDiffersBetweenPrefixes"}, []edit{
+		{"../client/client.go", "s.deriveWriter(write)", "s.writer"},
+	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
 	}},
 	{"R4", "A first attempt is stored after its retry", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
-		{"server/head/head.go", "h.attempts.retried.Contains(w.Record.Request)", "false && h.attempts.retried.Contains(w.Record.Request)"},
+		{"server/head/head.go", "h.attempts.isRetried(w)", "false && h.attempts.isRetried(w)"},
 	}},
 	{"R4", "A retry is stored after the index forgot its ID", nameScript("TestR4RetryAfterItsAcknowledgmentIsNotStored"), []edit{
 		{"server/head/conflicts.go", "original == nil && h.attempts", "false && h.attempts"},

@@ -1,6 +1,8 @@
 package head
 
 import (
+	"hash/maphash"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -12,30 +14,62 @@ const attemptHistorySize = 128 << 10
 // attemptHistory recognizes delayed attempts, which the index cannot deduplicate. The
 // attempts that it compares name the same epoch, so one head process sees both. It is not
 // safe for concurrent use.
+//
+// A client states its own request IDs, and can learn others from listings. What it states
+// therefore affects only its own prefix, or the tokens with its own scopes.
 type attemptHistory struct {
+	// seed hashes the prefixes and scopes, so that an entry has a fixed size.
+	seed maphash.Seed
 	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
 	// be stored after its retry.
-	retried *simplelru.LRU[record.RequestID, struct{}]
+	retried *simplelru.LRU[prefixedRequest, struct{}]
 	// acknowledged holds each writer's highest acknowledged sequence. The index forgets
 	// the IDs up to it, so a miss proves nothing about them.
-	acknowledged *simplelru.LRU[record.Digest, uint64]
+	acknowledged *simplelru.LRU[scopedWriter, uint64]
+}
+
+type prefixedRequest struct {
+	request    record.RequestID
+	prefixHash uint64
+}
+
+type scopedWriter struct {
+	writer     record.Digest
+	scopesHash uint64
 }
 
 func newAttemptHistory() attemptHistory {
 	// The size is valid.
-	retried, _ := simplelru.NewLRU[record.RequestID, struct{}](attemptHistorySize, nil)
-	acknowledged, _ := simplelru.NewLRU[record.Digest, uint64](attemptHistorySize, nil)
-	return attemptHistory{retried, acknowledged}
+	retried, _ := simplelru.NewLRU[prefixedRequest, struct{}](attemptHistorySize, nil)
+	acknowledged, _ := simplelru.NewLRU[scopedWriter, uint64](attemptHistorySize, nil)
+	return attemptHistory{maphash.MakeSeed(), retried, acknowledged}
 }
 
-func (h *attemptHistory) recordAcknowledgment(logRecord *record.Record) {
-	sequence, _ := h.acknowledged.Peek(logRecord.Request.Writer)
-	if logRecord.Acknowledged > sequence {
-		h.acknowledged.Add(logRecord.Request.Writer, logRecord.Acknowledged)
+func (h *attemptHistory) identifyRequest(w *Write) prefixedRequest {
+	return prefixedRequest{w.Record.Request, maphash.String(h.seed, w.Name)}
+}
+
+func (h *attemptHistory) identifyWriter(w *Write) scopedWriter {
+	id := scopedWriter{writer: w.Record.Request.Writer}
+	for _, scope := range w.Scopes {
+		id.scopesHash += maphash.String(h.seed, scope)
+	}
+	return id
+}
+
+func (h *attemptHistory) recordRetry(w *Write) { h.retried.Add(h.identifyRequest(w), struct{}{}) }
+
+func (h *attemptHistory) isRetried(w *Write) bool { return h.retried.Contains(h.identifyRequest(w)) }
+
+func (h *attemptHistory) recordAcknowledgment(w *Write) {
+	writer := h.identifyWriter(w)
+	sequence, _ := h.acknowledged.Peek(writer)
+	if w.Acknowledged > sequence {
+		h.acknowledged.Add(writer, w.Acknowledged)
 	}
 }
 
-func (h *attemptHistory) isAcknowledged(id record.RequestID) bool {
-	sequence, _ := h.acknowledged.Peek(id.Writer)
-	return id.Sequence <= sequence
+func (h *attemptHistory) isAcknowledged(w *Write) bool {
+	sequence, _ := h.acknowledged.Peek(h.identifyWriter(w))
+	return w.Record.Request.Sequence <= sequence
 }

@@ -83,7 +83,7 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if original == nil && h.attempts.isAcknowledged(w.Record.Request) {
+	if original == nil && h.attempts.isAcknowledged(w) {
 		return nil, protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived after its writer had acknowledged it", w.Record.Request.Sequence)
 	}
 	return original, nil
@@ -93,7 +93,7 @@ func (h *Head) findOriginalAppend(w *Write) (*record.Entry, error) {
 // has been admitted, it is committed after the wait. If it arrives later, it is refused.
 func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
 	h.mutex.Lock()
-	h.attempts.retried.Add(w.Record.Request, struct{}{})
+	h.attempts.recordRetry(w)
 	h.mutex.Unlock()
 	if err := w.view.Replica.WaitForSubmitted(); err != nil {
 		return nil, err

@@ -44,6 +44,8 @@ type Write struct {
 	Request *transport.Request
 	// Payload is part of Request.Body.
 	Payload []byte
+	// Scopes are those of the caller's token. None means every name.
+	Scopes []string
 
 	head    *Head
 	item    batch.Item
@@ -99,13 +101,13 @@ func (h *Head) admitWrite(w *Write) error {
 		return err
 	}
 	h.mutex.Lock()
-	h.attempts.recordAcknowledgment(&w.Record)
+	h.attempts.recordAcknowledgment(w)
 	if w.needsLookup() {
 		h.mutex.Unlock()
 		return h.admitAfterLookup(w)
 	}
 	defer h.mutex.Unlock()
-	if h.attempts.retried.Contains(w.Record.Request) {
+	if h.attempts.isRetried(w) {
 		return protocol.Errorf(protocol.Unavailable, "a retry of sequence %d arrived before its first attempt", w.Record.Request.Sequence)
 	}
 	return h.submitWrite(w)

@@ -138,7 +138,18 @@ func TestHandleDecidesEachWrite(t *testing.T) {
 		{"retry in an unconfirmed epoch", func(f *fixture) { asRetry(f); f.confirmError = protocol.Errorf(protocol.WrongEpoch, "") }, protocol.WrongEpoch},
 		{"retry whose original a member lacks", func(f *fixture) { asRetry(f); f.fillError = errors.New("disk failed") }, protocol.Unavailable},
 		{"retry after its acknowledgment", func(f *fixture) { f.write.IsRetry, f.write.Acknowledged = true, 5 }, protocol.Unavailable},
-		{"first attempt after its retry", func(f *fixture) { f.head.attempts.retried.Add(f.write.Record.Request, struct{}{}) }, protocol.Unavailable},
+		{"first attempt after its retry", func(f *fixture) { f.head.attempts.recordRetry(&f.write) }, protocol.Unavailable},
+		{"first attempt after a retry of its ID under another prefix", func(f *fixture) {
+			foreign := f.write
+			foreign.Name = "other"
+			f.head.attempts.recordRetry(&foreign)
+		}, submitted},
+		{"retry after an acknowledgment from another scope", func(f *fixture) {
+			foreign := f.write
+			foreign.Scopes, foreign.Acknowledged = []string{"other"}, 1<<40
+			f.head.attempts.recordAcknowledgment(&foreign)
+			f.write.IsRetry = true
+		}, submitted},
 
 		{"write inside a reservation", asReservedWrite, submitted},
 		{"write beyond a reservation", func(f *fixture) { asReservedWrite(f); f.write.Offset++ }, protocol.InvalidArgument},
@@ -184,10 +195,10 @@ func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
 }
 
 func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
-	history, logRecord := newAttemptHistory(), &record.Record{}
+	history, write := newAttemptHistory(), &Write{Scopes: []string{"lab1"}}
 	allocationCount := testing.AllocsPerRun(100, func() {
-		logRecord.Acknowledged++
-		history.recordAcknowledgment(logRecord)
+		write.Acknowledged++
+		history.recordAcknowledgment(write)
 	})
 	if allocationCount != 0 {
 		t.Errorf("allocations per acknowledgment = %v, expected 0", allocationCount)
@@ -195,11 +206,11 @@ func TestAcknowledgmentOfAKnownWriterDoesNotAllocate(t *testing.T) {
 }
 
 func BenchmarkRecordAcknowledgment(b *testing.B) {
-	history, logRecord := newAttemptHistory(), &record.Record{}
+	history, write := newAttemptHistory(), &Write{Scopes: []string{"lab1"}}
 	b.ReportAllocs()
 	for b.Loop() {
-		logRecord.Acknowledged++
-		logRecord.Request.Writer[0]++
-		history.recordAcknowledgment(logRecord)
+		write.Acknowledged++
+		write.Record.Request.Writer[0]++
+		history.recordAcknowledgment(write)
 	}
 }
