@@ -8,3 +8,5 @@
 
 Left as documented: different writers are ordered by clocks, and a plain append that was stored twice has the time of its earliest visible copy.
 Rejected: a head that never stamps a lower time. One step into the future would then spoil every later time of its epoch.
+
+The script's case `window` passes. Its case `usage` is public-6.

@@ -7,3 +7,5 @@
 - **Cost.** An 8-byte comparison per 4 KiB block at the head; not timed. A batch with imitations is built twice, and takes up to twice its space. No format change.
 
 Logs that an earlier head wrote stay exposed to an imitation that is already in them. Rejected: rebuilding the batch after each empty one, which copies up to 2,048 times 8 MiB for one request.
+
+The script asserted that the blob lands at the predicted offset, which the fix prevents. An adapted copy finds the enclosing batch and zeroes its first sector; its checks are unchanged.
