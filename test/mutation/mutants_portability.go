@@ -5,6 +5,6 @@ var _ = registerMutants([]mutant{
 		{"ops/transfer/destination.go", "if !names[path.Base(target)] {", "if false {"},
 	}},
 	{"P1", "A resumed cat repeats a duplicate", testID{"client", "TestResumedCatDropsEarlierCopyThatAppearsLater"}, []edit{
-		{"../client/position.go", "return merger.Add(r)", "return nil"},
+		{"../client/position.go", "return s.addRecord(merger, r)", "return nil"},
 	}},
 })
