@@ -57,7 +57,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
 	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
-		status.MissingBytes = &deficit.MissingBytes
+		status.MissingBytes = deficit.ReportMissingBytes()
 	}
 	if cause := s.epochs.HaltCause(); cause != nil {
 		alarm := "halted: " + cause.Error()

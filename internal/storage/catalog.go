@@ -168,6 +168,7 @@ func (s *Store) recatalogExtent(handle *catalog.Handle, e *extent) error {
 	}
 	summary, err := readSummary(view)
 	if err == nil {
+		s.withMutex(func() { s.setIndexLost(e, false) })
 		return s.insertExtentRows(handle, e, summary)
 	}
 	if filesystem.IsResourceShortage(err) {

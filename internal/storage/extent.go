@@ -41,7 +41,7 @@ type extent struct {
 	packFileBytes uint64
 	// catalogGeneration identifies the latest catalog that has the rows of the index.
 	catalogGeneration uint32
-	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index.
+	// needsRestoredIndex is set if damage in the log prevents a rebuild of the index, or a pack is gone. See setIndexLost.
 	needsRestoredIndex bool
 	// isIndexSuspect is set when a read of the index file or of the pack fails, until that was examined.
 	isIndexSuspect bool

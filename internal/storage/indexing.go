@@ -91,6 +91,7 @@ func (s *Store) maintainExtent(e *extent) error {
 	var isDamaged bool
 	s.withMutex(func() {
 		e.isIndexSuspect = e.isIndexSuspect && !isIndexSuspect
+		s.setIndexLost(e, e.needsRestoredIndex && encoded == nil)
 		isDamaged = len(e.damaged) > 0
 	})
 	// Recovery adopts an index file that the catalog lacks, so the rows of a new segment can wait for the sync of the next pack.
@@ -129,6 +130,7 @@ func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
 	if err == nil {
 		// A cached descriptor may belong to a file that was replaced.
 		s.files.Invalidate(segment.FileKey{Segment: view.Segment, Index: view.Range})
+		s.withMutex(func() { s.setIndexLost(view.extent, false) })
 		return nil
 	}
 	if filesystem.IsResourceShortage(err) {
@@ -149,7 +151,7 @@ func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
 			s.markDamaged(view, found.Range)
 		}
 		if found.Batch == nil {
-			s.withMutex(func() { view.extent.needsRestoredIndex = true })
+			s.markIndexLost(view)
 			return nil
 		}
 		builder.Add(found.Batch)

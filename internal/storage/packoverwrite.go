@@ -72,6 +72,7 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 	} else if err != nil {
 		return err
 	}
+	s.withMutex(func() { s.setIndexLost(e, false) })
 	invalid, err := o.repairBlocks(o.listSuspectBlocks(header, damage), fetch)
 	if err != nil {
 		return err

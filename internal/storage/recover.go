@@ -40,6 +40,9 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 		for _, d := range s.disks.ListUnread() {
 			s.startRereading(d)
 		}
+		for _, d := range s.disks.ListUsable() {
+			s.startFileCheck(d)
+		}
 		s.disks.WatchMissing()
 		s.catalog.FinishRecovery(handle)
 	})
@@ -71,6 +74,8 @@ func (s *Store) rereadDisk(d *disk.Disk) error {
 			completeLengths = nil
 		}
 		s.recoverDisks(handle, []*disk.Disk{d}, completeLengths)
+		// It may have been unmounted, and have returned with other content.
+		s.withMutex(func() { s.startFileCheck(d) })
 	})
 }
 

@@ -271,7 +271,7 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 		e.restoreNumber = s.restoreCount
 		e.segment = replacement
 		e.damaged = remaining
-		e.needsRestoredIndex = encodedIndex == nil && !e.isPack
+		s.setIndexLost(e, encodedIndex == nil && !e.isPack)
 		s.logs[old.Log].noteRegression()
 		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.
 		isShared = !e.isWholeFile

@@ -147,6 +147,7 @@ type Store struct {
 	overwriters map[segment.Segment]*segmentWriter
 	trimming    map[segment.Segment]bool
 	spares      spareState
+	fileCheck   fileCheckState
 	// builders holds the indexes that the catalog lacks. It is copied on write.
 	builders []*index.Builder
 	// indexingCount extents are being encoded and inserted into the catalog.

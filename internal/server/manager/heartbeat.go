@@ -51,7 +51,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
 		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
-		MissingBytes: new(m.Repairer.FindDeficit(view).MissingBytes),
+		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),
 	}
 	if certificate := m.certificate.Load(); certificate != nil {
 		heartbeat.CertificateID, heartbeat.CertificateError = certificate.id, certificate.failure

@@ -58,6 +58,7 @@ type DiskScrubber interface {
 type LogReader interface {
 	RegressionCount() uint64
 	State(log cluster.EpochID) storage.LogState
+	ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, isChecked bool)
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
 	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error
 	ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)

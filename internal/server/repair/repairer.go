@@ -36,10 +36,22 @@ type Repairer struct {
 type Deficit struct {
 	Epoch        cluster.EpochID
 	VisibleBytes uint64
+	// MissingBytes counts Missing, and the held ranges that have no index or are on a disk that is reported as failed.
 	MissingBytes uint64
-	Missing      []protocol.LogRanges
+	// Missing holds the ranges that repair copies.
+	Missing []protocol.LogRanges
+	// IsUnchecked is true while the store may lack more, because its catalog is incomplete or was not compared with the disks.
+	IsUnchecked bool
 
 	measuredAt time.Time
+}
+
+// ReportMissingBytes returns MissingBytes, or nil while that is only a lower bound.
+func (d *Deficit) ReportMissingBytes() *uint64 {
+	if d.IsUnchecked {
+		return nil
+	}
+	return new(d.MissingBytes)
 }
 
 // New returns a repairer that copies nothing until Run or Fill is called.
@@ -74,6 +86,9 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	deficit := &Deficit{Epoch: view.Projection.ID(), measuredAt: r.Runtime.Now()}
 	watermark := r.findWatermark(view)
 	chain := r.Topology.Snapshot().Chain
+	// The check marks what it finds before it ends, so its state is read first.
+	unreliable, isChecked := r.Store.ListUnreliable()
+	deficit.IsUnchecked = !isChecked
 	var unsettled []uint64
 	if chain != nil && view.Projection != nil {
 		unsettled = r.coverage.ListUnsettled(view.History, r.Store.RegressionCount(), r.Held)
@@ -86,6 +101,12 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()
 			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})
+		}
+	}
+	for log, ranges := range unreliable {
+		if view.History.Contains(log) {
+			visible := rangeset.Set{}.Add(rangeset.Range{End: view.History.VisibleLength(log, watermark)})
+			deficit.MissingBytes += ranges.Intersect(visible).Intersect(r.Held(log)).Length()
 		}
 	}
 	r.deficit.Store(deficit)
@@ -108,7 +129,7 @@ func (r *Repairer) Run() {
 	epochChanged := r.Epochs.Subscribe()
 	defer r.Epochs.Unsubscribe(epochChanged)
 	for delay := checkInterval; !r.Runtime.IsStopped(); {
-		if r.FindDeficit(r.Epochs.View()).MissingBytes > 0 && r.repairDeficit() {
+		if len(r.FindDeficit(r.Epochs.View()).Missing) > 0 && r.repairDeficit() {
 			delay = checkInterval
 		} else {
 			r.pacer.resetSpeed()

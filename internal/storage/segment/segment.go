@@ -196,6 +196,24 @@ func (g Segment) FindEnd() (uint64, error) {
 	return cmp.Or(g.PackEnd, g.Start+uint64(sizeBytes)), err
 }
 
+// MeasureStoredEnd returns the log offset at which a file ends. That is the start of a pack that is shorter than its header states.
+func (g Segment) MeasureStoredEnd(class diskqueue.Class) (uint64, error) {
+	file, err := g.openRaw(class, filesystem.Direct)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	sizeBytes, err := disk.RetryTransient(file.Size)
+	if err != nil || !g.IsPack() {
+		return g.Start + uint64(sizeBytes), err
+	}
+	header, err := pack.Reader{ID: g.PackID(), File: retryingReader{file}}.ReadHeader()
+	if err != nil || uint64(sizeBytes) < header.FileBytes() {
+		return g.Start, err
+	}
+	return g.PackEnd, nil
+}
+
 // MeasureFile returns the size of the file at path on d.
 func MeasureFile(d *disk.Disk, path string) (sizeBytes int64, err error) {
 	file, err := d.FileSystem.Open(path, 0)

@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// The catalog names the files of all disks, so it cannot show that one disk was restored from an older backup
+// or copied incompletely. Each file is therefore opened once after a start, and after its disk has returned.
+
+// fileCheckState is guarded by Store.mutex.
+type fileCheckState struct {
+	// Each of uncheckedDisks has a task that checks its files. That task starts again for requestedDisks.
+	uncheckedDisks, requestedDisks []*disk.Disk
+	// unindexed has at least the current extents with needsRestoredIndex.
+	unindexed []*extent
+}
+
+// startFileCheck has checkFiles run from its start in the background. It needs the mutex.
+func (s *Store) startFileCheck(d *disk.Disk) {
+	state := &s.fileCheck
+	state.requestedDisks = append(slices.DeleteFunc(state.requestedDisks, func(other *disk.Disk) bool { return other == d }), d)
+	if slices.Contains(state.uncheckedDisks, d) {
+		return
+	}
+	state.uncheckedDisks = append(state.uncheckedDisks, d)
+	s.tasks.Start(func() {
+		for s.takeFileCheckRequest(d) {
+			s.checkFiles(d)
+		}
+	})
+}
+
+// takeFileCheckRequest counts d as checked if it returns false.
+func (s *Store) takeFileCheckRequest(d *disk.Disk) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.fileCheck
+	isSame := func(other *disk.Disk) bool { return other == d }
+	if !slices.Contains(state.requestedDisks, d) {
+		state.uncheckedDisks = slices.DeleteFunc(state.uncheckedDisks, isSame)
+		return false
+	}
+	state.requestedDisks = slices.DeleteFunc(state.requestedDisks, isSame)
+	return true
+}
+
+// checkFiles marks the extents on d as Damaged whose file is absent or too short, and rebuilds absent index files.
+func (s *Store) checkFiles(d *disk.Disk) {
+	var extents []*extent
+	s.withMutex(func() {
+		for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
+			for _, e := range s.logs[log].extents {
+				if e.segment.Disk == d && e.builder == nil {
+					extents = append(extents, e)
+				}
+			}
+		}
+	})
+	for _, e := range extents {
+		s.tasks.RetryUntilStopped("checking a file failed", func() error { return s.checkExtentFiles(e, d) })
+	}
+}
+
+func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
+	var view extentView
+	s.withMutex(func() { view = e.view() })
+	switch {
+	case view.Segment.Disk != d || d.IsLost() || s.tasks.IsStopped():
+		return nil
+	case !d.IsUsable():
+		return view.NewUnreadableError()
+	}
+	end, err := view.Segment.MeasureStoredEnd(diskqueue.Repair)
+	if err := excludeFileFault(view.Segment, err); err != nil {
+		return err
+	}
+	if err != nil || end < view.End {
+		s.markDamaged(view, view.Range)
+	}
+	if view.isPack {
+		if disk.IsAbsent(err) {
+			s.markIndexLost(view)
+		}
+		return nil
+	}
+	file, err := d.Bind(diskqueue.Repair).Open(view.Segment.IndexPath(view.Range), 0)
+	if err == nil {
+		return file.Close()
+	}
+	if err := excludeFileFault(view.Segment, err); err != nil {
+		return err
+	}
+	s.withMutex(func() { e.isIndexSuspect = true })
+	return s.maintainExtent(e)
+}
+
+// excludeFileFault returns nil if err, the result of an access to a file of g, says something about that
+// file. It does not if the process lacks resources, or the disk is unmounted or cannot list the directory.
+func excludeFileFault(g segment.Segment, err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	_, err = disk.ConfirmAbsence(g.Disk, func() ([]string, error) { return g.Disk.Bind(diskqueue.Repair).List(g.Directory()) })
+	if disk.IsAbsent(err) {
+		return nil
+	}
+	return err
+}
+
+// markIndexLost records that lookups in the extent of view fail until it is restored.
+func (s *Store) markIndexLost(view extentView) {
+	s.withMutex(func() {
+		if view.extent.segment == view.Segment {
+			s.setIndexLost(view.extent, true)
+		}
+	})
+}
+
+// setIndexLost needs the mutex.
+func (s *Store) setIndexLost(e *extent, isLost bool) {
+	if isLost && !slices.Contains(s.fileCheck.unindexed, e) {
+		s.fileCheck.unindexed = append(s.fileCheck.unindexed, e)
+	}
+	e.needsRestoredIndex = isLost
+}
+
+// listUnindexed returns the extents with needsRestoredIndex. It needs the mutex.
+func (s *Store) listUnindexed() []*extent {
+	s.fileCheck.unindexed = slices.DeleteFunc(s.fileCheck.unindexed, func(e *extent) bool {
+		return !e.needsRestoredIndex || s.logs[e.segment.Log].findExtent(e.Start) != e
+	})
+	return s.fileCheck.unindexed
+}
+
+// ListUnreliable returns the ranges that do not count as a copy, even where they are held: those without
+// an index, and those on a disk that is reported as failed or missing. isChecked is false while
+// the catalog is incomplete, or names files that this process has not opened yet. It does no I/O.
+func (s *Store) ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, isChecked bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ranges := map[cluster.EpochID][]rangeset.Range{}
+	for _, e := range s.listUnindexed() {
+		ranges[e.segment.Log] = append(ranges[e.segment.Log], e.Range)
+	}
+	// The extents on a disk that is not usable are Damaged.
+	var failed []*disk.Disk
+	for _, status := range s.disks.Health().Disks {
+		if d := s.disks.Find(status.ID); d != nil && d.IsUsable() && (status.State == protocol.DiskFailed || status.State == protocol.DiskMissing) {
+			failed = append(failed, d)
+		}
+	}
+	isPending := func(d *disk.Disk) bool { return d.IsUsable() && !slices.Contains(failed, d) }
+	if len(failed) > 0 {
+		for log, table := range s.logs {
+			for _, e := range table.extents {
+				if slices.Contains(failed, e.segment.Disk) {
+					ranges[log] = append(ranges[log], e.Range)
+				}
+			}
+		}
+	}
+	unreliable = map[cluster.EpochID]rangeset.Set{}
+	for log, list := range ranges {
+		unreliable[log] = rangeset.Collect(list)
+	}
+	return unreliable, s.catalog.IsReady() && !slices.ContainsFunc(s.fileCheck.uncheckedDisks, isPending)
+}
