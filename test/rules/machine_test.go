@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,8 @@ type machine struct {
 	configureStore func(*storage.Config)
 
 	isRegistryUnreachable bool
+	// isDialBlocked makes new outgoing connections time out. Established ones keep working.
+	isDialBlocked bool
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
 	// injectDiskError, unless nil, returns the error of a filesystem operation.
@@ -204,6 +207,10 @@ type filteredNetwork struct {
 }
 
 func (n filteredNetwork) Dial(address string, timeout time.Duration) (platform.Conn, error) {
+	if n.machine.isDialBlocked {
+		n.machine.script.sleep(timeout)
+		return nil, os.ErrDeadlineExceeded
+	}
 	conn, err := n.Network.Dial(address, timeout)
 	if err != nil {
 		return nil, err

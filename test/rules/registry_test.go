@@ -15,6 +15,8 @@ type memoryRegistry struct {
 	beforeAppend func(entry registry.Entry)
 	// latency is added to each call. busyDuration is the sum of all calls' durations.
 	latency, busyDuration time.Duration
+	// isFull makes every append fail, as at etcd's quota.
+	isFull bool
 }
 
 func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
@@ -63,6 +65,9 @@ func (c registryClient) Read(stream string, from uint64, limit int, _ time.Durat
 func (c registryClient) Append(stream string, entry registry.Entry, _ time.Duration) (bool, error) {
 	if err := c.waitForQuorum(); err != nil {
 		return false, err
+	}
+	if c.isFull {
+		return false, errors.New("database space exceeded")
 	}
 	if hook := c.beforeAppend; hook != nil {
 		c.beforeAppend = nil

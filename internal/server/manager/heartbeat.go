@@ -74,10 +74,9 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		heartbeat.Space = protocol.SpaceFull
 	}
 	for _, peer := range snapshot.Peers {
-		if _, isAnswering := m.monitor.FindHeartbeat(peer.Name); isAnswering {
-			heartbeat.Reaches = append(heartbeat.Reaches, peer.Name)
-		}
+		m.monitor.AddLinkState(&heartbeat, peer.Name)
 	}
+	m.monitor.AddEpochState(&heartbeat)
 	return heartbeat
 }
 
@@ -114,13 +113,16 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 	} else if signal := m.heartbeatSignals[peer]; signal != nil && hasStateChanged(peer.LastHeartbeat(), &request) {
 		signal.Notify()
 	}
-	return m.buildHeartbeat(m.Epochs.View()), nil
+	response := m.buildHeartbeat(m.Epochs.View())
+	response.Padding = request.Padding
+	return response, nil
 }
 
 // hasStateChanged reports whether next differs from previous in a way that can change the membership.
 func hasStateChanged(previous, next *protocol.Heartbeat) bool {
 	return previous.Incarnation != next.Incarnation || previous.Epoch != next.Epoch || previous.HasFailed != next.HasFailed ||
-		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches)
+		previous.IsServing != next.IsServing || previous.Space != next.Space || len(previous.Reaches) < len(next.Reaches) ||
+		previous.ChangeReason != next.ChangeReason
 }
 
 // runHeartbeats watches one peer until it leaves the cluster map or Runtime stops.

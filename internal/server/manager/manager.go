@@ -127,6 +127,11 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	if plan := m.monitor.Decide(state); plan != nil {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
+	for _, peer := range snapshot.Peers {
+		if m.monitor.StartLinkTest(peer.Name) {
+			m.Runtime.Go(func() { m.testLink(peer, own) })
+		}
+	}
 	m.peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark)
 	if view.IsServing() && view.Replica.IsHead() {
 		if next := m.planUsageChange(snapshot, view, own); next != nil {

@@ -69,6 +69,9 @@ func (p *proposal) changeEpoch() error {
 	if err := p.checkOlderChains(); err != nil {
 		return err
 	}
+	if err := p.checkRegistryWrite(); err != nil {
+		return err
+	}
 	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
 	grants := p.Handovers.PlanGrants(p.base)
 	if p.plan.IsOptional && p.base.IsServing() && p.base.Replica.IsHead() {
@@ -93,7 +96,7 @@ func (p *proposal) changeEpoch() error {
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
 		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
-	isCommitted, err := p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: next.Epoch, Value: next.Encoded()}, topology.RegistryTimeout)
+	isCommitted, err := p.appendProjection(next)
 	if err != nil {
 		return fmt.Errorf("commit epoch %d: %w", next.Epoch, err)
 	}
@@ -107,9 +110,25 @@ func (p *proposal) changeEpoch() error {
 	return p.Epochs.Adopt([]*cluster.Projection{next})
 }
 
+func (p *proposal) appendProjection(projection *cluster.Projection) (isStored bool, err error) {
+	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, topology.RegistryTimeout)
+}
+
+// checkRegistryWrite keeps a working epoch unsealed while the registry answers reads but refuses writes,
+// as at its quota. Appending the current epoch again changes nothing, and is refused like a commit.
+func (p *proposal) checkRegistryWrite() error {
+	if !p.plan.IsOptional {
+		return nil
+	}
+	if _, err := p.appendProjection(p.base.Projection); err != nil {
+		return fmt.Errorf("the registry takes no writes: %w", err)
+	}
+	return nil
+}
+
 // restrictGrants freezes slots only behind final seals, so that what the chain holds of them never changes.
 func restrictGrants(grants []cluster.Grant, resolution seal.Resolution) []cluster.Grant {
-	if slices.ContainsFunc(resolution.Seals, func(s cluster.Seal) bool { return !s.IsFinal() }) {
+	if !areFinal(resolution.Seals) {
 		return nil
 	}
 	return grants
@@ -189,10 +208,7 @@ func (p *proposal) sealServers() error {
 // resolveSeals computes the seals and copies their extensions, and omits each
 // member that cannot store them.
 func (p *proposal) resolveSeals() (seal.Resolution, error) {
-	var sealedNames []string
-	for _, report := range p.reports {
-		sealedNames = append(sealedNames, report.Name)
-	}
+	sealedNames := listNames(p.reports)
 	// The reports in members share their logs with those in reports.
 	if index := slices.Index(sealedNames, p.Name); index >= 0 && len(p.members) >= 2 {
 		p.mergeFragments(&p.reports[index])
@@ -209,11 +225,38 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 		}
 		resolution := seal.Resolve(p.base.History, p.reports, p.chain, len(p.members))
 		failed, err := p.copyExtensions(resolution)
+		if err != nil && p.omitOtherReports() {
+			p.Logger.Warn("only the members' reports are used", "error", err)
+			continue
+		}
 		if err != nil || len(failed) == 0 {
 			return resolution, err
 		}
 		p.members = slices.DeleteFunc(p.members, func(report protocol.SealResponse) bool { return slices.Contains(failed, report.Name) })
 	}
+}
+
+// omitOtherReports treats the reporters that are not members as silent, so that the seals need no batch
+// of theirs. It does so only if every seal is then final: a pending reporter would cause yet another epoch.
+func (p *proposal) omitOtherReports() (isOmitted bool) {
+	memberNames := listNames(p.members)
+	kept := slices.DeleteFunc(slices.Clone(p.reports), func(report protocol.SealResponse) bool { return !slices.Contains(memberNames, report.Name) })
+	if len(kept) == len(p.reports) || !areFinal(seal.Resolve(p.base.History, kept, p.chain, len(p.members)).Seals) {
+		return false
+	}
+	p.reports = kept
+	return true
+}
+
+func areFinal(seals []cluster.Seal) bool {
+	return !slices.ContainsFunc(seals, func(s cluster.Seal) bool { return !s.IsFinal() })
+}
+
+func listNames(reports []protocol.SealResponse) (names []string) {
+	for _, report := range reports {
+		names = append(names, report.Name)
+	}
+	return names
 }
 
 // copyExtensions returns the members that failed to store an extension. It

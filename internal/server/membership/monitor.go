@@ -43,6 +43,7 @@ type observation struct {
 	slowSince, probationSince time.Time
 	admittedAt, lastMemberAt  time.Time
 	removalCount              int
+	link                      linkState
 }
 
 // Monitor holds one server's observations of its chain. It is not safe for concurrent use.
@@ -57,6 +58,11 @@ type Monitor struct {
 	epochTimes []time.Time
 	// dueSince is when the pending change was first seen, or zero.
 	dueSince time.Time
+	// waitingSince is since when a member has needed a new epoch that this server could form, or zero.
+	waitingSince time.Time
+	// changeReason and commitStall are from the last Decide. See protocol.Heartbeat.
+	changeReason string
+	commitStall  time.Duration
 }
 
 // NewMonitor returns the monitor of the server called name.
@@ -86,8 +92,16 @@ func (m *Monitor) MeasureSince(start time.Time) time.Duration {
 func (m *Monitor) IsStable() bool {
 	return m.dueSince.IsZero() && m.isMember(m.name) && !slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
-		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency
+		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency ||
+			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
 	})
+}
+
+// AddEpochState adds the findings of the last Decide to this server's heartbeat, if they concern its epoch.
+func (m *Monitor) AddEpochState(heartbeat *protocol.Heartbeat) {
+	if heartbeat.Epoch == m.projection.ID() {
+		heartbeat.ChangeReason, heartbeat.CommitStall = m.changeReason, m.commitStall
+	}
 }
 
 func (m *Monitor) findObservation(name string) *observation {
@@ -102,6 +116,7 @@ func (m *Monitor) RecordReply(heartbeat protocol.Heartbeat) {
 	o := m.findObservation(heartbeat.Name)
 	if o.heartbeat.Incarnation != heartbeat.Incarnation {
 		o.slowSince, o.probationSince = time.Time{}, time.Time{}
+		o.link = linkState{isTesting: o.link.isTesting}
 	}
 	o.heartbeat, o.lastReply, o.hasFailure, o.isRefused = heartbeat, m.now, false, false
 }
@@ -110,18 +125,13 @@ func (m *Monitor) RecordReply(heartbeat protocol.Heartbeat) {
 func (m *Monitor) RecordFailure(name string, isRefused bool) {
 	o := m.findObservation(name)
 	o.hasFailure, o.isRefused = true, isRefused
+	o.link.verifiedAt, o.link.pendingSince = time.Time{}, time.Time{}
 }
 
 // FindHeartbeat returns a server's last heartbeat, and whether it is answering.
 func (m *Monitor) FindHeartbeat(name string) (heartbeat protocol.Heartbeat, isAnswering bool) {
 	o := m.findObservation(name)
 	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout
-}
-
-// areLinked reports whether two servers reach each other in both directions.
-func (m *Monitor) areLinked(first, second string) bool {
-	return first == second || slices.Contains(m.findObservation(first).heartbeat.Reaches, second) &&
-		slices.Contains(m.findObservation(second).heartbeat.Reaches, first)
 }
 
 // isUsable reports whether a server answers and its disk makes progress.
@@ -140,6 +150,21 @@ func (m *Monitor) listMembers() []cluster.Member {
 		return nil
 	}
 	return m.projection.Members
+}
+
+// listMemberHeartbeats returns the last heartbeats of the members that are answering.
+func (m *Monitor) listMemberHeartbeats() (heartbeats []protocol.Heartbeat) {
+	for _, member := range m.listMembers() {
+		if heartbeat, isAnswering := m.FindHeartbeat(member.Name); isAnswering && m.isMember(member.Name) {
+			heartbeats = append(heartbeats, heartbeat)
+		}
+	}
+	return heartbeats
+}
+
+// isCutFromMember reports whether a server lacks the link to some member.
+func (m *Monitor) isCutFromMember(name string) bool {
+	return slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool { return !m.areLinked(name, member.Name) })
 }
 
 // observeEpoch counts the removals between the last observed epoch and next.
@@ -173,24 +198,27 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 	}
 	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > recentEpochPeriod }), m.now)
 	m.projection, m.dueSince = next, time.Time{}
+	if next != nil && next.IsWritable() {
+		m.waitingSince = time.Time{}
+	}
 }
 
-// updateTimers starts and stops a server's slowness and probation timers.
+// updateTimers starts and stops a server's slowness and probation timers, and notes a failed link.
 func (m *Monitor) updateTimers(name string) {
-	o, isSlow, isLinked := m.findObservation(name), false, true
+	o, isSlow := m.findObservation(name), false
+	o.link.hasFailed = o.link.hasFailed || m.MeasureSince(o.link.pendingSince) >= LinkTestTimeout
 	latencyLimit, chainSpace := slowLatency, protocol.SpaceAvailable
 	for _, member := range m.listMembers() {
 		if member.Name != name {
 			latencyLimit = max(latencyLimit, slowFactor*m.findObservation(member.Name).heartbeat.DiskLatency)
 			chainSpace = max(chainSpace, m.findObservation(member.Name).heartbeat.Space)
-			isLinked = isLinked && m.areLinked(name, member.Name)
 			isSlow = o.heartbeat.DiskLatency > latencyLimit
 		}
 	}
 	m.runTimer(&o.slowSince, isSlow)
 	// A server that can store no batch would add no copy, and would stop a chain that takes blobs.
 	canKeepUp := o.heartbeat.Space != protocol.SpaceExhausted || chainSpace != protocol.SpaceAvailable
-	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && isLinked && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
+	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && !m.isCutFromMember(name) && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
 }
 
 func (m *Monitor) runTimer(since *time.Time, isRunning bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -15,6 +16,10 @@ const (
 	sealedTimeout = time.Second
 	// commitTimeout replaces an epoch that commits nothing although every member looks healthy.
 	commitTimeout = 10 * time.Second
+	// A member that needs a new epoch may be unable to propose it. Another member does so
+	// after memberTakeoverTimeout, and any server with a linked peer after takeoverTimeout.
+	memberTakeoverTimeout = time.Second
+	takeoverTimeout       = 3 * time.Second
 
 	// Proposers wait one stagger per position in the proposed chain, and one
 	// groupDelay for a larger group of servers to go first.
@@ -67,23 +72,45 @@ func (m *Monitor) Decide(state State) *Plan {
 			plan.Reporters = append(plan.Reporters, server.Name)
 		}
 	}
-	plan.Members = m.selectMembers(state.Chain, plan.Reporters)
+	var isDeferring bool
+	plan.Members, isDeferring = m.selectMembers(state.Chain, plan.Reporters)
+	m.changeReason, m.commitStall = "", m.MeasureSince(state.CommitPendingSince)
+	if m.isMember(m.name) {
+		m.changeReason = m.findRequiredReason(state, plan)
+	}
+	m.omitUnreachableReporters(state.Chain, plan)
+	m.runTimer(&m.waitingSince, len(plan.Members) >= 2 && m.findWaitingReason() != "")
 
 	var delay time.Duration
 	if len(plan.Members) > 0 && seal.IsFenced(m.projection, state.Chain, plan.Reporters, len(plan.Members)) {
-		plan.Reason, delay = m.findReason(state, plan)
+		plan.Reason, delay = m.findReason(state, plan, isDeferring)
 	}
 	m.runTimer(&m.dueSince, plan.Reason != "")
 	isSealedRecently := !state.SealedAt.IsZero() && m.MeasureSince(state.SealedAt) < sealedTimeout
 	if plan.Reason == "" || m.now.Sub(m.dueSince) < delay || isSealedRecently {
 		return nil
 	}
+	// The next epoch needs new connections, which the working one does not.
+	if plan.IsOptional && !m.areLinksVerified(plan.Members) {
+		return nil
+	}
 	return plan
 }
 
-// selectMembers returns the best group of usable servers that contains this one,
-// or nil if the change is left to others.
-func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) []string {
+// omitUnreachableReporters treats a server as silent if no planned member can fetch
+// a seal's extension from it. A one-member epoch has no extension.
+func (m *Monitor) omitUnreachableReporters(chain *cluster.Chain, plan *Plan) {
+	reachable := slices.DeleteFunc(slices.Clone(plan.Reporters), func(name string) bool {
+		return !slices.ContainsFunc(plan.Members, func(member string) bool { return m.canReach(member, name) })
+	})
+	if len(plan.Members) >= 2 && seal.IsFenced(m.projection, chain, reachable, len(plan.Members)) {
+		plan.Reporters = reachable
+	}
+}
+
+// selectMembers returns the best group of usable servers that contains this one.
+// isDeferring is true if a better group exists without this one.
+func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) (members []string, isDeferring bool) {
 	filter := func(names []string, keep func(name string) bool) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !keep(name) })
 	}
@@ -92,20 +119,18 @@ func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) []string 
 	})
 	retained := filter(preferred, m.isMember)
 	if len(m.findLinkedGroup(retained, m.name)) >= 2 {
-		return m.findLinkedGroup(filter(preferred, func(name string) bool { return m.isMember(name) || m.hasPassedProbation(name) }), m.name)
+		return m.findLinkedGroup(filter(preferred, func(name string) bool { return m.isMember(name) || m.hasPassedProbation(name) }), m.name), false
 	}
-	if !slices.Contains(retained, m.name) && len(m.findLinkedGroup(retained, "")) >= 2 {
-		return nil
-	}
+	isDeferring = !slices.Contains(retained, m.name) && m.hasLinkedPair(retained)
 	// Fewer than 2 members remain, so probation is waived.
 	if group := m.findLinkedGroup(preferred, m.name); len(group) >= 2 {
-		return group
+		return group, isDeferring
 	}
-	if !slices.Contains(preferred, m.name) && len(m.findLinkedGroup(preferred, "")) >= 2 {
-		return nil
-	}
-	return m.findLinkedGroup(usable, m.name)
+	isDeferring = isDeferring || !slices.Contains(preferred, m.name) && m.hasLinkedPair(preferred)
+	return m.findLinkedGroup(usable, m.name), isDeferring
 }
+
+func (m *Monitor) hasLinkedPair(names []string) bool { return len(m.findLinkedGroup(names, "")) >= 2 }
 
 // findLinkedGroup returns the largest subset of names whose servers all reach
 // each other and that contains required, unless that is empty. Among subsets of
@@ -137,11 +162,26 @@ func (m *Monitor) findLinkedGroup(names []string, required string) []string {
 
 // findReason returns why the epoch should change, or "", and how long this
 // server leaves the change to others.
-func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time.Duration) {
+func (m *Monitor) findReason(state State, plan *Plan, isDeferring bool) (reason string, delay time.Duration) {
 	rank := time.Duration(slices.Index(plan.Members, m.name))
 	delay = rank * requiredStagger
+	waitingTime := m.MeasureSince(m.waitingSince)
+	switch {
+	case waitingTime >= takeoverTimeout && isDeferring:
+		return m.findWaitingReason(), delay + cluster.ReplicaCount*requiredStagger
+	case waitingTime >= takeoverTimeout:
+		return m.findWaitingReason(), delay
+	case isDeferring && len(plan.Members) >= 2 && !m.isMember(m.name):
+		// If every member restarted, none is waiting. This server then follows all preferred proposers.
+		return m.findOutsideReason(plan), delay + cluster.ReplicaCount*outsideStagger
+	case isDeferring:
+		return "", 0
+	}
 	if len(plan.Members) == 1 {
 		delay += groupDelay
+		if m.hasLinkedPair(plan.Reporters) {
+			delay += takeoverTimeout
+		}
 	}
 	if !m.isMember(m.name) {
 		delay += min(rank, 2) * outsideStagger
@@ -153,12 +193,15 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 		}
 		return m.findOutsideReason(plan), delay
 	}
-	if reason := m.findRequiredReason(state, plan); reason != "" {
+	if m.changeReason != "" {
 		// After a pause, peers' heartbeats need a round to list this server again.
 		if m.now.Sub(m.resumedAt) < AnswerTimeout && len(plan.Members) < len(plan.Reporters) {
 			delay += AnswerTimeout
 		}
-		return reason, delay
+		return m.changeReason, delay
+	}
+	if waitingTime >= memberTakeoverTimeout {
+		return m.findWaitingReason(), delay
 	}
 	recentEpochCount := 0
 	for _, at := range m.epochTimes {
@@ -170,11 +213,28 @@ func (m *Monitor) findReason(state State, plan *Plan) (reason string, delay time
 	return m.findOptionalReason(state, plan), rank*optionalStagger + min(time.Duration(max(recentEpochCount-undelayedEpochCount, 0))*epochBackoff, maximumEpochBackoff)
 }
 
+// findWaitingReason returns why some member needs a new epoch, or "". Only what members observe counts:
+// servers outside the epoch that acted on their own timeouts would evict each other across one cut link.
+func (m *Monitor) findWaitingReason() string {
+	for _, heartbeat := range m.listMemberHeartbeats() {
+		switch {
+		case !m.projection.IsWritable():
+			return "a second server is available"
+		case heartbeat.Epoch == m.projection.ID() && heartbeat.ChangeReason != "":
+			return heartbeat.ChangeReason
+		case heartbeat.Epoch.Number > m.projection.Epoch:
+			// The proposal ends at its registry read, which supplies the epoch that the member did not.
+			return heartbeat.Name + " knows a newer epoch"
+		}
+	}
+	return ""
+}
+
 // findOutsideReason lets a server that is not a member propose only if no server
 // that answers is in a working epoch.
 func (m *Monitor) findOutsideReason(plan *Plan) string {
 	for _, name := range plan.Reporters {
-		if heartbeat, _ := m.FindHeartbeat(name); heartbeat.IsServing {
+		if heartbeat, _ := m.FindHeartbeat(name); heartbeat.IsServing && heartbeat.Epoch.Number >= m.projection.ID().Number {
 			return ""
 		}
 	}
@@ -186,10 +246,11 @@ func (m *Monitor) findOutsideReason(plan *Plan) string {
 
 // findRequiredReason returns why the current epoch cannot take writes.
 func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
+	adoptedAt := m.epochTimes[len(m.epochTimes)-1]
 	for _, member := range m.projection.Members {
 		o := m.findObservation(member.Name)
 		// Evidence against a process counts only if it is newer than its admission.
-		isCurrent := o.heartbeat.Epoch.Number >= m.projection.Epoch || o.lastReply.After(m.epochTimes[len(m.epochTimes)-1])
+		isCurrent := o.heartbeat.Epoch.Number >= m.projection.Epoch || o.lastReply.After(adoptedAt)
 		switch {
 		case state.Chain.FindServer(member.Name) == nil:
 			return member.Name + " left the cluster map"
@@ -207,6 +268,19 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			return member.Name + " had a write error"
 		case isCurrent && o.heartbeat.DiskLatency >= removalTimeout:
 			return fmt.Sprintf("the disk of %s made no progress for %v", member.Name, removalTimeout)
+		case o.heartbeat.Epoch.Number < m.projection.Epoch && m.MeasureSince(adoptedAt) >= removalTimeout && m.isUsable(member.Name) && m.isCutFromMember(member.Name):
+			return fmt.Sprintf("%s lacks a link and did not adopt the epoch for %v", member.Name, removalTimeout)
+		}
+	}
+	heartbeats := m.listMemberHeartbeats()
+	isStalled := slices.ContainsFunc(heartbeats, func(heartbeat protocol.Heartbeat) bool {
+		return heartbeat.Epoch == m.projection.ID() && heartbeat.CommitStall >= removalTimeout
+	})
+	if isStalled && m.hasLinkedPair(plan.Reporters) {
+		for _, heartbeat := range heartbeats {
+			if index := slices.IndexFunc(heartbeat.FailedLinks, m.isMember); index >= 0 {
+				return fmt.Sprintf("the link from %s to %s carried no data for %v", heartbeat.Name, heartbeat.FailedLinks[index], removalTimeout)
+			}
 		}
 	}
 	switch {
@@ -226,8 +300,7 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	leastMissing := ^uint64(0)
 	for _, member := range m.projection.Members {
 		heartbeat, _ := m.FindHeartbeat(member.Name)
-		isUnlinked := func(other cluster.Member) bool { return !m.areLinked(member.Name, other.Name) }
-		if !m.isUsable(member.Name) || heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing || slices.ContainsFunc(m.projection.Members, isUnlinked) {
+		if !m.isUsable(member.Name) || heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing || m.isCutFromMember(member.Name) {
 			return ""
 		}
 		if !member.Repairing && heartbeat.MissingBytes != nil {

@@ -61,6 +61,11 @@ func (f *fixture) runUntilPlan(duration time.Duration) (plan *Plan, elapsed time
 			f.monitor.RecordReply(heartbeat)
 		}
 		plan = f.monitor.Decide(f.state)
+		for _, name := range answering {
+			if f.monitor.StartLinkTest(name) {
+				f.monitor.FinishLinkTest(name, true)
+			}
+		}
 	}
 	return plan, elapsed
 }

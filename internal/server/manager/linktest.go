@@ -1,0 +1,29 @@
+package manager
+
+import (
+	"strings"
+
+	"github.com/rivenmoor/chainstore/internal/server/membership"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// linkTestBytes exceed a jumbo frame, and stay within the size limit of a heartbeat request.
+const linkTestBytes = 16 << 10
+
+// testLink sends heartbeat with padding to peer over a new connection, and gives the monitor the result.
+func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat) {
+	heartbeat.Padding = strings.Repeat(" ", linkTestBytes)
+	client := transport.NewClient(m.Runtime, m.Network, peer.Address, "")
+	err := client.CallJSON(m.Runtime.Context(), protocol.TypeHeartbeat, heartbeat, nil, membership.LinkTestTimeout)
+	client.Disconnect()
+	if err != nil {
+		m.Logger.Debug("link test failed", "peer", peer.Name, "error", err)
+	}
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.monitor.FinishLinkTest(peer.Name, err == nil)
+	m.tickSignal.Notify()
+}

@@ -1,0 +1,99 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Heartbeats are small and share one long-lived connection, so they pass links that can carry no
+// replication stream. A link test opens a new connection and sends a large message each way.
+
+const (
+	// LinkTestTimeout bounds one test. A link has failed once a peer has answered
+	// heartbeats, but no test, for that long.
+	LinkTestTimeout = 3 * time.Second
+	// linkTestInterval separates the tests of one link. A commit stall of that length starts them.
+	linkTestInterval = time.Second
+)
+
+// linkState holds the results of this server's tests of the link to one process.
+type linkState struct {
+	isTesting bool
+	startedAt time.Time
+	// verifiedAt is the start of the last test if that succeeded, and zero after a failed test or heartbeat.
+	verifiedAt time.Time
+	// pendingSince is the start of the first test after the last successful test or failed heartbeat, or zero.
+	pendingSince time.Time
+	// hasFailed stays true until a test succeeds.
+	hasFailed bool
+}
+
+// StartLinkTest reports whether a test of the link to a peer is due. If so, the caller runs
+// it and calls FinishLinkTest. It follows Decide.
+func (m *Monitor) StartLinkTest(name string) bool {
+	link := &m.findObservation(name).link
+	_, isAnswering := m.FindHeartbeat(name)
+	if !isAnswering || link.isTesting {
+		return false
+	}
+	isInDoubt := link.verifiedAt.IsZero() || !m.isMember(m.name) || !m.isMember(name) ||
+		slices.ContainsFunc(m.listMemberHeartbeats(), func(heartbeat protocol.Heartbeat) bool {
+			return heartbeat.Epoch != m.projection.ID() || heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
+		})
+	isRepeatDue := isInDoubt && m.now.Sub(link.startedAt).Abs() >= linkTestInterval
+	if !isRepeatDue && !link.startedAt.Before(m.dueSince) {
+		return false
+	}
+	link.isTesting, link.startedAt = true, m.now
+	m.runTimer(&link.pendingSince, true)
+	return true
+}
+
+// FinishLinkTest records the result of the test that StartLinkTest requested.
+func (m *Monitor) FinishLinkTest(name string, isPassed bool) {
+	link := &m.findObservation(name).link
+	link.isTesting, link.verifiedAt = false, time.Time{}
+	if isPassed {
+		*link = linkState{startedAt: link.startedAt, verifiedAt: link.startedAt}
+	}
+}
+
+// AddLinkState adds the state of the link to the peer called name to this server's heartbeat.
+func (m *Monitor) AddLinkState(heartbeat *protocol.Heartbeat, name string) {
+	if _, isAnswering := m.FindHeartbeat(name); !isAnswering {
+		return
+	}
+	heartbeat.Reaches = append(heartbeat.Reaches, name)
+	if m.findObservation(name).link.hasFailed {
+		heartbeat.FailedLinks = append(heartbeat.FailedLinks, name)
+	} else if !m.isLinkVerified(name) {
+		heartbeat.UnverifiedLinks = append(heartbeat.UnverifiedLinks, name)
+	}
+}
+
+// areLinked reports whether two servers reach each other in both directions.
+func (m *Monitor) areLinked(first, second string) bool {
+	return m.canReach(first, second) && m.canReach(second, first)
+}
+
+// canReach reports whether target answers the heartbeats of origin, and has not failed its link tests.
+func (m *Monitor) canReach(origin, target string) bool {
+	heartbeat := &m.findObservation(origin).heartbeat
+	return origin == target || slices.Contains(heartbeat.Reaches, target) && !slices.Contains(heartbeat.FailedLinks, target)
+}
+
+// isLinkVerified reports whether the link to a peer passed its last test, and that is no older than the pending change.
+func (m *Monitor) isLinkVerified(name string) bool {
+	verifiedAt := m.findObservation(name).link.verifiedAt
+	return !verifiedAt.IsZero() && !verifiedAt.Before(m.dueSince)
+}
+
+// areLinksVerified reports whether no server in names still waits for a test of its link to another.
+func (m *Monitor) areLinksVerified(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		isListed := func(other string) bool { return slices.Contains(names, other) }
+		return name != m.name && (!m.isLinkVerified(name) || slices.ContainsFunc(m.findObservation(name).heartbeat.UnverifiedLinks, isListed))
+	})
+}

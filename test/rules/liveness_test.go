@@ -1,0 +1,110 @@
+package rules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// recoveryLimit is what P5 leaves for an epoch change after the client's retry.
+const recoveryLimit = 13 * time.Second
+
+// expectRecovery checks that exactly members take an append within recoveryLimit, and that no epoch follows.
+func (s *script) expectRecovery(members ...*machine) {
+	s.Helper()
+	start := s.scheduler.Elapsed()
+	expected := s.waitForMembers(members...).Epoch
+	s.sendRead(s.appendBlob("after the recovery")).expectData("after the recovery")
+	if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
+		s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)
+	}
+	s.sleep(observationDuration)
+	expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
+}
+
+func (s *script) listOthers(excluded *machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m == excluded })
+}
+
+func TestP5MemberThatReachesNobodyIsRemoved(t *testing.T) {
+	runScriptPerMember(t, func(s *script, member *machine) {
+		member.isRegistryUnreachable = true
+		member.filterFrame = func(_ protocol.Type, address string, _ []byte) bool { return address == "" }
+		s.expectRecovery(s.listOthers(member)...)
+	})
+}
+
+func TestP5RestartedServersDoNotWaitForAMemberWithoutTheRegistry(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.isRegistryUnreachable = true
+		for _, m := range s.listOthers(s.a) {
+			m.kill()
+			m.start()
+		}
+		s.expectRecovery(s.a, s.b, s.c)
+	})
+}
+
+func TestP5MemberThatLosesLargeFramesIsRemoved(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.a.filterFrame = func(_ protocol.Type, _ string, body []byte) bool { return len(body) <= 1500 }
+		s.sendWrite(s.newAppend("only on the head")).expectPending()
+		s.expectRecovery(s.b, s.c)
+		s.expectPendingMembers(1)
+		s.sendRead(first).expectData("first")
+	})
+}
+
+func TestP5HeadThatOpensNoConnectionIsRemoved(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.isDialBlocked = true
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.c.start()
+		s.sendWrite(s.newAppend("only on the head")).expectPending()
+		s.expectRecovery(s.b, s.c)
+	})
+}
+
+func TestP5ReporterThatSuppliesNoExtensionCountsAsSilent(t *testing.T) {
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.appendToHeadOnly(first, "only on the head")
+		s.a.isRegistryUnreachable = true
+		s.b.dropFrames(protocol.TypeFetch, s.a)
+		s.c.dropFrames(protocol.TypeFetch, s.a)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].Servers[0].State = cluster.ServerDrained })
+		s.waitForMembers(s.b, s.c)
+		s.expectPendingMembers(1)
+		s.sendRead(first).expectData("first")
+	})
+}
+
+func TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.registry.isFull = true
+		s.c.start()
+		s.sleep(observationDuration)
+		s.sendRead(s.appendBlob("at the quota")).expectData("at the quota")
+		s.registry.isFull = false
+		s.waitForMembers(s.a, s.b, s.c)
+	})
+}
+
+func TestP5OptionalChangeWaitsWhileTheHeadOpensNoConnection(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.isDialBlocked = true
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].Servers[2].State = cluster.ServerDrained })
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+		s.appendBlob("on the old streams")
+		s.a.isDialBlocked = false
+		s.waitForMembers(s.a, s.b)
+	})
+}
