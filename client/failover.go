@@ -11,6 +11,9 @@ import (
 // is removed that soon, and thousands of clients of an overloaded head must not all connect to its chain.
 const movablePollDelay = stallPollDelay
 
+// firstEpochWait is how long an append polls a chain whose epoch it could not get, before it polls the next.
+const firstEpochWait = 300 * time.Millisecond
+
 // failover delivers an append to whichever chain of its ranking answers first. It leaves a
 // chain that refuses it, or whose head is silent or stalled while another chain is not.
 //
@@ -28,6 +31,7 @@ type failover struct {
 	active int
 	// activationCalls is the active candidate's callCount when it became active.
 	activationCalls int
+	activationTime  time.Time
 	// standbys is empty unless the active candidate is queued.
 	standbys []standby
 }
@@ -100,6 +104,12 @@ func (f *failover) isRefused(now time.Time) bool {
 		return f.router.avoidChain(c.chain, causeFull, now)
 	case isReadOnly && !c.isInFlight() && (hasFailed || len(f.candidates) == 1):
 		return true
+	case projection == nil && !c.isInFlight() && c.callCount > f.activationCalls && c.err == nil:
+		// The server answered that the chain has no epoch, as an added chain does until the older ones know it.
+		return f.router.avoidChain(c.chain, causeStall, now)
+	case projection == nil && !c.isInFlight() && c.isWatching && !c.isLocalError:
+		// The exchange only polls from now on, so it has no further failure to report.
+		return now.Sub(f.activationTime).Abs() >= firstEpochWait
 	case !hasFailed || c.isLocalError || c.isTimeout:
 		return false
 	case c.err.Code == ErrOverloaded:
@@ -157,7 +167,7 @@ func (f *failover) activateRank(rank int, now time.Time) {
 	if f.findCandidate(rank) < 0 {
 		f.addCandidate(now, func(other int) bool { return other != rank })
 	}
-	f.activate(f.findCandidate(rank))
+	f.activate(f.findCandidate(rank), now)
 }
 
 func (f *failover) findCandidate(rank int) (index int) {
@@ -173,15 +183,16 @@ func (f *failover) activateNext(now time.Time) bool {
 	} else if next = f.findIdleCandidate(); next < 0 {
 		return false
 	}
-	f.activate(next)
+	f.activate(next, now)
 	return true
 }
 
-func (f *failover) activate(index int) {
+func (f *failover) activate(index int, now time.Time) {
 	f.releaseStandbys()
 	f.candidates[f.active].suspend()
 	f.active = index
 	f.activationCalls = f.candidates[index].callCount
+	f.activationTime = now
 }
 
 func (f *failover) addCandidate(now time.Time, isExcluded func(rank int) bool) {

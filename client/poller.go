@@ -46,7 +46,7 @@ type poller struct {
 
 	mutex     sync.Mutex
 	isRunning bool
-	watchers  []platform.Signal
+	watchers  signalSet
 	outcome   pollOutcome
 }
 
@@ -73,9 +73,7 @@ func (p *poller) refresh() {
 func (p *poller) watch(signal platform.Signal) pollOutcome {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !slices.Contains(p.watchers, signal) {
-		p.watchers = append(p.watchers, signal)
-	}
+	p.watchers.add(signal)
 	p.startTask()
 	return p.outcome
 }
@@ -83,18 +81,16 @@ func (p *poller) watch(signal platform.Signal) pollOutcome {
 func (p *poller) unwatch(signal platform.Signal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if index := slices.Index(p.watchers, signal); index >= 0 {
-		p.watchers = slices.Delete(p.watchers, index, index+1)
-	}
+	p.watchers.remove(signal)
 }
 
 func (p *poller) notifyWatchers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, watcher := range p.watchers {
+	for _, watcher := range p.watchers.signals {
 		watcher.Notify()
 	}
-	p.watchers = nil
+	p.watchers = signalSet{}
 }
 
 func (p *poller) startTask() {
@@ -171,7 +167,7 @@ func (s *pollSession) publishOutcome() bool {
 	defer s.mutex.Unlock()
 	failures := &s.failures
 	s.outcome = pollOutcome{failures.err, len(failures.closedAddresses) >= s.addressCount, failures.hasDialFailure}
-	if len(s.watchers) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
+	if len(s.watchers.signals) == 0 && now.After(s.refreshEnd) || s.topology.pool.isClosed.Load() {
 		s.isRunning = false
 		s.outcome = pollOutcome{}
 	}
