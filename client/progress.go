@@ -84,8 +84,8 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 		holdTime := min(activity.LastSign.Sub(sendTime), (maxHoldMultiple-1)*c.timeout)
 		e.progress.current = max(e.progress.current, holdTime)
 	}
-	if e.window != nil && e.progress.current > 0 {
-		e.window.recordProgress(sendTime.Add(e.progress.current))
+	if e.window != nil && e.progress.current > 0 && e.suspicion.isZero() {
+		e.window.recordProgress(sendTime, sendTime.Add(e.progress.current))
 	}
 
 	// A server that answers its probes reports a newer epoch in them.
@@ -105,8 +105,7 @@ func (e *exchange) monitorCall(now time.Time) (wakeTime time.Time) {
 // monitorQueue updates e.suspicion and e.progress for a write that waits for its window.
 func (e *exchange) monitorQueue(now time.Time) {
 	c := e.operation.client
-	lastAdvance, _ := e.window.getProgress()
-	e.progress.current = max(0, lastAdvance.Sub(e.queueTime))
+	e.progress.current = e.window.measureQueueProgress(&e.slot, e.queueTime)
 	e.suspicion, _ = c.router.assessServer(e.chain, roleHead, c.topology.locateServer(e.chain, roleHead), 0, now)
 }
 
@@ -129,7 +128,7 @@ func (e *exchange) acquireWindow(now time.Time) bool {
 		return true
 	}
 	e.progress.settle()
-	_, meanLatency := e.window.getProgress()
+	meanLatency := e.window.getMeanLatency()
 	if o.isTooLateToSend(now, meanLatency) {
 		e.window.release(&e.slot, 0, now)
 		e.isDone = true

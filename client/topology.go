@@ -297,6 +297,19 @@ func (o *operation) findMapWithChain(id uint64) (*cluster.Map, error) {
 	if err != nil || id < uint64(len(m.Chains)) {
 		return m, err
 	}
+	for {
+		m, err = o.sampleMapWithChain(id)
+		if err == nil || !isRetryable(classifyError(err).Code) {
+			return m, err
+		}
+		if cause := o.pause(addJitter(o.client.runtime, maxBackoff)); cause != nil {
+			return nil, newExpiryError(cause, classifyError(err))
+		}
+	}
+}
+
+// sampleMapWithChain is one attempt of findMapWithChain.
+func (o *operation) sampleMapWithChain(id uint64) (*cluster.Map, error) {
 	m, isConfirmed, err := o.sampleMap()
 	if err != nil || id < uint64(len(m.Chains)) {
 		return m, err

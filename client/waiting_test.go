@@ -1,10 +1,12 @@
 package client
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestAppendLeavesAChainWithoutAnEpoch(t *testing.T) {
@@ -79,4 +81,45 @@ func TestWatchingTakesConstantTimePerCall(t *testing.T) {
 			t.Fatalf("signal %d was not notified", index)
 		}
 	}
+}
+
+func TestReadFromAnAddedChainOutlastsAPause(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "first")
+		m.addChain()
+		m.chains[0].isFull = true
+		receipt, err := m.newClient().Append(t.Context(), "camera", []byte("frame"))
+		m.requireSuccess(err)
+		resumeTime := m.scheduler.Now() + 2*time.Second
+		m.chains[0].intercept = func(protocol.Type) error {
+			m.scheduler.Sleep(max(resumeTime-m.scheduler.Now(), 0))
+			return nil
+		}
+		if actual, err := c.ReadReceipt(t.Context(), receipt); err != nil || string(actual) != "frame" {
+			t.Errorf("ReadReceipt = %q, %v; expected \"frame\"", actual, err)
+		}
+	})
+}
+
+func TestQueuedLargeAppendsTimeOutWhileNoServerRuns(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "first")
+		m.network.WindowBytes = 4 << 20
+		for _, server := range m.chains[0].servers {
+			server.process.SetPaused(true)
+		}
+		const appendCount = 40
+		blob, failureCount := make([]byte, 1<<20), 0
+		for range appendCount {
+			m.process.Go(func() {
+				if _, err := c.Append(t.Context(), "camera", blob); errors.Is(err, ErrUnavailable) {
+					failureCount++
+				}
+			})
+		}
+		m.scheduler.Sleep(c.timeout * 3 / 2)
+		if failureCount != appendCount {
+			t.Errorf("%d appends were unavailable after %v, expected %d", failureCount, c.timeout*3/2, appendCount)
+		}
+	})
 }

@@ -47,6 +47,8 @@ type sendWindow struct {
 	slotCounts map[admission.Tag]int
 	// lastAdvance is the time of the last receipt, or of other progress of a write in flight.
 	lastAdvance time.Time
+	// activeTime is the time until lastAdvance in which a write was in flight that made progress or got a receipt.
+	activeTime time.Duration
 	// meanLatency rises faster than it falls.
 	meanLatency time.Duration
 }
@@ -69,6 +71,8 @@ type windowWaiter struct {
 	sizeBytes int
 	// index is the position in the heap, or -1 once the bytes are granted.
 	index int
+	// initialActiveTime is the window's activeTime when the write joined the queue.
+	initialActiveTime time.Duration
 }
 
 func newSmallWindow() sendWindow {
@@ -127,7 +131,7 @@ func (w *sendWindow) enqueue(slot *windowSlot, o *operation, payloadBytes int) {
 }
 
 func (w *sendWindow) addWaiter(slot *windowSlot, o *operation) {
-	slot.waiter = &windowWaiter{operation: o, sizeBytes: slot.sizeBytes}
+	slot.waiter = &windowWaiter{operation: o, sizeBytes: slot.sizeBytes, initialActiveTime: w.activeTime}
 	heap.Push(&w.waiters, slot.waiter)
 }
 
@@ -159,7 +163,7 @@ func (w *sendWindow) release(slot *windowSlot, latency time.Duration, now time.T
 	if latency > 0 {
 		w.estimate.Finish(slot.mark, slot.sizeBytes, now)
 		w.meanLatency += max((latency-w.meanLatency)/4, (latency-w.meanLatency)/16)
-		w.lastAdvance = now
+		w.advance(now.Add(-latency), now)
 	}
 	w.addSlotCount(slot.tag, -1)
 	*slot = windowSlot{}
@@ -203,16 +207,31 @@ func (w *sendWindow) hasBacklog() bool {
 	return len(w.waiters) > 0 && len(w.waiters)*w.waiters[0].sizeBytes >= minBacklogBytes
 }
 
-func (w *sendWindow) recordProgress(progressTime time.Time) {
+// recordProgress notes that a write in flight made progress from start to end. The time before start does not
+// count, because each new attempt fills a socket buffer, whether or not the server runs.
+func (w *sendWindow) recordProgress(start, end time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.lastAdvance = laterTime(w.lastAdvance, progressTime)
+	w.advance(start, laterTime(w.lastAdvance, end))
 }
 
-func (w *sendWindow) getProgress() (lastAdvance time.Time, meanLatency time.Duration) {
+// advance adds the part of the time from start to end that follows lastAdvance. The caller holds mutex.
+func (w *sendWindow) advance(start, end time.Time) {
+	w.activeTime += max(0, end.Sub(laterTime(start, w.lastAdvance)))
+	w.lastAdvance = end
+}
+
+// measureQueueProgress returns how long the queue has advanced since the queued slot joined it at queueTime.
+func (w *sendWindow) measureQueueProgress(slot *windowSlot, queueTime time.Time) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.lastAdvance, w.meanLatency
+	return max(0, min(w.lastAdvance.Sub(queueTime), w.activeTime-slot.waiter.initialActiveTime))
+}
+
+func (w *sendWindow) getMeanLatency() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.meanLatency
 }
 
 // claimSearch reports whether the queued slot is the searcher, which it becomes if there is none.
