@@ -19,7 +19,7 @@ const (
 	// A member that needs a new epoch may be unable to propose it. Another member does so
 	// after memberTakeoverTimeout, and any server with a linked peer after takeoverTimeout.
 	memberTakeoverTimeout = time.Second
-	takeoverTimeout       = 3 * time.Second
+	takeoverTimeout       = 2500 * time.Millisecond
 
 	// Proposers wait one stagger per position in the proposed chain, and one
 	// groupDelay for a larger group of servers to go first.

@@ -1,0 +1,16 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{"P5", "Servers wait for a member's proposal without a deadline", testID{"internal/server/membership", "TestTwoLinkedServersWithTheRegistryRecoverFromEveryState"}, []edit{
+		{"server/membership/plan.go", `len(plan.Members) >= 2 && m.findWaitingReason() != ""`, "false"},
+	}},
+	{"P5", "A link that carries only heartbeats counts as working", nameScript("TestP5HeadThatOpensNoConnectionIsRemoved"), []edit{
+		{"server/membership/links.go", " && !slices.Contains(heartbeat.FailedLinks, target)", ""},
+	}},
+	{"P5", "A source that supplies no extension blocks every proposal", nameScript("TestP5ReporterThatSuppliesNoExtensionCountsAsSilent"), []edit{
+		{"server/manager/proposal.go", "err != nil && p.omitOtherReports()", "false && p.omitOtherReports()"},
+	}},
+	{"P5", "An optional change seals while the registry refuses writes", nameScript("TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites"), []edit{
+		{"server/manager/proposal.go", "err := p.checkRegistryWrite()", "err := error(nil)"},
+	}},
+})
