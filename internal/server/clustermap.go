@@ -52,6 +52,16 @@ func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
 	return struct{}{}, protocol.Errorf(protocol.Written, "cluster map version %d exists", next.Version)
 }
 
+// freezeForRebuild stops an older command before it writes to the registry. It would omit
+// the fields of the map that it does not know, and so undo revocations and handovers.
+func (s *Server) freezeForRebuild(request protocol.FreezeRequest) (protocol.FreezeResponse, error) {
+	if m := s.ClusterMap(); m != nil && max(request.MapFormat, 1) < m.SelectFormat() {
+		return protocol.FreezeResponse{}, protocol.Errorf(protocol.InvalidArgument,
+			"the cluster map has format %d, which this command may not preserve; use the command of the servers' release", m.SelectFormat())
+	}
+	return s.manager.Freeze(request)
+}
+
 func (s *Server) compactRevocations(struct{}) (struct{}, error) {
 	return struct{}{}, s.topology.CompactRevocations()
 }

@@ -50,7 +50,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
 		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
 		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
-		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.manager.Freeze, describeFreeze)},
+		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.freezeForRebuild, describeFreeze)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},

@@ -29,6 +29,8 @@ type session struct {
 	// when that ended or will end, or zero if no end is known.
 	wasValid   bool
 	validUntil time.Time
+	// mapFormat is the newest format of the map that the caller understands, or zero while that is unknown.
+	mapFormat int
 	// hasSentHeartbeat shows that the caller is a server.
 	hasSentHeartbeat bool
 	// isRevoked is what checkedMap says of the token, so that a request costs no search.
@@ -79,8 +81,9 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 	}
 	if err = s.authorize(route.permission); err != nil {
 		s.auditRequest(header, err)
+		return route.isUrgent, err
 	}
-	return route.isUrgent, err
+	return route.isUrgent, s.checkRelease(header.Type, route.permission)
 }
 
 // Identify schedules all connections of a token as one client. Only a server, whose HTTP
@@ -142,6 +145,7 @@ func (s *session) handleHello(request *transport.Request) error {
 		return err
 	}
 	s.authenticate(hello.Token)
+	s.mapFormat = hello.MapFormat
 	// Only the deadline matters here: the next request gets the refusal of a revoked token.
 	_ = s.authorize(access.Discover)
 	if s.failure == nil {

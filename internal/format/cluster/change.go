@@ -75,7 +75,7 @@ func (m *Map) SelectSpares(chain *Chain, name string) []Server {
 
 // ValidateSuccessor checks that an operator may replace m with next: chains and
 // their slots stay, no server leaves or changes its chain, and a lost server
-// stays lost.
+// stays lost, as a revoked token stays revoked.
 func (m *Map) ValidateSuccessor(next *Map) error {
 	if err := next.Validate(); err != nil {
 		return err
@@ -86,6 +86,12 @@ func (m *Map) ValidateSuccessor(next *Map) error {
 	}
 	if !slices.Equal(next.RevocationLists, m.RevocationLists) {
 		return fmt.Errorf("revocation_lists cannot change from %d to %d lists; upgrade the command", len(m.RevocationLists), len(next.RevocationLists))
+	}
+	nextRevoked := slices.Sorted(slices.Values(next.RevokedTokens))
+	for _, tokenID := range m.RevokedTokens {
+		if _, isKept := slices.BinarySearch(nextRevoked, tokenID); !isKept {
+			return fmt.Errorf("the revocation of token %s cannot be undone", tokenID)
+		}
 	}
 	if !reflect.DeepEqual(next.Handovers, m.Handovers) {
 		return fmt.Errorf("handovers cannot change from %d to %d entries; upgrade the command", len(m.Handovers), len(next.Handovers))

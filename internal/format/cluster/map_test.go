@@ -56,6 +56,8 @@ func TestValidateSuccessor(t *testing.T) {
 		{"replaced server", func(m *Map) { _ = m.ReplaceServer("server-0", added) }, true},
 		{"address of a lost server reused", func(m *Map) { _ = m.ReplaceServer("server-5", Server{Name: "added", Address: "server-5:7100"}) }, true},
 		{"drained server", func(m *Map) { m.Chains[0].Servers[0].State = ServerDrained }, true},
+		{"added revocation", func(m *Map) { m.RevokedTokens = append(m.RevokedTokens, "another") }, true},
+		{"undone revocation", func(m *Map) { m.RevokedTokens = nil }, false},
 		{"skipped version", func(m *Map) { m.Version++ }, false},
 		{"other cluster", func(m *Map) { m.ClusterID = "other" }, false},
 		{"removed chain", func(m *Map) { m.Chains = m.Chains[:1]; m.Chains[0].Slots.End = SlotCount }, false},
@@ -71,6 +73,7 @@ func TestValidateSuccessor(t *testing.T) {
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			current := newTestMap(2)
+			current.RevokedTokens = []string{"revoked"}
 			current.Chains[1].Servers[2].State = ServerLost
 			expected, next := current.Encode(), current.Next()
 			testCase.modify(next)

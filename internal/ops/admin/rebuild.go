@@ -188,6 +188,7 @@ func (s *Session) freezeServers(ctx context.Context, m *cluster.Map) error {
 }
 
 func (s *Session) freezeServer(ctx context.Context, server cluster.Server, request protocol.FreezeRequest) error {
+	request.MapFormat = cluster.LatestFormat
 	var response protocol.FreezeResponse
 	if err := s.callServer(ctx, server.Address, protocol.TypeFreeze, request, &response); err != nil {
 		return err

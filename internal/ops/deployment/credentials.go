@@ -23,7 +23,10 @@ func (d Directory) openAuthority() (*security.Authority, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%q has no authority: pass the --deployment directory of a secure cluster, that contains authority/: %w", d, err)
 	}
-	return authority, err
+	if err != nil {
+		return nil, err
+	}
+	return authority, authority.Reconcile(d.OperatorDirectory())
 }
 
 // issueCredentials creates what is missing. It opens the authority only if

@@ -17,6 +17,7 @@ import (
 //
 //	inventory.json    the nodes that were generated
 //	first-map.json    version 1 of the cluster map, until the registry holds it
+//	initialized       an empty file, once it does
 //	environment.sh    the CHAINSTORE_* variables of an administrator
 //	authority/        the keys that sign certificates and tokens
 //	operator/         credentials for the registry
@@ -31,6 +32,7 @@ func (d Directory) join(elements ...string) string {
 
 func (d Directory) inventoryFile() string      { return d.join("inventory.json") }
 func (d Directory) firstMapFile() string       { return d.join("first-map.json") }
+func (d Directory) initializedFile() string    { return d.join("initialized") }
 func (d Directory) authorityDirectory() string { return d.join("authority") }
 func (d Directory) tokenRecordFile() string    { return d.join("tokens.jsonl") }
 
@@ -131,6 +133,9 @@ func (d Directory) writeInventory(inventory *Inventory) error {
 
 // ReadFirstMap returns version 1 of the cluster map, or nil after RemoveFirstMap.
 func (d Directory) ReadFirstMap() (*cluster.Map, error) {
+	if _, err := os.Stat(d.initializedFile()); !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	content, err := os.ReadFile(d.firstMapFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -142,5 +147,10 @@ func (d Directory) ReadFirstMap() (*cluster.Map, error) {
 }
 
 // RemoveFirstMap records that the registry was initialized, so that the map is
-// never loaded into a registry that has since lost its data.
-func (d Directory) RemoveFirstMap() error { return os.RemoveAll(d.firstMapFile()) }
+// never loaded into a registry that has since lost its data. A merged backup would undo the deletion alone.
+func (d Directory) RemoveFirstMap() error {
+	if err := security.WriteSecretFile(d.initializedFile(), nil); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.firstMapFile())
+}

@@ -13,6 +13,9 @@ import (
 // connection is answered with Unauthenticated.
 type HelloRequest struct {
 	Token string `json:"token"`
+	// MapFormat is the newest format of the map that the caller understands. Zero means unknown.
+	// A server sends it without a token on every connection with TLS.
+	MapFormat int `json:"map_format,omitempty"`
 }
 
 // TopologyRequest asks any server for its cluster map and projection.
@@ -74,6 +77,8 @@ type HistoryResponse struct {
 // FreezeRequest seals a server in every epoch that it knows, for a rebuild of the registry.
 type FreezeRequest struct {
 	ClusterID string `json:"cluster_id"`
+	// MapFormat is the newest format of the map that the caller understands. Zero means 1.
+	MapFormat int `json:"map_format,omitempty"`
 	// Replacement, unless nil, replaces the epoch that contradicts it and all later ones.
 	Replacement *cluster.Projection `json:"replacement,omitempty"`
 	// RestoredEpochCount, unless zero, is the length of the rebuilt history. A server that

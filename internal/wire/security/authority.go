@@ -59,7 +59,7 @@ func CreateAuthority(directory, clusterID string) (*Authority, error) {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return nil, fmt.Errorf("create authority: directory %s is not empty: %w", directory, fs.ErrExist)
 	}
-	if err := createKeySet(directory, clusterID, nil); err != nil {
+	if err := createKeySet(directory, clusterID, nil, time.Time{}); err != nil {
 		return nil, err
 	}
 	return OpenAuthority(directory)
@@ -85,7 +85,7 @@ func (a *Authority) loadKeySets() error {
 			a.generation = max(a.generation, generation)
 		}
 	}
-	// Two directories around the current one may hold a key set, but never both.
+	// Two directories around the current one may hold a key set.
 	keySets := make([]*keySet, 3)
 	for index, directory := range []string{a.formatGenerationPath(a.generation - 1), a.formatGenerationPath(a.generation), filepath.Join(a.directory, nextDirectoryName)} {
 		if keySets[index], err = readKeySet(directory); err != nil {
@@ -95,8 +95,21 @@ func (a *Authority) loadKeySets() error {
 	if a.keySet = keySets[1]; a.keySet == nil {
 		return fmt.Errorf("%s: %w", filepath.Join(a.formatGenerationPath(a.generation), CAFileName), fs.ErrNotExist)
 	}
+	// A merged backup has the key sets that a rotation deleted or renamed.
+	if _, err := os.Stat(a.formatFinishedPath()); err == nil {
+		keySets[0] = nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if next := keySets[2]; next != nil && (next.certificate.Equal(a.certificate) || next.certificate.NotBefore.Before(a.certificate.NotBefore)) {
+		keySets[2] = nil
+	}
 	a.trusted = slices.DeleteFunc(keySets, func(keys *keySet) bool { return keys == nil })
 	return nil
+}
+
+func (a *Authority) formatFinishedPath() string {
+	return filepath.Join(a.formatGenerationPath(a.generation), finishedFileName)
 }
 
 func (a *Authority) formatGenerationPath(generation int) string {

@@ -9,7 +9,8 @@
 //
 // Those three files are a key set. A rotation creates the next one in the subdirectory
 // "next", renames that to the generation's number, 1 at first, when it begins to sign,
-// and finally deletes the previous one.
+// and finally deletes the previous one. A backup that is merged over older ones undoes
+// deletions, so the file "finished" in the generation's directory records that last step.
 //
 // A node's credentials directory contains:
 //
@@ -44,6 +45,7 @@ const (
 	tokenKeyFileName       = "token.key"
 	tokenPublicKeyFileName = "token.pub"
 	nextDirectoryName      = "next"
+	finishedFileName       = "finished"
 
 	secretFileMode      fs.FileMode = 0o600
 	publicFileMode      fs.FileMode = 0o644

@@ -24,8 +24,9 @@ type keySet struct {
 }
 
 // createKeySet writes a key set into directory. A nil tokenKey is generated. The CA
-// certificate is written last, so a directory that has it is complete.
-func createKeySet(directory, clusterID string, tokenKey ed25519.PrivateKey) error {
+// certificate is written last, so a directory that has it is complete. Its validity starts
+// after previousStart, which orders the key sets whatever the clock says.
+func createKeySet(directory, clusterID string, tokenKey ed25519.PrivateKey, previousStart time.Time) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err == nil && tokenKey == nil {
 		_, tokenKey, err = ed25519.GenerateKey(rand.Reader)
@@ -36,7 +37,7 @@ func createKeySet(directory, clusterID string, tokenKey ed25519.PrivateKey) erro
 	template := &x509.Certificate{
 		// A TLS listener names the authorities that it trusts by their subjects, so each is unique.
 		Subject:               pkix.Name{CommonName: "chainstore authority", Organization: []string{clusterID}, SerialNumber: rand.Text()},
-		NotBefore:             time.Now().Add(-clockSkew),
+		NotBefore:             time.Unix(max(time.Now().Add(-clockSkew).Unix(), previousStart.Unix()+1), 0),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -48,6 +49,9 @@ func createKeySet(directory, clusterID string, tokenKey ed25519.PrivateKey) erro
 		return fmt.Errorf("sign CA certificate of cluster %q: %w", clusterID, err)
 	}
 	if err := CreateSecretDirectory(directory); err != nil {
+		return err
+	}
+	if err := removeKeySet(directory); err != nil {
 		return err
 	}
 	err = errors.Join(

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,16 +50,48 @@ func (a *Authority) AdvanceRotation(keepsTokens bool) (err error) {
 		if keepsTokens {
 			tokenKey = a.tokenKey
 		}
-		err = createKeySet(next, a.ClusterID(), tokenKey)
+		err = createKeySet(next, a.ClusterID(), tokenKey, a.certificate.NotBefore)
 	case RotationStarted:
 		if err = os.Rename(next, a.formatGenerationPath(a.generation+1)); err == nil {
 			err = syncDirectory(a.directory)
 		}
 	case RotationSwitched:
-		err = removeKeySet(a.formatGenerationPath(a.generation - 1))
+		err = a.retirePreviousKeySet()
 	}
 	if err != nil {
 		return err
+	}
+	return a.loadKeySets()
+}
+
+func (a *Authority) retirePreviousKeySet() error {
+	if err := replaceFile(a.formatFinishedPath(), nil, publicFileMode); err != nil {
+		return err
+	}
+	return removeKeySet(a.formatGenerationPath(a.generation - 1))
+}
+
+// Reconcile compares the authority with a credentials directory that every step of a rotation
+// updates, if that exists. It fails if the authority lacks that directory's newest key set or signs
+// with one that it does not trust, and retires a previous key set that it no longer trusts.
+func (a *Authority) Reconcile(directory string) error {
+	path := filepath.Join(directory, CAFileName)
+	certificates, err := readCACertificates(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	newest := certificates[len(certificates)-1]
+	if !slices.ContainsFunc(certificates, a.certificate.Equal) || !slices.ContainsFunc(a.trusted, func(keys *keySet) bool { return keys.certificate.Equal(newest) }) {
+		return fmt.Errorf("%s and %s are from different rotations or clusters; restore the latest copy of each", a.directory, path)
+	}
+	if slices.ContainsFunc(certificates, a.trusted[0].certificate.Equal) {
+		return nil
+	}
+	if err := a.retirePreviousKeySet(); err != nil {
+		return fmt.Errorf("delete the retired keys in %s: %w", a.directory, err)
 	}
 	return a.loadKeySets()
 }

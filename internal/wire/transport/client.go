@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -274,7 +275,7 @@ func (c *Client) runSession(s *session) error {
 	}
 	conn := NewConn(c.runtime, stream)
 	defer conn.Close()
-	if !c.attachConn(s, conn) {
+	if !c.attachConn(s, conn, platform.PeerCertificate(stream) != nil) {
 		return errClosed
 	}
 	for {
@@ -327,14 +328,14 @@ func (c *Client) readResponse(s *session, conn *Conn) (Header, *buffer.Buffer, e
 	return header, body, nil
 }
 
-func (c *Client) attachConn(s *session, conn *Conn) bool {
+func (c *Client) attachConn(s *session, conn *Conn, hasTLS bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session != s {
 		return false
 	}
-	if c.token != "" {
-		hello, _ := json.Marshal(protocol.HelloRequest{Token: c.token}) // A string always encodes.
+	if c.token != "" || hasTLS {
+		hello, _ := json.Marshal(protocol.HelloRequest{Token: c.token, MapFormat: cluster.LatestFormat}) // It always encodes.
 		conn.Send(Frame{Type: protocol.TypeHello, Prefix: hello})
 	}
 	for _, frame := range s.unsent {

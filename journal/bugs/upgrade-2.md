@@ -1,0 +1,11 @@
+# upgrade-2: an old server accepts every later revoked token
+
+- **Found by** a model acting as a tester: a 40110fd server paused while the map's format rose, and its HTTP port then served a revoked token indefinitely.
+- **Cause.** It cannot decode later maps, and upgraded servers served its gateway as any member.
+- **Fix.** With TLS, a server refuses reads and writes from a member that cannot decode its map. This release states its format in a hello on each connection.
+  An earlier one does not, so the server asks the status of the server in the caller's certificate, once per connection. The same check refuses the heartbeats
+  of a b6cd9d4 server while the map has format 2, so it stays out of its chain.
+- **Rejected.** Raising the format only when every server answers would let one dead server block handovers, and would not cover a downgrade.
+- **Test.** `TestEarlierReleaseCannotUndoRevocations` in test/security. The script exits with 0.
+- **Cost.** One frame on each connection between servers. Once the map has format 2 or 3, the gateway of an earlier release needs to be in the map, and reachable from the servers that it calls.
+- **Remains.** The old server still answers such a token's requests for its own status and metrics.
