@@ -81,6 +81,16 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	err := b.existing.walkBlobs(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
 		b.addBlobChain(pointer.File.Chain)
 		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}}
+		if b.hasSource && !b.existing.SHA256.IsZero() && pointer.Length > uint64(b.bufferBytes/2) {
+			// The blob exceeds the buffer, so its bytes are held only to restore it.
+			err := b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
+			if err == nil {
+				return b.consumeSourcePart(ctx, pointer, nil)
+			}
+			if !errors.Is(err, ErrDataLost) {
+				return err
+			}
+		}
 		if b.hasSource {
 			var err error
 			if blob.data, err = b.readSourcePart(ctx, pointer); err != nil {
@@ -98,25 +108,35 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 // readSourcePart returns the source's bytes for pointer, or errOtherContent if they evidently differ.
 func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobPointer) (*buffer.Buffer, error) {
 	part := buffer.Get(int(pointer.Length))
-	for rest := part.Bytes; len(rest) > 0; {
+	if err := b.consumeSourcePart(ctx, pointer, part.Bytes); err != nil {
+		part.Release()
+		return nil, err
+	}
+	return part, nil
+}
+
+// consumeSourcePart is readSourcePart into destination, which may be nil.
+func (b *blobRecheck) consumeSourcePart(ctx context.Context, pointer manifest.BlobPointer, destination []byte) error {
+	var actual checksum.Sum
+	for remainingBytes := int(pointer.Length); remainingBytes > 0; {
 		if len(b.unread) == 0 {
 			b.current.Release()
 			var err error
 			if b.current, err = b.readBlob(ctx); b.current == nil {
-				part.Release()
-				return nil, cmp.Or(err, errOtherContent)
+				return cmp.Or(err, errOtherContent)
 			}
 			b.unread = b.current.Bytes
 		}
-		count := copy(rest, b.unread)
-		rest = rest[count:]
-		b.unread = b.unread[count:]
+		step := b.unread[:min(len(b.unread), remainingBytes)]
+		b.unread = b.unread[len(step):]
+		remainingBytes -= len(step)
+		actual = actual.Extend(step)
+		destination = destination[copy(destination, step):]
 	}
-	if checksum.Compute(part.Bytes) != pointer.Checksum {
-		part.Release()
-		return nil, errOtherContent
+	if actual != pointer.Checksum {
+		return errOtherContent
 	}
-	return part, nil
+	return nil
 }
 
 // checkBlob sends the source's bytes only if the object has no digest or the blob is lost.

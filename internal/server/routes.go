@@ -156,7 +156,7 @@ func (s *Server) handleList(session *session, request *transport.Request) error 
 	if err := session.principal.AuthorizeListing(name); err != nil {
 		return err
 	}
-	s.tail.List(request, list)
+	s.tail.List(request, list, session.principal.MayUseSystemDirectory())
 	return nil
 }
 

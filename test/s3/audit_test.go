@@ -20,12 +20,13 @@ func TestRefusalsAreAudited(t *testing.T) {
 	forger := scoped
 	forger.credentials.SecretAccessKey = expired.credentials.SecretAccessKey
 	scoped.send(t, "PUT", "lab2/scoped", nil).expect(t, "403 AccessDenied")
+	scoped.send(t, "PUT", "lab1/copy", nil, "X-Amz-Copy-Source", "lab2/source").expect(t, "403 AccessDenied")
 	forger.send(t, "PUT", "lab1/forged", nil).expect(t, "403 SignatureDoesNotMatch")
 	time.Sleep(2 * time.Millisecond)
 	expired.send(t, "GET", "lab1/expired", nil).expect(t, "403 AccessDenied")
 
 	var log []byte
-	for _, fields := range []string{"lab2/scoped token_id=" + scopedID, "lab1/forged", "lab1/expired token_id=" + expiredID} {
+	for _, fields := range []string{"lab2/scoped token_id=" + scopedID, "lab2/source token_id=" + scopedID, "lab1/forged", "lab1/expired token_id=" + expiredID} {
 		expected := regexp.MustCompile(fmt.Sprintf(`class=refusal protocol=s3 operation=s3_\w+ name=%s peer=127`, fields))
 		testutil.WaitUntilTrue(t, "a record matches "+expected.String(), func() bool {
 			log, _ = os.ReadFile(admin.cluster.LogPath("server-0"))

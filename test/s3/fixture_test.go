@@ -162,6 +162,7 @@ func TestOpenCluster(t *testing.T) {
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
 		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
+		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument,
 	})
 }
 
@@ -170,5 +171,6 @@ func TestSecureCluster(t *testing.T) {
 	runSubtests(t, startCluster(t, true), map[string]func(*testing.T, caller, string){
 		"RoundTrip": testRoundTrip, "SignedChunks": testSignedChunks, "Signatures": testSignatures, "RolesAndScopes": testRolesAndScopes,
 		"Presigned": testPresignedURLs, "ExpiryAndRevocation": testExpiryAndRevocation, "UploadState": testUploadStateNeedsAdmin,
+		"GeneralOptions": testGeneralOptionsClosesConnection,
 	})
 }

@@ -163,7 +163,9 @@ func (c caller) listBuckets(t *testing.T, query string) (names []string, token s
 
 func testBuckets(t *testing.T, c caller, bucket string) {
 	c.send(t, "HEAD", bucket, nil).expect(t, "404")
-	c.send(t, "GET", bucket+"?list-type=2", nil).expect(t, "404 NoSuchBucket")
+	for _, query := range []string{"?list-type=2", "?location", "?versioning"} {
+		c.send(t, "GET", bucket+query, nil).expect(t, "404 NoSuchBucket")
+	}
 	for range 2 {
 		c.send(t, "PUT", bucket, []byte("<CreateBucketConfiguration><LocationConstraint>eu-west-1</LocationConstraint></CreateBucketConfiguration>")).expect(t, "200")
 	}

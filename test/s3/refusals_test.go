@@ -1,9 +1,12 @@
 package s3_test
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -49,5 +52,50 @@ func testOtherBytesAreRefusedBeforeHashing(t *testing.T, c caller, bucket string
 
 	if !c.completeUpload(t, target, formatPartElement(1, other)).expect(t, "403 AccessDenied").Close {
 		t.Error("the connection stays open after the refusal, so samtools would exit with 0")
+	}
+}
+
+// sendRaw sends text as the only request of a connection without TLS.
+func (c caller) sendRaw(t *testing.T, text string) int {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.cluster.FormatS3URL(0), "http://"))
+	testutil.RequireNoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write([]byte(text))
+	testutil.RequireNoError(t, err)
+	received, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	testutil.RequireNoError(t, err)
+	defer received.Body.Close()
+	return received.StatusCode
+}
+
+func testContradictoryBodies(t *testing.T, c caller, bucket string) {
+	const chunks = "5\r\nhello\r\n0\r\n"
+	name := bucket + "/a"
+	c.send(t, "PUT", name, []byte(chunks+"\r\n"), "X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD", "X-Amz-Decoded-Content-Length", "5").expect(t, "400 IncompleteBody")
+	for rest, expected := range map[string]int{
+		"HTTP/1.0\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\nContent-Length: 15\r\n\r\n" + chunks + "\r\n":             http.StatusBadRequest,
+		"HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks + "x-amz-checksum-crc32: AAAAAA==\r\n\r\n": http.StatusNotImplemented,
+	} {
+		if actual := c.sendRaw(t, "PUT /"+name+" "+rest); actual != expected {
+			t.Errorf("%q: status = %d, expected %d", rest, actual, expected)
+		}
+	}
+	c.expectAbsent(t, name)
+}
+
+// testDenseDocument expects a refusal before the decoding, after which the answer is NoSuchUpload.
+func testDenseDocument(t *testing.T, c caller, bucket string) {
+	target := bucket + "/a?uploadId=absent"
+	c.completeUpload(t, target, "<Part>"+strings.Repeat("<a/>", 300_000)+"</Part>").expect(t, "400 MalformedXML")
+	c.completeUpload(t, target, "<Part"+strings.Repeat(` a=""`, 300_000)+"/>").expect(t, "400 MalformedXML")
+	part := strings.Replace(formatPartElement(1, nil), "</Part>", "<ChecksumCRC32>AAAAAA==</ChecksumCRC32></Part>", 1)
+	c.completeUpload(t, target, strings.Repeat(part, 10_000)).expect(t, "404 NoSuchUpload")
+}
+
+func testGeneralOptionsClosesConnection(t *testing.T, c caller, _ string) {
+	request := c.newRequest(t, "OPTIONS", "", nil)
+	request.URL.Opaque = "*"
+	if actual := c.roundTrip(t, request); !actual.Close {
+		t.Errorf("the connection stays open after status %d, expected its end for a caller without a token", actual.StatusCode)
 	}
 }

@@ -21,4 +21,9 @@ func (g *Gateway) auditRequest(x *Exchange, operation string, err error) {
 		record.Protocol = "s3"
 	}
 	g.Audit.Record(record)
+	if x.SourceName != "" {
+		record.Operation = "s3_copy_source"
+		record.Name = x.SourceName
+		g.Audit.Record(record)
+	}
 }

@@ -40,8 +40,10 @@ type Exchange struct {
 	Memory       MemoryLease
 
 	// Name is the prefix, file, object or directory that the request is about.
-	Name      string
-	Principal access.Principal
+	Name string
+	// SourceName is the object that a copy reads, or empty.
+	SourceName string
+	Principal  access.Principal
 	// permission, if set, is checked again throughout a transfer.
 	permission access.Permission
 

@@ -58,6 +58,8 @@ func (g *Gateway) NewServer(handler http.Handler) *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		// net/http would answer "OPTIONS *" itself, and keep the connection of a caller without a token.
+		DisableGeneralOptionsHandler: true,
 		// net/http logs each failed TLS handshake, which any unauthenticated client can cause.
 		ErrorLog: slog.NewLogLogger(g.Logger.Handler(), slog.LevelDebug),
 	}

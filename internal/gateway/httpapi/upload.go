@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httputil"
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
@@ -16,16 +15,12 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// framingSampleBytes of an HTTP/1.0 body are checked for the chunked coding.
-const framingSampleBytes = 4 << 10
-
 // upload reads a request body that is to be stored. It returns io.EOF only after a
 // complete body that matches every digest, because a wrong write cannot be undone.
 type upload struct {
 	exchange *exchange
 	digests  *digestVerifier
-	// framingSample is the start of the body. It stays empty in HTTP/1.1.
-	framingSample []byte
+	body     io.Reader
 }
 
 // openUpload refuses a request whose body is not the bytes to store.
@@ -37,7 +32,7 @@ func (x *exchange) openUpload() (*upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &upload{exchange: x, digests: digests}, nil
+	return &upload{exchange: x, digests: digests, body: x.OpenPlainBody()}, nil
 }
 
 func checkContentHeaders(header http.Header) error {
@@ -55,35 +50,15 @@ func checkContentHeaders(header http.Header) error {
 }
 
 func (u *upload) Read(destination []byte) (int, error) {
-	request := u.exchange.Request
-	count, err := u.exchange.Read(destination)
+	count, err := u.body.Read(destination)
 	u.digests.hashData(destination[:count])
-	if !request.ProtoAtLeast(1, 1) {
-		u.framingSample = append(u.framingSample, destination[:min(count, framingSampleBytes-len(u.framingSample))]...)
-	}
 	if !errors.Is(err, io.EOF) {
 		return count, err
 	}
-	// In HTTP/1.0, net/http deletes Transfer-Encoding and follows Content-Length, so
-	// only the bytes show the faulty framing of RFC 9112, 6.1.
-	if hasChunkedFraming(u.framingSample) {
-		u.exchange.CloseAfterResponse()
-		return count, protocol.Errorf(protocol.InvalidArgument, "the %s body starts like the chunked transfer coding; send it with HTTP/1.1", request.Proto)
-	}
-	if err := u.digests.verifyBody(request.Trailer); err != nil {
+	if err := u.digests.verifyBody(u.exchange.Request.Trailer); err != nil {
 		return count, err
 	}
 	return count, io.EOF
-}
-
-// hasChunkedFraming reports whether sample starts with a chunk size and is valid in
-// the chunked coding as far as it goes.
-func hasChunkedFraming(sample []byte) bool {
-	if !bytes.Contains(sample, []byte("\r\n")) {
-		return false
-	}
-	_, err := io.Copy(io.Discard, httputil.NewChunkedReader(bytes.NewReader(sample)))
-	return err == nil || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // readBlob returns the complete, verified request body of at most MaxBlobBytes. The

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -102,24 +103,47 @@ func (x *exchange) openContent(algorithm string) (*content, error) {
 
 // openBody returns the decoded request body.
 func (x *exchange) openBody(stated objectChecksum) (*content, error) {
-	if len(x.Request.Trailer) > 0 {
-		return nil, protocol.Errorf(notImplemented, "an HTTP trailer is not supported; use the %s coding", chunkedCoding)
+	if err := x.refuseHTTPTrailer(); err != nil {
+		return nil, err
 	}
-	c := newContent(x, x.Request.ContentLength, stated)
-	if err := x.addMD5Check(c); err != nil {
+	c := newContent(x.OpenPlainBody(), x.Request.ContentLength, stated)
+	// A trailer that was not announced appears only at the end of the body.
+	c.checks = append(c.checks, x.refuseHTTPTrailer)
+	if err := cmp.Or(x.addMD5Check(c), x.applyDecodedLength(c)); err != nil {
 		return nil, err
 	}
 	var err error
 	switch payload := x.options[payloadOption]; payload {
 	case unsignedChunksPayload:
-		err = x.addChunkDecoding(c, nil)
+		x.addChunkDecoding(c, nil)
 	case signedChunksPayload, signedChunksPayload + "-TRAILER":
-		err = x.addChunkDecoding(c, x.signer)
+		x.addChunkDecoding(c, x.signer)
 	default:
 		err = x.addPayloadCheck(c, payload)
 	}
 	x.isBodyOpen = err == nil
 	return c, err
+}
+
+func (x *exchange) refuseHTTPTrailer() error {
+	if len(x.Request.Trailer) > 0 {
+		return protocol.Errorf(notImplemented, "an HTTP trailer is not supported; use the %s coding", chunkedCoding)
+	}
+	return nil
+}
+
+// applyDecodedLength sets the size of c also if the request names no coding, since its body may have one all the same.
+func (x *exchange) applyDecodedLength(c *content) error {
+	text, isStated := x.options[decodedLengthOption]
+	if !isStated {
+		return nil
+	}
+	size, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "%s %.100q is not a number of bytes", decodedLengthOption, text)
+	}
+	c.size = int64(size)
+	return nil
 }
 
 func (x *exchange) addMD5Check(c *content) error {
@@ -159,14 +183,9 @@ func (x *exchange) addPayloadCheck(c *content, payload string) error {
 	return nil
 }
 
-func (x *exchange) addChunkDecoding(c *content, signer *signer) error {
-	c.size = frontend.UnknownSize
-	if text, isStated := x.options[decodedLengthOption]; isStated {
-		size, err := strconv.ParseUint(text, 10, 63)
-		if err != nil {
-			return protocol.Errorf(protocol.InvalidArgument, "%s %.100q is not a number of bytes", decodedLengthOption, text)
-		}
-		c.size = int64(size)
+func (x *exchange) addChunkDecoding(c *content, signer *signer) {
+	if _, isStated := x.options[decodedLengthOption]; !isStated {
+		c.size = frontend.UnknownSize
 	}
 	chunks := newChunkedReader(x, signer)
 	c.source = chunks
@@ -180,5 +199,4 @@ func (x *exchange) addChunkDecoding(c *content, signer *signer) error {
 		}
 		return c.checksum.verify(chunks.trailer[announced])
 	})
-	return nil
 }

@@ -49,13 +49,19 @@ func (h *handler) createBucket(x *exchange) error {
 	return err
 }
 
-// getLocation answers for every bucket, since a write needs none to exist. The empty location is us-east-1.
+// getLocation answers with the empty location, which is us-east-1. s3fs takes any answer for the bucket's existence.
 func (h *handler) getLocation(x *exchange) error {
+	if err := h.checkBucket(x); err != nil {
+		return err
+	}
 	return sendXML(x.Exchange, struct{ XMLName xml.Name }{formatRootName("LocationConstraint")})
 }
 
 // getVersioning answers that versioning was never enabled.
 func (h *handler) getVersioning(x *exchange) error {
+	if err := h.checkBucket(x); err != nil {
+		return err
+	}
 	return sendXML(x.Exchange, struct{ XMLName xml.Name }{formatRootName("VersioningConfiguration")})
 }
 

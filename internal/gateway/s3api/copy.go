@@ -45,6 +45,7 @@ func (h *handler) openSource(x *exchange) (*client.ObjectReader, error) {
 	if _, key, _ := strings.Cut(name, "/"); err != nil || key == "" {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%s is %.1100q, expected a percent-encoded BUCKET/KEY", copySourceOption, path)
 	}
+	x.SourceName = name
 	if err := cmp.Or(x.Principal.Authorize(access.Read, nil), x.checkObjectName(name)); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -16,6 +17,10 @@ const (
 	maxDocumentBytes = 4 << 20
 	// documentExpansion is the memory that a request takes for each byte of its document.
 	documentExpansion = 4
+	// maxMarkupCount bounds the tags and attributes of a document, at 20 for each of 10,000 parts.
+	// Decoding takes up to markupBytes for each, however short it is.
+	maxMarkupCount = 20 * maxPartNumber
+	markupBytes    = 128
 	// keepAliveInterval is below the shortest read timeout of the SDKs, which is 3 s.
 	keepAliveInterval = 2 * time.Second
 )
@@ -54,6 +59,13 @@ func (x *exchange) readXML(document any) error {
 	}
 	if len(encoded) > maxDocumentBytes {
 		return protocol.Errorf(malformedXML, "the request body has more than %d bytes", maxDocumentBytes)
+	}
+	markupCount := bytes.Count(encoded, []byte("<")) + bytes.Count(encoded, []byte("="))
+	if markupCount > maxMarkupCount {
+		return protocol.Errorf(malformedXML, "the request body has about %d tags and attributes, the limit is %d", markupCount, maxMarkupCount)
+	}
+	if err := x.Memory.GrowTo(documentExpansion*len(encoded) + markupBytes*markupCount); err != nil {
+		return err
 	}
 	if err := xml.Unmarshal(encoded, document); err != nil {
 		return protocol.Errorf(malformedXML, "the request body is not the expected XML: %.200v", err)

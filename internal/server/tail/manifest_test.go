@@ -78,7 +78,7 @@ func TestListAfterAHandoverMustCoverAllChains(t *testing.T) {
 			configuration.Grants = []cluster.Grant{{SlotRange: cluster.SlotRange{End: 1}, To: 1}}
 			f.view.History = servertest.NewHistory(t, cluster.NewProjection(configuration))
 			list := &protocol.ListRequest{MapVersion: 1, CoversAllChains: coversAllChains, Query: protocol.Query{Kind: protocol.QueryObjects, Limit: 1}}
-			_, err := servertest.Call(t, func(request *transport.Request) { tail.List(request, list) })
+			_, err := servertest.Call(t, func(request *transport.Request) { tail.List(request, list, true) })
 			servertest.ExpectError(t, err, expected)
 		})
 	}

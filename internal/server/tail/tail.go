@@ -6,7 +6,9 @@
 package tail
 
 import (
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -174,8 +176,9 @@ func (t *Tail) readChunks(requester diskqueue.Requester, chunks []record.Entry, 
 	return t.Finder.ReadPayloads(requester, reads)
 }
 
-// List answers an authorized listing request. It does not block.
-func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
+// List answers an authorized listing request. It does not block. Unless
+// includesSystem, it omits the names in record.SystemDirectory.
+func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, includesSystem bool) {
 	request.ExpectResponse(list.Query.Limit * listedEntryBytes)
 	t.serveConfirmed(request, list.Epoch, (*replication.Replica).IsTail, func(view *epoch.View) error {
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
@@ -199,7 +202,7 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
 			return err
 		}
-		entries, err := t.Finder.Find(view, search)
+		entries, err := t.findPage(view, search, includesSystem)
 		if err != nil {
 			return err
 		}
@@ -207,4 +210,31 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest) {
 		request.Reply(response.Append(nil), nil)
 		return nil
 	})
+}
+
+// findPage replaces the entries that it omits with later ones, because a short page ends a listing.
+func (t *Tail) findPage(view *epoch.View, search lookup.Search, includesSystem bool) (page []record.Entry, err error) {
+	if includesSystem {
+		return t.Finder.Find(view, search)
+	}
+	for {
+		entries, err := t.Finder.Find(view, search)
+		if err != nil {
+			return nil, err
+		}
+		omittedCount := 0
+		for _, entry := range entries {
+			search.After = entry.Name
+			if strings.HasPrefix(entry.Name, record.SystemDirectory) {
+				search.After = max(entry.Name, record.SystemDirectory+string(utf8.MaxRune))
+				omittedCount++
+			} else {
+				page = append(page, entry)
+			}
+		}
+		if omittedCount == 0 || len(entries) < search.Limit {
+			return page, nil
+		}
+		search.Limit = omittedCount
+	}
 }

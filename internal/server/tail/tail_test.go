@@ -107,7 +107,7 @@ func TestListRefusesAMapThatOmitsAChain(t *testing.T) {
 		servertest.RunCase(t, fmt.Sprint("map version ", mapVersion), func(t *testing.T) {
 			_, tail := newFixture(t, "b")
 			list := &protocol.ListRequest{MapVersion: uint64(mapVersion), Query: protocol.Query{Kind: protocol.QueryFiles, Limit: 1}}
-			_, err := servertest.Call(t, func(request *transport.Request) { tail.List(request, list) })
+			_, err := servertest.Call(t, func(request *transport.Request) { tail.List(request, list, true) })
 			servertest.ExpectError(t, err, expected)
 		})
 	}

@@ -100,22 +100,30 @@ func (p Principal) coversListing(namePrefix string) bool {
 	})
 }
 
-// AuthorizeName checks that p covers name. The servers' own state needs an admin: servers act on
+// MayUseSystemDirectory reports whether p has access to the servers' own state. Servers act on
 // it with their own rights, so a forged record could make them read for a token that may not.
-func (p Principal) AuthorizeName(name string) error {
-	if strings.HasPrefix(name, record.SystemDirectory) && p.Role != RoleAdmin && p.Role != RoleMember {
-		return protocol.Errorf(protocol.PermissionDenied, "%.1100q is in %s, which is reserved for servers", name, record.SystemDirectory)
+func (p Principal) MayUseSystemDirectory() bool { return p.Role == RoleAdmin || p.Role == RoleMember }
+
+func (p Principal) authorizeSystemName(name string) error {
+	if strings.HasPrefix(name, record.SystemDirectory) && !p.MayUseSystemDirectory() {
+		return protocol.Errorf(protocol.PermissionDenied, "%s is reserved for servers, and needs an admin token", record.SystemDirectory)
 	}
-	if p.CoversName(name) {
-		return nil
+	return nil
+}
+
+// AuthorizeName checks that p covers name.
+func (p Principal) AuthorizeName(name string) error {
+	// The files of a prefix and the blobs of an object are below its name.
+	if err := p.authorizeSystemName(name + "/"); err != nil || p.CoversName(name) {
+		return err
 	}
 	return p.AuthorizeListing(name)
 }
 
 // AuthorizeListing checks that every name that starts with namePrefix is in one of p's scopes.
 func (p Principal) AuthorizeListing(namePrefix string) error {
-	if p.coversListing(namePrefix) {
-		return nil
+	if err := p.authorizeSystemName(namePrefix); err != nil || p.coversListing(namePrefix) {
+		return err
 	}
 	if namePrefix == "" {
 		return protocol.Errorf(protocol.PermissionDenied, "a listing of every name is outside the token's %s", p.describeScopes("/"))

@@ -1,0 +1,7 @@
+# gateway-14: `OPTIONS *` keeps a connection without a token open
+
+- **Found by** a model acting as a tester, on the HTTP and S3 ports.
+- **Cause.** net/http answered that request itself.
+- **Fix.** It reaches the handlers, which close the connection of a caller without a token.
+- **Test.** `TestSecureCluster/GeneralOptions` in test/s3. The script exits with 0. No cost.
+- **Not done** (from the code). A refused request that announces a body and sends none may hold its connection for 60 s, not 15 s.
