@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -41,8 +42,9 @@ func (d *dataDirectory) claim(name string) error {
 	path := filepath.Join(d.path, "name")
 	stored, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && len(stored) == 0:
-		return os.WriteFile(path, []byte(name), 0o600)
+	// Earlier releases did not sync the file, so a power loss may have left it empty or zeroed.
+	case errors.Is(err, fs.ErrNotExist), err == nil && len(bytes.Trim(stored, "\x00")) == 0:
+		return filesystem.WriteFileAtomically(filesystem.OS{}, path, []byte(name))
 	case err == nil && string(stored) != name:
 		return fmt.Errorf("directory %s belongs to registry node %q, not %q", d.path, stored, name)
 	}
@@ -63,6 +65,9 @@ func (d *dataDirectory) discardData() error {
 		return err
 	}
 	if err := os.Rename(d.etcdPath(), discarded); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := (filesystem.OS{}).SyncDirectory(d.path); err != nil {
 		return err
 	}
 	return os.RemoveAll(discarded)

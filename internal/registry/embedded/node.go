@@ -85,7 +85,16 @@ var errRestart = errors.New("restarting the member")
 
 // runMember runs etcd once.
 func (n *node) runMember(ctx context.Context) error {
+	if n.directory.hasUnusedMember() {
+		n.Logger.Warn("discarding a member whose first start was interrupted")
+		if err := n.directory.discardData(); err != nil {
+			return err
+		}
+	}
 	plan, err := n.waitForPlan(ctx)
+	if err == nil && plan.mode == modeResume {
+		err = n.directory.installReceivedSnapshot()
+	}
 	if err != nil {
 		return err
 	}
