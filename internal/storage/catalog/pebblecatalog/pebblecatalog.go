@@ -46,6 +46,8 @@ type database struct {
 	fileSystem vfs.FS
 	directory  string
 	onFailure  func(error)
+	// exists keeps Pebble from creating an empty database when it is opened again, as in a bare mount point.
+	exists bool
 	// failures passes a background error to a flush, which would wait forever.
 	failures chan error
 
@@ -88,10 +90,15 @@ func makePrivateDirectory(directory string) error {
 
 func openOn(fileSystem vfs.FS, directory string, onFailure func(error)) (catalog.Catalog, error) {
 	c := &database{fileSystem: fileSystem, directory: directory, onFailure: onFailure, failures: make(chan error, 1)}
-	err := c.ensureWritable()
+	var err error
+	if c.exists, err = checkManifest(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	err = c.ensureWritable()
 	if c.db == nil {
 		return nil, err
 	}
+	c.exists = true
 	go c.warmCache(listTables(c.db))
 	return c, nil
 }
@@ -108,7 +115,7 @@ func (c *database) ensureWritable() error {
 		return err
 	}
 	filter := &errorFilter{FS: c.fileSystem, onFailure: c.reportFailure}
-	err := c.openInstance(filter, false)
+	err := c.openInstance(filter)
 	filter.isOpen.Store(true)
 	if err = errors.Join(filter.checkStopped(), err); err == nil {
 		c.filter = filter
@@ -116,14 +123,20 @@ func (c *database) ensureWritable() error {
 	}
 	_ = c.closeInstance() // err has the cause.
 	if filesystem.IsNoSpace(err) {
-		err = errors.Join(err, c.openInstance(c.fileSystem, true))
+		err = errors.Join(err, c.openInstance(nil))
 	}
 	return err
 }
 
-func (c *database) openInstance(fileSystem vfs.FS, isReadOnly bool) (err error) {
+// openInstance opens db for writing through filter, or read-only if that is nil.
+func (c *database) openInstance(filter *errorFilter) (err error) {
+	fileSystem := c.fileSystem
+	if filter != nil {
+		fileSystem = filter
+	}
 	options := &pebble.Options{
-		FS: fileSystem, ReadOnly: isReadOnly, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quietLogger{}, DisableTableStats: true,
+		FS: fileSystem, ReadOnly: filter == nil, ErrorIfNotExists: c.exists, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest,
+		Logger: quietLogger{filter, c.directory}, DisableTableStats: true,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
 		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt32,
 		// Reads seek once in each level-0 sublevel.
@@ -305,12 +318,20 @@ func (c *database) Close() error {
 }
 
 // quietLogger drops Pebble's messages. Its errors arrive through the event listener.
-type quietLogger struct{}
+type quietLogger struct {
+	// filter is nil for a read-only instance.
+	filter    *errorFilter
+	directory string
+}
 
 func (quietLogger) Infof(string, ...any)  {}
 func (quietLogger) Errorf(string, ...any) {}
 
-// Fatalf must not return. Behind the filter, Pebble calls it only for a violated invariant.
-func (quietLogger) Fatalf(format string, arguments ...any) {
+// Fatalf must not return. Behind the filter, Pebble calls it only for a violated invariant,
+// which the next start would meet again unless it rebuilds the catalog.
+func (l quietLogger) Fatalf(format string, arguments ...any) {
+	if l.filter != nil && l.filter.isOpen.Load() {
+		removeManifest(l.filter.FS, l.directory)
+	}
 	panic("catalog: " + fmt.Sprintf(format, arguments...))
 }

@@ -1,15 +1,19 @@
 package pebblecatalog
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -180,6 +184,48 @@ func TestCatalogDirectoryIsPrivate(t *testing.T) {
 		requireNoError(t, err)
 		if actual := information.Mode().Perm(); actual != 0o700 {
 			t.Errorf("mode of %s = %v, expected 0700", directory, actual)
+		}
+	}
+}
+
+func TestDamagedManifestIsRefused(t *testing.T) {
+	d := newFaultyDisk(syscall.EIO)
+	for _, keys := range []string{"ab", ""} {
+		c, err := d.open()
+		requireNoError(t, err)
+		for _, key := range keys {
+			requireNoError(t, insertAndSync(c, string(key)))
+		}
+		requireNoError(t, c.Close())
+	}
+	description, err := pebble.Peek("/catalog", d.memory)
+	requireNoError(t, err)
+	file, err := d.memory.Open(description.ManifestFilename)
+	requireNoError(t, err)
+	intact, err := io.ReadAll(file)
+	requireNoError(t, errors.Join(err, file.Close()))
+
+	for offset := range intact {
+		flipped := slices.Clone(intact)
+		flipped[offset] ^= 1
+		for name, content := range map[string][]byte{"flipped": flipped, "truncated": intact[:offset]} {
+			damaged := newFaultyDisk(syscall.EIO)
+			_, err := vfs.Clone(d.memory, damaged.memory, "/catalog", "/catalog")
+			requireNoError(t, err)
+			file, err := damaged.memory.Create(description.ManifestFilename, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = file.Write(slices.Clone(content))
+			requireNoError(t, errors.Join(err, file.Close()))
+			c, err := damaged.open()
+			if err != nil {
+				continue
+			}
+			// A cut between two later records leaves an earlier valid state, as a crash does.
+			checkKeys(t, c, "ab")
+			requireNoError(t, c.Close())
+			if name == "flipped" {
+				t.Errorf("open succeeded with a flipped bit at offset=%d of %d, expected an error", offset, len(intact))
+			}
 		}
 	}
 }
