@@ -19,7 +19,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/ops/daemon"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
-	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 )
 
 const (
@@ -32,13 +32,10 @@ var errRegistryUnavailable = errors.New("the registry does not answer")
 
 // formatDisks implements `server --format-only`. The disks that are present reveal an
 // unmounted one to daemon.Format. Without a log disk the server cannot run to declare that one lost,
-// so the cluster decides instead. Without the registry that check is deferred to waitForFormatCheck.
+// so the cluster decides instead. Without the registry that check and the format are deferred to waitForFormatCheck.
 func formatDisks(ctx context.Context, config daemon.Config) error {
 	if config.FormatEmpty {
-		if err := daemon.Format(config, true); err != nil {
-			return err
-		}
-		return removeUncheckedMarkers(config)
+		return replaceDisks(config)
 	}
 	missing, err := daemon.ListMissingDisks(config)
 	if err != nil {
@@ -55,16 +52,44 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 	}
 	defer store.Close()
 	err = checkServerIsReplaceable(ctx, config, store)
-	if config.IsFormatUnchecked = errors.Is(err, errRegistryUnavailable); err != nil && !config.IsFormatUnchecked {
+	if errors.Is(err, errRegistryUnavailable) {
+		config.Logger.Info("the registry does not answer, so the server formats the empty data directories at its start, after the last-copy check")
+		return daemon.DeferFormat(config)
+	} else if err != nil {
 		return err
 	}
-	return daemon.Format(config, true)
+	return replaceDisks(config)
 }
 
-// waitForFormatCheck returns once no data directory has a deferred check, or ctx ends.
+// replaceDisks formats the empty directories, also if that declares log disks lost.
+func replaceDisks(config daemon.Config) error {
+	if err := daemon.Format(config, true); err != nil {
+		return err
+	}
+	return removeUncheckedMarkers(config)
+}
+
+// isFormatDeferred reports whether a format waits for the last-copy check. A log disk that was mounted again cancels it.
+func isFormatDeferred(config daemon.Config) bool {
+	return slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker) &&
+		!slices.ContainsFunc(config.Directories, func(directory string) bool { return hasContent(directory) && !hasUncheckedMarker(directory) })
+}
+
+// completeDeferredFormat formats the marked directories. Any other empty one has lost its mount since.
+func completeDeferredFormat(config daemon.Config) error {
+	isUnmounted := func(directory string) bool { return !hasContent(directory) && !hasUncheckedMarker(directory) }
+	config.Directories = slices.DeleteFunc(slices.Clone(config.Directories), isUnmounted)
+	config.ArchiveDirectories = slices.DeleteFunc(slices.Clone(config.ArchiveDirectories), isUnmounted)
+	if len(config.Directories) == 0 {
+		return nil // The start fails, and names the directories.
+	}
+	return replaceDisks(config)
+}
+
+// waitForFormatCheck returns once no format is deferred, or ctx ends.
 // Until the server answers, its chain cannot count its previous disks as lost.
 func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
-	if config.FormatEmpty || !slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker) {
+	if config.FormatEmpty || !isFormatDeferred(config) {
 		return removeUncheckedMarkers(config)
 	}
 	store, err := config.OpenRegistry()
@@ -72,36 +97,38 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 		return err
 	}
 	defer store.Close()
-	for loggedMessage := ""; slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker); {
+	for loggedMessage := ""; ; {
 		err := checkServerIsReplaceable(ctx, config, store)
-		if err == nil {
+		if !isFormatDeferred(config) {
 			return removeUncheckedMarkers(config)
+		}
+		if err == nil {
+			return completeDeferredFormat(config)
 		}
 		if err.Error() != loggedMessage {
 			loggedMessage = err.Error()
-			config.Logger.Warn("the data directories were formatted without the registry, so the server starts once the last-copy check passes", "error", err)
+			config.Logger.Warn("--format-only ran without the registry, so the server formats its directories and starts once the last-copy check passes", "error", err)
 		}
 		if platform.SleepContext(ctx, formatCheckInterval) != nil {
-			break
+			return nil
 		}
 	}
-	return nil
 }
 
 func hasContent(directory string) bool {
 	entries, _ := os.ReadDir(directory) // daemon.Format reports an unreadable directory.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" })
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return disk.IsContent(entry.Name()) })
 }
 
 func hasUncheckedMarker(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, storage.UncheckedMarkerName))
+	_, err := os.Stat(filepath.Join(directory, disk.UncheckedMarkerName))
 	return err == nil
 }
 
 func removeUncheckedMarkers(config daemon.Config) (err error) {
 	for _, directory := range config.ListDirectories() {
 		if hasUncheckedMarker(directory) {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, storage.UncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
+			err = errors.Join(err, os.Remove(filepath.Join(directory, disk.UncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
 		}
 	}
 	return err

@@ -28,7 +28,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	for expected, change := range map[string]func(m *machine){
 		`expected server "other"`: func(m *machine) { m.config.ServerName = "other" },
 		`of cluster "other"`:      func(m *machine) { m.config.ClusterID = "other" },
-		"--format-empty":          func(m *machine) { m.disks.Delete("/data") },
+		"--format-only":           func(m *machine) { m.disks.Delete("/data") },
 		"is a copy of":            func(m *machine) { m.disks.Restore("/data/disk1", m.disks.Snapshot("/data/disk0")) },
 		"no valid identity file": func(m *machine) {
 			m.config.FormatEmpty = true
@@ -245,9 +245,10 @@ func TestStartWithoutSpaceForACatalog(t *testing.T) {
 	})
 }
 
-func TestFormatReplacesADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
+func TestFormatKeepsADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		m.start()
+		previousID := m.Health().Disks[1].ID
 		m.kill()
 		m.disks.Delete("/data/disk1")
 		m.config.FormatEmpty = true
@@ -255,6 +256,10 @@ func TestFormatReplacesADiskThatOnlyAnUnreadableIdentityLists(t *testing.T) {
 		m.start()
 		m.clearFault()
 		m.restart()
+		if health := m.Health(); health.HasAllDisks || m.findDiskState(previousID) != protocol.DiskMissing {
+			m.t.Errorf("health = %+v, expected disk %s to be missing", health, previousID)
+		}
+		m.check(m.DeclareDisksLost([]string{previousID}))
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 	})
 }

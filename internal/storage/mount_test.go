@@ -122,6 +122,7 @@ func TestReopenedDiskIsMergedWithOneThatWasFormattedWithoutIt(t *testing.T) {
 	for _, path := range []string{firstDirectory, secondDirectory} {
 		runMachine(t, 2, func(m *machine) {
 			m.start()
+			previousID := m.Health().Disks[1].ID
 			m.kill()
 			m.disks.Delete(secondDirectory)
 			m.config.FormatEmpty = true
@@ -132,8 +133,103 @@ func TestReopenedDiskIsMergedWithOneThatWasFormattedWithoutIt(t *testing.T) {
 			m.start()
 			m.clearFault()
 			waitForBackgroundTasks()
+			// The format did not know the previous disk, so only a declaration gives that up.
+			if health := m.Health(); health.HasAllDisks || m.findDiskState(previousID) != protocol.DiskMissing {
+				m.t.Errorf("health = %+v, expected disk %s to be missing", health, previousID)
+			}
+			m.check(m.DeclareDisksLost([]string{previousID}))
 			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 		})
+	}
+}
+
+// findDiskState returns "" for a disk that is unknown or lost.
+func (m *machine) findDiskState(id string) protocol.DiskState {
+	for _, d := range m.Health().Disks {
+		if d.ID == id {
+			return d.State
+		}
+	}
+	return ""
+}
+
+func TestDiskFromBeforeAReinstallDoesNotReplaceTheCurrentOne(t *testing.T) {
+	for _, isMountedAfterStart := range []bool{false, true} {
+		runMachine(t, 2, func(m *machine) {
+			m.start()
+			m.kill()
+			m.disks.Delete(firstDirectory)
+			mountOld := m.unmount(secondDirectory)
+			m.config.FormatEmpty = true
+			expected, _ := m.startWithLog()
+			currentID := m.Health().Disks[1].ID
+			m.kill()
+
+			mountCurrent := m.unmount(secondDirectory)
+			if isMountedAfterStart {
+				m.start()
+				mountOld()
+			} else {
+				mountOld()
+				m.start()
+			}
+			waitForBackgroundTasks()
+			if health := m.Health(); health.HasAllDisks || m.findDiskState(currentID) != protocol.DiskMissing {
+				m.t.Errorf("health = %+v, expected disk %s to be missing", health, currentID)
+			}
+			m.kill()
+
+			mountCurrent()
+			m.start()
+			if actual := m.findDiskState(currentID); actual != protocol.DiskHealthy {
+				m.t.Errorf("state of the current disk = %q, expected healthy", actual)
+			}
+			m.checkComplete(expected)
+		})
+	}
+}
+
+func TestOtherDiskAtThePathOfARunningOneIsFailedAndNotModified(t *testing.T) {
+	for _, source := range []string{"/data/disk2", "/other"} {
+		for _, diskCount := range []int{1, 3} {
+			if diskCount == 1 && source != "/other" {
+				continue
+			}
+			runMachine(t, diskCount, func(m *machine) {
+				config := m.config
+				m.config.ServerName, m.config.Directories = "other", []string{"/other"}
+				m.startWithLog()
+				m.kill()
+				m.config = config
+				expected, log := m.startWithLog()
+				waitForBackgroundTasks()
+				firstID := m.Health().Disks[0].ID
+				other := m.disks.Snapshot(source)
+				mountSource, mountFirst := m.unmount(source), m.unmount(firstDirectory)
+				m.disks.Restore(firstDirectory, other)
+				expectedFiles, expectedIdentity := m.disks.ListFiles(firstDirectory), m.disks.Content(firstDirectory+"/identity")
+
+				if _, err := m.ReadCopies(diskqueue.Requester{Class: diskqueue.SmallRead}, log.id, log.batches[0].Range()); err == nil {
+					m.t.Error("ReadCopies succeeded without a disk")
+				}
+				_ = m.PutProjection(1, []byte("projection")) // It fails without another disk.
+				_ = m.DeclareDisksLost(nil)
+				waitForBackgroundTasks()
+				waitForBackgroundTasks()
+				if actual := m.findDiskState(firstID); actual != protocol.DiskFailed {
+					m.t.Errorf("state with %s in place of the disk = %q, expected failed", source, actual)
+				}
+				if actual := m.disks.ListFiles(firstDirectory); !slices.Equal(actual, expectedFiles) || !slices.Equal(m.disks.Content(firstDirectory+"/identity"), expectedIdentity) {
+					m.t.Errorf("files of %s = %q, expected %q and the same identity", source, actual, expectedFiles)
+				}
+
+				m.kill()
+				mountFirst()
+				mountSource()
+				m.start()
+				m.checkComplete(expected)
+			})
+		}
 	}
 }
 

@@ -57,9 +57,6 @@ const (
 	defaultPackBytes    = 4 << 30
 	defaultReserveBytes = 64 << 20
 	defaultCacheBytes   = 32 << 20
-
-	// UncheckedMarkerName is the file that Config.IsFormatUnchecked creates.
-	UncheckedMarkerName = disk.UncheckedMarkerName
 )
 
 var (
@@ -80,8 +77,6 @@ type Config struct {
 	// FormatEmpty formats empty or absent directories, and declares the disks that
 	// were at those paths lost.
 	FormatEmpty bool
-	// IsFormatUnchecked creates the file UncheckedMarkerName in a directory before it is formatted.
-	IsFormatUnchecked bool
 
 	Runtime     platform.Runtime
 	FileSystem  filesystem.FileSystem
@@ -166,7 +161,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
-		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
+		FormatEmpty: config.FormatEmpty, ReserveBytes: cmp.Or(config.ReserveBytes, defaultReserveBytes),
 		SegmentBytes: config.SegmentBytes, Runtime: s.runtime, FileSystem: config.FileSystem, Logger: logger, Tasks: s.tasks, ChecksumErrors: &s.checksumErrors,
 		// The current catalog was opened or created without a disk that is reopened.
 		Owner: disk.Owner{Mutex: &s.mutex, OnChange: s.applyDiskChange, OnUnread: s.startRereading, BeforeReopen: catalog.RemoveAll, OnLowSpace: s.trimOverwriters},

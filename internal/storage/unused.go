@@ -52,7 +52,7 @@ func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (se
 		listErr = errors.New("a disk is missing, failed or not read completely")
 	}
 	for _, d := range disks {
-		names, err := disk.ConfirmAbsence(d, func() ([]string, error) { return d.FileSystem.List(segment.Segment{Disk: d, Log: log}.Directory()) })
+		names, err := disk.ConfirmListing(d, func() ([]string, error) { return d.FileSystem.List(segment.Segment{Disk: d, Log: log}.Directory()) })
 		if err != nil && !disk.IsAbsent(err) {
 			listErr = err
 		}

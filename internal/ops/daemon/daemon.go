@@ -33,8 +33,8 @@ type Config struct {
 
 	// Directories are on log disks, and ArchiveDirectories on archive disks.
 	Directories, ArchiveDirectories []string
-	// FormatEmpty and IsFormatUnchecked are those of storage.Config.
-	FormatEmpty, IsFormatUnchecked bool
+	// FormatEmpty is that of storage.Config.
+	FormatEmpty bool
 	// ReserveBytes, SegmentBytes and PackBytes are as in storage.Config.
 	ReserveBytes, SegmentBytes, PackBytes uint64
 	ScrubBytesPerSecond                   uint64
@@ -198,8 +198,8 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 func openStore(config Config) (*storage.Store, error) {
 	return storage.Open(storage.Config{
 		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
-		FormatEmpty: config.FormatEmpty, IsFormatUnchecked: config.IsFormatUnchecked,
-		Runtime: platform.System{}, FileSystem: config.selectFileSystem(), Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
+		FormatEmpty: config.FormatEmpty,
+		Runtime:     platform.System{}, FileSystem: config.selectFileSystem(), Logger: config.Logger, OpenCatalog: pebblecatalog.Open,
 		SegmentBytes: config.SegmentBytes, PackBytes: config.PackBytes, ReserveBytes: config.ReserveBytes,
 	})
 }

@@ -33,13 +33,25 @@ func Format(config Config, replacesLogDisks bool) error {
 	return store.Close()
 }
 
+// DeferFormat applies the checks of a Format that replaces log disks, but only marks the directories that it would format.
+func DeferFormat(config Config) error {
+	if err := checkNoDiskIsMissing(config, true); err != nil {
+		return err
+	}
+	return disk.MarkUnchecked(config.buildDiskConfig())
+}
+
+func (c *Config) buildDiskConfig() disk.Config {
+	return disk.Config{
+		ClusterID: c.ClusterID, ServerName: c.Name, Directories: c.Directories, ArchiveDirectories: c.ArchiveDirectories,
+		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: slog.New(slog.DiscardHandler), ChecksumErrors: &atomic.Uint64{},
+	}
+}
+
 // ListMissingDisks returns the disks that belong in an empty data directory according to those
 // that are present, which usually means that they are not mounted.
 func ListMissingDisks(config Config) ([]protocol.DiskStatus, error) {
-	disks, err := disk.Inspect(disk.Config{
-		ClusterID: config.ClusterID, ServerName: config.Name, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,
-		Runtime: platform.System{}, FileSystem: filesystem.OS{}, Logger: slog.New(slog.DiscardHandler), ChecksumErrors: &atomic.Uint64{},
-	})
+	disks, err := disk.Inspect(config.buildDiskConfig())
 	return slices.DeleteFunc(disks, func(found protocol.DiskStatus) bool {
 		isConfigured := slices.ContainsFunc(config.ListDirectories(), func(directory string) bool { return filepath.Clean(directory) == found.Path })
 		return found.State != protocol.DiskMissing || found.ID == "" || !isConfigured

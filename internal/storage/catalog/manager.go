@@ -223,6 +223,9 @@ func (m *Manager) create() (*Handle, error) {
 	if selected == nil {
 		return nil, disk.ErrNoDisk
 	}
+	if err := selected.CheckWritable(); err != nil {
+		return nil, err
+	}
 	for _, d := range disks.ListUsable() {
 		removeAllExcept(d, keptDirectory)
 	}
@@ -237,7 +240,7 @@ func (m *Manager) create() (*Handle, error) {
 func RemoveAll(d *disk.Disk) { removeAllExcept(d, "") }
 
 func removeAllExcept(d *disk.Disk, keptDirectory string) {
-	names, _ := d.FileSystem.List(d.Path) // A catalog that stays is never opened.
+	names, _ := disk.ConfirmListing(d, func() ([]string, error) { return d.FileSystem.List(d.Path) }) // A catalog that stays is never opened.
 	for _, name := range names {
 		if path := filepath.Join(d.Path, name); strings.HasPrefix(name, namePrefix) && path != keptDirectory {
 			_ = d.FileSystem.Remove(path)

@@ -29,8 +29,7 @@ type Disk struct {
 	Queue      *diskqueue.Queue
 	Pins       PinSet
 
-	set        *Set
-	formatPath string
+	set *Set
 	// lock is nil if the disk is missing.
 	lock   io.Closer
 	wakeup platform.Signal

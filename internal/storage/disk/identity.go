@@ -19,11 +19,9 @@ var identityNames = [...]string{"identity", "identity.copy"}
 
 // identity is the content of a disk's identity file. Every disk repeats Disks and Catalog.
 type identity struct {
-	ClusterID  string `json:"cluster_id"`
-	ServerName string `json:"server"`
-	DiskID     string `json:"disk_id"`
-	// FormatPath is where the disk was formatted.
-	FormatPath string          `json:"format_path,omitempty"`
+	ClusterID  string          `json:"cluster_id"`
+	ServerName string          `json:"server"`
+	DiskID     string          `json:"disk_id"`
 	Disks      []knownDisk     `json:"disks"`
 	Catalog    CatalogLocation `json:"catalog"`
 	// HasPacks is true if any disk of the server may hold a pack, and HasRecycling if a segment may
@@ -40,10 +38,6 @@ func (i *identity) selectFormatVersion() uint32 {
 		return packFormatVersion
 	}
 	return baseFormatVersion
-}
-
-func (i *identity) listsDisk(id diskID) bool {
-	return slices.ContainsFunc(i.Disks, func(known knownDisk) bool { return known.ID == id })
 }
 
 type knownDisk struct {
@@ -103,7 +97,7 @@ func (s *Set) openDisks() error {
 		return err
 	}
 	if len(s.listDisks((*Disk).isUsableLogDisk)) == 0 {
-		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or pass --format-empty to format empty directories",
+		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or run the server once with --format-only to format new ones",
 			s.config.Directories, s.config.ServerName)
 	}
 	if err := s.saveIdentities(); err != nil {
@@ -123,27 +117,19 @@ func (s *Set) openDisks() error {
 // openDisk locks d unless it fails. It returns no identity for an empty directory,
 // which is locked only if it is to be formatted.
 func (s *Set) openDisk(d *Disk, formatEmpty bool) (*identity, error) {
-	names, err := d.ListDurably(d.Path)
+	names, err := d.listContent()
 	if filesystem.IsResourceShortage(err) {
 		return nil, err
 	}
-	if err != nil && !IsAbsent(err) {
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == "lost+found" || name == UncheckedMarkerName || name == identityNames[0]+filesystem.TemporarySuffix
-	})
 	if len(names) == 0 {
 		if !formatEmpty {
 			return nil, nil
 		}
 		if err := d.createDataDirectory(); err != nil {
 			return nil, err
-		}
-		if s.config.IsFormatUnchecked {
-			if err := d.createUncheckedMarker(); err != nil {
-				return nil, err
-			}
 		}
 	}
 	lock, err := d.FileSystem.Lock(d.Path)
@@ -158,7 +144,6 @@ func (s *Set) openDisk(d *Disk, formatEmpty bool) (*identity, error) {
 		err = fmt.Errorf("%w: %w", errUnreadable, err)
 	case len(names) == 0 && IsAbsent(err):
 		d.ID = fmt.Sprintf("%016x", s.runtime.Uint64())
-		d.formatPath = d.Path
 		d.isNew = true
 		d.lock = lock
 		s.logger.Info("formatting empty data directory", "disk", d.ID, "path", d.Path)
@@ -170,11 +155,24 @@ func (s *Set) openDisk(d *Disk, formatEmpty bool) (*identity, error) {
 			found.ServerName, found.ClusterID, s.config.ServerName, s.config.ClusterID)
 	default:
 		d.ID = found.DiskID
-		d.formatPath = found.FormatPath
 		d.lock = lock
 		return found, nil
 	}
 	return nil, errors.Join(err, lock.Close())
+}
+
+// listContent returns the names in d.Path, which are none if it is absent or may be formatted.
+func (d *Disk) listContent() ([]string, error) {
+	names, err := d.ListDurably(d.Path)
+	if IsAbsent(err) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !IsContent(name) }), err
+}
+
+// IsContent reports whether a data directory with an entry called name is not empty.
+func IsContent(name string) bool {
+	return name != "lost+found" && name != UncheckedMarkerName && name != identityNames[0]+filesystem.TemporarySuffix
 }
 
 // checkUnique fails if a present disk has the ID of d, which is not in s.disks.
@@ -200,8 +198,27 @@ func (d *Disk) createDataDirectory() error {
 }
 
 // UncheckedMarkerName is an empty file that marks a data directory whose previous disk may
-// have had a last copy. The store only creates it; the caller checks and removes it.
+// have had a last copy. The caller checks that, formats the directory and removes the file.
 const UncheckedMarkerName = "format-unchecked"
+
+// MarkUnchecked creates the file UncheckedMarkerName in each empty or absent directory of
+// config. It changes no identity, so every previous disk can still return.
+func MarkUnchecked(config Config) error {
+	s := NewSet(config)
+	for _, directory := range s.listDirectories() {
+		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
+		names, err := d.listContent()
+		if err == nil && len(names) == 0 {
+			if err = d.createDataDirectory(); err == nil {
+				err = d.createUncheckedMarker()
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("data directory %q: %w", directory, err)
+		}
+	}
+	return nil
+}
 
 func (d *Disk) createUncheckedMarker() error {
 	file, err := d.FileSystem.Open(filepath.Join(d.Path, UncheckedMarkerName), filesystem.Create)
@@ -247,11 +264,9 @@ func (s *Set) mergeIdentities(identities []*identity) {
 			if d == nil {
 				d = s.addDisk(known)
 			}
-			isReplaced := slices.ContainsFunc(s.disks, func(d *Disk) bool { return d.isNew && d.Path == known.Path }) ||
-				// A format also replaces a disk that it did not know of, because found was unreadable then.
-				slices.ContainsFunc(identities, func(later *identity) bool {
-					return later.FormatPath == known.Path && !later.listsDisk(known.ID) && !found.listsDisk(later.DiskID)
-				})
+			// Only a format, which an operator asks for, replaces a disk. Two identities that name
+			// different disks at one path do not show which is the current one.
+			isReplaced := slices.ContainsFunc(s.disks, func(d *Disk) bool { return d.isNew && d.Path == known.Path })
 			d.isLost = d.isLost || known.IsLost || isReplaced && !d.isPresent()
 		}
 	}
@@ -264,14 +279,15 @@ func (s *Set) addDisk(known knownDisk) *Disk {
 	return d
 }
 
-// buildIdentity returns what the identity files of d should contain. It needs the mutex.
+// buildIdentity returns what the identity files of d should contain. It needs identityLock and the mutex.
 func (s *Set) buildIdentity(d *Disk) *identity {
 	current := &identity{
-		ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, FormatPath: d.formatPath, Catalog: s.catalogLocation,
+		ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, Catalog: s.catalogLocation,
 		HasPacks: s.formatVersion >= packFormatVersion, HasRecycling: s.formatVersion >= recyclingFormatVersion,
 	}
 	for _, other := range s.disks {
-		if other.ID != "" {
+		// After a crash, a listed disk that has no identity yet would count as missing.
+		if other.ID != "" && (other == d || !other.isNew) {
 			current.Disks = append(current.Disks, knownDisk{ID: other.ID, Path: other.Path, IsLost: other.isLost})
 		}
 	}
@@ -285,7 +301,8 @@ func (s *Set) saveIdentities() error {
 	defer s.identityLock.Release()
 	disks := s.ListUsable()
 	var failures []error
-	for _, d := range disks {
+	// A new disk gets an identity before another disk lists it.
+	for _, d := range slices.Concat(s.listDisks(func(d *Disk) bool { return d.isNew }), disks) {
 		var current *identity
 		s.withMutex(func() { current = s.buildIdentity(d) })
 		encoded, err := json.Marshal(current)
@@ -293,7 +310,7 @@ func (s *Set) saveIdentities() error {
 			continue
 		}
 		if err == nil && !d.isNew {
-			// An identity in an empty mount point would make it pass for the disk.
+			// An identity in an empty mount point, or on another disk, would make that pass for d.
 			err = d.checkMounted()
 		}
 		for _, name := range identityNames {

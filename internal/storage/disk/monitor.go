@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -128,7 +127,7 @@ func (s *Set) monitorDisk(d *Disk) {
 
 // inspectDisk measures d, or fails it if it is no longer mounted.
 func (s *Set) inspectDisk(d *Disk) {
-	if err := d.checkMounted(); errors.Is(err, errUnmounted) {
+	if err := d.CheckWritable(); err != nil {
 		s.changeState(func() { s.failDisk(d, err) })
 		d.CheckRecoveryError(err)
 	} else {
@@ -175,9 +174,13 @@ func (s *Set) Probe() error {
 func (s *Set) probeDisk(d *Disk) error {
 	d.probeLock.Acquire(s.runtime)
 	defer d.probeLock.Release()
-	err := d.checkMounted()
-	if !errors.Is(err, errUnmounted) {
+	err := d.CheckWritable()
+	if err == nil {
 		err = d.WriteFile(filepath.Join(d.Path, probeName), []byte(probeName))
+	}
+	// A failed disk returns only on proof that it is the one at its path.
+	if err == nil && !d.IsUsable() {
+		err = d.checkMounted()
 	}
 	if err != nil {
 		return fmt.Errorf("probe disk %s: %w", d.ID, err)

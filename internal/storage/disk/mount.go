@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -14,19 +16,56 @@ import (
 // reopenInterval is the time between attempts to open the directory of a missing disk.
 const reopenInterval = time.Second
 
-var errUnmounted = errors.New("directory has no identity file: it was unmounted or emptied")
+var errUnmounted = errors.New("it was unmounted, emptied or exchanged")
 
-// checkMounted fails unless the path of d still leads to a data directory. Without
-// that, an absent file does not prove that the disk lacks it.
+// checkMounted fails unless the path of d still leads to that disk, as its identity shows.
+// Without that, an absent file does not prove that the disk lacks it.
 func (d *Disk) checkMounted() error {
-	names, err := RetryTransient(func() ([]string, error) { return d.FileSystem.List(d.Path) })
-	if err != nil && !IsAbsent(err) {
+	var failures []error
+	for _, name := range identityNames {
+		var found identity
+		data, err := d.ReadFile(filepath.Join(d.Path, name))
+		// A file that shrank during the read is damaged, which does not show that anything is absent.
+		if err == nil || errors.Is(err, io.EOF) {
+			_, data, err = DecodeMetadata(data)
+		}
+		if err == nil {
+			err = json.Unmarshal(data, &found)
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			failures = append(failures, fmt.Errorf("read %s of disk %s at %q: %w", name, d.ID, d.Path, err))
+		case found.DiskID == d.ID && found.ServerName == d.set.config.ServerName && found.ClusterID == d.set.config.ClusterID:
+			return nil
+		default:
+			return fmt.Errorf("%q has disk %s of server %q instead of disk %s: %w", d.Path, found.DiskID, found.ServerName, d.ID, errUnmounted)
+		}
+	}
+	if len(failures) > 0 {
+		return errors.Join(failures...)
+	}
+	return fmt.Errorf("disk %s at %q has no identity file: %w", d.ID, d.Path, errUnmounted)
+}
+
+// CheckWritable fails if the path of d is known to lead to an empty mount point or to another disk.
+func (d *Disk) CheckWritable() error {
+	if err := d.checkMounted(); errors.Is(err, errUnmounted) {
 		return err
 	}
-	if !slices.Contains(names, identityNames[0]) && !slices.Contains(names, identityNames[1]) {
-		return fmt.Errorf("disk %s at %q: %w", d.ID, d.Path, errUnmounted)
-	}
 	return nil
+}
+
+// ConfirmListing is ConfirmAbsence for a listing of a directory of d, which also shows that other names are absent.
+func ConfirmListing(d *Disk, list func() ([]string, error)) ([]string, error) {
+	names, err := ConfirmAbsence(d, list)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkMounted(); err != nil {
+		return nil, err
+	}
+	return names, nil
 }
 
 // ConfirmAbsence runs an operation on a path of d. It returns fs.ErrNotExist only if
@@ -42,9 +81,9 @@ func ConfirmAbsence[Result any](d *Disk, operation func() (Result, error)) (Resu
 	return operation()
 }
 
-// MakeDirectory creates the path of elements on d, but never in an empty mount point.
+// MakeDirectory creates the path of elements on d, but never in an empty mount point or on another disk.
 func (d *Disk) MakeDirectory(elements ...string) error {
-	if err := d.checkMounted(); errors.Is(err, errUnmounted) {
+	if err := d.CheckWritable(); err != nil {
 		return err
 	}
 	return d.makeDurableDirectory(d.Path, elements...)
@@ -56,6 +95,9 @@ func (d *Disk) CreateIn(create func() error, elements ...string) error {
 	const maxRememberedCount = 4
 	directory := filepath.Join(elements...)
 	if d.evaluate(func(d *Disk) bool { return slices.Contains(d.durableDirectories, directory) }) {
+		if err := d.CheckWritable(); err != nil {
+			return err
+		}
 		if err := create(); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -170,7 +212,6 @@ func (s *Set) attachDisk(opened *Disk, found *identity) {
 		d = s.addDisk(knownDisk{ID: opened.ID, Path: opened.Path})
 	}
 	d.lock = opened.lock
-	d.formatPath = opened.formatPath
 	d.savedIdentity = opened.savedIdentity
 	d.identityVersion = opened.identityVersion
 	d.space = opened.space

@@ -21,7 +21,7 @@ import (
 type Config struct {
 	ClusterID, ServerName           string
 	Directories, ArchiveDirectories []string
-	FormatEmpty, IsFormatUnchecked  bool
+	FormatEmpty                     bool
 	ReserveBytes, SegmentBytes      uint64
 
 	Runtime    platform.Runtime

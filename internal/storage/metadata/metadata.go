@@ -162,7 +162,7 @@ func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
 	if number == 0 {
 		return nil
 	}
-	names, err := disk.ConfirmAbsence(d, func() ([]string, error) { return d.FileSystem.List(filepath.Join(d.Path, projectionsDirectory)) })
+	names, err := disk.ConfirmListing(d, func() ([]string, error) { return d.FileSystem.List(filepath.Join(d.Path, projectionsDirectory)) })
 	if err != nil && !disk.IsAbsent(err) {
 		return err
 	}

@@ -54,7 +54,7 @@ func List(log cluster.EpochID, disks []*disk.Disk, removesTemporary bool) (segme
 }
 
 func listForRecovery(d *disk.Disk, directory string) []string {
-	names, err := disk.ConfirmAbsence(d, func() ([]string, error) { return d.ListDurably(directory) })
+	names, err := disk.ConfirmListing(d, func() ([]string, error) { return d.ListDurably(directory) })
 	d.CheckRecoveryError(err)
 	return names
 }

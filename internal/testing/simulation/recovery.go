@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	err = errors.Join(err, s.waitUntil(convergenceTimeout, s.checkWorkersEnded))
 	if err == nil {
 		s.formatEmptyDisks()
-		err = s.waitUntil(convergenceTimeout, s.checkConvergence)
+		err = s.waitUntil(convergenceTimeout, func() error {
+			s.declareReplacedDisks()
+			return s.checkConvergence()
+		})
 	}
 	// Conflicting histories stop a chain, but must raise an alarm.
 	if s.registry.hasForked && slices.ContainsFunc(s.machines, isHalted) {
@@ -141,6 +145,37 @@ func (s *simulation) formatEmptyDisks() {
 			s.startServer(m)
 		}
 	}
+}
+
+// declareReplacedDisks does what an operator does about a disk that stays missing because its
+// replacement was formatted while no disk that knew it was readable: declare it lost.
+func (s *simulation) declareReplacedDisks() {
+	for _, m := range s.machines {
+		if m.server == nil || s.findChain(m) == nil {
+			continue
+		}
+		for _, disk := range m.server.Status().Disks {
+			if disk.State != protocol.DiskMissing || disk.ID == "" || !m.hasOtherDiskAt(disk) {
+				continue
+			}
+			s.counters["recovery: replaced disk declared lost"]++
+			s.changeMap(
+				func(next *cluster.Map) {
+					server := next.FindChain(m.name).FindServer(m.name)
+					server.LostDisks = append(slices.Clone(server.LostDisks), disk.ID)
+				},
+				func(current *cluster.Map) bool {
+					chain := current.FindChain(m.name)
+					return chain == nil || slices.Contains(chain.FindServer(m.name).LostDisks, disk.ID)
+				})
+		}
+	}
+}
+
+// hasOtherDiskAt reports whether the directory of disk has an identity with another ID.
+func (m *machine) hasOtherDiskAt(disk protocol.DiskStatus) bool {
+	identity := m.disks.Content(disk.Path + "/identity")
+	return identity != nil && !bytes.Contains(identity, fmt.Appendf(nil, `"server":%q,"disk_id":%q`, m.name, disk.ID))
 }
 
 // checkConvergence returns nil if every chain is back to full members with complete replicas and final seals.

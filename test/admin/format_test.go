@@ -1,0 +1,37 @@
+package admin_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestLogDiskReturnsAfterAFormatWithoutTheRegistry(t *testing.T) {
+	t.Parallel()
+	const name = "h1-s0"
+	c := deploymenttest.Start(t, deploymenttest.Config{ArchiveDiskCount: 1})
+	listDisks := func() (ids []string) {
+		status := c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+		for _, disk := range status.Disks {
+			ids = append(ids, disk.ID+" "+string(disk.State))
+		}
+		return ids
+	}
+	expected := listDisks()
+	directory := c.FindNode(name).ListDataDirectories()[0]
+
+	c.Kill(name, "registry-0")
+	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
+	c.Run(append(c.BuildNodeArguments(name), "--format-only")...)
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Rename(directory+".unmounted", directory))
+	c.Restart("registry-0")
+	c.Restart(name)
+	if actual := listDisks(); !slices.Equal(actual, expected) {
+		t.Errorf("disks = %q, expected %q", actual, expected)
+	}
+}
