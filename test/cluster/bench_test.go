@@ -1,3 +1,5 @@
+//go:build exclusive
+
 package cluster_test
 
 import (

@@ -1,4 +1,5 @@
-// Package cluster_test tests chains of real processes under faults and load.
+//go:build exclusive
+
 package cluster_test
 
 import (
