@@ -132,4 +132,5 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
+  build-tags: [exclusive, knownbugs, tools]
   allow-parallel-runners: true

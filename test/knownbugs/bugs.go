@@ -1,0 +1,142 @@
+// Package knownbugs lists the open bugs, each with a script that is expected to fail.
+// With a bug's fix, remove its row, its script and its line under "Known issues" in the README.
+package knownbugs
+
+type bug struct {
+	id string
+	// script names a file in scripts/, without ".py". It exits with 1 if it shows the bug,
+	// with 0 if it does not, and with 2 or a traceback if its setup failed.
+	script string
+	// argument selects one case of a script that has several.
+	argument string
+	// isDeterministic means that the trigger has no race, so the script must exit with 1.
+	isDeterministic bool
+	// isSlow means that the script takes minutes or gigabytes, and runs only with -slow.
+	isSlow bool
+	// needs lists keys of requirementProbes, separated by spaces.
+	needs string
+	// unreproduced says why the bug has no script.
+	unreproduced string
+}
+
+var openBugs = []bug{
+	// Disks and repair
+	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
+	{id: "storage-3", script: "storage_uncommitted_tail_blocks_repair"},
+	{id: "storage-4", script: "storage_hung_archive_disk_blocks_start", isDeterministic: true, needs: "loop"},
+	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
+	{id: "storage-8", script: "storage_hung_archive_disk_stops_archiving", isDeterministic: true, isSlow: true, needs: "loop"},
+	{id: "storage-10", script: "storage_smaller_segment_size_false_data_lost", isDeterministic: true},
+	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
+	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
+	{id: "core-3", script: "core_filesystem_error_blocks_start", isDeterministic: true, needs: "loop"},
+	{id: "core-5", script: "core_fill_request_marks_intact_data", isDeterministic: true},
+	{id: "input-4", script: "input_verify_cursor_marks_intact_data", isDeterministic: true},
+	{id: "public-7", script: "public_read_only_disk", isDeterministic: true, needs: "loop"},
+	{id: "names-10", script: "names_full_chain_cannot_restore", isDeterministic: true, needs: "tmpfs"},
+	{id: "names-13", script: "names_object_with_metadata_not_restored", isDeterministic: true, needs: "curl"},
+	{id: "record-1", script: "record_k1_acknowledged_range_unwritten"},
+	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
+	{id: "K2", unreproduced: "it needs a read during the installation of a received pack"},
+	{id: "K14", unreproduced: "simulation seeds 503333, 9105275 and 9226816 showed it, and no longer do"},
+	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
+	{id: "K18", unreproduced: "no script has been written"},
+	{id: "K19", unreproduced: "it was found by reading the code"},
+	{id: "K24", unreproduced: "it needs a hung filesystem without RWF_NOWAIT"},
+	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
+
+	// Verification and declared losses
+	{id: "admin-2", script: "admin_verify_passes_absent_replica", isDeterministic: true, needs: "nft"},
+	{id: "admin-3", script: "admin_verify_false_data_lost", isDeterministic: true},
+	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
+	{id: "admin-9", script: "admin_declare_lost_accepts_running_server", isDeterministic: true},
+	{id: "runbook-5", script: "runbook_waive_proof_does_not_restore_listings", isDeterministic: true},
+	{id: "runbook-11", script: "runbook_repeated_wait_returns_early", isSlow: true},
+	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
+	{id: "runbook-15", script: "runbook_read_error_counts_as_lost_range"},
+	{id: "runbook-16", script: "runbook_format_blocked_by_other_lost_disk", isDeterministic: true},
+	{id: "K10", script: "format_with_emptied_registry", isDeterministic: true},
+
+	// Registry, servers and upgrades
+	{id: "admin-1", script: "admin_destroyed_chain_blocks_rebuild", isDeterministic: true},
+	{id: "admin-5", script: "admin_init_moves_disk", isDeterministic: true},
+	{id: "admin-7", script: "admin_restored_first_map", isDeterministic: true},
+	{id: "admin-10", script: "admin_repeated_add_chain_fails", isDeterministic: true},
+	{id: "runbook-2", script: "runbook_undrain_retires_server", isDeterministic: true},
+	{id: "runbook-6", script: "runbook_spare_by_address_shares_host", isDeterministic: true},
+	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
+	{id: "runbook-17", script: "runbook_drain_skips_retiring_server"},
+	{id: "public-3", script: "public_foreign_cluster", argument: "registry"},
+	{id: "public-4", script: "public_foreign_cluster", argument: "client", isDeterministic: true},
+	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
+	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_clients", isDeterministic: true},
+	{id: "upgrade-5", script: "upgrade_rebuild_refuses_server_without_map", isDeterministic: true},
+	{id: "upgrade-9", script: "upgrade_damaged_registry_node_stalls_chain"},
+	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
+	{id: "upgrade-13", script: "upgrade_add_chain_of_old_servers", needs: "40110fd"},
+	{id: "K8", unreproduced: "no script has been written"},
+	{id: "K9", unreproduced: "no script has been written"},
+	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
+
+	// Availability
+	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
+	{id: "core-2", script: "core_head_accepts_no_connection"},
+	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
+	{id: "names-4", script: "names_handover_stalls_without_registry"},
+	{id: "names-5", script: "names_repeated_key_needs_space_on_every_member", isDeterministic: true, isSlow: true, needs: "tmpfs"},
+	{id: "names-8", script: "names_keyed_appends_ignore_weight", isDeterministic: true},
+	{id: "names-14", script: "names_lost_neighbor_blocks_redirected_key", isSlow: true, needs: "tmpfs"},
+	{id: "public-1", script: "public_blocked_log", isDeterministic: true},
+	{id: "public-2", script: "public_first_nameserver_down", isDeterministic: true, needs: "curl"},
+	{id: "input-6", script: "input_compare_memory_outside_pools", isSlow: true},
+	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
+	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
+	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
+	{id: "K23", unreproduced: "it is a computed bound, which no trial has reached"},
+	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
+	{id: "K26", unreproduced: "simulation seeds 9100767 and 46155212 showed it, and no longer do"},
+
+	// Clients and tools
+	{id: "client-1", script: "client_read_writes_partial_range", isDeterministic: true},
+	{id: "client-3", script: "client_cancellation_ignored_while_delivering", isDeterministic: true},
+	{id: "client-4", script: "client_follow_sleeps_after_outage", isDeterministic: true},
+	{id: "client-5", script: "client_position_file_stale_with_slow_consumer", isDeterministic: true},
+	{id: "client-6", script: "client_no_space_after_added_chain", isSlow: true, needs: "tmpfs modules"},
+	{id: "client-8", script: "client_resume_with_since_unbounded_memory", isDeterministic: true, isSlow: true, needs: "modules"},
+	{id: "client-10", script: "client_slow_link_fails_to_connect", needs: "tc curl"},
+	{id: "client-11", script: "client_error_contract", isDeterministic: true, needs: "modules"},
+	{id: "client-12", script: "client_slow_link_resends_blob", needs: "tc"},
+	{id: "connector-3", script: "connector_wildcard_marker_reuses_finished_name", isDeterministic: true},
+	{id: "connector-4", script: "connector_cat_resume_joins_torn_line", isDeterministic: true, needs: "tmpfs"},
+	{id: "connector-5", script: "connector_rclone_recipe_drops_unicode_variant", isDeterministic: true, needs: "rclone"},
+	{id: "connector-6", script: "connector_cat_position_unsaved_on_full_disk", isDeterministic: true, needs: "tmpfs"},
+	{id: "connector-8", script: "connector_append_stored_despite_exit_1", isDeterministic: true},
+	{id: "connector-9", script: "connector_discovery_times_out_behind_silent_endpoints"},
+	{id: "connector-10", script: "connector_s3_long_directory_marker_refused", isDeterministic: true},
+	{id: "connector-11", script: "connector_s3fs_outage_reads_as_absence", isSlow: true, needs: "s3fs"},
+	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
+	{id: "K6", script: "files_idle_writer_of_other_account", isDeterministic: true},
+
+	// Tokens
+	{id: "upgrade-6", script: "upgrade_restart_accepts_revoked_token"},
+	{id: "upgrade-10", script: "upgrade_keep_tokens_ignored", isDeterministic: true},
+	{id: "upgrade-14", script: "upgrade_token_record_torn", isDeterministic: true},
+	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
+	{id: "K21", unreproduced: "it was seen once, and did not repeat"},
+
+	// Status and usage
+	{id: "names-6", script: "names_http_usage_misses_acknowledged_write"},
+	{id: "names-9", script: "names_usage_from_lagging_member", needs: "iptables"},
+	{id: "names-12", script: "names_filtered_usage_hides_truncation", isDeterministic: true},
+	{id: "public-6", script: "public_clock_step", argument: "usage", isDeterministic: true, needs: "vdso"},
+	{id: "status-1", unreproduced: "no script has been written"},
+	{id: "status-2", script: "status_appends_continue_without_registry", isDeterministic: true},
+	{id: "status-3", script: "status_two_copies_on_stopped_chain", isDeterministic: true},
+	{id: "status-4", script: "status_free_space_counted_twice", isDeterministic: true, needs: "tmpfs"},
+	{id: "status-5", script: "status_padding_counts_as_stored", isDeterministic: true},
+	{id: "status-6", unreproduced: "no script has been written"},
+	{id: "status-7", unreproduced: "no script has been written"},
+	{id: "status-8", unreproduced: "no script has been written"},
+	{id: "status-9", script: "status_no_advice_without_spare", isDeterministic: true},
+	{id: "status-10", unreproduced: "it needs a browser's back-forward cache"},
+}
