@@ -141,7 +141,7 @@ func (c *getCommand) Run(env *environment) error {
 			copier.Overwrite = c.Overwrite
 			return copier.GetTree(env.ctx, c.Name, c.Path)
 		})
-	case c.Path == standardStream || c.Path == "/dev/stdout":
+	case c.Path == standardStream || c.Path == "/dev/stdout" || env.isStdout(c.Path):
 		// Only the object's bytes go to stdout, and no bar mixes with them on a terminal.
 		return c.copyFile(&environment{stdout: io.Discard}, func(copier *transfer.Copier) (transfer.Result, error) {
 			return copier.GetStream(env.ctx, c.Name, env.stdout)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -25,14 +24,19 @@ func (e *environment) openInput(input io.Reader) (io.ReadCloser, error) {
 	if file, isFile := input.(*os.File); isFile && transfer.IsStoredFile(file) {
 		return transfer.NewStableReader(file)
 	}
-	reader, writer := io.Pipe()
-	stop := context.AfterFunc(e.ctx, func() { writer.CloseWithError(e.ctx.Err()) })
-	go func() {
-		defer stop()
-		_, err := io.Copy(writer, input)
-		writer.CloseWithError(errors.Join(err, e.ctx.Err()))
-	}()
-	return reader, nil
+	return transfer.NewStreamReader(e.ctx, input), nil
+}
+
+// isStdout reports whether path is a link or a device that leads to stdout, as /dev/fd/1 does.
+func (e *environment) isStdout(path string) bool {
+	file, isFile := e.stdout.(*os.File)
+	if !isFile {
+		return false
+	}
+	own, ownError := file.Stat()
+	resolved, resolvedError := os.Stat(path)
+	named, namedError := os.Lstat(path)
+	return errors.Join(ownError, resolvedError, namedError) == nil && !named.Mode().IsRegular() && os.SameFile(own, resolved)
 }
 
 func isTerminal(stream io.Writer) bool {

@@ -15,7 +15,7 @@ import (
 
 type syncCommands struct {
 	Sync    syncCommand    `cmd:"" group:"Named objects" help:"Store a directory that an instrument may still be writing."`
-	Compare compareCommand `cmd:"" group:"Named objects" help:"Exit with 0 only if every local file is stored and readable with the same bytes."`
+	Compare compareCommand `cmd:"" group:"Named objects" help:"Exit with 0 only if every local file is stored under its name and readable with the same bytes."`
 }
 
 // directoryFlags are what sync and compare share.
@@ -142,7 +142,8 @@ const maxSettleTime = 1000 * time.Hour
 
 type compareCommand struct {
 	directoryFlags
-	MinCopies int `default:"2" help:"Fail for an object with fewer complete copies."`
+	MinCopies          int  `default:"2" help:"Fail for an object with fewer complete copies."`
+	AcceptDerivedNames bool `help:"Accept a file whose name holds an earlier version, if its bytes are under PATH.sha256-DIGITS."`
 	clientFlags
 }
 
@@ -155,6 +156,7 @@ func (c *compareCommand) Run(env *environment) error {
 		if err != nil {
 			return err
 		}
+		config.AcceptsDerivedNames = c.AcceptDerivedNames
 		summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
 		printSummary(env, c.JSON, summary)
 		return err

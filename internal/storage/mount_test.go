@@ -279,6 +279,24 @@ func TestUnmountedDiskProvesNoAbsence(t *testing.T) {
 	}
 }
 
+func TestNoCatalogIsCreatedInABareMountPoint(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, _ := m.startWithLog()
+		next := expected.addLog(1, 0)
+		m.writeLog(next)
+		m.setFault(failMatching("/rows", syscall.EIO, math.MaxInt, memoryfilesystem.OperationSync))
+		m.CloseSegments(next.id)
+		waitForBackgroundTasks()
+		m.unmount(firstDirectory)
+		m.check(m.disks.MakeDirectory(firstDirectory))
+		m.clearFault()
+		waitForBackgroundTasks()
+		if actual, err := m.disks.List(firstDirectory); err != nil || len(actual) > 0 {
+			m.t.Errorf("mount point has %q, %v; expected nothing", actual, err)
+		}
+	})
+}
+
 func TestDiskWithAnUnloadedProjectionDoesNotCount(t *testing.T) {
 	runMachine(t, 2, func(m *machine) {
 		m.start()

@@ -189,7 +189,7 @@ func testUnreadableDirectory(s *shell) {
 		return c
 	}
 	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s").requireFailure("error", `"locked"`, "permission denied", "the marker is not stored")
-	checkEqual(s, "names", s.listNames("-r", "unreadable"), "unreadable/a")
+	checkEqual(s, "names", s.listNames("-r", "unreadable"), "")
 	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s", "--exclude", "/locked/**").requireSuccess()
 	newCommand("compare", "run", "unreadable").requireFailure("error", `"locked"`, "permission denied")
 }

@@ -179,12 +179,13 @@ func testChangedFile(s *shell) {
 	s.waitForObject(store, derivedName)
 	watch.kill()
 	checkEqual(s, "contents", s.run("get", "changed/log", "-")+s.run("get", derivedName, "-"), "1\n1\n2\n")
-	s.newCommand("compare", "run", "changed").requireExit("", "changed:", derivedName)
+	s.newCommand("compare", "run", "changed").requireFailure("written", derivedName, "--accept-derived-names")
+	s.newCommand("compare", "run", "changed", "--accept-derived-names").requireExit("", "changed:", derivedName)
 
 	s.appendToFile("run/log", "3\n")
-	s.newCommand("compare", "run", "changed").requireFailure("written", `"log"`)
+	s.newCommand("compare", "run", "changed", "--accept-derived-names").requireFailure("written", `"log"`)
 	s.newCommand("sync", "run", "changed", "--settle", "0s").requireExit("", `changed: the name of "log"`)
-	s.newCommand("compare", "run", "changed").requireExit("")
+	s.newCommand("compare", "run", "changed", "--accept-derived-names").requireExit("")
 }
 
 func testNamesWaitForMarker(s *shell) {

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{"../client/match.go", "if b.lostCount == 0 {", "if true {"},
 	}},
 	{"P1", "compare misses a change during its pass", testID{"test/cli", "TestSync/compare_sees_a_change"}, []edit{
-		{"ops/ingest/compare.go", "err = r.checkUnchanged(compared)", "_ = r.checkUnchanged(compared)"},
+		{"ops/ingest/compare.go", "err = r.checkUnchanged(ctx, compared)", "_ = r.checkUnchanged(ctx, compared)"},
 	}},
 	{"P1", "compare accepts an empty directory", testID{"test/cli", "TestSync/compare_refuses"}, []edit{
 		{"ops/ingest/ingest.go", "if len(r.summary.Counts) == 0 {", "if false {"},
@@ -32,13 +32,13 @@ var _ = registerMutants([]mutant{
 		{"ops/transfer/walk.go", "yield(Entry{Path: directory, Err: err, IsDirectory: true})", "_ = err"},
 	}},
 	{"P1", "sync stores a file before it has settled", testID{"test/cli", "TestSync/unsettled_file_waits"}, []edit{
-		{"ops/ingest/follow.go", "Add(settleTime - max(", "Add(0*settleTime - max("},
+		{"ops/ingest/follow.go", "remaining <= 0 || isStored", "true || isStored"},
 	}},
 	{"P1", "Names are bound while a file is open", testID{"test/cli", "TestSync/open_file_delays_every_name"}, []edit{
 		{"ops/ingest/marker.go", "err = g.checkWriters(entry)", "_ = g.checkWriters(entry)"},
 	}},
 	{"P1", "The marker is stored before a late file", testID{"test/cli", "TestSync/late_change_delays_the_marker"}, []edit{
-		{"ops/ingest/marker.go", "err = s.checkUnchanged(files)", "_ = s.checkUnchanged(files)"},
+		{"ops/ingest/marker.go", "err = s.checkUnchanged(ctx, files)", "_ = s.checkUnchanged(ctx, files)"},
 	}},
 	{"P1", "The marker is stored after a failure", testID{"test/cli", "TestSync/failure_withholds_the_marker"}, []edit{
 		{"ops/ingest/marker.go", "if s.findProblem(StatusFailed) != nil {", "if false {"},

@@ -1,15 +1,10 @@
 package ingest
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"regexp"
-	"slices"
 	"strings"
-	"unicode/utf8"
 
-	"github.com/gobwas/glob"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -21,12 +16,6 @@ import (
 var DefaultTemporaryPatterns = []string{
 	"*.{tmp,temp,part,partial,filepart,crdownload,swp,__lock}", "*.tmp.*", "{~$,.~,.nfs,.tmp,.fuse_hidden}*", "*~", "{tmp,*.tmp,*.temp,*.partial}/**",
 }
-
-var (
-	escapePattern = regexp.MustCompile(`\\[*?\\\[\]{},!-]`)
-	// unsupportedSyntax is rclone's syntax from regular expressions, which a glob would misread.
-	unsupportedSyntax = regexp.MustCompile(`\\|\{\{|\[\^|\[\[:`)
-)
 
 // FilterRules holds the values of rclone's filter flags. The rules apply in the order of the fields.
 type FilterRules struct {
@@ -119,34 +108,6 @@ func (f *Filter) addRule(line string) error {
 	}
 	f.rules = append(f.rules, added)
 	return nil
-}
-
-// compilePattern matches the end of a path from a segment on, or with a leading slash all of it.
-func compilePattern(pattern string) (matches func(path string) bool, err error) {
-	body, isRooted := strings.CutPrefix(pattern, "/")
-	var compiled *glob.Pattern
-	switch {
-	case strings.ContainsAny(pattern, string(utf8.RuneError)+"\x00"):
-		err = errors.New("it is not UTF-8")
-	case body == "" || slices.ContainsFunc(strings.Split(body, "/"), func(segment string) bool { return segment == "." || segment == ".." }):
-		err = errors.New(`it is empty or has a "." or ".." segment; write /NAME for a file at the top`)
-	case unsupportedSyntax.MatchString(escapePattern.ReplaceAllString(body, "_")):
-		err = errors.New("separate directories with /, and use only * ** ? [a-z] [!a-z] {a,b}")
-	default:
-		compiled, err = glob.Compile(body, '/')
-	}
-	if err != nil {
-		return nil, fmt.Errorf("pattern %q is invalid: %w", pattern, err)
-	}
-	return func(path string) bool {
-		for hasMore := true; hasMore; {
-			if isMatch := compiled.Match(path); isMatch || isRooted {
-				return isMatch
-			}
-			_, path, hasMore = strings.Cut(path, "/")
-		}
-		return false
-	}, nil
 }
 
 // selects is true for a directory that could not be listed, since it may hold selected files.

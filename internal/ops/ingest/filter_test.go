@@ -31,7 +31,8 @@ func listSelected(t *testing.T, rules FilterRules) string {
 func TestFilterFollowsRclone(t *testing.T) {
 	for pattern, expected := range map[string]string{
 		"a.jpg": "a.jpg d/a.jpg", "/*.jpg": "a.jpg ba.jpg", "*.{png,txt}": "é[1].png d/e/b.txt x/d/c.txt", "d/*": "d/a.jpg x/d/c.txt",
-		"/d/**": "d/a.jpg d/e/b.txt", "d**.txt": "d/e/b.txt x/d/c.txt", `?\[[0-9]\].*`: "é[1].png", "[!a].*": "d/e/b.txt x/d/c.txt", "d/": "", "A.jpg": "",
+		"/d/**": "d/a.jpg d/e/b.txt", "d**.txt": "d/e/b.txt x/d/c.txt", `?\[[0-9]\].*`: "é[1].png", "[^a].*": "d/e/b.txt x/d/c.txt",
+		"[_b-c].*": "d/e/b.txt x/d/c.txt", "[A-Zc-z].*": "x/d/c.txt", "[b-cx]a.*": "ba.jpg", `[\!a].*`: "a.jpg d/a.jpg", "a+.jpg": "", "d/": "", "A.jpg": "",
 	} {
 		if actual := listSelected(t, FilterRules{Include: []string{pattern}}); actual != expected {
 			t.Errorf("--include %q selects %q, expected %q", pattern, actual, expected)
@@ -50,7 +51,7 @@ func TestFilterFollowsRclone(t *testing.T) {
 }
 
 func TestFilterRefusesWhatItWouldMisread(t *testing.T) {
-	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [^a]", "- ./a", "- \xe9", "*.jpg", "-*.jpg"} {
+	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "- \xe9", "*.jpg", "-*.jpg"} {
 		if _, err := NewFilter(FilterRules{Filter: []string{rule}}); err == nil {
 			t.Errorf("rule %q is accepted, expected an error", rule)
 		}

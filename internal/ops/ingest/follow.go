@@ -18,19 +18,34 @@ const (
 	tickInterval = 250 * time.Millisecond
 	// failureRetryDelay applies to a file that is unreadable or refused.
 	failureRetryDelay = time.Minute
-	// The settle time of a path doubles with each wasted upload, up to maxSettleDoublings times.
+	// With a marker, the settle time of a path doubles each time that it is staged, up to maxSettleDoublings times.
 	maxSettleDoublings = 6
-	// minProbedBytes is the size from which a file that waits for its writer would hold up others.
-	minProbedBytes = 1 << 20
+	// A settling file is probed for writers every probeInterval, or less often if that would exceed maxProbesPerSecond.
+	probeInterval      = time.Second
+	maxProbesPerSecond = 1000
 )
 
-// pendingFile is a file whose present version is not stored.
+// pendingFile is a file whose present version is not stored. Its times are of the local clock,
+// because that of a file server may be slow, and no timestamp shows when a file was closed.
 type pendingFile struct {
 	version transfer.FileVersion
-	dueTime time.Time
-	// isOpen is true if it had a writer at the last attempt.
-	isOpen    bool
+	// seenTime is when version was first seen.
+	seenTime time.Time
+	// quietStart is the first of the latest probes that all found version without a writer. It is zero before that.
+	quietStart time.Time
+	// dueTime is the time of the next probe.
+	dueTime   time.Time
 	isRunning bool
+}
+
+// restart begins the settle time again, with a probe after delay.
+func (file *pendingFile) restart(entry transfer.Entry, delay time.Duration) {
+	if file.version != entry.Version {
+		file.version = entry.Version
+		file.seenTime = entry.SeenTime
+	}
+	file.quietStart = time.Time{}
+	file.dueTime = time.Now().Add(delay)
 }
 
 // follower is one call of follow.
@@ -41,7 +56,7 @@ type follower struct {
 }
 
 // follow handles files as they settle. While watching, it returns when the marker's gate opens.
-// Otherwise it gives each file the rest of its settle time once.
+// Otherwise it gives each file its settle time once.
 func (s *syncer) follow(ctx context.Context) error {
 	group, ctx := transfer.NewGroup(ctx)
 	f := &follower{syncer: s, ctx: ctx, group: group}
@@ -51,8 +66,7 @@ func (s *syncer) follow(ctx context.Context) error {
 		defer watcher.close()
 	}
 	for entry := range s.walk(".", watcher.watchDirectory, nil) {
-		// This process has not seen the file's past, so only its change time tells its age.
-		if file := f.observe(entry, entry.Version.ChangeTime()); file != nil {
+		if file := f.observe(entry, 0); file != nil {
 			f.startIfSettled(entry, file)
 		}
 		if ctx.Err() != nil {
@@ -68,9 +82,9 @@ func (s *syncer) follow(ctx context.Context) error {
 	return group.Wait()
 }
 
-// observe records that entry exists, and has had its version since changeTime at the earliest.
-// It returns nil unless the file is pending.
-func (f *follower) observe(entry transfer.Entry, changeTime time.Time) *pendingFile {
+// observe records that entry exists. A new version is first probed after probeDelay, which spares
+// the writer of a busy file. It returns nil unless the file is pending.
+func (f *follower) observe(entry transfer.Entry, probeDelay time.Duration) *pendingFile {
 	if f.gate != nil {
 		f.gate.observe(entry)
 	}
@@ -97,16 +111,9 @@ func (f *follower) observe(entry transfer.Entry, changeTime time.Time) *pendingF
 		f.pending[entry.Path] = file
 	}
 	if file.version != entry.Version {
-		file.version = entry.Version
-		f.postponeLocked(entry.Path, file, changeTime)
+		file.restart(entry, probeDelay)
 	}
 	return file
-}
-
-// postponeLocked restarts the settle time at changeTime, or now if the filesystem's clock is ahead.
-func (f *follower) postponeLocked(path string, file *pendingFile, changeTime time.Time) {
-	settleTime := f.config.SettleTime << f.uploadCounts[hashPath(path)]
-	file.dueTime = time.Now().Add(settleTime - max(time.Since(changeTime), 0))
 }
 
 // hashPath may collide, which only lengthens a settle time.
@@ -131,21 +138,23 @@ func (f *follower) startSettledFiles() (settlingCount int) {
 		if f.ctx.Err() != nil {
 			break
 		}
-		f.startIfSettled(f.tree.Stat(path), file)
+		if f.startIfSettled(f.tree.Stat(path), file) {
+			settlingCount++
+		}
 	}
 	return settlingCount
 }
 
-// startIfSettled runs on the task of follow. entry is the present state of file.
-func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) {
+// startIfSettled runs on the task of follow. entry is the present state of file. It returns true if a
+// probe has found that the file is still settling.
+func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) (isSettling bool) {
 	f.mutex.Lock()
 	isDue := !file.isRunning && !file.dueTime.After(time.Now())
 	file.isRunning = file.isRunning || isDue
-	wasOpen := file.isOpen
 	isChanged := file.version != entry.Version
 	f.mutex.Unlock()
 	if !isDue {
-		return
+		return false
 	}
 	err := entry.Err
 	switch {
@@ -154,9 +163,9 @@ func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) {
 	case err != nil:
 	case isChanged:
 		err = errNotSettled
-	case wasOpen || entry.Version.SizeBytes >= minProbedBytes:
-		if err = f.checkWriters(entry); err == nil && wasOpen {
-			err = errNotSettled // The settle time counts from the writer's close.
+	default:
+		if err = f.checkWriters(entry); err == nil && !f.recordClosed(&entry, file) {
+			return true
 		}
 	}
 	if err == nil && !f.group.Go(entry.Version.SizeBytes, func() { f.upload(entry, file) }) {
@@ -165,6 +174,31 @@ func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) {
 	if err != nil {
 		f.finish(entry, file, err)
 	}
+	return false
+}
+
+// recordClosed follows a probe that found no writer. Unless the file has settled, it schedules the next one.
+func (f *follower) recordClosed(entry *transfer.Entry, file *pendingFile) (isSettled bool) {
+	// A version that was stored before has settled before.
+	isStored := f.index.contains(*entry)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if file.version != entry.Version {
+		file.isRunning = false // A later version was seen during the probe.
+		return false
+	}
+	if file.quietStart.IsZero() {
+		file.quietStart = time.Now()
+	}
+	remaining := f.config.SettleTime<<f.uploadCounts[hashPath(entry.Path)] - time.Since(file.quietStart)
+	if remaining <= 0 || isStored {
+		entry.SeenTime = file.seenTime
+		return true
+	}
+	interval := max(probeInterval, time.Duration(len(f.pending))*time.Second/maxProbesPerSecond)
+	file.dueTime = time.Now().Add(min(remaining, interval))
+	file.isRunning = false
+	return false
 }
 
 var errNotSettled = fmt.Errorf("%w, or within its settle time", transfer.ErrSourceChanged)
@@ -196,7 +230,8 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 		f.index.add(entry)
 		f.report(result)
 	}
-	if errors.Is(err, transfer.ErrSourceChanged) || err == nil && result.Status != StatusStored && result.Status != StatusEqual {
+	// Without a marker, every version that settles must be stored.
+	if f.gate != nil && (err == nil || errors.Is(err, transfer.ErrSourceChanged)) {
 		key := hashPath(entry.Path)
 		f.mutex.Lock()
 		f.uploadCounts[key] = min(f.uploadCounts[key]+1, maxSettleDoublings)
@@ -208,13 +243,17 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 // finish ends an attempt for entry, and schedules the next one if there is to be any.
 func (f *follower) finish(entry transfer.Entry, file *pendingFile, err error) {
 	isInterrupted := f.group.StopUnlessFileError(err)
-	if err != nil && !isInterrupted {
+	isOpen := errors.Is(err, transfer.ErrSourceOpen)
+	f.mutex.Lock()
+	// While watching, an open file is worth a message only if it is idle.
+	isRoutine := isOpen && f.config.IsWatching && time.Since(file.seenTime) < f.config.SettleTime
+	f.mutex.Unlock()
+	if err != nil && !isInterrupted && !isRoutine {
 		f.reportError(entry, err)
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	file.isRunning = false
-	file.isOpen = errors.Is(err, transfer.ErrSourceOpen)
 	switch {
 	case isInterrupted:
 	case !f.config.IsWatching || errors.Is(err, fs.ErrNotExist) || entry.Err != nil:
@@ -223,16 +262,16 @@ func (f *follower) finish(entry transfer.Entry, file *pendingFile, err error) {
 		if file.version == entry.Version {
 			delete(f.pending, entry.Path)
 		}
-	case file.isOpen:
-		file.dueTime = time.Now().Add(time.Second)
+	case isOpen:
+		file.restart(f.tree.Stat(entry.Path), probeInterval)
 	case isIncomplete(err):
-		file.version = f.tree.Stat(entry.Path).Version
-		f.postponeLocked(entry.Path, file, time.Now())
+		file.restart(f.tree.Stat(entry.Path), 0)
 	case errors.Is(err, transfer.ErrCheckpoint):
 		// Each retry would store the blobs again. The pass after the marker needs no checkpoint.
 		f.index.add(entry)
 		delete(f.pending, entry.Path)
 	default:
+		file.quietStart = time.Time{}
 		file.dueTime = time.Now().Add(failureRetryDelay)
 	}
 }

@@ -22,6 +22,8 @@ type Config struct {
 	Copier          *transfer.Copier
 	Directory, Name string
 	Filter          Filter
+	// AcceptsDerivedNames lets Compare succeed for a file whose name holds an earlier version.
+	AcceptsDerivedNames bool
 	// OnResult receives one result at a time. One that recurs for a file is passed once.
 	OnResult func(FileResult)
 }
@@ -74,6 +76,10 @@ type run struct {
 	Config
 	tree transfer.Tree
 
+	digestMutex sync.Mutex
+	// digests has the content of the files whose versions do not show every write, from before they were read.
+	digests map[fingerprint]client.SHA256
+
 	reportMutex sync.Mutex
 	summary     Summary
 	// problems has the last reported result of each path that is waiting or has failed.
@@ -86,7 +92,10 @@ func newRun(config Config) (*run, error) {
 		return nil, err
 	}
 	tree, err := transfer.OpenTree(config.Directory)
-	return &run{Config: config, tree: tree, summary: Summary{Counts: map[Status]int64{}}, problems: map[string]FileResult{}}, err
+	return &run{
+		Config: config, tree: tree, digests: map[fingerprint]client.SHA256{},
+		summary: Summary{Counts: map[Status]int64{}}, problems: map[string]FileResult{},
+	}, err
 }
 
 func (r *run) formatName(path string) string { return r.Name + "/" + path }

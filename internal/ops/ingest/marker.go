@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -33,13 +34,10 @@ type markerGate struct {
 	// openFile had a writer at the last check. Until that closes it, no survey is needed.
 	openFile atomic.Pointer[transfer.Entry]
 
-	// files is the tree at the last check, and has not changed since quietStart.
-	files      fingerprintSet
-	quietStart time.Time
-	// isLive is true once the gate has seen the run in progress. It then ignores change
-	// times, which come from another clock on a network filesystem.
-	isLive        bool
-	nextCheckTime time.Time
+	// files is the tree at the last check, and has had no change and no writer at any check since quietStart.
+	// That is a time of the local clock, because the clock of a file server may be slow.
+	files                     fingerprintSet
+	quietStart, nextCheckTime time.Time
 	// obstacle says why the gate is closed.
 	obstacle error
 }
@@ -108,26 +106,35 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 	if start.Before(g.nextCheckTime) {
 		return nil
 	}
-	files, lastChange, err := g.surveyTree(ctx)
+	files, err := g.surveyTree(ctx)
+	pause := scanPauseFactor / 4 * time.Since(start)
 	if err != nil {
 		g.files = nil
-		g.isLive = true
-		g.close(err, time.Now().Add(scanPauseFactor/4*time.Since(start)))
+		g.close(err, time.Now().Add(pause))
 		return nil
 	}
 	if g.files == nil || !maps.Equal(files, g.files) {
-		g.isLive = g.isLive || g.files != nil
+		// A marker may become durable long before the data of the files that it declares complete.
+		g.tree.Flush()
 		g.quietStart = time.Now()
-		if !g.isLive && lastChange.Before(g.quietStart) {
-			g.quietStart = lastChange
-		}
 	}
 	g.files = files
-	if openTime := g.quietStart.Add(g.config.SettleTime); start.Before(openTime) {
-		g.close(errTreeNotSettled, openTime)
+	if openTime := g.quietStart.Add(g.config.SettleTime); g.config.SettleTime > 0 && start.Before(openTime) {
+		g.close(errTreeNotSettled, time.Now().Add(min(time.Until(openTime), max(pause, probeInterval))))
 		return nil
 	}
 	return files
+}
+
+// waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
+func (g *markerGate) waitUntilSettled(ctx context.Context) (files fingerprintSet, err error) {
+	for quietStart := g.quietStart; files == nil && g.quietStart.Equal(quietStart) && errors.Is(g.obstacle, errTreeNotSettled); {
+		if err := sleep(ctx, time.Until(g.nextCheckTime)); err != nil {
+			return nil, err
+		}
+		files = g.check(ctx)
+	}
+	return files, nil
 }
 
 func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
@@ -138,15 +145,15 @@ func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
 	g.nextCheckTime = nextCheckTime
 }
 
-// surveyTree fails if the marker is missing, or a file has a writer or has vanished.
-// It leaves other errors to the pass that binds the names.
-func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, lastChange time.Time, err error) {
+// surveyTree fails if the marker is missing, or a file has vanished or may have a writer.
+// It leaves links and special files to the pass that binds the names.
+func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err error) {
 	if err := g.checkMarker(); err != nil {
-		return nil, lastChange, err
+		return nil, err
 	}
 	if openFile := g.openFile.Swap(nil); openFile != nil {
 		if err := g.checkComplete(*openFile); errors.Is(err, transfer.ErrSourceOpen) {
-			return nil, lastChange, err
+			return nil, err
 		}
 	}
 	files = fingerprintSet{}
@@ -165,9 +172,6 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, last
 	for entry := range g.walk(".", nil, nil) {
 		isMarkerListed = isMarkerListed || g.isMarkerFile(entry)
 		files.add(entry)
-		if changeTime := entry.Version.ChangeTime(); changeTime.After(lastChange) {
-			lastChange = changeTime
-		}
 		batch = append(batch, entry)
 		if len(batch) < probeBatchCount {
 			continue
@@ -182,7 +186,7 @@ func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, last
 	if err == nil && !isMarkerListed {
 		err = fmt.Errorf("the marker %q has vanished, or lies in an excluded or unreadable directory", *g.candidate.Load())
 	}
-	return files, lastChange, err
+	return files, err
 }
 
 func (g *markerGate) checkComplete(entry transfer.Entry) error {
@@ -190,7 +194,7 @@ func (g *markerGate) checkComplete(entry transfer.Entry) error {
 	if err == nil {
 		err = g.checkWriters(entry)
 	}
-	if !isIncomplete(err) {
+	if err == nil || errors.Is(err, protocol.InvalidArgument) {
 		return nil
 	}
 	if errors.Is(err, transfer.ErrSourceOpen) {
@@ -202,12 +206,11 @@ func (g *markerGate) checkComplete(entry transfer.Entry) error {
 func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 	for {
 		files := s.gate.check(ctx)
-		// A single pass gives a run that has just ended the rest of its settle time.
-		if files == nil && !s.config.IsWatching && errors.Is(s.gate.obstacle, errTreeNotSettled) {
-			if err := sleep(ctx, time.Until(s.gate.nextCheckTime)); err != nil {
+		if files == nil && !s.config.IsWatching {
+			var err error
+			if files, err = s.gate.waitUntilSettled(ctx); err != nil {
 				return err
 			}
-			files = s.gate.check(ctx)
 		}
 		if files != nil {
 			err := s.bindNames(ctx, files)
@@ -215,14 +218,19 @@ func (s *syncer) synchronizeWithMarker(ctx context.Context) error {
 				return err
 			}
 			s.gate.files = nil
-			s.gate.isLive = true
+			if errors.Is(err, errMappedWrite) {
+				clear(s.bound)
+			}
 			s.gate.close(err, time.Now())
 		}
 		if err := s.follow(ctx); err != nil {
 			return err
 		}
 		if !s.config.IsWatching {
-			return cmp.Or(s.findProblem(StatusFailed), error(protocol.Errorf(protocol.Unwritten, "the run is not complete: %v", s.gate.obstacle)))
+			if err := s.findProblem(StatusFailed); err != nil {
+				return fmt.Errorf("the marker is not stored: %w", err)
+			}
+			return protocol.Errorf(protocol.Unwritten, "the run is not complete: %v", s.gate.obstacle)
 		}
 	}
 }
@@ -244,7 +252,7 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		}
 	})
 	if err == nil {
-		err = s.checkUnchanged(files)
+		err = s.checkUnchanged(ctx, files)
 	}
 	if err == nil && !slices.ContainsFunc(last, func(entry transfer.Entry) bool { return s.gate.isMarker(entry.Path) }) {
 		err = fmt.Errorf("%w: the marker was not listed", errTreeChanged)
@@ -257,6 +265,9 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		return -strings.Count(entry.Path, "/")
 	}
 	slices.SortFunc(last, func(a, b transfer.Entry) int { return cmp.Compare(rank(a), rank(b)) })
+	if err == nil && len(last) > 1 {
+		err = s.checkStorable(ctx, last)
+	}
 	for index := 0; err == nil && index < len(last); index++ {
 		err = s.bindFiles(ctx, files, slices.Values(last[index:index+1]))
 	}
@@ -267,12 +278,29 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	return nil
 }
 
+// checkStorable fails if the name of one of markers is invalid or holds other bytes, before another one is stored.
+func (s *syncer) checkStorable(ctx context.Context, markers []transfer.Entry) error {
+	for _, entry := range markers {
+		entry.SeenTime = s.gate.quietStart
+		switch _, err := s.Copier.CompareEntry(ctx, s.tree, entry, s.formatName(entry.Path)); {
+		// An upload can restore lost bytes.
+		case err == nil, errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrDataLost):
+		case isIncomplete(err):
+			return fmt.Errorf("%w: %q: %w", errTreeChanged, entry.Path, err)
+		default:
+			return fmt.Errorf("%q: %w", entry.Path, err)
+		}
+	}
+	return nil
+}
+
 func (s *syncer) bindFiles(ctx context.Context, files fingerprintSet, entries iter.Seq[transfer.Entry]) error {
 	group, ctx := transfer.NewGroup(ctx)
 	for entry := range entries {
 		if !files.contains(entry) {
 			group.Stop(fmt.Errorf("%w: %q is new or modified", errTreeChanged, entry.Path))
 		}
+		entry.SeenTime = s.gate.quietStart
 		if !group.Go(entry.Version.SizeBytes, func() { s.bindFile(ctx, group, entry) }) {
 			break
 		}
@@ -294,7 +322,7 @@ func (s *syncer) bindFile(ctx context.Context, group *transfer.Group, entry tran
 		return
 	}
 	var result FileResult
-	err := entry.Err
+	err := s.recordDigest(ctx, entry)
 	if err == nil {
 		result, err = s.storeFile(ctx, entry)
 	}

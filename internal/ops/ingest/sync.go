@@ -53,7 +53,7 @@ type syncer struct {
 	// mutex guards bound and the fields below.
 	mutex   sync.Mutex
 	pending map[string]*pendingFile
-	// uploadCounts says by hashPath how often a path was sent without getting its final name.
+	// uploadCounts says by hashPath how often a path was staged.
 	uploadCounts map[uint32]uint8
 
 	writersNotice, watchNotice sync.Once
@@ -196,7 +196,7 @@ func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry) (FileResul
 // plan reports what is left to store, without waiting for anything.
 func (s *syncer) plan(ctx context.Context) error {
 	group, ctx := transfer.NewGroup(ctx)
-	for entry := range s.walk(".", nil, nil) {
+	for entry := range transfer.ListAhead(s.walk(".", nil, nil)) {
 		isStarted := group.Go(entry.Version.SizeBytes, func() {
 			result, err := s.compareFile(ctx, entry)
 			isMissing := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrWritten)

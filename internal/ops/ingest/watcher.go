@@ -34,7 +34,8 @@ type treeWatcher struct {
 	// notifier is nil except on Linux, and if the kernel has refused one.
 	notifier *fsnotify.Watcher
 	stop     context.CancelFunc
-	tasks    sync.WaitGroup
+	// collector drains the notifier until that is closed, because its Add and Close wait for a blocked event.
+	tasks, collector sync.WaitGroup
 
 	watchMutex sync.Mutex
 	watched    map[string]struct{}
@@ -55,7 +56,7 @@ func (f *follower) newTreeWatcher() *treeWatcher {
 	if w.notifier, err = fsnotify.NewWatcher(); err != nil {
 		w.noticeScanOnly(err)
 	} else {
-		w.tasks.Go(w.collectEvents)
+		w.collector.Go(w.collectEvents)
 	}
 	return w
 }
@@ -80,6 +81,7 @@ func (w *treeWatcher) close() {
 	if w.notifier != nil {
 		w.notifier.Close()
 	}
+	w.collector.Wait()
 }
 
 // watchDirectory precedes each listing of path, because the directory may have been replaced.
@@ -104,12 +106,17 @@ func (w *treeWatcher) collectEvents() {
 	for {
 		// An error means that events were lost.
 		event := fsnotify.Event{Name: w.tree.Root, Op: fsnotify.Create}
+		var isOpen bool
+		var err error
 		select {
-		case event = <-w.notifier.Events:
-		case err := <-w.notifier.Errors:
-			w.noticeScanOnly(err)
-		case <-w.ctx.Done():
+		case event, isOpen = <-w.notifier.Events:
+		case err, isOpen = <-w.notifier.Errors:
+		}
+		if !isOpen {
 			return
+		}
+		if err != nil {
+			w.noticeScanOnly(err)
 		}
 		localPath, err := filepath.Rel(w.tree.Root, event.Name)
 		path := filepath.ToSlash(localPath)
@@ -145,10 +152,9 @@ func (w *treeWatcher) visitDirtyPaths() {
 	}
 }
 
-// visit counts the settle time from now, so that the filesystem's clock does not matter.
-// It returns false once the watcher has stopped.
+// visit returns false once the watcher has stopped.
 func (w *treeWatcher) visit(entry transfer.Entry) bool {
-	w.observe(entry, time.Now())
+	w.observe(entry, min(w.config.SettleTime/4, probeInterval))
 	return w.ctx.Err() == nil
 }
 

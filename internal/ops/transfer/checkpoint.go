@@ -24,8 +24,13 @@ var ErrCheckpoint = errors.New("cannot save the progress of an upload")
 // FormatStatePath returns the path of the file with the given kind of state about name in this cluster.
 func (c *Copier) FormatStatePath(ctx context.Context, kind, name string) (string, error) {
 	clusterID, err := c.Client.ClusterID(ctx)
+	directory := c.StateDirectory
+	// A directory that cannot be resolved fails when it is opened.
+	if resolved, err := resolvePath(directory); err == nil {
+		directory = resolved
+	}
 	digest := sha256.Sum256([]byte(clusterID + "\x00" + name))
-	return filepath.Join(c.StateDirectory, kind, fmt.Sprintf("%x", digest[:16])), err
+	return filepath.Join(directory, kind, fmt.Sprintf("%x", digest[:16])), err
 }
 
 // checkpointFile is the storage of client.WithCheckpoint. Read and Write hide the errors of
@@ -148,7 +153,8 @@ func OpenStateFile(path string) (*os.File, error) {
 
 // ReplaceStateFile gives path the content durably and atomically, for its owner only.
 func ReplaceStateFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".chainstore-*.tmp")
+	directory, _ := splitPath(path)
+	file, err := os.CreateTemp(directory, ".chainstore-*.tmp")
 	if err != nil {
 		return err
 	}
@@ -161,7 +167,7 @@ func ReplaceStateFile(path string, content []byte) error {
 		_ = os.Remove(file.Name()) // The first error is the one to report.
 		return err
 	}
-	syncDirectory(filepath.Dir(path))
+	syncDirectory(directory)
 	return nil
 }
 

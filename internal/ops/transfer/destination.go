@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -28,7 +29,7 @@ type destination struct {
 	*os.Root
 
 	listingMutex sync.Mutex
-	// listings has some of the names in each recently used directory.
+	// listings has some of the names in each recently used directory. Those of directories recur with a slash.
 	listings *simplelru.LRU[string, map[string]bool]
 
 	renameMutex sync.Mutex
@@ -48,10 +49,13 @@ func openDestination(directory string) (*destination, error) {
 
 // createParents creates the directories above target, and checks the names of those that exist.
 func (d *destination) createParents(target string) error {
-	return d.visitPaths(path.Dir(target), func(directory string) error {
+	return d.visitPaths(path.Dir(target), true, func(directory string) error {
 		err := d.Mkdir(directory, 0o777)
 		if errors.Is(err, fs.ErrExist) {
 			return d.findExactName(directory)
+		}
+		if err == nil {
+			err = d.syncParent(directory)
 		}
 		return err
 	})
@@ -59,11 +63,12 @@ func (d *destination) createParents(target string) error {
 
 // checkExactPath fails if the filesystem resolves the existing path target to a file of another name.
 func (d *destination) checkExactPath(target string) error {
-	return d.visitPaths(target, d.findExactName)
+	return d.visitPaths(target, false, d.findExactName)
 }
 
 // visitPaths calls verify for each ancestor of target and for target, unless listings has it.
-func (d *destination) visitPaths(target string, verify func(path string) error) error {
+// It fails if an ancestor, or with isDirectory target, is a link, which would give one file two paths.
+func (d *destination) visitPaths(target string, isDirectory bool, verify func(path string) error) error {
 	if target == "." {
 		return nil
 	}
@@ -83,9 +88,63 @@ func (d *destination) visitPaths(target string, verify func(path string) error) 
 			}
 			names[name] = true
 		}
+		if (isDirectory || child != target) && !names[name+"/"] {
+			if err := d.checkDirectory(child); err != nil {
+				return err
+			}
+			names[name+"/"] = true
+		}
 		parent = child
 	}
 	return nil
+}
+
+func (d *destination) checkDirectory(target string) error {
+	info, err := d.Lstat(target)
+	if err == nil && !info.IsDir() {
+		return protocol.Errorf(protocol.Written, "%q exists as a file or a link, expected a directory", filepath.Join(d.Name(), target))
+	}
+	return err
+}
+
+// syncParent makes the name of target durable. Windows and some filesystems cannot sync a directory, and need not.
+func (d *destination) syncParent(target string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	directory, err := d.Open(path.Dir(target))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := directory.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}
+
+// replaceEmptyFile renames source to target if that is still the empty file expected, and has no writer.
+func (d *destination) replaceEmptyFile(source *partialFile, target string, expected fs.FileInfo) error {
+	file, err := d.OpenFile(target, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.renameWithoutReplacing(source, target)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The lock excludes another download to the same file.
+	isInUse := errors.Is(lockFile(file), errLocked) || probeWriters(file) == WritersPresent
+	current, err := d.Lstat(target)
+	if err != nil {
+		return err
+	}
+	if isInUse || current.Size() > 0 || !os.SameFile(current, expected) {
+		return protocol.Errorf(protocol.Written, "%q was empty, but another program is writing it or has done so; use --overwrite to replace it", filepath.Join(d.Name(), target))
+	}
+	if runtime.GOOS == "windows" {
+		file.Close() // Windows may refuse to replace an open file.
+	}
+	return source.rename(target)
 }
 
 // findExactName lists the parent of target into listings. Only visitPaths calls it.
@@ -111,10 +170,14 @@ func (d *destination) findExactName(target string) error {
 }
 
 // renameWithoutReplacing fails with fs.ErrExist if target exists.
-func (d *destination) renameWithoutReplacing(source, target string) error {
-	switch err := d.Link(source, target); {
+func (d *destination) renameWithoutReplacing(source *partialFile, target string) error {
+	switch err := d.Link(source.path, target); {
+	// Some filesystems give each link its own inode number.
+	case err == nil && !source.hasName(source.path) && !source.hasName(target):
+		return errors.Join(source.newReplacedError(), d.Remove(target))
 	case err == nil:
-		return d.Remove(source)
+		source.remove()
+		return nil
 	case errors.Is(err, fs.ErrExist):
 		return err
 	}
@@ -127,7 +190,7 @@ func (d *destination) renameWithoutReplacing(source, target string) error {
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	return d.Rename(source, target)
+	return source.rename(target)
 }
 
 // checkLocalPath fails unless this operating system takes each segment of relativePath for a plain file name.

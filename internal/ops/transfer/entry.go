@@ -9,23 +9,28 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 )
 
-// readEntry calls read with the content of entry. A zero Version accepts any.
+// readEntry calls read with the content of entry.
 func (t Tree) readEntry(entry Entry, read func(*stableReader) error) error {
-	file, err := openWithoutFollowing(t.LocalPath(entry.Path))
+	file, err := t.openPath(entry.Path, false)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	content, err := newStableReader(file)
+	var timeout time.Duration
+	if entry.acceptsAnyVersion {
+		timeout = closeTimeout
+	}
+	content, err := newListedReader(file, entry, timeout)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	if entry.Version != (FileVersion{}) && entry.Version != content.version {
+	if !entry.acceptsAnyVersion && entry.Version != content.version {
 		return fmt.Errorf("%w (it had %d bytes when it was listed, and has %d)", ErrSourceChanged, entry.Version.SizeBytes, content.version.SizeBytes)
 	}
 	if err := checkNotPartial(entry.Path); err != nil {
@@ -44,6 +49,23 @@ func (t Tree) ComputeSHA256(ctx context.Context, entry Entry) (client.SHA256, er
 	return client.SHA256(hash.Sum(nil)), err
 }
 
+// CheckClosed fails with ErrSourceOpen if entry has a writer. Where a write through a memory mapping may
+// leave the version unchanged, it returns the digest of entry, which then belongs to its version. Otherwise that is zero.
+func (t Tree) CheckClosed(ctx context.Context, entry Entry) (client.SHA256, error) {
+	file, err := t.openPath(entry.Path, false)
+	if err != nil {
+		return client.SHA256{}, err
+	}
+	defer file.Close()
+	switch {
+	case probeWriters(file) == WritersPresent:
+		return client.SHA256{}, ErrSourceOpen
+	case hidesMappedWrites(file):
+		return t.ComputeSHA256(ctx, entry)
+	}
+	return client.SHA256{}, nil
+}
+
 // PutEntry stores entry as the object name.
 func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {
@@ -56,6 +78,8 @@ func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name stri
 // StageEntry stores the blobs of entry for a later PutEntry, and creates no object. It needs a StateDirectory.
 func (c *Copier) StageEntry(ctx context.Context, tree Tree, entry Entry, name string) error {
 	return tree.readEntry(entry, func(content *stableReader) error {
+		// The file gets its name only later, with the bytes that it has then, so a power loss must not take them.
+		_ = content.file.Sync() // Some systems refuse that for a reader.
 		checkpoint, err := c.openCheckpoint(ctx, name, content.sizeBytes)
 		if err != nil {
 			return err

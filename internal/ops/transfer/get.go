@@ -30,11 +30,13 @@ func (c *Copier) GetStream(ctx context.Context, name string, output io.Writer) (
 // GetFile copies the object name to target, or into it if it is a directory, a
 // pipe or a device.
 func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, error) {
+	directory, fileName := splitPath(target)
 	if info, err := os.Stat(target); err == nil && info.IsDir() {
 		if err := checkLocalPath(path.Base(name)); err != nil {
 			return Result{}, err
 		}
-		target = filepath.Join(target, path.Base(name))
+		directory = target
+		fileName = path.Base(name)
 	} else if err == nil && !info.Mode().IsRegular() {
 		output, err := os.OpenFile(target, os.O_WRONLY, 0)
 		if err != nil {
@@ -47,18 +49,18 @@ func (c *Copier) GetFile(ctx context.Context, name, target string) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
-	root, err := openDestination(filepath.Dir(target))
+	root, err := openDestination(directory)
 	if err != nil {
 		return Result{}, err
 	}
 	defer root.Close()
 	c.setTotal(object.Size)
-	return c.getObject(ctx, object, root, filepath.Base(target))
+	return c.getObject(ctx, object, root, fileName)
 }
 
 // GetTree copies each object whose name starts with name + "/" to its relative
 // path below directory, which it creates. An empty name selects all objects. It
-// follows no symbolic link out of directory.
+// follows no symbolic link below directory.
 func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, error) {
 	namePrefix := strings.TrimSuffix(name, "/")
 	if namePrefix != "" {
@@ -116,7 +118,7 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	info, err := root.Lstat(target)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, false)
+		return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, nil)
 	case err != nil:
 		return Result{}, err
 	case !info.Mode().IsRegular():
@@ -126,7 +128,11 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 		return Result{}, err
 	}
 	if info.Size() == object.Size {
-		if isEqual, err := c.matchFile(ctx, object, root, target); err != nil || isEqual {
+		isEqual, err := c.matchFile(ctx, object, root, target)
+		if isEqual && err == nil {
+			removePartialLink(root.Root, target, object, info)
+		}
+		if isEqual || err != nil {
 			return Result{Object: object, IsSkipped: true}, err
 		}
 	}
@@ -134,7 +140,7 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	if !c.Overwrite && info.Size() > 0 {
 		return Result{}, protocol.Errorf(protocol.Written, "%q exists with other bytes; use --overwrite to replace it", filepath.Join(root.Name(), target))
 	}
-	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, true)
+	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, info)
 }
 
 // matchFile closes target again, because Windows may refuse to replace an open file.

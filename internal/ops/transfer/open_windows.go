@@ -20,14 +20,17 @@ var diskFullErrors = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_
 // It fails with ErrSourceOpen if a process has opened the file exclusively.
 func OpenSource(path string) (*os.File, error) { return openShared(path, windows.GENERIC_READ, 0) }
 
-// openWithoutFollowing takes an absolute path. It checks the type first, because with
-// FILE_FLAG_OPEN_REPARSE_POINT a deduplicated file would not read as its content.
-func openWithoutFollowing(path string) (*os.File, error) {
-	_, fileType, err := readPathVersion(path)
-	if err != nil {
+// openChild opens name in parent, or an absolute name without one. It checks the type first, because
+// with FILE_FLAG_OPEN_REPARSE_POINT a deduplicated file would not read as its content.
+func openChild(parent *os.File, name string, isDirectory bool) (*os.File, error) {
+	path := formatChildPath(parent, name)
+	_, fileType, err := readChildVersion(parent, name)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if !fileType.IsRegular() && !fileType.IsDir() {
+	case isDirectory && !fileType.IsDir():
+		return nil, &fs.PathError{Op: "open", Path: path, Err: errNotDirectory}
+	case !fileType.IsRegular() && !fileType.IsDir():
 		return nil, &fs.PathError{Op: "open", Path: path, Err: errors.New("it has become a link or a special file")}
 	}
 	return OpenSource(formatExtendedPath(path))

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"syscall"
 
@@ -35,23 +37,70 @@ func checkNotPartial(relativePath string) error {
 
 // partialFile holds a download until it is verified. Its content is its only state: the
 // next attempt keeps the leading blobs that have the manifest's checksums.
+//
+// Where locks are local to each host, two downloads may share the file, and one may have published it.
+// So a download writes only the object's bytes at their offsets, and never cuts the file below the object's size.
 type partialFile struct {
 	*os.File
 	root *os.Root
 	path string
 	// isResumable is true if a later attempt finds the file by its name.
 	isResumable bool
+	// progressBytes is the end of what this download has found or written.
+	progressBytes int64
 }
 
-// openPartialFile returns a file beside target that no other process is writing.
-func openPartialFile(root *os.Root, target string, object client.Object) (*partialFile, error) {
+func formatPartialPath(target string, id []byte) string {
+	return path.Join(path.Dir(target), fmt.Sprintf(".chainstore-%x.partial", id[:16]))
+}
+
+func formatResumablePath(target string, object client.Object) string {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %v %v", path.Base(target), object.Size, object.Checksum, object.SHA256))
-	formatPath := func(id string) string { return path.Join(path.Dir(target), ".chainstore-"+id+".partial") }
-	p := &partialFile{root: root, path: formatPath(fmt.Sprintf("%x", digest[:16])), isResumable: true}
+	return formatPartialPath(target, digest[:])
+}
+
+// removePartialLink removes the second name that target, which has info, keeps if its download was killed as it ended.
+func removePartialLink(root *os.Root, target string, object client.Object, info fs.FileInfo) {
+	partialPath := formatResumablePath(target, object)
+	if partial, err := root.Lstat(partialPath); err == nil && os.SameFile(partial, info) {
+		_ = root.Remove(partialPath) // The target is complete in any case.
+	}
+}
+
+// hasName reports whether name leads to the open file.
+func (p *partialFile) hasName(name string) bool {
+	return checkNamed(p.File, func() (fs.FileInfo, error) { return p.root.Lstat(name) }) == nil
+}
+
+func (p *partialFile) newReplacedError() error {
+	return fmt.Errorf("the unfinished download %q was deleted or replaced meanwhile; repeat the command", filepath.Join(p.root.Name(), p.path))
+}
+
+// rename succeeds only if target is then the open file.
+func (p *partialFile) rename(target string) error {
+	err := p.root.Rename(p.path, target)
+	if err == nil && !p.hasName(target) {
+		return p.newReplacedError()
+	}
+	return err
+}
+
+// remove leaves a file alone that another download has created under the same name.
+func (p *partialFile) remove() {
+	if p.hasName(p.path) {
+		_ = p.root.Remove(p.path) // A name that stays changes no outcome.
+	}
+}
+
+// openPartialFile returns a file beside target that no other process on this host is writing.
+func openPartialFile(root *os.Root, target string, object client.Object) (*partialFile, error) {
+	p := &partialFile{root: root, path: formatResumablePath(target, object), isResumable: true}
 	if p.File = openPrivateFile(root, p.path); p.File != nil {
 		return p, nil
 	}
-	p = &partialFile{root: root, path: formatPath(rand.Text())}
+	var id [16]byte
+	_, _ = rand.Read(id[:]) // It never fails.
+	p = &partialFile{root: root, path: formatPartialPath(target, id[:])}
 	var err error
 	p.File, err = root.OpenFile(p.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 	return p, err
@@ -81,8 +130,9 @@ func openPrivateFile(root *os.Root, path string) *os.File {
 	return nil
 }
 
-// downloadFile creates target only once its content is verified and synced.
-func (c *Copier) downloadFile(ctx context.Context, name string, root *destination, target string, mayReplace bool) error {
+// downloadFile creates target only once its content is verified and synced. replaced describes
+// the file that is there, or is nil.
+func (c *Copier) downloadFile(ctx context.Context, name string, root *destination, target string, replaced fs.FileInfo) error {
 	reader, err := c.Client.OpenObject(ctx, name)
 	if err != nil {
 		return err
@@ -96,9 +146,15 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *destinatio
 	}
 	// Closing releases the lock, so it follows the rename or the removal.
 	defer partial.Close()
+	if replaced != nil {
+		// The content must not become readable by more users. Not every filesystem has modes.
+		if info, err := partial.Stat(); err == nil {
+			_ = partial.Chmod(info.Mode() & (replaced.Mode() | 0o700))
+		}
+	}
 	if err := c.completePartialFile(ctx, reader, partial); err != nil {
-		if info, _ := partial.Stat(); !partial.isResumable || info == nil || info.Size() < minResumableBytes || errors.Is(err, client.ErrChecksumMismatch) {
-			_ = root.Remove(partial.path) // The download's error is the one to report.
+		if !partial.isResumable || partial.progressBytes < minResumableBytes || errors.Is(err, client.ErrChecksumMismatch) {
+			partial.remove()
 		}
 		return err
 	}
@@ -108,15 +164,30 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *destinatio
 		}
 	}
 	err = partial.Sync()
-	if err == nil && mayReplace {
-		err = root.Rename(partial.path, target)
-	} else if err == nil {
-		err = root.renameWithoutReplacing(partial.path, target)
+	if err == nil {
+		err = c.publishPartialFile(partial, root, target, replaced)
 	}
 	if err != nil {
-		_ = root.Remove(partial.path) // After a failed sync, its content proves nothing.
+		partial.remove() // After a failed sync, its content proves nothing.
+		return err
 	}
-	return err
+	return root.syncParent(target)
+}
+
+// publishPartialFile succeeds only if target is then the file that was verified.
+func (c *Copier) publishPartialFile(partial *partialFile, root *destination, target string, replaced fs.FileInfo) error {
+	switch {
+	case partial.hasName(target):
+		partial.remove() // A download on another host has published it.
+		return nil
+	case !partial.hasName(partial.path):
+		return partial.newReplacedError()
+	case replaced == nil:
+		return root.renameWithoutReplacing(partial, target)
+	case c.Overwrite:
+		return partial.rename(target)
+	}
+	return root.replaceEmptyFile(partial, target, replaced)
 }
 
 func (c *Copier) completePartialFile(ctx context.Context, reader *client.ObjectReader, partial *partialFile) error {
@@ -126,6 +197,7 @@ func (c *Copier) completePartialFile(ctx context.Context, reader *client.ObjectR
 	}
 	var offset int64
 	if info.Size() > 0 {
+		partial.progressBytes = info.Size() // An interruption during the comparison keeps the file.
 		if offset, err = reader.MeasureMatchingPrefix(ctx, c.trackProgress(ctx, partial)); err != nil {
 			return err
 		}
@@ -135,36 +207,36 @@ func (c *Copier) completePartialFile(ctx context.Context, reader *client.ObjectR
 			return err
 		}
 	}
-	return c.fillFile(ctx, reader, partial.File, 0)
+	return c.fillFile(ctx, reader, partial, 0)
 }
 
 // resumeDownload fills the file from offset, and reports whether all of it then has the object's SHA-256.
 func (c *Copier) resumeDownload(ctx context.Context, reader *client.ObjectReader, partial *partialFile, offset int64) (bool, error) {
-	if err := c.fillFile(ctx, reader, partial.File, offset); err != nil {
+	if err := c.fillFile(ctx, reader, partial, offset); err != nil {
 		return false, err
 	}
-	// The partial file's own descriptor may allow only aligned reads by now.
-	content, err := partial.root.Open(partial.path)
-	if err != nil {
-		return false, err
-	}
-	defer content.Close()
-	return c.Client.MatchObject(ctx, reader.Object, content)
+	return c.Client.MatchObject(ctx, reader.Object, io.NewSectionReader(partial, 0, math.MaxInt64))
 }
 
-// fillFile replaces the content of file from offset on with the object's.
-func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, file *os.File, offset int64) error {
-	if reader.Size >= directThresholdBytes {
-		output := newDirectWriter(file, reader.Size)
-		output.sizeBytes = offset / directWriteBytes * directWriteBytes
-		return cmp.Or(c.writeObject(ctx, reader, output, output.sizeBytes), output.Close())
-	}
-	if end, err := file.Seek(0, io.SeekEnd); err != nil {
+// fillFile replaces the content of partial from offset on with the object's.
+func (c *Copier) fillFile(ctx context.Context, reader *client.ObjectReader, partial *partialFile, offset int64) error {
+	if info, err := partial.Stat(); err != nil {
 		return err
-	} else if end > offset {
-		if err := file.Truncate(offset); err != nil {
+	} else if info.Size() > reader.Size {
+		if err := partial.Truncate(reader.Size); err != nil {
 			return err
 		}
 	}
-	return c.writeObject(ctx, reader, io.NewOffsetWriter(file, offset), offset)
+	if reader.Size >= directThresholdBytes {
+		output := newDirectWriter(partial.File, reader.Size)
+		output.sizeBytes = offset / directWriteBytes * directWriteBytes
+		err := cmp.Or(c.writeObject(ctx, reader, output, output.sizeBytes), output.Close())
+		partial.progressBytes = output.sizeBytes
+		return err
+	}
+	output := io.NewOffsetWriter(partial, offset)
+	err := c.writeObject(ctx, reader, output, offset)
+	writtenBytes, _ := output.Seek(0, io.SeekCurrent) // It fails only for an invalid argument.
+	partial.progressBytes = offset + writtenBytes
+	return err
 }

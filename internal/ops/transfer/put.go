@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
@@ -37,7 +36,9 @@ func (c *Copier) PutFile(ctx context.Context, path, name string) (Result, error)
 	case info.IsDir():
 		return Result{}, protocol.Errorf(protocol.InvalidArgument, "%q is a directory; use -r to store a tree", path)
 	case !info.Mode().IsRegular():
-		return c.PutStream(ctx, file, name)
+		stream := NewStreamReader(ctx, file)
+		defer stream.Close()
+		return c.PutStream(ctx, stream, name)
 	default:
 		c.setTotal(info.Size())
 	}
@@ -61,12 +62,13 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 		c.StateDirectory = ""
 	}
 	return c.runTasks(ctx, func(yield func(task, error) bool) {
-		for entry := range tree.Walk(".", nil) {
+		for entry := range ListAhead(tree.Walk(".", nil)) {
 			put := func(ctx context.Context) (result Result, err error) {
 				err = entry.Err
 				if err == nil {
 					// The version at the time of reading counts, not the listed one.
-					result, err = c.PutEntry(ctx, tree, Entry{Path: entry.Path}, name+"/"+entry.Path)
+					entry.acceptsAnyVersion = true
+					result, err = c.PutEntry(ctx, tree, entry, name+"/"+entry.Path)
 				}
 				return result, annotateError("put", filepath.Join(directory, filepath.FromSlash(entry.Path)), err)
 			}
@@ -108,7 +110,7 @@ func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name s
 	stored, err := c.Client.StatObject(ctx, name)
 	// An upload can restore a lost manifest.
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) {
-		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(time.Unix(0, content.version.ModificationUnixNanos)))...)
+		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(content.version.modificationTime()))...)
 	}
 	if err != nil {
 		return Result{}, err

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"os"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -36,7 +37,7 @@ type directSlot struct {
 func newDirectWriter(file *os.File, sizeBytes int64) *directWriter {
 	// Both are optimizations that a filesystem may refuse. Writes that extend a
 	// file would run one at a time.
-	enableDirectIO(file)
+	setDirectIO(file, true)
 	_ = file.Truncate(sizeBytes)
 	w := &directWriter{file: file}
 	for index := range w.slots {
@@ -53,7 +54,7 @@ func (w *directWriter) Write(data []byte) (writtenBytes int, err error) {
 		}
 		count := copy(slot.block.Bytes[start:], data[writtenBytes:])
 		if start+count == directWriteBytes {
-			w.startWrite(directWriteBytes)
+			w.startWrite()
 		}
 		writtenBytes += count
 		w.sizeBytes += int64(count)
@@ -66,13 +67,13 @@ func (w *directWriter) findSlot() (slot *directSlot, start int) {
 	return &w.slots[w.sizeBytes/directWriteBytes%directWriteDepth], int(w.sizeBytes % directWriteBytes)
 }
 
-func (w *directWriter) startWrite(length int) {
+func (w *directWriter) startWrite() {
 	slot, start := w.findSlot()
 	offset := w.sizeBytes - int64(start)
 	result := make(chan error, 1)
 	slot.result = result
 	go func() {
-		_, err := w.file.WriteAt(slot.block.Bytes[:length], offset)
+		_, err := w.file.WriteAt(slot.block.Bytes[:directWriteBytes], offset)
 		if err == nil && (offset+directWriteBytes)%directSyncBytes == 0 {
 			err = w.file.Sync()
 		}
@@ -88,21 +89,16 @@ func (s *directSlot) waitForWrite() (err error) {
 	return err
 }
 
-// Close writes the last block with padding, waits for all writes, and cuts the
-// padding off. It leaves the file open.
+// Close waits for all writes, and writes the last block through the page cache, which needs
+// no padding. It leaves the file open for buffered access.
 func (w *directWriter) Close() (err error) {
-	if _, length := w.findSlot(); length > 0 {
-		w.startWrite((length + buffer.Alignment - 1) / buffer.Alignment * buffer.Alignment)
-	}
 	for index := range w.slots {
-		writeError := w.slots[index].waitForWrite()
-		if err == nil {
-			err = writeError
-		}
-		w.slots[index].block.Release()
+		defer w.slots[index].block.Release()
+		err = cmp.Or(err, w.slots[index].waitForWrite())
 	}
-	if err != nil {
-		return err
+	setDirectIO(w.file, false)
+	if slot, length := w.findSlot(); err == nil && length > 0 {
+		_, err = w.file.WriteAt(slot.block.Bytes[:length], w.sizeBytes-int64(length))
 	}
-	return w.file.Truncate(w.sizeBytes)
+	return err
 }

@@ -6,5 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// enableDirectIO has no effect on a filesystem that refuses it.
-func enableDirectIO(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+// setDirectIO has no effect on a filesystem that refuses it.
+func setDirectIO(file *os.File, isEnabled bool) {
+	var flags int
+	if isEnabled {
+		flags = unix.O_DIRECT
+	}
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+}

@@ -4,5 +4,5 @@ package transfer
 
 import "os"
 
-// enableDirectIO leaves the file buffered.
-func enableDirectIO(*os.File) {}
+// setDirectIO leaves the file buffered.
+func setDirectIO(*os.File, bool) {}

@@ -72,8 +72,13 @@ type stableReader struct {
 }
 
 func newStableReader(file *os.File) (*stableReader, error) {
+	return newListedReader(file, Entry{}, closeTimeout)
+}
+
+// newListedReader is newStableReader for a file that was seen as listed, and whose writer has timeout to close it.
+func newListedReader(file *os.File, listed Entry, timeout time.Duration) (*stableReader, error) {
 	r := &stableReader{file: file}
-	if err := r.start(); err != nil {
+	if err := r.start(listed, timeout); err != nil {
 		r.stopWatch()
 		return nil, err
 	}
@@ -81,13 +86,13 @@ func newStableReader(file *os.File) (*stableReader, error) {
 }
 
 // start records the version, and returns once any further write would be detected.
-func (r *stableReader) start() error {
+func (r *stableReader) start(listed Entry, timeout time.Duration) error {
 	info, err := r.file.Stat()
 	if err != nil {
 		return err
 	}
 	state := r.watchWriters(info.Size())
-	for deadline := time.Now().Add(closeTimeout); state == WritersPresent && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(timeout); state == WritersPresent && time.Now().Before(deadline); {
 		time.Sleep(closePollInterval)
 		state = r.watchWriters(info.Size())
 	}
@@ -110,9 +115,20 @@ func (r *stableReader) start() error {
 	if state == WritersUnknown {
 		minAge = quietPeriod
 	}
-	age := time.Since(r.version.ChangeTime())
-	time.Sleep(minAge - max(age, 0))
-	return nil
+	var age time.Duration
+	if r.version == listed.Version {
+		age = time.Since(listed.SeenTime)
+	}
+	// The clock of a file server may be slow, which would make every file look old.
+	if state == WritersAbsent || hasLocalClock(r.file) {
+		age = max(age, time.Since(time.Unix(0, r.version.ChangeUnixNanos)))
+	}
+	if age >= minAge {
+		return nil
+	}
+	time.Sleep(minAge - age)
+	// This spares the upload of a file that is still growing.
+	return r.checkVersion(r.sizeBytes)
 }
 
 // watchWriters probes for writers. If a large file has none, it leaves a watch for later ones.
@@ -168,7 +184,7 @@ func (r *stableReader) Read(data []byte) (int, error) {
 
 // checkUnchanged decides whether the bytes that were read are the file's final content.
 func (r *stableReader) checkUnchanged() error {
-	if err := r.checkVersion(); err != nil {
+	if err := r.checkVersion(r.readBytes); err != nil {
 		return err
 	}
 	// The probe precedes the watch, so that a writer that closes the file now is seen by one of them.
@@ -193,15 +209,15 @@ func (r *stableReader) compareSecondRead() error {
 	if secondHash.Sum64() != r.hash.Sum64() {
 		return fmt.Errorf("%w (a second read returned other bytes); nothing was stored", ErrSourceChanged)
 	}
-	return r.checkVersion()
+	return r.checkVersion(r.readBytes)
 }
 
-func (r *stableReader) checkVersion() error {
+func (r *stableReader) checkVersion(sizeBytes int64) error {
 	version, err := readVersion(r.file)
 	if err != nil {
 		return err
 	}
-	if version != r.version || r.readBytes != r.sizeBytes {
+	if version != r.version || sizeBytes != r.sizeBytes {
 		return fmt.Errorf("%w (%d bytes before, %d after); nothing was stored", ErrSourceChanged, r.version.SizeBytes, version.SizeBytes)
 	}
 	return nil

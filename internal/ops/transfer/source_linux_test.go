@@ -106,7 +106,7 @@ func TestStableReaderWaitsForWriterToClose(t *testing.T) {
 		t.Fatalf("state = %d, expected %d", actual, WritersPresent)
 	}
 	_, err := writer.WriteString("A")
-	testutil.RequireNoError(t, errors.Join(err, writer.Close(), reader.start()))
+	testutil.RequireNoError(t, errors.Join(err, writer.Close(), reader.start(Entry{}, closeTimeout)))
 	if actual, err := io.Copy(io.Discard, reader); actual != minWatchedBytes+1 || err != nil {
 		t.Errorf("read %d bytes, %v; expected %d bytes", actual, err, minWatchedBytes+1)
 	}

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 func newFileVersion(status *unix.Stat_t) FileVersion {
-	return FileVersion{status.Size, status.Mtim.Nano(), status.Ctim.Nano(), status.Ino}
+	return FileVersion{status.Size, convertToUnixNanos(time.Unix(status.Mtim.Unix())), status.Ctim.Nano(), status.Ino}
 }
 
 func readVersion(file *os.File) (FileVersion, error) {
@@ -22,15 +23,15 @@ func readVersion(file *os.File) (FileVersion, error) {
 	return newFileVersion(&status), nil
 }
 
-// readPathVersion follows no symbolic link. Any special file has the type fs.ModeIrregular.
-func readPathVersion(path string) (FileVersion, fs.FileMode, error) {
+// readChildVersion follows no symbolic link. Any special file has the type fs.ModeIrregular.
+func readChildVersion(parent *os.File, name string) (FileVersion, fs.FileMode, error) {
 	var status unix.Stat_t
-	err := unix.Lstat(path, &status)
+	err := unix.Fstatat(getDirectoryDescriptor(parent), name, &status, unix.AT_SYMLINK_NOFOLLOW)
 	for errors.Is(err, unix.EINTR) {
-		err = unix.Lstat(path, &status)
+		err = unix.Fstatat(getDirectoryDescriptor(parent), name, &status, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	if err != nil {
-		return FileVersion{}, 0, &os.PathError{Op: "lstat", Path: path, Err: err}
+		return FileVersion{}, 0, &os.PathError{Op: "lstat", Path: formatChildPath(parent, name), Err: err}
 	}
 	fileType := fs.ModeIrregular
 	switch status.Mode & unix.S_IFMT {

@@ -20,11 +20,11 @@ func readVersion(file *os.File) (FileVersion, error) {
 	return version, err
 }
 
-// readPathVersion takes an absolute path, and follows no symbolic link or junction. It opens
+// readChildVersion follows no symbolic link or junction. It opens
 // the file, because the size and the times in a directory entry lag behind a writer.
-func readPathVersion(path string) (FileVersion, fs.FileMode, error) {
+func readChildVersion(parent *os.File, name string) (FileVersion, fs.FileMode, error) {
 	// No sharing mode restricts this access, and it restricts no other process.
-	file, err := openShared(formatExtendedPath(path), windows.FILE_READ_ATTRIBUTES, windows.FILE_FLAG_OPEN_REPARSE_POINT)
+	file, err := openShared(formatExtendedPath(formatChildPath(parent, name)), windows.FILE_READ_ATTRIBUTES, windows.FILE_FLAG_OPEN_REPARSE_POINT)
 	if err != nil {
 		return FileVersion{}, 0, err
 	}
@@ -38,7 +38,7 @@ func readVersionAndType(file *os.File) (FileVersion, fs.FileMode, error) {
 		return FileVersion{}, 0, err
 	}
 	// FAT has no change time, so the modification time is the default.
-	version := FileVersion{SizeBytes: info.Size(), ModificationUnixNanos: info.ModTime().UnixNano(), ChangeUnixNanos: info.ModTime().UnixNano()}
+	version := FileVersion{SizeBytes: info.Size(), ModificationUnixNanos: convertToUnixNanos(info.ModTime()), ChangeUnixNanos: info.ModTime().UnixNano()}
 	var basic fileBasicInformation
 	err = windows.GetFileInformationByHandleEx(windows.Handle(file.Fd()), windows.FileBasicInfo, (*byte)(unsafe.Pointer(&basic)), uint32(unsafe.Sizeof(basic)))
 	if err == nil && basic.changeTime != (windows.Filetime{}) {

@@ -27,6 +27,42 @@ func isGeneratedByKernel(file *os.File) bool {
 	return false
 }
 
+// hasLocalClock reports whether this kernel alone changes file, and stamps it.
+func hasLocalClock(file *os.File) bool {
+	switch readFilesystemType(file) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsSuperMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
+// hidesMappedWrites reports whether file may lie in memory. A page that was read through
+// a shared mapping is then written without a fault, and so without a new timestamp.
+func hidesMappedWrites(file *os.File) bool {
+	switch readFilesystemType(file) {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
+}
+
+// Flush makes the content of the tree's files durable, as far as their filesystem lets a reader do that.
+func (t Tree) Flush() {
+	if root, err := t.openPath(".", true); err == nil {
+		_ = unix.Syncfs(int(root.Fd())) // Its error may concern any file of the filesystem.
+		root.Close()
+	}
+}
+
+// readMountID returns zero before Linux 5.8.
+func readMountID(path string) uint64 {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &status) != nil {
+		return 0
+	}
+	return status.Mnt_id
+}
+
 // probeWriters takes a read lease, which the kernel refuses while the file is open or
 // mapped for writing. It releases the lease at once: a held lease blocks a writer's
 // open for up to 45 s if this process is stopped, and fails a non-blocking open. The SIGIO
@@ -41,18 +77,20 @@ func probeWriters(file *os.File) WriterState {
 	if err == nil {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK) // It fails only if the lease is gone.
 	}
-	switch readFilesystemType(file) {
-	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+	switch filesystemType := readFilesystemType(file); {
+	case filesystemType == unix.NFS_SUPER_MAGIC || filesystemType == unix.CIFS_SUPER_MAGIC || filesystemType == unix.SMB2_SUPER_MAGIC:
 		// Here EAGAIN also means that the server has granted no delegation or oplock.
 		return WritersUnknown
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsSuperMagic, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
-		// Any other filesystem may have writers on other hosts.
-		if err == nil {
-			return WritersAbsent
-		}
-	}
-	if errors.Is(err, unix.EAGAIN) {
+	case errors.Is(err, unix.EAGAIN):
 		return WritersPresent
+	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC:
+		// A mapping holds the file of the layer below, which the lease does not cover.
+		if isMappedForWriting(file) {
+			return WritersPresent
+		}
+	case err == nil && hasLocalClock(file):
+		// Any other filesystem may have writers on other hosts.
+		return WritersAbsent
 	}
 	// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
 	return WritersUnknown

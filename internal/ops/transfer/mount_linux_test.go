@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+// mountFilesystem returns the mount point. It skips the test without the privilege to mount.
+func mountFilesystem(t *testing.T, filesystemType, options string) string {
+	directory := t.TempDir()
+	if err := unix.Mount(filesystemType, directory, filesystemType, 0, options); err != nil {
+		t.Skipf("mount %s: %v", filesystemType, err)
+	}
+	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory
+}
+
+func TestMappedWriterOnOverlayIsFound(t *testing.T) {
+	layers := mountFilesystem(t, "tmpfs", "")
+	for _, name := range []string{"lower", "upper", "work"} {
+		testutil.RequireNoError(t, os.Mkdir(filepath.Join(layers, name), 0o777))
+	}
+	path := filepath.Join(mountFilesystem(t, "overlay", fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)), "source")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte{0}, 0o666))
+	mapping := mapFile(t, path)
+	file := openFile(t, path, os.O_RDONLY)
+	if _, err := newStableReader(file); !errors.Is(err, ErrSourceOpen) {
+		t.Errorf("error with a mapping = %v, expected ErrSourceOpen", err)
+	}
+	modifyMapping(t, mapping)
+	if _, err := newStableReader(file); err != nil {
+		t.Errorf("error without a mapping = %v, expected none", err)
+	}
+}
+
+// ramfs stands for a file server: it is not known to have this host's clock.
+func TestQuietPeriodIgnoresTheChangeTimeOfAnotherClock(t *testing.T) {
+	t.Parallel()
+	tree, err := OpenTree(mountFilesystem(t, "ramfs", ""))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(tree.LocalPath("source"), nil, 0o666))
+	time.Sleep(quietPeriod)
+	start := time.Now()
+	_, err = tree.ComputeSHA256(t.Context(), tree.Stat("source"))
+	if elapsed := time.Since(start); err != nil || elapsed < quietPeriod {
+		t.Errorf("read after %v with error %v, expected a wait of %v", elapsed, err, quietPeriod)
+	}
+}
+
+func TestTreeOfAnotherMountNamespaceIsRefused(t *testing.T) {
+	process := exec.Command("sleep", "60")
+	process.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if err := process.Start(); err != nil {
+		t.Skipf("create a mount namespace: %v", err)
+	}
+	defer func() { _, _ = process.Process.Kill(), process.Wait() }()
+	directory := mountFilesystem(t, "tmpfs", "")
+	if tree, err := OpenTree(fmt.Sprintf("/proc/%d/root%s", process.Process.Pid, directory)); err == nil {
+		t.Errorf("root = %q, expected an error", tree.Root)
+	}
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+func TestPowerLossOfTheClient(t *testing.T) {
+	t.Parallel()
+	runSubtests(t, startCluster(t, 1), map[string]func(*shell){"staged file": testStagedFileSurvives, "download": testDownloadSurvives})
+}
+
+// mountDisk mounts a new ext4 at "disk". cutPower drops what is not synced, and mounts it again.
+func (s *shell) mountDisk() (cutPower func()) {
+	// EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH.
+	const shutdownRequest, withoutLogFlush = 0x8004587d, 2
+	image, directory := s.resolvePath("image"), s.resolvePath("disk")
+	mount := func() error { return exec.Command("mount", "-o", "loop,commit=600", image, directory).Run() }
+	testutil.RequireNoError(s, os.Mkdir(directory, 0o777))
+	if err := errors.Join(exec.Command("mkfs.ext4", "-q", image, "32M").Run(), mount()); err != nil {
+		s.Skipf("mount ext4: %v", err)
+	}
+	s.Cleanup(func() { _ = unix.Unmount(directory, unix.MNT_DETACH) })
+	return func() {
+		root := s.openFile("disk", os.O_RDONLY)
+		testutil.RequireNoError(s, errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, withoutLogFlush), root.Close()))
+		// A process that another test is starting may hold a descriptor for a moment.
+		testutil.WaitUntil(s, "the disk is unmounted", func() error { return unix.Unmount(directory, 0) })
+		testutil.RequireNoError(s, mount())
+	}
+}
+
+func testStagedFileSurvives(s *shell) {
+	cutPower := s.mountDisk()
+	content := generateContent(1, 1<<20)
+	s.writeFiles(map[string]string{"disk/run/reads": content})
+	s.newCommand("sync", "disk/run", "staged", "--marker", "done", "--settle", "0s").requireExit("unwritten")
+	cutPower()
+	s.checkFiles("disk/run", map[string]string{"reads": content})
+}
+
+func testDownloadSurvives(s *shell) {
+	cutPower := s.mountDisk()
+	s.newCommand("put", "-", "download/sub/a").withInput("content").requireSuccess()
+	s.run("get", "-r", "download", "disk/copy")
+	cutPower()
+	s.checkFiles("disk/copy", map[string]string{"sub/a": "content"})
+}
