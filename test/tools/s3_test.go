@@ -4,6 +4,7 @@ package tools_test
 
 import (
 	"crypto/sha256"
+	"encoding/xml"
 	"io"
 	"log"
 	"net/http"
@@ -197,6 +198,7 @@ func TestS3ToolsUnderFailures(t *testing.T) {
 		if s.runStep(t, tool, "read", tool.name, permanent) == nil {
 			t.Errorf("%s succeeded although its large downloads were refused", tool.name)
 		}
+		s.checkLateFailure(t, tool)
 	})
 
 	// Each tool is in its first write when a tail of each chain is killed.
@@ -239,13 +241,42 @@ func (s *s3Suite) writeAndRead(t *testing.T, tool s3Tool, bucket, endpoint strin
 	}
 }
 
+// checkLateFailure answers each completion of a multipart upload as a server does that fails after its status line.
+func (s *s3Suite) checkLateFailure(t *testing.T, tool s3Tool) {
+	var hasFailed atomic.Bool
+	proxy := s.newProxy(t, func(*http.Response) {})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost || !request.URL.Query().Has("uploadId") {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		hasFailed.Store(true)
+		_, _ = io.Copy(io.Discard, request.Body)
+		writer.Header().Set("Connection", "close")
+		_, _ = io.WriteString(writer, xml.Header+"  <Error><Code>AccessDenied</Code><Message>injected</Message><LastModified></LastModified></Error>")
+	}))
+	defer server.Close()
+	err := s.runStep(t, tool, "write", tool.name+"-late", server.URL)
+	if (err != nil) != hasFailed.Load() {
+		t.Errorf("%s: write = %v with has_failed_completion=%t, expected an error exactly after such a failure", tool.name, err, hasFailed.Load())
+	}
+	t.Logf("%s: has_failed_completion=%t", tool.name, hasFailed.Load())
+}
+
 func refuseS3Response(response *http.Response) {
 	refuseResponse(response)
 	response.Body = io.NopCloser(strings.NewReader("<Error><Code>ServiceUnavailable</Code><Message>injected</Message></Error>"))
 }
 
-// startProxy returns the URL of a proxy for server-0 that passes each response to modifyResponse.
+// startProxy returns the URL of a newProxy.
 func (s *s3Suite) startProxy(t *testing.T, modifyResponse func(*http.Response)) string {
+	server := httptest.NewServer(s.newProxy(t, modifyResponse))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// newProxy returns a proxy for server-0 that passes each response to modifyResponse.
+func (s *s3Suite) newProxy(t *testing.T, modifyResponse func(*http.Response)) http.Handler {
 	target, err := url.Parse(s.cluster.FormatS3URL(0))
 	testutil.RequireNoError(t, err)
 	proxy := &httputil.ReverseProxy{
@@ -261,11 +292,9 @@ func (s *s3Suite) startProxy(t *testing.T, modifyResponse func(*http.Response)) 
 		FlushInterval: -1,
 		ErrorLog:      log.New(io.Discard, "", 0),
 	}
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		proxy.ServeHTTP(entityTagWriter{writer}, request)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+	})
 }
 
 // entityTagWriter restores the spelling "ETag", which samtools needs and a ReverseProxy changes.
