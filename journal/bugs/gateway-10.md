@@ -7,6 +7,7 @@
 - **The document has an empty `LastModified`.** minio-go 7.4.1 decodes any root element of a copy's response as the result, so a plain `<Error>`
   would have moved the false success to that client (`api-copy-object.go`). The empty time makes its decoder fail.
 - **Test.** `TestUploadSurvivesItsServerAndOutageIsNotAbsence` in test/s3. It expected the abort, and now expects the document, and an error from minio-go.
-  The script exits with 0.
+  The script exits with 0. test/tools checks that each tool fails on an imitation of the document in a completion. With a chain down, real copies by boto3, s3fs,
+  pyarrow and rclone failed with its message.
 - **Cost.** A response that took over 2 s closes its connection (see gateway-11). botocore retries a late refusal as it does a 500.
 - **Remains.** The CLI's fault also shows when the server process dies or the network drops all three attempts. No answer of a server can change that.

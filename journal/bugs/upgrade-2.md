@@ -6,6 +6,7 @@
   An earlier one does not, so the server asks the status of the server in the caller's certificate, once per connection. The same check refuses the heartbeats
   of a b6cd9d4 server while the map has format 2, so it stays out of its chain.
 - **Rejected.** Raising the format only when every server answers would let one dead server block handovers, and would not cover a downgrade.
-- **Test.** `TestEarlierReleaseCannotUndoRevocations` in test/security. The script exits with 0.
+- **Test.** `TestEarlierReleaseCannotUndoRevocations` in test/security. The script exits with 0. With real binaries and a map of format 2,
+  a b6cd9d4 server stayed out of its chain, and 40110fd and 785233b rejoined and relayed reads.
 - **Cost.** One frame on each connection between servers. Once the map has format 2 or 3, the gateway of an earlier release needs to be in the map, and reachable from the servers that it calls.
-- **Remains.** The old server still answers such a token's requests for its own status and metrics.
+- **Remains.** The old server still answers such a token's requests for its own status and metrics. `status` still says that it "rejoins by itself".
