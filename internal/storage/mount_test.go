@@ -281,11 +281,11 @@ func TestUnmountedDiskProvesNoAbsence(t *testing.T) {
 
 func TestNoCatalogIsCreatedInABareMountPoint(t *testing.T) {
 	runMachine(t, 1, func(m *machine) {
-		expected, _ := m.startWithLog()
-		next := expected.addLog(1, 0)
-		m.writeLog(next)
-		m.setFault(failMatching("/rows", syscall.EIO, math.MaxInt, memoryfilesystem.OperationSync))
-		m.CloseSegments(next.id)
+		// The location of a new catalog can then be saved.
+		m.config.ArchiveDirectories = []string{"/data/archive"}
+		m.startWithLog()
+		m.setFault(failMatching("/rows", syscall.EIO, math.MaxInt, memoryfilesystem.OperationOpen))
+		m.restart()
 		waitForBackgroundTasks()
 		m.unmount(firstDirectory)
 		m.check(m.disks.MakeDirectory(firstDirectory))

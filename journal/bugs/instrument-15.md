@@ -4,6 +4,6 @@
 - **How it showed:** `producer | chainstore put - NAME` exited with 0 and bound NAME to half the stream in 32 of 400 interruptions.
 - **Cause:** The producer's death ended the input before the command's own signal had cancelled its context.
 - **Fix:** Every stream of `put`, `append` and `write`, also a named pipe, goes through `NewStreamReader`. At the end of input it waits 25 ms for a sender that signals processes in turn, sends itself SIGWINCH as a barrier behind any pending SIGINT or SIGTERM, waits 25 ms more, and fails if one has arrived.
-- **Test:** `TestLocalFiles/interrupted_pipe`.
+- **Test:** `TestStreamFailsIfItsEndOvertakesTheCancellationOfASignal`, with a mutant. `TestLocalFiles/interrupted_pipe` covers the three commands, but the old code usually wins its race.
 - **Cost:** 50 ms for each command that reads a pipe or a terminal. A signal that is sent over 25 ms after the producer died comes too late, and a producer that fails by itself cannot be detected.
 - **Failed attempts:** None. Go cannot block a signal in all threads, which would allow an exact check of the pending set.

@@ -16,6 +16,9 @@ var _ = registerMutants([]mutant{
 	{"P1", "Names are bound although no marker was listed", testID{"test/cli", "TestSync/false_marker_binds_no_name"}, []edit{
 		{"ops/ingest/marker.go", "err == nil && !isMarkerListed", "false && !isMarkerListed"},
 	}},
+	{"P1", "An interrupted pipe ends like a complete one", testID{"internal/ops/transfer", "TestStreamFailsIfItsEndOvertakesTheCancellationOfASignal"}, []edit{
+		{"ops/transfer/stream.go", "if len(signals) > 0 {", "if false {"},
+	}},
 	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get"}, []edit{
 		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
 	}},

@@ -33,6 +33,8 @@ type database struct {
 	fileSystem filesystem.FileSystem
 	directory  string
 	syncLock   platform.Lock
+	// hasDirectory is guarded by syncLock. Like Pebble, an open catalog does not create its directory again.
+	hasDirectory bool
 
 	mutex sync.Mutex
 	// rows is sorted and copied on write.
@@ -51,6 +53,7 @@ func NewOpener(runtime platform.Runtime, fileSystem filesystem.FileSystem) catal
 		if err != nil {
 			return nil, err
 		}
+		c.hasDirectory = true
 		decoder := codec.NewDecoder(data)
 		if expected := checksum.Sum(decoder.ReadUint64()); checksum.Compute(decoder.Remaining()) != expected {
 			return nil, fmt.Errorf("checksum mismatch in %s", directory)
@@ -119,8 +122,11 @@ func (c *database) writeRows(rows []row) error {
 		data = codec.AppendString(codec.AppendString(data, string(r.key)), string(r.value))
 	}
 	binary.LittleEndian.PutUint64(data, uint64(checksum.Compute(data[8:])))
-	if err := c.fileSystem.MakeDirectory(c.directory); err != nil {
-		return err
+	if !c.hasDirectory {
+		if err := c.fileSystem.MakeDirectory(c.directory); err != nil {
+			return err
+		}
+		c.hasDirectory = true
 	}
 	if err := c.fileSystem.SyncDirectory(filepath.Dir(c.directory)); err != nil {
 		return err
