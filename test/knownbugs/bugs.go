@@ -136,7 +136,7 @@ var openBugs = []bug{
 	{id: "status-5", script: "status_padding_counts_as_stored", isDeterministic: true},
 	{id: "status-6", unreproduced: "no script has been written"},
 	{id: "status-7", unreproduced: "no script has been written"},
-	{id: "status-8", unreproduced: "no script has been written"},
+	{id: "status-8", script: "status_unreadable_chain_of_weight_0"},
 	{id: "status-9", script: "status_no_advice_without_spare", isDeterministic: true},
 	{id: "status-10", unreproduced: "it needs a browser's back-forward cache"},
 }
