@@ -3,11 +3,48 @@ package knownbugs
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
+
+var issueLine = regexp.MustCompile(`^- .+ \(([\w-]+)\)\.$`)
+
+// readKnownIssues returns the ID of each list item under "Known issues" in the README.
+func readKnownIssues(t *testing.T) []string {
+	t.Helper()
+	readme, err := os.ReadFile("../../README.md")
+	testutil.RequireNoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	var ids []string
+	for line := range strings.SplitSeq(section, "\n") {
+		if match := issueLine.FindStringSubmatch(line); match != nil {
+			ids = append(ids, match[1])
+		} else if strings.HasPrefix(line, "- ") {
+			t.Errorf(`known issue %q does not end with "(ID)."`, line)
+		}
+	}
+	return ids
+}
+
+func TestReadmeListsExactlyTheOpenBugs(t *testing.T) {
+	unmatchedIDs := readKnownIssues(t)
+	for _, bug := range openBugs {
+		index := slices.Index(unmatchedIDs, bug.id)
+		if index < 0 {
+			t.Errorf("%s has a row in openBugs, but no line under the README's known issues", bug.id)
+			continue
+		}
+		unmatchedIDs = slices.Delete(unmatchedIDs, index, index+1)
+	}
+	for _, id := range unmatchedIDs {
+		t.Errorf("%s has a line under the README's known issues, but no row in openBugs", id)
+	}
+}
 
 func TestEveryBugHasEitherScriptOrReason(t *testing.T) {
 	for _, bug := range openBugs {
