@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -284,6 +285,15 @@ func TestNoCatalogIsCreatedInABareMountPoint(t *testing.T) {
 		// The location of a new catalog can then be saved.
 		m.config.ArchiveDirectories = []string{"/data/archive"}
 		m.startWithLog()
+		// Pebble creates its directory when it is opened.
+		openCatalog := m.config.OpenCatalog
+		m.config.OpenCatalog = func(directory string, queue *diskqueue.Queue, onFailure func(error)) (catalog.Catalog, error) {
+			opened, err := openCatalog(directory, queue, onFailure)
+			if err == nil {
+				err = m.disks.MakeDirectory(directory)
+			}
+			return opened, err
+		}
 		m.setFault(failMatching("/rows", syscall.EIO, math.MaxInt, memoryfilesystem.OperationOpen))
 		m.restart()
 		waitForBackgroundTasks()
