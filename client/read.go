@@ -69,7 +69,7 @@ func (c *Client) ReadTo(ctx context.Context, w io.Writer, file string, offset, l
 	}
 	stream := c.newReadStream(ctx, whole.length, options, func(piece *buffer.Buffer) error { return writeAll(w, piece.Bytes) })
 	defer stream.close()
-	if whole.length > stream.pieceBytes {
+	if whole.length > stream.selectPieceLength(whole.offset) {
 		if err := c.checkRange(ctx, whole); err != nil {
 			return err
 		}

@@ -69,10 +69,15 @@ func (c *Client) newReadStreamOfPieces(ctx context.Context, totalBytes uint64, b
 	return s
 }
 
+// selectPieceLength returns the most bytes that the next piece can have if it starts at offset.
+func (s *readStream) selectPieceLength(offset uint64) uint64 {
+	return min(s.pieceBytes, protocol.FindStripeEnd(offset)-offset)
+}
+
 func (s *readStream) submitRange(r fileRange) error {
 	for start := uint64(0); start < r.length; {
 		offset := r.offset + start
-		piece := r.slice(start, min(s.pieceBytes, protocol.FindStripeEnd(offset)-offset))
+		piece := r.slice(start, s.selectPieceLength(offset))
 		start += piece.length
 		s.submittedBytes += piece.length
 		isSpread := s.submittedBytes > unspreadBytes
