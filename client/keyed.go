@@ -99,7 +99,7 @@ func (k *keyedAppend) sendBlob() (err error) {
 // returns the answer that the append would now get, which a competing attempt may have decided.
 func (k *keyedAppend) forwardKey() error {
 	var space spaceRequest
-	if _, err := k.callRanking(k.rankChains(), &space); err != nil {
+	if _, err := k.callChainWithSpace(k.client.topology.clusterMap.Load(), k.rankChains, &space); err != nil {
 		return err
 	}
 	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
@@ -112,8 +112,8 @@ func (k *keyedAppend) forwardKey() error {
 	return k.sendBlob()
 }
 
-func (k *keyedAppend) rankChains() []uint32 {
-	return placement.Rank(k.client.topology.clusterMap.Load().Chains, k.request.Key[:])
+func (k *keyedAppend) rankChains(m *cluster.Map) []uint32 {
+	return placement.Rank(m.Chains, k.request.Key[:])
 }
 
 // spaceRequest succeeds on a chain that takes blobs.

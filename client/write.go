@@ -165,11 +165,13 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 	case r.Key != record.Digest{}:
 		return o.appendKeyed(r)
 	}
-	ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
-	if settings.isPinned || len(ranking) == 1 {
-		return o.callChain(ranking[0], r)
-	}
-	return o.callRanking(ranking, r)
+	return o.callChainWithSpace(m, func(m *cluster.Map) []uint32 {
+		ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
+		if settings.isPinned {
+			return ranking[:1]
+		}
+		return ranking
+	}, r)
 }
 
 // writeRequest is a request that logs one record.
