@@ -46,6 +46,15 @@ var _ = registerMutants([]mutant{
 	{"R4", "A listing reveals the writer ID of other prefixes", testID{"client", "TestWriterIDDiffersBetweenPrefixes"}, []edit{
 		{"../client/client.go", "s.deriveWriter(write)", "s.writer"},
 	}},
+	{"R4", "A lost payload blocks the redirects of its batch", nameScript("TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch"), []edit{
+		{"server/head/compare.go", "NeedsOnlyIndex: !original.Kind.HasPayload()", "NeedsOnlyIndex: false"},
+	}},
+	{"P5", "An append gets no_space from a stale cluster map", testID{"client", "TestNoSpaceNeedsTheCurrentMap"}, []edit{
+		{"../client/ranking.go", "o.sampleMap()", "m, true, error(nil)"},
+	}},
+	{"P2", "A short range across a stripe is delivered without a check", testID{"client", "TestReadToWritesNothingOfAShortRangeWithAHoleAfterAStripe"}, []edit{
+		{"../client/read.go", "stream.selectPieceLength(whole.offset)", "stream.pieceBytes"},
+	}},
 	{"R4", "A retry does not wait for its first attempt", nameScript("TestR4ConcurrentAttemptsStoreOneRecord"), []edit{
 		{"server/head/conflicts.go", "w.view.Replica.WaitForSubmitted()", "error(nil)"},
 	}},

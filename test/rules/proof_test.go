@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -65,5 +66,34 @@ func TestR4RecordsOfOtherPrefixesDoNotHideAKey(t *testing.T) {
 		expected := s.sendWrite(keyed).expectReceipt()
 		expectEqual(s, "receipt", s.sendWrite(keyed).expectReceipt(), expected)
 		s.sendWrite(s.newKeyedAppend("key", "other")).expectError(protocol.InvalidArgument)
+	})
+}
+
+func TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.c.isSyncBlocked = true
+		for range 3 { // The head queues small records while 3 batches are uncommitted.
+			s.sendWrite(s.newAppend("filler")).expectPending()
+		}
+		const lostPayload = "lost payload"
+		reservation := s.newWrite(record.KindReserve, "prefix", 0, "")
+		reservation.Length = 100
+		redirect, forwarded := s.newKeyedAppend("bound", "blob").asRedirect(7), s.newKeyedAppend("forwarded", "blob")
+		var calls []*call
+		for _, w := range []write{s.newAppend(lostPayload), reservation, redirect, forwarded.asForward(7)} {
+			calls = append(calls, s.sendWrite(w).expectPending())
+		}
+		s.c.isSyncBlocked = false
+		lost, reserved, bound := calls[0].expectReceipt(), calls[1].expectReceipt(), calls[2].expectReceipt()
+		s.sleep(settleDuration)
+		s.restartAll()
+		for _, m := range s.machines {
+			m.corruptPayload(lostPayload)
+		}
+		s.sendRead(lost).expectError(protocol.DataLost)
+
+		expectEqual(s, "receipt of the reservation", s.sendWrite(reservation.asRetry()).expectReceipt(), reserved)
+		expectEqual(s, "receipt of the redirect", s.sendWrite(redirect).expectReceipt(), bound)
+		s.sendWrite(forwarded).expectNextChain(7)
 	})
 }

@@ -176,7 +176,7 @@ func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []b
 
 func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) error {
 	location := original.Location
-	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}}
+	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}, NeedsOnlyIndex: !original.Kind.HasPayload()}
 	// In a segment, one read of the batch serves the retries of all its records.
 	if location.PackPosition != 0 {
 		request.Payload = storage.LocatePayload(&location, rangeset.Range{End: original.PayloadBytes()}).Range

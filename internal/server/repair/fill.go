@@ -77,12 +77,16 @@ func (r *Repairer) Fill(target protocol.LogRange) (err error) {
 	return nil
 }
 
-// AnswerFill is Fill, unless a pack has the one record that request needs.
+// AnswerFill is Fill, unless a pack or the index has the one record that request needs.
 func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
 	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
 		return nil
 	}
-	return r.Fill(request.LogRange)
+	err := r.Fill(request.LogRange)
+	if request.NeedsOnlyIndex && errors.Is(err, protocol.DataLost) && r.Store.State(request.Log).Indexed.Contains(request.Range) {
+		return nil
+	}
+	return err
 }
 
 // FillServer runs Fill on the server called name.
