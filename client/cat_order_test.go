@@ -102,6 +102,24 @@ func (m *mockCluster) catTexts(c *Client, options ...CatOption) (texts []string)
 	return texts
 }
 
+// TestCatReturnsAnAcknowledgedBlobWhileOlderOnesAppear adds a blob of a new writer, with an earlier time, before each listing.
+func TestCatReturnsAnAcknowledgedBlobWhileOlderOnesAppear(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "acknowledged")
+		chain := m.chains[0]
+		chain.intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeList {
+				m.appendText(m.newClient(), "camera", "slow clock")
+				chain.entries[len(chain.entries)-1].UnixNanos -= int64(time.Hour)
+			}
+			return nil
+		}
+		if actual := m.catTexts(c); !slices.Contains(actual, "acknowledged") {
+			t.Errorf("blobs = %q, expected the one that had its receipt before the call", actual)
+		}
+	})
+}
+
 func TestCatKeepsTimesAfterAClockError(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		since := m.process.Now()

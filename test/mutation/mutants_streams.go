@@ -7,8 +7,11 @@ var _ = registerMutants([]mutant{
 	{"R4", "Cat does not wait for an older blob of another writer", testID{"internal/client/ordering", "TestAdvance"}, []edit{
 		{"client/ordering/merger.go", "r.SortUnixNanos > limitUnixNanos", "false && r.SortUnixNanos > limitUnixNanos"},
 	}},
-	{"R4", "Cat ends before its deferred blobs", testID{"client", "TestCatHasNoGapWhileSequentialWritersAppend"}, []edit{
+	{"R4", "Cat ends before its deferred blobs", testID{"client", "TestCatReturnsAnAcknowledgedBlobWhileOlderOnesAppear"}, []edit{
 		{"../client/cat.go", "!merger.HasDeferred()", "true"},
+	}},
+	{"R4", "Cat ends with a gap", testID{"client", "TestCatHasNoGapWhileSequentialWritersAppend"}, []edit{
+		{"client/ordering/merger.go", "max(earliestPending, m.deferredUnixNanos)", "max(earliestPending, math.MaxInt64)"},
 	}},
 	{"R4", "Cat reports the time that it sorts by", testID{"client", "TestCatKeepsTimesAfterAClockError"}, []edit{
 		{"client/ordering/merger.go", "m.rememberBlob(&r)", "m.rememberBlob(&r); r.UnixNanos = r.SortUnixNanos"},
