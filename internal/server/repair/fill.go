@@ -82,11 +82,11 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
 	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
 		return nil
 	}
-	err := r.Fill(request.LogRange)
-	if request.NeedsOnlyIndex && errors.Is(err, protocol.DataLost) && r.Store.State(request.Log).Indexed.Contains(request.Range) {
+	// If the batch is damaged, background repair restores it. If it is lost, each fill would scan its segment in vain.
+	if request.NeedsOnlyIndex && r.Store.State(request.Log).Indexed.Contains(request.Range) {
 		return nil
 	}
-	return err
+	return r.Fill(request.LogRange)
 }
 
 // FillServer runs Fill on the server called name.
