@@ -85,7 +85,6 @@ var openBugs = []bug{
 	{id: "names-4", script: "names_handover_stalls_without_registry"},
 	{id: "names-5", script: "names_repeated_key_needs_space_on_every_member", isDeterministic: true, isSlow: true, needs: "tmpfs"},
 	{id: "names-8", script: "names_keyed_appends_ignore_weight", isDeterministic: true},
-	{id: "names-14", script: "names_lost_neighbor_blocks_redirected_key", isSlow: true, needs: "tmpfs"},
 	{id: "public-1", script: "public_blocked_log", isDeterministic: true},
 	{id: "public-2", script: "public_first_nameserver_down", isDeterministic: true, needs: "curl"},
 	{id: "input-6", script: "input_compare_memory_outside_pools", isSlow: true},
@@ -97,11 +96,9 @@ var openBugs = []bug{
 	{id: "K26", unreproduced: "simulation seeds 9100767 and 46155212 showed it, and no longer do"},
 
 	// Clients and tools
-	{id: "client-1", script: "client_read_writes_partial_range", isDeterministic: true},
 	{id: "client-3", script: "client_cancellation_ignored_while_delivering", isDeterministic: true},
 	{id: "client-4", script: "client_follow_sleeps_after_outage", isDeterministic: true},
 	{id: "client-5", script: "client_position_file_stale_with_slow_consumer", isDeterministic: true},
-	{id: "client-6", script: "client_no_space_after_added_chain", isSlow: true, needs: "tmpfs modules"},
 	{id: "client-8", script: "client_resume_with_since_unbounded_memory", isDeterministic: true, isSlow: true, needs: "modules"},
 	{id: "client-10", script: "client_slow_link_fails_to_connect", needs: "tc curl"},
 	{id: "client-11", script: "client_error_contract", isDeterministic: true, needs: "modules"},
