@@ -138,17 +138,21 @@ func (p *connectionPool) startTagged(tag admission.Tag, address string, requestT
 // One that has been silent for long is closed, which also frees its queued payloads.
 func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*buffer.Buffer, error) {
 	conn := call.conn
-	isDone := call.IsDone()
+	hasResult := call.IsDone()
 	now := p.runtime.Now()
 	body, err := call.Finish()
+	// A call that is canceled before it is sent ends as overloaded, which says nothing about the connection.
+	if errors.Is(err, ErrOverloaded) {
+		hasResult = call.MeasureActivity().LastSign.After(call.sendTime)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if isDone {
+	if hasResult {
 		conn.silenceStart = time.Time{}
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	if !isDone && now.Sub(conn.silenceStart) >= disconnectTimeout {
+	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout {
 		conn.DisconnectIfSilent(disconnectTimeout)
 		conn.silenceStart = time.Time{}
 	}

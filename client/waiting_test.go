@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -120,6 +121,26 @@ func TestQueuedLargeAppendsTimeOutWhileNoServerRuns(t *testing.T) {
 		m.scheduler.Sleep(c.timeout * 3 / 2)
 		if failureCount != appendCount {
 			t.Errorf("%d appends were unavailable after %v, expected %d", failureCount, c.timeout*3/2, appendCount)
+		}
+	})
+}
+
+func TestSilentConnectionIsClosedAlthoughUnsentCallsAreCanceled(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.appendText(c, "camera", "first")
+		head := m.chains[0].servers[0]
+		m.network.Block(m.clientHost, head.host)
+		// This frame fills the socket buffer, so later ones stay in the client.
+		blocking := c.pool.start(head.server.Address, protocol.TypeWrite, nil, buffer.Get(4<<20), m.process.NewSignal())
+		const callTimeout = 500 * time.Millisecond
+		for range disconnectTimeout/callTimeout + 2 {
+			call := c.pool.start(head.server.Address, protocol.TypeWrite, nil, nil, m.process.NewSignal())
+			m.scheduler.Sleep(callTimeout)
+			call.Cancel()
+			_, _ = c.pool.finish(call, regularIdleTimeout)
+		}
+		if !blocking.IsDone() {
+			t.Errorf("the connection is open after %v of silence, expected it to be closed", disconnectTimeout+2*callTimeout)
 		}
 	})
 }
