@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
+	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/logqueue"
 	"github.com/rivenmoor/chainstore/internal/registry/embedded"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -16,6 +20,9 @@ type processCommands struct {
 	Server   serverCommand   `cmd:"" group:"Processes" help:"Run a storage server."`
 	Registry registryCommand `cmd:"" group:"Processes" help:"Run a registry node (embedded etcd)."`
 }
+
+// logFlushTimeout bounds how long a blocked stderr delays a node's exit.
+const logFlushTimeout = time.Second
 
 // nodeFlags are the flags of both kinds of node.
 type nodeFlags struct {
@@ -27,14 +34,20 @@ type nodeFlags struct {
 	LogFormat   string     `default:"text" enum:"text,json" help:"Format of the log on stderr: text or json."`
 }
 
-// installLogger makes the node's logger the default one and returns it.
-func (f *nodeFlags) installLogger(output io.Writer) *slog.Logger {
+// installLogger makes the node's logger the default one and returns it. From then on, a blocked
+// or closed stderr neither stops nor ends the process.
+func (f *nodeFlags) installLogger(env *environment) *slog.Logger {
+	signal.Ignore(syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: f.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(output, options)
-	if f.LogFormat == "json" {
-		handler = slog.NewJSONHandler(output, options)
-	}
-	logger := slog.New(handler).With("node", f.Name)
+	logger, queue := logqueue.NewLogger(env.stderr, func(output io.Writer) slog.Handler {
+		if f.LogFormat == "json" {
+			return slog.NewJSONHandler(output, options)
+		}
+		return slog.NewTextHandler(output, options)
+	})
+	env.stderr = queue
+	env.flushStderr = func() { queue.Flush(logFlushTimeout) }
+	logger = logger.With("node", f.Name)
 	slog.SetDefault(logger)
 	return logger
 }
@@ -63,7 +76,7 @@ type registryCommand struct {
 func (c *registryCommand) Run(env *environment) (err error) {
 	config := embedded.Config{
 		Name: c.Name, Peers: c.Peers, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Directory: c.DataDir,
-		Bootstrap: c.Bootstrap, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
+		Bootstrap: c.Bootstrap, Insecure: c.Insecure, Logger: c.installLogger(env),
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err

@@ -41,7 +41,7 @@ func (c *serverCommand) Run(env *environment) (err error) {
 		ClusterID: c.ClusterID, Name: c.Name, Address: c.Listen, HTTPAddress: c.HTTP, S3Address: c.S3, ProfileAddress: c.Pprof,
 		Directories: c.DataDir, ArchiveDirectories: c.ArchiveDir, PackBytes: uint64(c.PackSize), FormatEmpty: c.FormatEmpty,
 		ReserveBytes: uint64(c.Reserve), SegmentBytes: uint64(c.SegmentSize), ScrubBytesPerSecond: c.selectScrubRate(),
-		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env.stderr),
+		RegistryEndpoints: c.Registry, Insecure: c.Insecure, Logger: c.installLogger(env),
 		AuditFile: c.AuditLog, AuditsAccess: c.AuditAccess,
 	}
 	if config.Credentials, err = c.loadCredentials(); err != nil {

@@ -41,6 +41,8 @@ type environment struct {
 	ctx            context.Context
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	// flushStderr is called before the exit.
+	flushStderr func()
 }
 
 // printJSON writes value to stdout as one line of JSON.
@@ -74,16 +76,19 @@ var exitCodes = map[protocol.Code]int{
 
 // Run executes the command in arguments and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	err := runCommand(&environment{ctx: ctx, stdin: stdin, stdout: stdout, stderr: stderr}, arguments)
+	env := &environment{ctx: ctx, stdin: stdin, stdout: stdout, stderr: stderr, flushStderr: func() {}}
+	// A command may replace stderr and flushStderr.
+	defer func() { env.flushStderr() }()
+	err := runCommand(env, arguments)
 	if err == nil {
 		return 0
 	}
 	if ctx.Err() != nil {
-		fmt.Fprintln(stderr, "interrupted")
+		fmt.Fprintln(env.stderr, "interrupted")
 		return exitInterrupted
 	}
 	// An error may quote an environment variable or a file that holds a token by mistake.
-	fmt.Fprintln(stderr, security.RedactTokens(formatError(err)))
+	fmt.Fprintln(env.stderr, security.RedactTokens(formatError(err)))
 	if code, ok := errors.AsType[protocol.Code](err); ok && exitCodes[code] != 0 {
 		return exitCodes[code]
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/logqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
 
@@ -14,7 +15,7 @@ const auditFlushTimeout = time.Second
 
 // startAuditLog returns the server's audit log, and the function that writes its last records.
 func startAuditLog(config Config) (log *audit.Log, stop func(), err error) {
-	handler := config.Logger.Handler()
+	handler := logqueue.SelectDirectHandler(config.Logger)
 	if config.AuditFile != "" {
 		file, err := audit.OpenFile(config.AuditFile)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/rivenmoor/chainstore/internal/base/logqueue"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
@@ -35,7 +36,7 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 	if err != nil {
 		return err
 	}
-	auditLog := audit.NewLog(n.Logger.Handler(), false)
+	auditLog := audit.NewLog(logqueue.SelectDirectHandler(n.Logger), false)
 	go auditLog.Run(ctx)
 	// Stop closes connections only after every handshake has ended, which may be after etcd has stopped.
 	interceptRequest := func(callContext context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
