@@ -33,14 +33,14 @@ type Disk struct {
 	// lock is nil if the disk is missing.
 	lock   io.Closer
 	wakeup platform.Signal
-	// isNew and savedIdentity are guarded by Set.identityLock.
-	isNew         bool
-	savedIdentity []byte
-	// reserveLock and probeLock serialize access to those files.
-	reserveLock, probeLock platform.Lock
+	// identityLock, reserveLock and probeLock serialize access to those files.
+	identityLock, reserveLock, probeLock platform.Lock
 
 	// Set.mutex guards the fields below.
 	isLost bool
+	// isNew is true from the start of a format until the identity is written.
+	isNew         bool
+	savedIdentity []byte
 	// identityVersion is the format version of both identity files, or 0 if they differ.
 	identityVersion uint32
 	// space counts the spare files as available.
@@ -52,7 +52,7 @@ type Disk struct {
 	// is zero, every measurement has shown space.
 	isExhausted bool
 	spaceSince  time.Time
-	// writeCount writes are in progress, and none has ended for stalledTickCount intervals.
+	// writeCount writes or calls of RunOnDisks are in progress, and none has ended for stalledTickCount intervals.
 	writeCount, stalledTickCount int
 	// hungQueueTickCount is the number of intervals for which Queue has been hung.
 	hungQueueTickCount int

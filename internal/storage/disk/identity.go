@@ -8,9 +8,9 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/storage/task"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -58,33 +58,51 @@ type CatalogLocation struct {
 // errUnreadable marks a directory that may become readable, as opposed to one that is refused.
 var errUnreadable = errors.New("directory is unreadable")
 
+var errNotCreated = errors.New("it cannot be created")
+
+func isNewDisk(d *Disk) bool { return d.isNew }
+
 // Inspect describes the disks that the directories of config hold or know of, and changes nothing.
 func Inspect(config Config) ([]protocol.DiskStatus, error) {
 	config.FormatEmpty = false
+	config.Tasks = task.NewGroup(config.Runtime, config.Logger)
 	s := NewSet(config)
 	err := s.loadDisks()
 	return s.Health().Disks, errors.Join(err, s.Close())
 }
 
 // loadDisks locks the directories and merges their identities.
-func (s *Set) loadDisks() error {
+func (s *Set) loadDisks() (err error) {
 	var identities []*identity
-	for _, directory := range s.listDirectories() {
-		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
-		found, err := s.openDisk(d, s.config.FormatEmpty)
-		if found != nil {
-			err = s.checkUnique(d)
-			identities = append(identities, found)
+	var uncreated []*openResult
+	for _, result := range s.openDirectories() {
+		d := result.disk
+		if result.identity != nil {
+			result.err = s.checkUnique(d)
+			identities = append(identities, result.identity)
 		}
-		s.disks = append(s.disks, d)
-		if errors.Is(err, errUnreadable) {
+		s.withMutex(func() { s.disks = append(s.disks, d) })
+		switch {
+		case errors.Is(result.err, errUnreadable):
 			// One unreadable disk must not stop the others.
-			s.logger.Warn("data directory is unreadable", "path", d.Path, "error", err)
-		} else if err != nil {
-			return fmt.Errorf("data directory %q: %w", directory, err)
+			s.logger.Warn("data directory is unreadable", "path", d.Path, "error", result.err)
+		case errors.Is(result.err, errNotCreated):
+			uncreated = append(uncreated, result)
+		case err == nil:
+			err = result.describeError()
 		}
 	}
-	s.mergeIdentities(identities)
+	if err != nil {
+		return err
+	}
+	s.withMutex(func() { s.mergeIdentities(identities) })
+	for _, result := range uncreated {
+		// The bare mount point of a lost disk that still waits for its replacement must not stop the format of another.
+		if s.awaitsDisk(result.disk.Path) || len(s.listDisks(isNewDisk)) == 0 {
+			return result.describeError()
+		}
+		s.logger.Warn("the data directory of a lost disk is not formatted", "path", result.disk.Path, "error", result.err)
+	}
 	// A catalog that some identity does not name may have missed a replaced segment.
 	if len(identities) > 0 && !slices.ContainsFunc(identities, func(found *identity) bool { return found.Catalog != identities[0].Catalog }) {
 		s.catalogLocation = identities[0].Catalog
@@ -100,16 +118,20 @@ func (s *Set) openDisks() error {
 		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or run the server once with --format-only to format new ones",
 			s.config.Directories, s.config.ServerName)
 	}
+	// A monitor ends the wait for a disk that hangs in one of the following steps.
+	for _, d := range s.listDisks((*Disk).isPresent) {
+		s.tasks.Start(func() { s.monitorDisk(d) })
+	}
 	if err := s.saveIdentities(); err != nil {
 		return err
 	}
-	for _, d := range s.disks {
-		if d.isUsable() {
-			d.removeStaleSpares()
-			d.RefreshSpace()
-		} else if !d.isLost {
-			s.logger.Warn("disk is missing", "disk", d.ID, "path", d.Path)
-		}
+	s.RunOnDisks(s.ListUsable(), func(d *Disk) error {
+		d.removeStaleSpares()
+		d.RefreshSpace()
+		return nil
+	})
+	for _, d := range s.listDisks(func(d *Disk) bool { return !d.isPresent() && !d.isLost }) {
+		s.logger.Warn("disk is missing", "disk", d.ID, "path", d.Path)
 	}
 	return nil
 }
@@ -129,18 +151,18 @@ func (s *Set) openDisk(d *Disk, formatEmpty bool) (*identity, error) {
 			return nil, nil
 		}
 		if err := d.createDataDirectory(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", errNotCreated, err)
 		}
 	}
 	lock, err := d.FileSystem.Lock(d.Path)
-	if errors.Is(err, syscall.EIO) {
+	if isDeviceError(err) {
 		return nil, fmt.Errorf("%w: %w", errUnreadable, err)
 	} else if err != nil {
 		return nil, err
 	}
 	found, err := s.readIdentity(d)
 	switch {
-	case errors.Is(err, syscall.EIO):
+	case isDeviceError(err):
 		err = fmt.Errorf("%w: %w", errUnreadable, err)
 	case len(names) == 0 && IsAbsent(err):
 		d.ID = fmt.Sprintf("%016x", s.runtime.Uint64())
@@ -279,7 +301,7 @@ func (s *Set) addDisk(known knownDisk) *Disk {
 	return d
 }
 
-// buildIdentity returns what the identity files of d should contain. It needs identityLock and the mutex.
+// buildIdentity returns what the identity files of d should contain. It needs the mutex.
 func (s *Set) buildIdentity(d *Disk) *identity {
 	current := &identity{
 		ClusterID: s.config.ClusterID, ServerName: s.config.ServerName, DiskID: d.ID, Catalog: s.catalogLocation,
@@ -299,40 +321,47 @@ func (s *Set) buildIdentity(d *Disk) *identity {
 func (s *Set) saveIdentities() error {
 	s.identityLock.Acquire(s.runtime)
 	defer s.identityLock.Release()
-	disks := s.ListUsable()
-	var failures []error
 	// A new disk gets an identity before another disk lists it.
-	for _, d := range slices.Concat(s.listDisks(func(d *Disk) bool { return d.isNew }), disks) {
-		var current *identity
-		s.withMutex(func() { current = s.buildIdentity(d) })
-		encoded, err := json.Marshal(current)
-		if err == nil && bytes.Equal(encoded, d.savedIdentity) {
-			continue
-		}
-		if err == nil && !d.isNew {
-			// An identity in an empty mount point, or on another disk, would make that pass for d.
-			err = d.checkMounted()
-		}
-		for _, name := range identityNames {
-			if err == nil {
-				err = d.WriteFile(filepath.Join(d.Path, name), encodeEnvelope(current.selectFormatVersion(), 0, encoded))
-			}
-		}
-		switch {
-		case err == nil:
-			d.savedIdentity = encoded
-			d.isNew = false
-			s.withMutex(func() { d.identityVersion = current.selectFormatVersion() })
-		case d.isNew:
-			return fmt.Errorf("format data directory %q: %w", d.Path, err)
-		default:
-			failures = append(failures, err)
-		}
+	if err := errors.Join(s.RunOnDisks(s.listDisks(isNewDisk), s.saveIdentity)...); err != nil {
+		return fmt.Errorf("format a data directory: %w", err)
 	}
-	if len(failures) < len(disks) {
+	results := s.RunOnDisks(s.ListUsable(), s.saveIdentity)
+	if slices.Contains(results, nil) {
 		return nil
 	}
-	return errors.Join(failures...)
+	return errors.Join(results...)
+}
+
+// saveIdentity may end long after saveIdentities has given up on d, but never overtakes a later call.
+func (s *Set) saveIdentity(d *Disk) error {
+	d.identityLock.Acquire(s.runtime)
+	defer d.identityLock.Release()
+	var current *identity
+	var saved []byte
+	var isNew bool
+	s.withMutex(func() { current, saved, isNew = s.buildIdentity(d), d.savedIdentity, d.isNew })
+	encoded, err := json.Marshal(current)
+	if err != nil || bytes.Equal(encoded, saved) {
+		return err
+	}
+	if !isNew {
+		// An identity in an empty mount point, or on another disk, would make that pass for d.
+		err = d.checkMounted()
+	}
+	for _, name := range identityNames {
+		if err == nil {
+			err = d.WriteFile(filepath.Join(d.Path, name), encodeEnvelope(current.selectFormatVersion(), 0, encoded))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write the identity of %q: %w", d.Path, err)
+	}
+	s.withMutex(func() {
+		d.savedIdentity = encoded
+		d.isNew = false
+		d.identityVersion = current.selectFormatVersion()
+	})
+	return nil
 }
 
 // DeclareLost stops using the disks with these IDs permanently. Unknown IDs are ignored.

@@ -39,21 +39,31 @@ func (d *Disk) scheduleWrite(class diskqueue.Class, sizeBytes, allocatedBytes ui
 	return d.Queue.Run(diskqueue.Requester{Class: class}, int(sizeBytes), func() error { return d.trackWrite(allocatedBytes, write) })
 }
 
-func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
+// beginOperation makes the monitor watch for a hang until endOperation.
+func (d *Disk) beginOperation(allocatedBytes uint64) {
 	d.set.withMutex(func() {
 		d.writeCount++
-		d.space.AvailableBytes -= min(sizeBytes, d.space.AvailableBytes)
+		d.space.AvailableBytes -= min(allocatedBytes, d.space.AvailableBytes)
 		if !d.isActive {
 			d.isActive = true
 			d.wakeup.Notify()
 		}
 	})
+}
+
+// endOperation needs the mutex.
+func (d *Disk) endOperation() {
+	d.writeCount--
+	d.stalledTickCount = 0
+	d.isHung = false
+}
+
+func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
+	d.beginOperation(sizeBytes)
 	err := write()
 	var isFailing bool
 	d.set.withMutex(func() {
-		d.writeCount--
-		d.stalledTickCount = 0
-		d.isHung = false
+		d.endOperation()
 		switch {
 		case err == nil:
 			d.failureCount = 0
@@ -117,7 +127,7 @@ func (s *Set) monitorDisk(d *Disk) {
 		}
 		s.withMutex(func() {
 			// It has its own task, because it may hang with the disk.
-			if !d.isInspecting {
+			if !d.isInspecting && !d.isNew {
 				d.isInspecting = true
 				s.tasks.Start(func() { s.inspectDisk(d) })
 			}

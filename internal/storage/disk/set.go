@@ -1,7 +1,7 @@
 // Package disk manages a server's data directories: their identity, mounts, space,
 // reserves and health, and the choice of a disk for a new file.
 //
-// Lock order: Set.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex.
+// Lock order: Set.identityLock, Disk.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex.
 package disk
 
 import (
@@ -55,7 +55,7 @@ type Set struct {
 	runtime platform.Runtime
 	logger  *slog.Logger
 	tasks   *task.Group
-	// identityLock serializes access to identity files.
+	// identityLock serializes changes of the identities. Its holder does not wait for a hung disk.
 	identityLock platform.Lock
 
 	// mutex guards the fields below and the mutable fields of each Disk.
@@ -79,10 +79,9 @@ func NewSet(config Config) *Set {
 // Open locks the directories, checks their identities and starts to monitor them.
 func (s *Set) Open() error {
 	if err := s.openDisks(); err != nil {
+		s.tasks.Stop()
+		s.Stop()
 		return errors.Join(err, s.Close())
-	}
-	for _, d := range s.listDisks((*Disk).isPresent) {
-		s.tasks.Start(func() { s.monitorDisk(d) })
 	}
 	return nil
 }
@@ -184,8 +183,10 @@ func (s *Set) RunOnDisks(disks []*Disk, action func(*Disk) error) (results []err
 	pending := slices.Repeat([]error{errInProgress}, len(disks))
 	for index, d := range disks {
 		s.tasks.Start(func() {
+			d.beginOperation(0)
 			err := action(d)
 			s.withMutex(func() {
+				d.endOperation()
 				pending[index] = err
 				s.changed.Broadcast()
 			})
