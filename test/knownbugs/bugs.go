@@ -23,13 +23,10 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
 	{id: "storage-3", script: "storage_uncommitted_tail_blocks_repair"},
-	{id: "storage-4", script: "storage_hung_archive_disk_blocks_start", isDeterministic: true, needs: "loop"},
 	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
-	{id: "storage-8", script: "storage_hung_archive_disk_stops_archiving", isDeterministic: true, isSlow: true, needs: "loop"},
 	{id: "storage-10", script: "storage_smaller_segment_size_false_data_lost", isDeterministic: true},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
-	{id: "core-3", script: "core_filesystem_error_blocks_start", isDeterministic: true, needs: "loop"},
 	{id: "core-5", script: "core_fill_request_marks_intact_data", isDeterministic: true},
 	{id: "input-4", script: "input_verify_cursor_marks_intact_data", isDeterministic: true},
 	{id: "public-7", script: "public_read_only_disk", isDeterministic: true, needs: "loop"},
@@ -54,7 +51,6 @@ var openBugs = []bug{
 	{id: "runbook-11", script: "runbook_repeated_wait_returns_early", isSlow: true},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 	{id: "runbook-15", script: "runbook_read_error_counts_as_lost_range"},
-	{id: "runbook-16", script: "runbook_format_blocked_by_other_lost_disk", isDeterministic: true},
 	{id: "K10", script: "format_with_emptied_registry", isDeterministic: true},
 
 	// Registry, servers and upgrades
