@@ -81,7 +81,6 @@ var openBugs = []bug{
 	{id: "names-4", script: "names_handover_stalls_without_registry"},
 	{id: "names-5", script: "names_repeated_key_needs_space_on_every_member", isDeterministic: true, isSlow: true, needs: "tmpfs"},
 	{id: "names-8", script: "names_keyed_appends_ignore_weight", isDeterministic: true},
-	{id: "public-1", script: "public_blocked_log", isDeterministic: true},
 	{id: "public-2", script: "public_first_nameserver_down", isDeterministic: true, needs: "curl"},
 	{id: "input-6", script: "input_compare_memory_outside_pools", isSlow: true},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
