@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -407,8 +408,13 @@ func TestLostLogDiskCostsOnlyUnarchivedData(t *testing.T) {
 		m.start()
 		packs := m.listPacks()
 		m.log.acknowledged = rangeset.Set{{End: packs[len(packs)-1].End}}
-		if actual := m.State(m.log.id).Indexed; !slices.Equal(actual, m.log.acknowledged) || readCount.Load() != int64(2*len(packs)) {
-			t.Errorf("indexed = %v after %d reads, expected %v after two reads of each of %d packs", actual, readCount.Load(), m.log.acknowledged, len(packs))
+		if actual := m.State(m.log.id).Indexed; !slices.Equal(actual, m.log.acknowledged) {
+			t.Errorf("indexed = %v, expected %v", actual, m.log.acknowledged)
+		}
+		// Recovery reads each pack's header and summary. The file check then reads its header in the background.
+		synctest.Wait()
+		if _, isChecked := m.ListUnreliable(); !isChecked || readCount.Load() != int64(3*len(packs)) {
+			t.Errorf("isChecked = %v after %d reads, expected true after three reads of each of %d packs", isChecked, readCount.Load(), len(packs))
 		}
 		if _, actual := m.LoadProjections(); len(actual) != 1 {
 			t.Errorf("projections = %q, expected the copy of an archive disk", actual)
