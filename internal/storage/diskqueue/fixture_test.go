@@ -51,6 +51,10 @@ func (sparseFile) ReadAt(destination []byte, _ int64) (int, error) { return len(
 func (sparseFile) WriteBuffers([][]byte, int64) error              { return nil }
 func (sparseFile) Sync() error                                     { return nil }
 
+func (f sparseFile) ReadPageCache(destination []byte, offset int64) (int, error) {
+	return f.ReadAt(destination, offset)
+}
+
 // scratch is the destination of every read of a sparseFile.
 var scratch = buffer.Get(16 * mebibyte).Bytes
 

@@ -104,8 +104,17 @@ func (f *file) isMisaligned(data []byte, offset int64) bool {
 	return f.flags&filesystem.Direct != 0 && len(data) > 0 && (int64(address)|int64(len(data))|offset)%directAlignment != 0
 }
 
-func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
-	err = f.run(OperationRead, func(injected error) error {
+func (f *file) ReadAt(destination []byte, offset int64) (int, error) {
+	return f.read(OperationRead, destination, offset)
+}
+
+// ReadPageCache is ReadAt for bytes that are in the page cache. The hook sees OperationReadCached.
+func (f *file) ReadPageCache(destination []byte, offset int64) (int, error) {
+	return f.read(OperationReadCached, destination, offset)
+}
+
+func (f *file) read(operation Operation, destination []byte, offset int64) (count int, err error) {
+	err = f.run(operation, func(injected error) error {
 		if injected != nil {
 			return injected
 		}

@@ -23,6 +23,7 @@ const (
 	OperationOpen          Operation = "open"
 	OperationCreate        Operation = "create"
 	OperationRead          Operation = "read"
+	OperationReadCached    Operation = "read_cached"
 	OperationWrite         Operation = "write"
 	OperationAllocate      Operation = "allocate"
 	OperationTruncate      Operation = "truncate"

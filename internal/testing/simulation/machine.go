@@ -251,8 +251,12 @@ func (s *simulation) cutPower(m *machine) {
 // interceptOperation is the hook of the disks of m.
 func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.Operation, path string) error {
 	s.ExitIfKilled()
+	isCached := operation == memoryfilesystem.OperationReadCached
+	if isCached {
+		operation = memoryfilesystem.OperationRead
+	}
 	s.observeStep(m, operation, path)
-	err := s.simulateDisk(m, operation, path)
+	err := s.simulateDisk(m, operation, path, isCached)
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
 		m.newestSegments[filepath.Dir(path)] = path
@@ -292,7 +296,8 @@ func (s *simulation) corruptPack(m *machine, path string) error {
 }
 
 // simulateDisk gives a filesystem operation its latency and its injected error.
-func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operation, path string) error {
+// If isCached, the page cache serves it, so a hung or slow device does not delay it.
+func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operation, path string, isCached bool) error {
 	const hangPollInterval = 50 * time.Millisecond
 	latency := s.DrawDuration(0, s.profile.maxDiskLatency)
 	switch operation {
@@ -307,14 +312,14 @@ func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operati
 		latency /= 10
 	}
 	s.Sleep(latency)
-	for m.diskFault.isHung && m.diskFault.covers(path) {
+	for !isCached && m.diskFault.isHung && m.diskFault.covers(path) {
 		s.Sleep(hangPollInterval)
 	}
 	fault := m.diskFault
 	if !fault.covers(path) {
 		return nil
 	}
-	if operation == memoryfilesystem.OperationSync || operation == memoryfilesystem.OperationRead {
+	if operation == memoryfilesystem.OperationSync || operation == memoryfilesystem.OperationRead && !isCached {
 		s.Sleep(fault.extraLatency)
 	}
 	if !slices.Contains(fault.failingOperations, operation) || !s.DrawBool(fault.errorProbability) {

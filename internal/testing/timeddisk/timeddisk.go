@@ -34,6 +34,11 @@ var (
 	SSD = Model{SeekTime: 200 * time.Microsecond, BytesPerSecond: 200e6, ChannelCount: 64}
 )
 
+// PageCacheReader is a file that can be read without the delays that its filesystem gives a device read.
+type PageCacheReader interface {
+	ReadPageCache(destination []byte, offset int64) (int, error)
+}
+
 // Disk is a FileSystem whose files under one directory are on a timed device.
 type Disk struct {
 	filesystem.FileSystem
@@ -64,6 +69,7 @@ type Counters struct {
 }
 
 // New puts the files of fileSystem whose paths start with directory on a device.
+// Those files must implement PageCacheReader.
 func New(s *scheduler.Scheduler, fileSystem filesystem.FileSystem, directory string, model Model) *Disk {
 	return &Disk{
 		FileSystem: fileSystem, Model: model, scheduler: s, directory: directory,
@@ -157,7 +163,7 @@ func (f cachedFile) ReadCached(destination []byte, offset int64) bool {
 	if !f.IsCached(makeRange(offset, len(destination))) {
 		return false
 	}
-	_, err := f.File.ReadAt(destination, offset)
+	_, err := f.File.(PageCacheReader).ReadPageCache(destination, offset)
 	return err == nil
 }
 
