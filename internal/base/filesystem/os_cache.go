@@ -1,7 +1,6 @@
 package filesystem
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -52,7 +51,8 @@ func ReadCachedDescriptor(descriptor uintptr, destination []byte, offset int64) 
 
 // readIfCached fills suffix with the end of r if all of r is cached. Neither of its two calls
 // suffices: cachestat counts pages that are still being read, and on recent kernels a read
-// with RWF_NOWAIT starts the device.
+// with RWF_NOWAIT starts the device. On a filesystem without RWF_NOWAIT any read can block,
+// so nothing counts as cached there.
 func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
 	var status unix.Cachestat_t
 	pageBytes := uint64(os.Getpagesize())
@@ -63,9 +63,6 @@ func readIfCached(descriptor int, r rangeset.Range, suffix []byte) bool {
 	}
 	offset := int64(r.End) - int64(len(suffix))
 	count, err := unix.Preadv2(descriptor, [][]byte{suffix}, offset, unix.RWF_NOWAIT)
-	if statusErr == nil && errors.Is(err, unix.EOPNOTSUPP) {
-		count, err = unix.Pread(descriptor, suffix, offset)
-	}
 	return err == nil && count == len(suffix)
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
@@ -63,11 +65,36 @@ func TestReadPastTheEndReturnsWhileEverySlotIsTaken(t *testing.T) {
 	}
 }
 
+// supportsNonblockingRead reports whether the filesystem of descriptor accepts RWF_NOWAIT.
+func supportsNonblockingRead(descriptor int) bool {
+	_, err := unix.Preadv2(descriptor, [][]byte{make([]byte, 1)}, 0, unix.RWF_NOWAIT)
+	return !errors.Is(err, unix.EOPNOTSUPP)
+}
+
+// A plain read of cached pages can block: they may still be loading, or FUSE and NFS may revalidate them.
+func TestNothingIsCachedWithoutNonblockingReads(t *testing.T) {
+	descriptor, err := unix.MemfdCreate("file", unix.MFD_CLOEXEC)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(descriptor)
+	if _, err := unix.Write(descriptor, []byte("content")); err != nil {
+		t.Fatal(err)
+	}
+	if actual, expected := ReadCachedDescriptor(uintptr(descriptor), make([]byte, 7), 0), supportsNonblockingRead(descriptor); actual != expected {
+		t.Errorf("ReadCachedDescriptor = %t, expected %t like the support for RWF_NOWAIT", actual, expected)
+	}
+}
+
 func TestLoadCachesOnlyItsRanges(t *testing.T) {
+	probe, _ := openUncachedFile(t, 4096)
+	if _, err := probe.(bufferedFile).readOrPrefetch(make([]byte, 1), 0); errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip("the filesystem lacks RWF_NOWAIT")
+	}
 	file, content := openUncachedFile(t, 4<<20)
 	cached, loaded := file.(CachedFile), []rangeset.Range{{Start: 100, End: 9000}, {Start: 1 << 20, End: 3 << 20}}
 	other := rangeset.Range{Start: 500_000, End: 500_001}
-	wasCached := cached.IsCached(other) // On tmpfs everything is.
+	wasCached := cached.IsCached(other)
 	if err := cached.StartLoad(loaded)(); err != nil {
 		t.Fatal(err)
 	}
