@@ -211,5 +211,4 @@ The model that reviewed these again wrote none of them. Changes that only follow
 
 Two windows of the second kind remain: while a complete pack is being installed, and while the catalog has no space for it.
 
-Seed 503333 fails at fb674bc, and is not fixed: a write waits 10 s for a hung archive disk. The trace shows a fault of the model. `timeddisk` passes a read of
-cached bytes to the simulated device, which hangs it, whereas the real read has `RWF_NOWAIT` and returns. Correcting that changes the schedule of many seeds.
+Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. See [K14](bugs/K14.md).

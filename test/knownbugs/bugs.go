@@ -35,11 +35,9 @@ var openBugs = []bug{
 	{id: "record-1", script: "record_k1_acknowledged_range_unwritten"},
 	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
 	{id: "K2", unreproduced: "it needs a read during the installation of a received pack"},
-	{id: "K14", unreproduced: "simulation seeds 503333, 9105275 and 9226816 showed it, and no longer do"},
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
 	{id: "K18", unreproduced: "no script has been written"},
 	{id: "K19", unreproduced: "it was found by reading the code"},
-	{id: "K24", unreproduced: "it needs a hung filesystem without RWF_NOWAIT"},
 	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
 
 	// Verification and declared losses
