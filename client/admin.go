@@ -78,6 +78,8 @@ type VerifyResult struct {
 	CheckedBytes    uint64 `json:"checked_bytes"`
 	DamagedBytes    uint64 `json:"damaged_bytes"`
 	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+	// LostEpochs are those whose members were all declared lost, so that an unknown part of their appends is lost.
+	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 	// Done is true once the whole replica was examined.
 	Done bool `json:"done"`
 	// Error says why the verification of this server ended early.
@@ -114,6 +116,7 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 			}
 			request = protocol.VerifyRequest{Cursor: step.Next, Disks: step.Disks}
 			result.Done = step.IsDone
+			result.LostEpochs = step.LostEpochs
 			result.CheckedBytes += step.CheckedBytes
 			result.DamagedBytes += step.DamagedBytes
 			result.UnrepairedBytes += step.UnrepairedBytes

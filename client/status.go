@@ -111,6 +111,10 @@ type ProvisionalSeal struct {
 	PendingMembers []string `json:"unheard"`
 	// Commands make the seal final without them, if their data is permanently lost.
 	Commands []string `json:"commands"`
+	// IsLost is true if every member was declared lost before it reported. The appends after Length are then lost.
+	IsLost bool `json:"lost,omitempty"`
+	// HasWitness is true if the chain's only member has run since that epoch. Any second server then makes the seal final.
+	HasWitness bool `json:"has_witness,omitempty"`
 }
 
 // summarizeChain derives the status of chain from its latest projection, which may be
@@ -138,11 +142,34 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 	}
 	for _, seal := range projection.Seals {
 		if !seal.IsFinal() {
-			status.ProvisionalSeals = append(status.ProvisionalSeals,
-				ProvisionalSeal{seal.Epoch, seal.Length, slices.Clone(seal.PendingMembers), listLossCommands(chain, seal.PendingMembers, reports)})
+			status.ProvisionalSeals = append(status.ProvisionalSeals, describeSeal(chain, projection, seal, reports))
 		}
 	}
 	return status
+}
+
+// describeSeal describes a provisional seal of projection.
+func describeSeal(chain *cluster.Chain, projection *cluster.Projection, seal cluster.Seal, reports map[string]*ServerStatus) ProvisionalSeal {
+	described := ProvisionalSeal{Epoch: seal.Epoch, Length: seal.Length, PendingMembers: slices.Clone(seal.PendingMembers)}
+	described.IsLost = slices.ContainsFunc(chain.Servers, func(server cluster.Server) bool {
+		report := reports[server.Name]
+		return report != nil && report.Projection.ID() == projection.ID() && slices.Contains(report.LostEpochs, seal.Epoch)
+	})
+	survivor := reports[projection.Head().Name]
+	described.HasWitness = !projection.IsWritable() && survivor != nil && slices.Contains(survivor.WitnessedEpochs, seal.Epoch)
+	switch {
+	case described.HasWitness:
+		described.Commands = []string{}
+	case described.IsLost:
+		described.Commands = []string{fmt.Sprintf("chainstore admin declare-lost range %d --waive-proof", chain.ID)}
+	default:
+		described.Commands = listLossCommands(chain, seal.PendingMembers, reports)
+	}
+	// A lost member stays in the seal until another one reports, but nobody can start it.
+	if awaited := slices.DeleteFunc(slices.Clone(seal.PendingMembers), chain.IsLost); len(awaited) > 0 {
+		described.PendingMembers = awaited
+	}
+	return described
 }
 
 // addSlots completes chains, which are those of m.

@@ -23,7 +23,8 @@ const (
 )
 
 // topology caches the cluster map and the projections of the chains in use. Both
-// only move forward, within the cluster of the first map. It is safe for concurrent use.
+// move forward, within the cluster of the first map, but see supersedesProjection.
+// It is safe for concurrent use.
 type topology struct {
 	runtime    platform.Runtime
 	pool       *connectionPool
@@ -222,7 +223,7 @@ func (t *topology) observeProjection(next *cluster.Projection) {
 		return
 	}
 	chain := t.findChain(next.Chain)
-	for current := chain.projection.Load(); next.Epoch > current.ID().Number; current = chain.projection.Load() {
+	for current := chain.projection.Load(); supersedesProjection(&m.Chains[next.Chain], next, current); current = chain.projection.Load() {
 		if chain.projection.CompareAndSwap(current, next) {
 			chain.poller.notifyWatchers()
 		}

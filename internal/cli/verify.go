@@ -25,6 +25,9 @@ func (c *verifyCommand) Run(env *environment) error {
 			if err == nil && result.UnrepairedBytes > 0 {
 				err = protocol.Errorf(protocol.DataLost, "no peer supplied %d damaged bytes of server %s; see 'chainstore status'", result.UnrepairedBytes, result.Server)
 			}
+			if err == nil && len(result.LostEpochs) > 0 {
+				err = protocol.Errorf(protocol.DataLost, "an unknown part of the appends of epochs %v of chain %d was lost with their members; see 'chainstore status'", result.LostEpochs, result.Chain)
+			}
 		}
 		return err
 	})
@@ -90,6 +93,8 @@ func (c *verifyCommand) printResults(env *environment, store *client.Client, res
 			outcome = "incomplete: " + result.Error
 		case result.UnrepairedBytes > 0:
 			outcome = humanize.Bytes(result.UnrepairedBytes) + " not repaired"
+		case len(result.LostEpochs) > 0:
+			outcome = fmt.Sprintf("lacks the end of epochs %v", result.LostEpochs)
 		case result.DamagedBytes > 0:
 			outcome = "repaired"
 		}

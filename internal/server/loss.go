@@ -2,6 +2,8 @@ package server
 
 import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/seal"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -18,4 +20,32 @@ func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse
 		watermark = view.Replica.Watermark()
 	}
 	return s.finder.ListLosses(view.History, watermark, request.Cursor)
+}
+
+// verifyReplica is one step of a verification. It blocks.
+func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
+	response, err := s.repairer.Verify(request)
+	if err != nil || !response.IsDone {
+		return response, err
+	}
+	// A verification often follows a declaration at once. It also works without the registry.
+	if err := s.epochs.SynchronizeWithRegistry(); err != nil {
+		s.config.Logger.Warn("the verification uses the last known map and epoch", "error", err)
+	}
+	response.LostEpochs = s.listLostEpochs(s.epochs.View().History)
+	return response, nil
+}
+
+// listLostEpochs returns the epochs whose seals can become final only through a waiver.
+func (s *Server) listLostEpochs(history *cluster.History) (epochs []uint64) {
+	chain := s.topology.Snapshot().Chain
+	if chain == nil {
+		return nil
+	}
+	for _, open := range seal.ListOpenSeals(history) {
+		if !open.IsFinal() && chain.NeedsWaiver(open, history.Find(open.Epoch)) {
+			epochs = append(epochs, open.Epoch)
+		}
+	}
+	return epochs
 }

@@ -46,7 +46,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeHistory:        {access.Monitor, smallRequestBytes, true, answerJSON(s.pageHistory)},
 
 		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerAudited(s.changeMap, s.describeMapChange)},
-		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.repairer.Verify, describeVerification)},
+		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.verifyReplica, describeVerification)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
 		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
 		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
@@ -181,8 +181,10 @@ func (s *Server) handleRegistryStatus(_ *session, request *transport.Request) er
 }
 
 func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryResponse {
-	page := s.epochs.View().History.Page(request.FromEpoch, protocol.MaxHistoryPage)
-	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page)}
+	history := s.epochs.View().History
+	page := history.Page(request.FromEpoch, protocol.MaxHistoryPage)
+	highest := max(history.Length(), s.config.Store.HighestStoredEpoch())
+	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page), HighestStoredEpoch: &highest}
 }
 
 func (s *Server) handleConfirm(_ *session, request *transport.Request) error {

@@ -101,3 +101,56 @@ func TestDiskWithAnUnloadedBundleDoesNotCount(t *testing.T) {
 		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 	})
 }
+
+func TestIdentityHasVersion3BeforeTheFirstBundle(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		m.putProjections(3)
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation != memoryfilesystem.OperationCreate || !strings.Contains(path, ".bundle") {
+				return nil
+			}
+			for _, identity := range m.findFiles(`/identity(\.copy)?$`) {
+				if actual := m.disks.Content(identity)[4]; actual != 3 {
+					t.Errorf("version of %s at the creation of %s = %d, expected 3", identity, path, actual)
+				}
+			}
+			return nil
+		})
+		m.check(m.PutProjectionBundle(1, 2, []byte("1-2"), nil))
+	})
+}
+
+func TestExistingBundleRaisesTheIdentityAtStartUp(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.start()
+		m.putProjections(1)
+		// An entry has the same envelope as a bundle that ends at its epoch.
+		entry := m.findFiles(`projections/\d+$`)[0]
+		m.check(m.disks.Rename(entry, entry+"-0000000001.bundle"))
+		m.LoadProjections()
+		if actual := m.disks.Content(firstDirectory + "/identity")[4]; actual != 3 {
+			t.Errorf("identity version = %d, expected 3", actual)
+		}
+	})
+}
+
+func TestFilesBehindADamagedBundleCanBeLoaded(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.start()
+		m.putProjections(5)
+		m.check(errors.Join(m.PutProjectionBundle(1, 2, []byte("1-2"), nil), m.PutProjectionBundle(3, 4, []byte("3-4"), nil)))
+		waitForBackgroundTasks()
+		m.disks.FlipBit(m.findFiles(`2\.bundle$`)[0], 18)
+		m.checkProjectionsAfterRestart("[] []")
+		for number, expected := range map[uint64]string{2: "/", 3: "3-4/", 4: "3-4/", 5: "/5", 6: "/"} {
+			bundle, entry := m.LoadProjectionFile(number)
+			if actual := fmt.Sprintf("%s/%s", bundle, entry); actual != expected {
+				t.Errorf("bundle/entry of epoch %d = %q, expected %q", number, actual, expected)
+			}
+		}
+		if actual := m.HighestStoredEpoch(); actual != 5 {
+			t.Errorf("HighestStoredEpoch = %d, expected 5", actual)
+		}
+	})
+}

@@ -2,6 +2,9 @@ package main
 
 // Mutants of seals and epoch changes.
 var _ = registerMutants([]mutant{
+	{"R12", "A seal becomes final although no member was heard", nameScript("TestR12SealWithoutAnyHeardMemberNeedsAWaiver"), []edit{
+		{"format/cluster/map.go", "hasHeardMember := ", "hasHeardMember := true || "},
+	}},
 	{"R10", "A proposer seals without reading the registry", nameScript("TestR10NobodyIsSealedWhileTheRegistryIsUnreachable"), []edit{
 		{"server/manager/proposal.go", "p.Epochs.SynchronizeWithRegistry()", "error(nil)"},
 	}},

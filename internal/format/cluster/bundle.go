@@ -72,6 +72,11 @@ func DecodeBundle(encoded []byte) (*Bundle, error) {
 // Encoded returns the stored form. The caller must not modify it.
 func (b *Bundle) Encoded() []byte { return b.encoded }
 
+// ListProjections decodes the projections of b from firstEpoch on.
+func (b *Bundle) ListProjections(firstEpoch uint64) []*Projection {
+	return b.decodeRange(firstEpoch, b.LastEpoch)
+}
+
 // scanTable calls addEpoch for each epoch, and then setSeal for each seal that it states. It returns the bytes after the table.
 func (b *Bundle) scanTable(addEpoch func(checksum uint64, hasGrants bool), setSeal func(epoch uint64, seal SealedLength)) ([]byte, error) {
 	decoder := codec.NewDecoder(b.table)

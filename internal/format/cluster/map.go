@@ -83,6 +83,8 @@ type Chain struct {
 	// SinceVersion is the map version that added the chain.
 	SinceVersion uint64      `json:"since_version"`
 	LostRanges   []LostRange `json:"lost_ranges,omitempty"`
+	// WaivedEpochs may be sealed finally although none of their members was heard.
+	WaivedEpochs []uint64 `json:"waived_epochs,omitempty"`
 }
 
 // FindServer returns the server called name, or nil.
@@ -98,6 +100,18 @@ func (c *Chain) FindServer(name string) *Server {
 // it did. A 2-member epoch that raced with that removal still needs the report.
 func (c *Chain) HasDeparted(name string, epoch *Projection) bool {
 	return c.IsLost(name) || c.FindServer(name) == nil && len(epoch.Members) > 2
+}
+
+// IsExcused reports whether seal, which is that of epoch, can become final without its member called
+// name. Only a member knows where the log ends, so that needs another member's report, or a waiver.
+func (c *Chain) IsExcused(name string, seal Seal, epoch *Projection) bool {
+	hasHeardMember := len(seal.PendingMembers) < len(epoch.Members) || len(seal.BeyondGap) > 0
+	return c.HasDeparted(name, epoch) && (hasHeardMember || slices.Contains(c.WaivedEpochs, seal.Epoch))
+}
+
+// NeedsWaiver reports whether every member of epoch has departed unheard, and its provisional seal has no waiver yet.
+func (c *Chain) NeedsWaiver(seal Seal, epoch *Projection) bool {
+	return !slices.ContainsFunc(seal.PendingMembers, func(name string) bool { return !c.HasDeparted(name, epoch) || c.IsExcused(name, seal, epoch) })
 }
 
 // IsLost reports whether the server called name was declared lost.

@@ -186,9 +186,17 @@ func describeSeals(c *Chain) (texts []string) {
 	}
 	for _, seal := range c.ProvisionalSeals {
 		text := fmt.Sprintf("the seal of epoch %d is provisional, so listings and new objects may fail; ", seal.Epoch)
-		if len(seal.Commands) == 0 {
+		switch {
+		case seal.HasWitness:
+			text += "it becomes final once any second server joins, and nothing is lost"
+			text = appendAdvice(text, "If no other server of the chain can start, bring in a spare with `chainstore admin replace`.")
+		case seal.IsLost:
+			text += fmt.Sprintf("its members %s were declared lost, and with them every append after log offset %d", joinNames(seal.PendingMembers), seal.Length)
+			text = appendAdvice(text, "Find out from the clients' records what is lost. This lets it read as absent, and its names take other bytes:")
+			text = appendAdvice(text, seal.Commands...)
+		case len(seal.Commands) == 0:
 			text += "every server is heard or declared lost, so a later epoch makes it final"
-		} else {
+		default:
 			text += "it waits for " + joinNames(seal.PendingMembers)
 			text = appendAdvice(text, c.formatSealAdvice(seal), "Only if that hardware is destroyed, give up its data:")
 			text = appendAdvice(text, seal.Commands...)

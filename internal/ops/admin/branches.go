@@ -14,6 +14,8 @@ type branch struct {
 	history *cluster.History
 	// committedEpochs are those in whose log the server has seen a commit.
 	committedEpochs []uint64
+	// highestStoredEpoch exceeds the length of history if the server cannot read a projection.
+	highestStoredEpoch uint64
 }
 
 // chainRestoration is what a rebuild does for one chain.

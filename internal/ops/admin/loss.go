@@ -35,7 +35,7 @@ func acceptRisk(plan *Plan, subject, risk string, acceptsDataLoss bool) error {
 	switch {
 	case risk == "":
 	case acceptsDataLoss:
-		plan.addEffect("warning: %s may hold the last copy: %s. Afterwards `chainstore verify` names the lost files and objects", subject, risk)
+		plan.addEffect("warning: %s may hold the last copy: %s. Afterwards `chainstore verify` reports what is lost", subject, risk)
 	default:
 		return refusef("%s may hold the last copy: %s. Bring it back or, if it is destroyed, pass --accept-data-loss", subject, risk)
 	}
@@ -151,7 +151,8 @@ func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStat
 
 // PlanDeclareRangesLost abandons the log ranges that every server of a chain
 // reports missing or damaged, so that repair finishes. With waivesProof, servers
-// may also prove absence without any lost range of that chain.
+// may also prove absence without any lost range of that chain, and without the
+// members of an epoch that were all lost.
 func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan, error) {
 	if int(chainID) >= len(s.Map.Chains) {
 		return nil, invalidf("chain is %d, expected 0 to %d", chainID, len(s.Map.Chains)-1)
@@ -172,20 +173,46 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 			chain.LostRanges = append(chain.LostRanges, cluster.LostRange{Epoch: log.Epoch, Range: missing})
 		}
 	}
-	if len(chain.LostRanges) == 0 {
+	lostEpochs := s.listLostEpochs(chain)
+	if waivesProof {
+		chain.WaivedEpochs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(chain.WaivedEpochs, lostEpochs))))
+	} else {
+		for _, epoch := range lostEpochs {
+			plan.addEffect("the end of the log of epoch %d of chain %d was lost with its members; %s", epoch, chainID, describeConsequence(false))
+		}
+	}
+	for _, epoch := range chain.WaivedEpochs {
+		plan.addEffect("the end of the log of epoch %d of chain %d was lost with its members; %s", epoch, chainID, describeConsequence(true))
+	}
+	if len(chain.LostRanges) == 0 && len(plan.Effects) == 0 {
 		return nil, refusef("chain %d has no range that all of its servers lack, so repair can still finish", chainID)
 	}
 	for index := range chain.LostRanges {
 		lost := &chain.LostRanges[index]
 		lost.WaiveProof = lost.WaiveProof || waivesProof
-		consequence := "a request that depends on the absence of a record stays unavailable"
-		if lost.WaiveProof {
-			consequence = "its records count as never written, so their ranges and names can be written again"
-		}
 		plan.addEffect("range %s of the log of epoch %d of chain %d has 0 copies (%d bytes); repair skips it, and %s",
-			lost.Range, lost.Epoch, chainID, lost.Range.Length(), consequence)
+			lost.Range, lost.Epoch, chainID, lost.Range.Length(), describeConsequence(lost.WaiveProof))
 	}
 	return plan.finish(s.Map)
+}
+
+func describeConsequence(isWaived bool) string {
+	if isWaived {
+		return "its records count as never written, so their ranges and names can be written again"
+	}
+	return "a request that depends on the absence of a record stays unavailable"
+}
+
+// listLostEpochs returns the LostEpochs that the servers in the latest epoch of chain report.
+func (s Snapshot) listLostEpochs(chain *cluster.Chain) (epochs []uint64) {
+	latest := s.findLatestProjection(chain)
+	for _, server := range chain.UsableServers() {
+		if status := s.Statuses[server.Name]; status != nil && status.Projection.ID() == latest.ID() {
+			epochs = append(epochs, status.LostEpochs...)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
 }
 
 func (s Snapshot) intersectMissingRanges(chain *cluster.Chain) ([]protocol.LogRanges, error) {

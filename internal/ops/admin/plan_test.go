@@ -169,6 +169,9 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 
 		{"rebuild with lost server", []fault{omitConfirmations, stopServer("a")}, rebuild("a"), "a never joins again", ""},
 		{"rebuild with silent server", []fault{stopServer("a")}, rebuild(), "", "--lost a"},
+		{"rebuild with silent spare", []fault{stopServer("s")}, rebuild(), "", "--lost s"},
+		{"rebuild with lost spare", []fault{stopServer("s")}, rebuild("s"), "spare s leaves", ""},
+		{"rebuild with lost server and spare", []fault{stopServer("a"), stopServer("s")}, rebuild("a", "s"), "", "could have formed an epoch"},
 		{"rebuild with missing disk", []fault{unmountDisk("a")}, rebuild(), "", "is missing"},
 		{"rebuild with two lost servers", []fault{stopServer("a"), stopServer("b")}, rebuild("a", "b"), "", "could have formed an epoch"},
 	} {

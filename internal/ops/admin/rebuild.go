@@ -109,6 +109,9 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := s.checkSpares(ctx, plan.Next); err != nil {
+		return nil, nil, err
+	}
 	servers := listChainServers(plan.Next)
 	branches := make([]branch, len(servers))
 	err = callInParallel(servers, func(index int) (err error) {
@@ -127,6 +130,9 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 		if restorations[chainID], err = planRestoration(chainBranches); err != nil {
 			return nil, nil, refusef("chain %d: %w; to give up one history and its receipts, power off its servers and pass them to --lost", chainID, err)
 		}
+		if err := checkStoredEpochs(rebuild, chain.ID, chainBranches); err != nil {
+			return nil, nil, err
+		}
 		projectionCount += restorations[chainID].history.Length()
 		for _, b := range chainBranches {
 			if replacement := restorations[chainID].replacements[b.server.Name]; replacement != nil {
@@ -138,6 +144,47 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	plan.addEffect("the registry gets cluster map version %d and %d projections of %d chains from %d servers, which pause meanwhile; no data changes",
 		plan.Next.Version, projectionCount, len(restorations), len(servers))
 	return plan, restorations, nil
+}
+
+// checkStoredEpochs refuses a server that has a projection or a log beyond the history that it
+// can read. That epoch may have receipts, and the chain would use its number again.
+func checkStoredEpochs(rebuild Rebuild, chainID uint32, branches []branch) error {
+	for _, b := range branches {
+		if b.highestStoredEpoch <= b.history.Length() {
+			continue
+		}
+		// A discarded epoch keeps its log, and an interrupted rebuild has already stored its number.
+		restoredCount, err := rebuild.Registry.LatestNumber(registry.ChainStream(chainID), rebuild.Timeout)
+		if err != nil {
+			return protocol.AsError(err)
+		}
+		if b.highestStoredEpoch > restoredCount {
+			return refusef("server %s stores epoch %d of chain %d, but lacks the projection of epoch %d: start a server that has it and repeat this command or, "+
+				"to give up the receipts of the later epochs, power %[1]s off and pass it to --lost", b.server.Name, b.highestStoredEpoch, chainID, b.history.Length()+1)
+		}
+	}
+	return nil
+}
+
+// checkSpares refuses a spare that has joined a chain under a map that no server has any more.
+func (s *Session) checkSpares(ctx context.Context, m *cluster.Map) error {
+	return callInParallel(m.Spares, func(index int) error {
+		page, err := s.fetchHistoryPage(ctx, m.Spares[index], 1)
+		if err == nil && *page.HighestStoredEpoch > 0 {
+			return refusef("it stores epoch %d of a chain, but is a spare in map version %d: start a server with a newer map or, to give up its receipts, power it off and pass it to --lost",
+				*page.HighestStoredEpoch, m.Version)
+		}
+		return err
+	})
+}
+
+// fetchHistoryPage returns a page that has a HighestStoredEpoch.
+func (s *Session) fetchHistoryPage(ctx context.Context, server cluster.Server, fromEpoch uint64) (page protocol.HistoryResponse, err error) {
+	err = s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: fromEpoch}, &page)
+	if err == nil && page.HighestStoredEpoch == nil {
+		err = refusef("its release cannot show that its history is complete: upgrade it")
+	}
+	return page, err
 }
 
 func listChainServers(m *cluster.Map) []cluster.Server { return listUsableServers(m)[len(m.Spares):] }
@@ -153,15 +200,17 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 	if plan.Next == nil {
 		plan.Next = s.Map
 	}
+	// A spare may have joined any chain under a map that only the lost servers had.
+	lostSpareCount := len(s.Map.Spares) - len(plan.Next.Spares)
 	for index, chain := range plan.Next.Chains {
-		if lostCount := len(s.Map.Chains[index].UsableServers()) - len(chain.UsableServers()); lostCount >= minimumCopies {
-			subject := fmt.Sprintf("one of the %d lost servers of chain %d", lostCount, chain.ID)
+		if lostCount := lostSpareCount + len(s.Map.Chains[index].UsableServers()) - len(chain.UsableServers()); lostCount >= minimumCopies {
+			subject := fmt.Sprintf("one of the %d lost spares and servers of chain %d", lostCount, chain.ID)
 			if err := acceptRisk(plan, subject, "they could have formed an epoch that no other server knows", acceptsDataLoss); err != nil {
 				return nil, err
 			}
 		}
 	}
-	for _, server := range listChainServers(plan.Next) {
+	for _, server := range listUsableServers(plan.Next) {
 		if s.Statuses[server.Name] == nil {
 			return nil, refusef("server %s at %s does not answer: start it, or power it off and pass --lost %s", server.Name, server.Address, server.Name)
 		}
@@ -236,11 +285,13 @@ func (s *Session) resolveConflicts(ctx context.Context, m *cluster.Map, restorat
 func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluster.Server) (branch, error) {
 	var projections []*cluster.Projection
 	var committedEpochs []uint64
+	var highestStoredEpoch uint64
 	for isComplete := false; !isComplete; {
-		var page protocol.HistoryResponse
-		if err := s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: uint64(len(projections)) + 1}, &page); err != nil {
+		page, err := s.fetchHistoryPage(ctx, server, uint64(len(projections))+1)
+		if err != nil {
 			return branch{}, err
 		}
+		highestStoredEpoch = *page.HighestStoredEpoch
 		projections = append(projections, page.Projections...)
 		committedEpochs = append(committedEpochs, page.CommittedEpochs...)
 		isComplete = len(page.Projections) < protocol.MaxHistoryPage
@@ -249,7 +300,7 @@ func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluste
 	if err != nil {
 		return branch{}, refusef("%w", err)
 	}
-	return branch{server, history, committedEpochs}, nil
+	return branch{server, history, committedEpochs, highestStoredEpoch}, nil
 }
 
 // restoreChain appends the part of history that the registry lacks.

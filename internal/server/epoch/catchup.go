@@ -3,6 +3,7 @@ package epoch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -51,6 +52,9 @@ func (t *Tracker) RunRegistryPolling() {
 			t.Logger.Warn("registry synchronization failed", "error", err)
 		}
 		hasFailed = err != nil
+		if hasFailed && t.Topology.Snapshot().Map == nil {
+			t.fetchMapFromMembers()
+		}
 		if !hadChain {
 			t.NotifySubscribers()
 		}
@@ -62,6 +66,27 @@ func (t *Tracker) RunRegistryPolling() {
 		}
 		runtime.Sleep(max(minimumPollInterval, DrawBackoff(runtime, start)))
 		t.waitForPoll(interval)
+	}
+}
+
+// fetchMapFromMembers asks the members of the recent epochs for the map, which a rebuild of the
+// registry needs every server to have.
+func (t *Tracker) fetchMapFromMembers() {
+	history := t.View().History
+	var servers []cluster.Server
+	for _, projection := range history.Page(history.Length()-min(history.Length(), protocol.MaxHistoryPage)+1, protocol.MaxHistoryPage) {
+		for _, member := range projection.Members {
+			isListed := slices.ContainsFunc(servers, func(server cluster.Server) bool { return server.Address == member.Address })
+			if member.Name != t.Name && !isListed {
+				servers = append(servers, cluster.Server{Name: member.Name, Address: member.Address})
+			}
+		}
+	}
+	if len(servers) == 0 {
+		return
+	}
+	if err := t.Topology.FetchMapFrom(servers); err != nil {
+		t.Logger.Warn("fetching the cluster map from former members failed", "error", err)
 	}
 }
 

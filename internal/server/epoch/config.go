@@ -37,6 +37,7 @@ type Config struct {
 // Store holds the projections and the logs.
 type Store interface {
 	LoadProjections() (bundles, entries [][]byte)
+	LoadProjectionFile(number uint64) (bundle, entry []byte)
 	PutProjectionBundle(first, last uint64, encoded []byte, newEntries [][]byte) error
 	PutProjection(number uint64, encoded []byte) error
 	DiscardProjections(fromNumber uint64) error
@@ -51,5 +52,6 @@ type Store interface {
 type Topology interface {
 	Snapshot() *topology.Snapshot
 	RefreshMap() error
+	FetchMapFrom(servers []cluster.Server) error
 	InstallMap(next *cluster.Map) error
 }

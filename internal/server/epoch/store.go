@@ -29,6 +29,39 @@ func loadHistory(store Store) (*cluster.History, error) {
 	return cluster.RestoreHistory(bundles, projections)
 }
 
+// appendStoredEpochs extends history with the stored epochs that follow it. Start-up has skipped
+// those if the file of an earlier epoch was damaged.
+func appendStoredEpochs(store Store, history *cluster.History) (*cluster.History, error) {
+	for {
+		projections, err := loadProjectionsFrom(store, history.Length()+1)
+		if err != nil || len(projections) == 0 {
+			return history, err
+		}
+		if history, err = history.Extend(projections); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// loadProjectionsFrom returns the projections of one file, starting at the epoch number.
+func loadProjectionsFrom(store Store, number uint64) ([]*cluster.Projection, error) {
+	switch encodedBundle, entry := store.LoadProjectionFile(number); {
+	case encodedBundle != nil:
+		bundle, err := cluster.DecodeBundle(encodedBundle)
+		if err != nil {
+			return nil, fmt.Errorf("stored bundle with epoch %d: %w", number, err)
+		}
+		return bundle.ListProjections(number), nil
+	case entry != nil:
+		projection, err := cluster.DecodeProjection(entry)
+		if err != nil {
+			return nil, fmt.Errorf("stored epoch %d: %w", number, err)
+		}
+		return []*cluster.Projection{projection}, nil
+	}
+	return nil, nil
+}
+
 // storeHistory stores the epochs of history after storedLength, and returns an equal history. A new
 // server thus writes one file per bundle, instead of one per epoch.
 func (c *Config) storeHistory(history *cluster.History, storedLength uint64) (*cluster.History, error) {

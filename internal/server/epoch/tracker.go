@@ -192,6 +192,10 @@ func (t *Tracker) storeAndPublish(projections []*cluster.Projection) error {
 	if err != nil || history.Length() == previous.History.Length() {
 		return err
 	}
+	if history, err = appendStoredEpochs(t.Store, history); err != nil {
+		return err
+	}
+	t.SealThrough(history.Length() - 1)
 	history, err = t.storeHistory(history, previous.History.Length())
 	t.isAdoptionFailing.Store(err != nil)
 	if err != nil {

@@ -21,11 +21,12 @@ type fakeStore struct {
 	putError error
 }
 
-func (*fakeStore) LoadProjections() (bundles, entries [][]byte) { return nil, nil }
-func (*fakeStore) Recover(map[cluster.EpochID]uint64)           {}
-func (*fakeStore) CloseSegments(cluster.EpochID)                {}
-func (*fakeStore) WakeArchiver()                                {}
-func (s *fakeStore) PutProjection(uint64, []byte) error         { return s.putError }
+func (*fakeStore) LoadProjections() (bundles, entries [][]byte)     { return nil, nil }
+func (*fakeStore) LoadProjectionFile(uint64) (bundle, entry []byte) { return nil, nil }
+func (*fakeStore) Recover(map[cluster.EpochID]uint64)               {}
+func (*fakeStore) CloseSegments(cluster.EpochID)                    {}
+func (*fakeStore) WakeArchiver()                                    {}
+func (s *fakeStore) PutProjection(uint64, []byte) error             { return s.putError }
 
 type fakeTopology struct {
 	Topology

@@ -65,6 +65,7 @@ type Plan struct {
 // server's own heartbeat.
 func (m *Monitor) Decide(state State) *Plan {
 	m.observeEpoch(state.History.Latest(), state.Chain)
+	m.observeDrains(state.Chain)
 	plan := &Plan{}
 	for _, server := range state.Chain.UsableServers() {
 		m.updateTimers(server.Name)
@@ -328,7 +329,7 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		accounted := slices.DeleteFunc(slices.Clone(provisional.PendingMembers), func(name string) bool {
 			heartbeat, _ := m.FindHeartbeat(name)
 			canReport := slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks
-			return !canReport && !state.Chain.HasDeparted(name, state.History.Find(provisional.Epoch))
+			return !canReport && !state.Chain.IsExcused(name, provisional, state.History.Find(provisional.Epoch))
 		})
 		for _, name := range accounted {
 			// Another report of a member in BeyondGap helps only if it makes the seal final.

@@ -48,6 +48,15 @@ func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) 
 	return nil
 }
 
+// observeDrains keeps the time that a server is drained from counting toward the spare delay.
+func (m *Monitor) observeDrains(chain *cluster.Chain) {
+	for _, server := range chain.Servers {
+		if server.State == cluster.ServerDrained {
+			m.findObservation(server.Name).lastMemberAt = m.now
+		}
+	}
+}
+
 // isReplaced reports whether the chain no longer needs the server called name: no provisional
 // seal lists it, and the servers that stay are ReplicaCount or more complete copies. A drained
 // server stays, so the removal waits for its return.

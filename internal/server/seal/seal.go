@@ -112,7 +112,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
 			seal.Length = extension.End
-			seal.PendingMembers = slices.DeleteFunc(slices.Clone(seal.PendingMembers), func(name string) bool { return chain.HasDeparted(name, history.Find(seal.Epoch)) })
+			seal.PendingMembers = removeDeparted(seal, history.Find(seal.Epoch), chain, heard)
 			seal = removeHeard(seal, heard)
 			if hasWitness {
 				seal.PendingMembers, seal.BeyondGap = nil, nil
@@ -128,6 +128,18 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		resolution.Corrupt = append(resolution.Corrupt, corrupt.Intersect(rangeset.Set{}.Add(extension)))
 	}
 	return resolution
+}
+
+// removeDeparted returns the pending members of seal without those that have departed. While no
+// member is heard they stay listed, so that a seal never becomes final at a length that nobody knows.
+func removeDeparted(seal cluster.Seal, epoch *cluster.Projection, chain *cluster.Chain, heard map[string]rangeset.Set) []string {
+	isAnyHeard := slices.ContainsFunc(seal.PendingMembers, func(name string) bool {
+		_, isHeard := heard[name]
+		return isHeard
+	})
+	return slices.DeleteFunc(slices.Clone(seal.PendingMembers), func(name string) bool {
+		return isAnyHeard && chain.HasDeparted(name, epoch) || chain.IsExcused(name, seal, epoch)
+	})
 }
 
 // removeHeard returns seal without the members in heard, which maps each to the ranges

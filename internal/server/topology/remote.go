@@ -1,6 +1,14 @@
 package topology
 
-import "github.com/rivenmoor/chainstore/internal/format/cluster"
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
 
 // FindRemote returns the connections to a server of any chain. They open on first use.
 func (t *Tracker) FindRemote(server cluster.Server) *Peer {
@@ -13,4 +21,29 @@ func (t *Tracker) FindRemote(server cluster.Server) *Peer {
 		t.openPeers = append(t.openPeers, remote)
 	}
 	return remote
+}
+
+// FetchMapFrom installs the newest map that one of servers has, with its revocation lists. It
+// serves a server whose stored map is damaged, and which therefore knows no peer. It blocks.
+func (t *Tracker) FetchMapFrom(servers []cluster.Server) error {
+	responses := make([]protocol.TopologyResponse, len(servers))
+	failures := make([]error, len(servers))
+	platform.RunParallel(t.Runtime, len(servers), len(servers), func(index int) {
+		request := protocol.TopologyRequest{MapFormat: cluster.LatestFormat}
+		failures[index] = t.FindRemote(servers[index]).Control.CallJSON(context.Background(), protocol.TypeTopology, request, &responses[index], peerTimeout)
+	})
+	var newest *cluster.Map
+	var source *Peer
+	for index, response := range responses {
+		if m := response.Map; failures[index] == nil && m != nil && m.ClusterID == t.ClusterID && (newest == nil || m.Version > newest.Version) {
+			newest, source = m, t.FindRemote(servers[index])
+		}
+	}
+	if newest == nil {
+		return errors.Join(fmt.Errorf("none of %d servers sent a cluster map", len(servers)), errors.Join(failures...))
+	}
+	if err := newest.Validate(); err != nil {
+		return err
+	}
+	return t.installMap(newest, t.loadRevocationList, func(name string) []byte { return fetchRevocationListFrom([]*Peer{source}, name) })
 }

@@ -30,8 +30,12 @@ func (t *Tracker) readRevocationList(name string) []byte {
 }
 
 func (t *Tracker) fetchRevocationList(name string) []byte {
+	return fetchRevocationListFrom(t.Snapshot().ListAnsweringPeers(), name)
+}
+
+func fetchRevocationListFrom(peers []*Peer, name string) []byte {
 	request := transport.EncodeJSON(protocol.RevocationListRequest{Name: name})
-	for _, peer := range t.Snapshot().ListAnsweringPeers() {
+	for _, peer := range peers {
 		if body, err := peer.Reads.Call(context.Background(), protocol.TypeRevocationList, request, nil, peerTimeout); err == nil {
 			return body.Bytes // The garbage collector frees it.
 		}

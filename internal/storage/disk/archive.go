@@ -69,6 +69,10 @@ func (s *Set) EnableRecycling(target *Disk) error {
 	return s.raiseFormatVersion(target, recyclingFormatVersion)
 }
 
+// EnableBundles raises the format version of every usable log disk, so that a release that would
+// overlook a bundle of projections refuses them. It must precede the first bundle.
+func (s *Set) EnableBundles() error { return s.raiseFormatVersion(nil, recyclingFormatVersion) }
+
 func (s *Set) raiseFormatVersion(target *Disk, version uint32) error {
 	var lagging *Disk
 	findLagging := func() {

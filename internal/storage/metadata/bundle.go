@@ -50,6 +50,9 @@ func hasEntryIn(names []string, first, last uint64) bool {
 // loadBundles returns the valid bundles that cover epochs 1 to lastEpoch. names is the sorted listing of disks.
 func (f *Files) loadBundles(disks []*disk.Disk, names []string) (bundles [][]byte, lastEpoch uint64) {
 	candidates := parseBundleNames(names)
+	if len(candidates) > 0 {
+		_ = f.disks.EnableBundles() // The next start, or the next bundle, tries again.
+	}
 	contents := make([][]byte, len(candidates))
 	platform.RunParallel(f.runtime, len(candidates), readConcurrency, func(index int) {
 		contents[index] = f.loadCopies(disks, candidates[index].formatPath(), candidates[index].last)
@@ -80,6 +83,9 @@ func (f *Files) PutProjectionBundle(first, last uint64, encoded []byte, newEntri
 		if _, _, err := readCopies(disks, formatProjectionPath(number), number, entry); err != nil {
 			return err
 		}
+	}
+	if err := f.disks.EnableBundles(); err != nil {
+		return err
 	}
 	bundle := bundleName{first, last}
 	if err := f.writeCopies(nil, bundle.formatPath(), disk.EncodeMetadata(last, encoded)); err != nil {

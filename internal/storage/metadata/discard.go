@@ -25,6 +25,9 @@ func (f *Files) DiscardProjections(fromNumber uint64) error {
 		}
 	}
 	f.nextProjection.Store(min(f.nextProjection.Load(), fromNumber))
+	f.listedMutex.Lock()
+	defer f.listedMutex.Unlock()
+	f.highestListed = min(f.highestListed, fromNumber-1)
 	return nil
 }
 

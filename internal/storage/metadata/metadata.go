@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -38,6 +39,9 @@ type Files struct {
 	lock platform.Lock
 	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
 	nextProjection atomic.Uint64
+	// listedMutex guards highestListed, and precedes no other lock.
+	listedMutex   sync.Mutex
+	highestListed uint64
 }
 
 // NewFiles does no I/O.
@@ -127,13 +131,8 @@ func (f *Files) loadCopies(disks []*disk.Disk, name string, number uint64) []byt
 	return encoded
 }
 
-// LoadProjections returns consecutive bundles from epoch 1 on, and the entries that follow them, up to
-// the first epoch without a valid copy. It rewrites their missing and damaged copies.
-func (f *Files) LoadProjections() (bundles, entries [][]byte) {
-	f.lock.Acquire(f.runtime)
-	defer f.lock.Release()
-	var disks []*disk.Disk
-	var names []string
+// listProjectionFiles returns the usable disks that have projections, and the sorted names of their files.
+func (f *Files) listProjectionFiles() (disks []*disk.Disk, names []string) {
 	for _, d := range f.disks.ListUsable() {
 		if listed, _ := d.ListDurably(filepath.Join(d.Path, projectionsDirectory)); len(listed) > 0 {
 			disks = append(disks, d)
@@ -141,7 +140,16 @@ func (f *Files) LoadProjections() (bundles, entries [][]byte) {
 		}
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
+	return disks, slices.Compact(names)
+}
+
+// LoadProjections returns consecutive bundles from epoch 1 on, and the entries that follow them, up to
+// the first epoch without a valid copy. It rewrites their missing and damaged copies.
+func (f *Files) LoadProjections() (bundles, entries [][]byte) {
+	f.lock.Acquire(f.runtime)
+	defer f.lock.Release()
+	disks, names := f.listProjectionFiles()
+	f.observeNames(names)
 	bundles, bundledLength := f.loadBundles(disks, names)
 	entries = make([][]byte, len(names)+1)
 	platform.RunParallel(f.runtime, len(names), readConcurrency, func(index int) {
@@ -166,6 +174,7 @@ func (f *Files) CheckProjectionsLoaded(d *disk.Disk) error {
 	if err != nil && !disk.IsAbsent(err) {
 		return err
 	}
+	f.observeNames(names)
 	lastEpochs := map[string]uint64{formatProjectionPath(number): number}
 	for _, bundle := range parseBundleNames(names) {
 		if bundle.first <= number && number <= bundle.last {

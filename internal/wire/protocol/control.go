@@ -72,6 +72,9 @@ type HistoryResponse struct {
 	Projections []*cluster.Projection `json:"projections"`
 	// CommittedEpochs numbers those of Projections in whose log the server has seen a commit.
 	CommittedEpochs []uint64 `json:"committed_epochs,omitempty"`
+	// HighestStoredEpoch is the last epoch of which the server has a projection, readable or
+	// not, or a log. Older releases omit it.
+	HighestStoredEpoch *uint64 `json:"highest_stored_epoch,omitempty"`
 }
 
 // FreezeRequest seals a server in every epoch that it knows, for a rebuild of the registry.
@@ -130,6 +133,8 @@ type VerifyResponse struct {
 	CheckedBytes    uint64 `json:"checked_bytes"`
 	DamagedBytes    uint64 `json:"damaged_bytes"`
 	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+	// LostEpochs is as in ServerStatus.
+	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
 }
 
 // RegistryNode is the state of one etcd member.
@@ -247,6 +252,11 @@ type ServerStatus struct {
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
+	// LostEpochs have a log of unknown length, because all of their members were declared lost unheard.
+	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
+	// WitnessedEpochs have a provisional seal, and this process served in them. Its report in an
+	// epoch change with a second server makes those seals final.
+	WitnessedEpochs []uint64 `json:"witnessed_epochs,omitempty"`
 	// UnarchivedBytes are committed and not in a pack yet. It is nil without archive disks.
 	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
 	// PeakRates holds the highest rate of the chain's log that this process saw on each recent day.
