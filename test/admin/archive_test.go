@@ -59,7 +59,8 @@ func TestLogDiskIsReplaced(t *testing.T) {
 	waitForPacks(c, name)
 	node := c.FindNode(name)
 	format := append(c.BuildNodeArguments(name), "--format-only")
-	before := c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	// A pack has its name before it is counted.
+	before := c.WaitForStatus(name, "archived bytes", func(s protocol.ServerStatus) bool { return s.IsServing && s.Counters.ArchivedBytes > 0 })
 
 	// With its chain down, the log disk may hold the last copy of what is not archived.
 	c.Kill(firstServers...)

@@ -46,7 +46,6 @@ var openBugs = []bug{
 	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
 	{id: "admin-9", script: "admin_declare_lost_accepts_running_server", isDeterministic: true},
 	{id: "runbook-5", script: "runbook_waive_proof_does_not_restore_listings", isDeterministic: true},
-	{id: "runbook-11", script: "runbook_repeated_wait_returns_early", isSlow: true},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 	{id: "runbook-15", script: "runbook_read_error_counts_as_lost_range"},
 	{id: "K10", script: "format_with_emptied_registry", isDeterministic: true},
@@ -56,15 +55,11 @@ var openBugs = []bug{
 	{id: "admin-5", script: "admin_init_moves_disk", isDeterministic: true},
 	{id: "admin-7", script: "admin_restored_first_map", isDeterministic: true},
 	{id: "admin-10", script: "admin_repeated_add_chain_fails", isDeterministic: true},
-	{id: "runbook-2", script: "runbook_undrain_retires_server", isDeterministic: true},
 	{id: "runbook-6", script: "runbook_spare_by_address_shares_host", isDeterministic: true},
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
-	{id: "runbook-17", script: "runbook_drain_skips_retiring_server"},
 	{id: "public-3", script: "public_foreign_cluster", argument: "registry"},
 	{id: "public-4", script: "public_foreign_cluster", argument: "client", isDeterministic: true},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
-	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_clients", isDeterministic: true},
-	{id: "upgrade-5", script: "upgrade_rebuild_refuses_server_without_map", isDeterministic: true},
 	{id: "upgrade-9", script: "upgrade_damaged_registry_node_stalls_chain"},
 	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
 	{id: "upgrade-13", script: "upgrade_add_chain_of_old_servers", needs: "40110fd"},
@@ -73,6 +68,7 @@ var openBugs = []bug{
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
+	{id: "K26", unreproduced: "simulation seed 46155212 showed it, and no longer does"},
 	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
 	{id: "core-2", script: "core_head_accepts_no_connection"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
@@ -86,9 +82,9 @@ var openBugs = []bug{
 	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
 	{id: "K23", unreproduced: "it is a computed bound, which no trial has reached"},
 	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
-	{id: "K26", unreproduced: "simulation seeds 9100767 and 46155212 showed it, and no longer do"},
 
 	// Clients and tools
+	{id: "gateway-10", unreproduced: "this remainder was inferred from the source of the AWS CLI"},
 	{id: "client-3", script: "client_cancellation_ignored_while_delivering", isDeterministic: true},
 	{id: "client-4", script: "client_follow_sleeps_after_outage", isDeterministic: true},
 	{id: "client-5", script: "client_position_file_stale_with_slow_consumer", isDeterministic: true},
@@ -108,6 +104,7 @@ var openBugs = []bug{
 	{id: "K6", script: "files_idle_writer_of_other_account", isDeterministic: true},
 
 	// Tokens
+	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
 	{id: "upgrade-6", script: "upgrade_restart_accepts_revoked_token"},
 	{id: "upgrade-10", script: "upgrade_keep_tokens_ignored", isDeterministic: true},
 	{id: "upgrade-14", script: "upgrade_token_record_torn", isDeterministic: true},
@@ -119,7 +116,6 @@ var openBugs = []bug{
 	{id: "names-9", script: "names_usage_from_lagging_member", needs: "iptables"},
 	{id: "names-12", script: "names_filtered_usage_hides_truncation", isDeterministic: true},
 	{id: "public-6", script: "public_clock_step", argument: "usage", isDeterministic: true, needs: "vdso"},
-	{id: "status-1", unreproduced: "no script has been written"},
 	{id: "status-2", script: "status_appends_continue_without_registry", isDeterministic: true},
 	{id: "status-3", script: "status_two_copies_on_stopped_chain", isDeterministic: true},
 	{id: "status-4", script: "status_free_space_counted_twice", isDeterministic: true, needs: "tmpfs"},
