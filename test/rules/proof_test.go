@@ -97,3 +97,19 @@ func TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch(t *testing.T) {
 		s.sendWrite(forwarded).expectNextChain(7)
 	})
 }
+
+func TestR4RepeatedReservationRestoresACopyThatOnlyTheIndexLists(t *testing.T) {
+	runScript(t, func(s *script) {
+		reservation := s.newWrite(record.KindReserve, "prefix", 0, "")
+		reservation.Length = 100
+		reserved := s.sendWrite(reservation).expectReceipt()
+		s.sleep(settleDuration)
+		s.restartAll()
+		s.sleep(settleDuration)
+		for _, path := range s.c.listLogFiles(1, ".log") {
+			s.c.disks.Delete(path)
+		}
+		expectEqual(s, "receipt of the reservation", s.sendWrite(reservation.asRetry()).expectReceipt(), reserved)
+		expectEqual(s, "segment count", len(s.c.listLogFiles(1, ".log")), 1)
+	})
+}

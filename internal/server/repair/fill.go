@@ -77,16 +77,27 @@ func (r *Repairer) Fill(target protocol.LogRange) (err error) {
 	return nil
 }
 
-// AnswerFill is Fill, unless a pack or the index has the one record that request needs.
+// AnswerFill is Fill, unless a pack or the metadata of the batch has the one record that request needs.
 func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
 	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
 		return nil
 	}
 	// If the batch is damaged, background repair restores it. If it is lost, each fill would scan its segment in vain.
-	if request.NeedsOnlyIndex && r.Store.State(request.Log).Indexed.Contains(request.Range) {
+	if request.NeedsOnlyIndex && r.hasRecords(request.LogRange) {
 		return nil
 	}
 	return r.Fill(request.LogRange)
+}
+
+// hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.
+func (r *Repairer) hasRecords(target protocol.LogRange) bool {
+	stored, err := r.Store.ReadRaw(diskqueue.Live, target.Log, target.Range)
+	if err != nil {
+		return false
+	}
+	defer stored.Release()
+	_, err = batch.DecodeMetadata(stored.Bytes, target.Log, target.Range.Start)
+	return err == nil
 }
 
 // FillServer runs Fill on the server called name.

@@ -165,7 +165,7 @@ type FillRequest struct {
 	// server that has that record in a pack need not read the rest of its batch.
 	Payload rangeset.Range `json:"payload,omitzero"`
 	// NeedsOnlyIndex states that the only record that must be held has no payload. A server that
-	// has indexed the batch then holds that record, even if the payload of another is lost.
+	// has the metadata of the batch then holds that record, even if the payload of another is lost.
 	NeedsOnlyIndex bool `json:"needs_only_index,omitempty"`
 }
 
