@@ -49,10 +49,10 @@ func (t *Testbed) findChainPrefixes(ctx context.Context, chainCount int) error {
 }
 
 // AppendBlob makes one small, recorded append that is pinned to the first chain of prefix.
-// With one chain it is a plain append, which has no other chain to move to. Unlike a pinned one, its
-// retry needs no proof of absence, so P5 also covers it while no server has a complete index.
+// While records may be missing, a pinned retry waits for a proof of absence. A single chain then
+// gets a plain append, which needs none and has no other chain to move to.
 func (t *Testbed) AppendBlob(ctx context.Context, prefix string) (history.Operation, error) {
-	appended := t.Client.Append(ctx, prefix, rand.Uint64(), 1000, len(t.chainPrefixes) > 1, "")
+	appended := t.Client.Append(ctx, prefix, rand.Uint64(), 1000, len(t.chainPrefixes) > 1 || t.missingRecordsCount.Load() == 0, "")
 	if appended.Error != "" {
 		return appended, fmt.Errorf("append to %s: %s", prefix, appended.Message)
 	}
