@@ -20,7 +20,7 @@ type serverCommand struct {
 	DataDir     []string   `required:"" type:"path" sep:"none" placeholder:"DIR" help:"Data directory on a log disk; repeat it for each disk."`
 	ArchiveDir  []string   `type:"path" sep:"none" placeholder:"DIR" help:"Directory on an archive disk, which takes committed data in packs; repeat it for each disk."`
 	Registry    []string   `required:"" placeholder:"[NAME=]HOST:PORT" help:"Client addresses of the registry nodes, or of an existing etcd."`
-	FormatEmpty bool       `help:"Format empty data directories, which declares their previous disks lost."`
+	FormatEmpty bool       `help:"Format empty data directories, which declares their previous disks lost even if they hold the last copy. Prefer --format-only, which checks that."`
 	FormatOnly  bool       `help:"Format empty data directories and exit. If one may just be unmounted, it refuses unless --format-empty is given too."`
 	Reserve     byteCount  `default:"64MiB" help:"Space kept so that a full server can still change epochs."`
 	SegmentSize byteCount  `default:"256MiB" help:"Size of a segment file; the same on all servers of a chain."`
