@@ -6,20 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/ops/daemon"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
-	"github.com/rivenmoor/chainstore/internal/storage/disk"
 )
 
 const (
@@ -66,18 +61,12 @@ func replaceDisks(config daemon.Config) error {
 	if err := daemon.Format(config, true); err != nil {
 		return err
 	}
-	return removeUncheckedMarkers(config)
-}
-
-// isFormatDeferred reports whether a format waits for the last-copy check. A log disk that was mounted again cancels it.
-func isFormatDeferred(config daemon.Config) bool {
-	return slices.ContainsFunc(config.ListDirectories(), hasUncheckedMarker) &&
-		!slices.ContainsFunc(config.Directories, func(directory string) bool { return hasContent(directory) && !hasUncheckedMarker(directory) })
+	return inspectDirectories(config).removeMarkers()
 }
 
 // completeDeferredFormat formats the marked directories. Any other empty one has lost its mount since.
-func completeDeferredFormat(config daemon.Config) error {
-	isUnmounted := func(directory string) bool { return !hasContent(directory) && !hasUncheckedMarker(directory) }
+func completeDeferredFormat(config daemon.Config, states directoryStates) error {
+	isUnmounted := func(directory string) bool { return states[directory] == directoryState{} }
 	config.Directories = slices.DeleteFunc(slices.Clone(config.Directories), isUnmounted)
 	config.ArchiveDirectories = slices.DeleteFunc(slices.Clone(config.ArchiveDirectories), isUnmounted)
 	if len(config.Directories) == 0 {
@@ -89,8 +78,8 @@ func completeDeferredFormat(config daemon.Config) error {
 // waitForFormatCheck returns once no format is deferred, or ctx ends.
 // Until the server answers, its chain cannot count its previous disks as lost.
 func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
-	if config.FormatEmpty || !isFormatDeferred(config) {
-		return removeUncheckedMarkers(config)
+	if states := inspectDirectories(config); config.FormatEmpty || !states.isFormatDeferred(config) {
+		return states.removeMarkers()
 	}
 	store, err := config.OpenRegistry()
 	if err != nil {
@@ -99,11 +88,12 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 	defer store.Close()
 	for loggedMessage := ""; ; {
 		err := checkServerIsReplaceable(ctx, config, store)
-		if !isFormatDeferred(config) {
-			return removeUncheckedMarkers(config)
+		states := inspectDirectories(config)
+		if !states.isFormatDeferred(config) {
+			return states.removeMarkers()
 		}
 		if err == nil {
-			return completeDeferredFormat(config)
+			return completeDeferredFormat(config, states)
 		}
 		if err.Error() != loggedMessage {
 			loggedMessage = err.Error()
@@ -115,24 +105,7 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 	}
 }
 
-func hasContent(directory string) bool {
-	entries, _ := os.ReadDir(directory) // daemon.Format reports an unreadable directory.
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return disk.IsContent(entry.Name()) })
-}
-
-func hasUncheckedMarker(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, disk.UncheckedMarkerName))
-	return err == nil
-}
-
-func removeUncheckedMarkers(config daemon.Config) (err error) {
-	for _, directory := range config.ListDirectories() {
-		if hasUncheckedMarker(directory) {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, disk.UncheckedMarkerName)), filesystem.OS{}.SyncDirectory(directory))
-		}
-	}
-	return err
-}
+func hasContent(directory string) bool { return readDirectoryState(directory).hasContent }
 
 // checkServerIsReplaceable fails if the server's previous disks may hold the last copy of something.
 func checkServerIsReplaceable(ctx context.Context, config daemon.Config, store *etcdregistry.Client) error {

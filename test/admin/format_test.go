@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -27,11 +28,16 @@ func TestLogDiskReturnsAfterAFormatWithoutTheRegistry(t *testing.T) {
 	c.Kill(name, "registry-0")
 	testutil.RequireNoError(t, os.Rename(directory, directory+".unmounted"))
 	c.Run(append(c.BuildNodeArguments(name), "--format-only")...)
-	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, os.Rename(directory, directory+".hidden"))
 	testutil.RequireNoError(t, os.Rename(directory+".unmounted", directory))
 	c.Restart("registry-0")
 	c.Restart(name)
 	if actual := listDisks(); !slices.Equal(actual, expected) {
 		t.Errorf("disks = %q, expected %q", actual, expected)
 	}
+
+	// A later start without the mount uncovers the marker of the cancelled format.
+	c.Kill(name)
+	testutil.RequireNoError(t, errors.Join(os.Rename(directory, directory+".unmounted"), os.Rename(directory+".hidden", directory)))
+	c.ExpectFailure("mount the disks", c.BuildNodeArguments(name)...)
 }

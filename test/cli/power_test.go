@@ -13,7 +13,7 @@ import (
 
 func TestPowerLossOfTheClient(t *testing.T) {
 	t.Parallel()
-	runSubtests(t, startCluster(t, 1), map[string]func(*shell){"staged file": testStagedFileSurvives, "download": testDownloadSurvives})
+	runSubtests(t, startCluster(t, 1), map[string]func(*shell){"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives})
 }
 
 // mountDisk mounts a new ext4 at "disk". cutPower drops what is not synced, and mounts it again.
@@ -51,4 +51,15 @@ func testDownloadSurvives(s *shell) {
 	s.run("get", "-r", "download", "disk/copy")
 	cutPower()
 	s.checkFiles("disk/copy", map[string]string{"sub/a": "content"})
+}
+
+func testMarkedRunSurvives(s *shell) {
+	cutPower := s.mountDisk()
+	files := map[string]string{"disk/run/summary": "small", "disk/run/log": "", "disk/run/done": ""}
+	s.writeFiles(files)
+	writer := s.openFile("disk/run/log", os.O_WRONLY)
+	s.newCommand("sync", "disk/run", "marked", "--marker", "done", "--settle", "0s").requireExit("unwritten")
+	testutil.RequireNoError(s, writer.Close())
+	cutPower()
+	s.checkFiles("disk/run", map[string]string{"summary": "small", "log": "", "done": ""})
 }

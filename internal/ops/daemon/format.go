@@ -33,7 +33,7 @@ func Format(config Config, replacesLogDisks bool) error {
 	return store.Close()
 }
 
-// DeferFormat applies the checks of a Format that replaces log disks, but only marks the directories that it would format.
+// DeferFormat applies the checks of a Format that replaces log disks, but only marks the directories.
 func DeferFormat(config Config) error {
 	if err := checkNoDiskIsMissing(config, true); err != nil {
 		return err

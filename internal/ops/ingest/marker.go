@@ -38,6 +38,7 @@ type markerGate struct {
 	// That is a time of the local clock, because the clock of a file server may be slow.
 	files                     fingerprintSet
 	quietStart, nextCheckTime time.Time
+	flushTime                 time.Time
 	// obstacle says why the gate is closed.
 	obstacle error
 }
@@ -114,8 +115,7 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		return nil
 	}
 	if g.files == nil || !maps.Equal(files, g.files) {
-		// A marker may become durable long before the data of the files that it declares complete.
-		g.tree.Flush()
+		g.flush()
 		g.quietStart = time.Now()
 	}
 	g.files = files
@@ -124,6 +124,12 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		return nil
 	}
 	return files
+}
+
+// flush is needed because a marker may become durable long before the data of the files that it declares complete.
+func (g *markerGate) flush() {
+	g.tree.Flush()
+	g.flushTime = time.Now()
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
@@ -150,6 +156,9 @@ func (g *markerGate) close(obstacle error, nextCheckTime time.Time) {
 func (g *markerGate) surveyTree(ctx context.Context) (files fingerprintSet, err error) {
 	if err := g.checkMarker(); err != nil {
 		return nil, err
+	}
+	if time.Since(g.flushTime) > probeInterval {
+		g.flush()
 	}
 	if openFile := g.openFile.Swap(nil); openFile != nil {
 		if err := g.checkComplete(*openFile); errors.Is(err, transfer.ErrSourceOpen) {

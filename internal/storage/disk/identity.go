@@ -219,21 +219,22 @@ func (d *Disk) createDataDirectory() error {
 	return d.makeDurableDirectory(root, elements...)
 }
 
-// UncheckedMarkerName is an empty file that marks a data directory whose previous disk may
-// have had a last copy. The caller checks that, formats the directory and removes the file.
+// UncheckedMarkerName is an empty file that marks the data directories of a server whose previous
+// disks may have had a last copy. The caller checks that, formats the empty ones and removes the file.
 const UncheckedMarkerName = "format-unchecked"
 
-// MarkUnchecked creates the file UncheckedMarkerName in each empty or absent directory of
-// config. It changes no identity, so every previous disk can still return.
+// MarkUnchecked creates the file UncheckedMarkerName in each directory of
+// config, and the directory if it is absent. It changes no identity, so every previous disk can still return.
 func MarkUnchecked(config Config) error {
 	s := NewSet(config)
 	for _, directory := range s.listDirectories() {
 		d := s.newDisk(knownDisk{Path: filepath.Clean(directory)})
 		names, err := d.listContent()
 		if err == nil && len(names) == 0 {
-			if err = d.createDataDirectory(); err == nil {
-				err = d.createUncheckedMarker()
-			}
+			err = d.createDataDirectory()
+		}
+		if err == nil {
+			err = d.createUncheckedMarker()
 		}
 		if err != nil {
 			return fmt.Errorf("data directory %q: %w", directory, err)
