@@ -21,6 +21,7 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
+	{id: "local-4", script: "local_foreign_segment_truncated", needs: "tmpfs"},
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
 	{id: "storage-3", script: "storage_uncommitted_tail_blocks_repair"},
 	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
@@ -41,6 +42,7 @@ var openBugs = []bug{
 	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
 
 	// Verification and declared losses
+	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "admin-2", script: "admin_verify_passes_absent_replica", isDeterministic: true, needs: "nft"},
 	{id: "admin-3", script: "admin_verify_false_data_lost", isDeterministic: true},
 	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
