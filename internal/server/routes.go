@@ -65,6 +65,9 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypePatch:     {access.Replicate, record.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
 		protocol.TypeListPacks: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ListPacks)},
 		protocol.TypeFetchPack: {access.Replicate, smallRequestBytes, true, handleJSON(s.handlePackFetch)},
+
+		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
+		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
 	}
 }
 

@@ -100,10 +100,10 @@ func New(config Config) (*Server, error) {
 	if err := s.loadClusterMap(); err != nil {
 		return nil, fmt.Errorf("load the stored cluster map: %w", err)
 	}
-	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology})
 	s.repairer = repair.New(repair.Config{
 		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Store: config.Store, Topology: s.topology, Epochs: s.epochs,
 	})
+	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged})
 	slotConfig := handover.Config{Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, Finder: s.finder}
 	s.slots = handover.NewResolver(slotConfig)
 	slotConfig.Runtime = s.tasks

@@ -40,12 +40,25 @@ type CommittedLength struct {
 // excludes reports whether the byte at offset will never be visible.
 func (c CommittedLength) excludes(offset uint64) bool { return c.IsFinal && offset >= c.Bytes }
 
+// isAbandoned reports whether each byte of ranges was declared lost or will never be visible.
+func (c CommittedLength) isAbandoned(ranges rangeset.Set) bool {
+	needed := ranges.Subtract(c.Lost)
+	return len(needed) == 0 || c.excludes(needed[0].Start)
+}
+
+// findCommitted knows of nothing committed before StartArchiver. It must be called without the mutex.
+func (s *Store) findCommitted(log cluster.EpochID) CommittedLength {
+	if find := s.committedSource.Load(); find != nil {
+		return (*find)(log)
+	}
+	return CommittedLength{}
+}
+
 // archiver moves committed batches from segments into packs. One task finds and plans the packs in log
 // order, and each is then written by a job, of which an archive disk has one at a time.
 type archiver struct {
 	*Store
-	findCommitted func(cluster.EpochID) CommittedLength
-	wakeup        task.Wakeup
+	wakeup task.Wakeup
 
 	// Store.mutex guards the fields below.
 	// candidates has each log that may need the archiver.
@@ -92,12 +105,12 @@ type window struct {
 // StartArchiver starts to pack what findCommitted reports, if the store has archive disks. It must be
 // called once, after Recover. findCommitted must not block, and is called without a lock of the store.
 func (s *Store) StartArchiver(findCommitted func(cluster.EpochID) CommittedLength) {
+	s.committedSource.Store(&findCommitted)
 	if !s.disks.HasArchive() {
 		return
 	}
 	a := &archiver{
-		Store: s, findCommitted: findCommitted,
-		candidates: map[cluster.EpochID]bool{}, retryTimes: map[logOffset]time.Time{}, progressTime: s.runtime.Now(),
+		Store: s, candidates: map[cluster.EpochID]bool{}, retryTimes: map[logOffset]time.Time{}, progressTime: s.runtime.Now(),
 	}
 	s.withMutex(func() {
 		s.archiver.Store(a)

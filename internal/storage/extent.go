@@ -24,7 +24,7 @@ type extent struct {
 	damaged rangeset.Set
 	// builder is the index until the catalog has it.
 	builder *index.Builder
-	// latestAttempt is the file of a restore that has not replaced segment, or nil. It needs lockExtent.
+	// latestAttempt is the file of a restore that has not replaced segment, or nil. A change needs lockExtent too.
 	latestAttempt *restoreAttempt
 	// isWholeFile is true if the segment has no other bytes that recovery must examine.
 	isWholeFile bool
@@ -76,6 +76,8 @@ type logTable struct {
 	extents []*extent
 	// packed is the union of the extents that are packs.
 	packed rangeset.Set
+	// recycledEnd is the highest end of a segment that this process may have made a spare file.
+	recycledEnd uint64
 	// isDamageStale is true if Damaged must be computed again.
 	isDamageStale bool
 	// regressionCount is shared by all tables of the store.

@@ -56,8 +56,9 @@ func TestCombinedFaultsWithPacks(t *testing.T) {
 }
 
 // In the first seed a disk returns during a report, and in the second an invalid block has an intact run.
+// In the third, a batch of a destroyed pack is written again while a spare file has its earlier copy.
 func TestRegressionSeedsWithPacks(t *testing.T) {
-	for _, seed := range []uint64{1539, 6457} {
+	for _, seed := range []uint64{1539, 6457, 422} {
 		if err := newFaultRun(seed).addArchive().run(); err != nil {
 			t.Errorf("seed=%d: %v", seed, err)
 		}
@@ -421,7 +422,7 @@ func (l *modelLog) scanDevice(disks *memoryfilesystem.FileSystem) (intact ranges
 		start, isSegment := l.parseSegmentPath(path)
 		if id, isPack := l.parsePackPath(path); isPack {
 			reader := pack.Reader{ID: id, File: bytes.NewReader(data)}
-			header, err := reader.ReadHeader()
+			header, err := reader.GuessHeader()
 			if err != nil {
 				return
 			}

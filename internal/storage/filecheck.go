@@ -17,56 +17,52 @@ import (
 
 // fileCheckState is guarded by Store.mutex.
 type fileCheckState struct {
-	// Each of uncheckedDisks has a task that checks its files. That task starts again for requestedDisks.
-	uncheckedDisks, requestedDisks []*disk.Disk
+	// checks holds at most one per disk. Each has a task, which removes it when it is done.
+	checks []*diskCheck
 	// unindexed has at least the current extents with needsRestoredIndex.
 	unindexed []*extent
 }
 
-// startFileCheck has checkFiles run from its start in the background. It needs the mutex.
+type diskCheck struct {
+	disk    *disk.Disk
+	pending []*extent
+}
+
+// startFileCheck marks the extents on d as Damaged whose file is absent or too short, and rebuilds absent
+// index files. It runs in the background, so that it does not delay the start. It needs the mutex.
 func (s *Store) startFileCheck(d *disk.Disk) {
-	state := &s.fileCheck
-	state.requestedDisks = append(slices.DeleteFunc(state.requestedDisks, func(other *disk.Disk) bool { return other == d }), d)
-	if slices.Contains(state.uncheckedDisks, d) {
-		return
-	}
-	state.uncheckedDisks = append(state.uncheckedDisks, d)
-	s.tasks.Start(func() {
-		for s.takeFileCheckRequest(d) {
-			s.checkFiles(d)
-		}
-	})
-}
-
-// takeFileCheckRequest counts d as checked if it returns false.
-func (s *Store) takeFileCheckRequest(d *disk.Disk) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	state := &s.fileCheck
-	isSame := func(other *disk.Disk) bool { return other == d }
-	if !slices.Contains(state.requestedDisks, d) {
-		state.uncheckedDisks = slices.DeleteFunc(state.uncheckedDisks, isSame)
-		return false
-	}
-	state.requestedDisks = slices.DeleteFunc(state.requestedDisks, isSame)
-	return true
-}
-
-// checkFiles marks the extents on d as Damaged whose file is absent or too short, and rebuilds absent index files.
-func (s *Store) checkFiles(d *disk.Disk) {
 	var extents []*extent
-	s.withMutex(func() {
-		for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
-			for _, e := range s.logs[log].extents {
-				if e.segment.Disk == d && e.builder == nil {
-					extents = append(extents, e)
-				}
+	for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
+		for _, e := range s.logs[log].extents {
+			if e.segment.Disk == d && e.builder == nil {
+				extents = append(extents, e)
 			}
 		}
-	})
-	for _, e := range extents {
-		s.tasks.RetryUntilStopped("checking a file failed", func() error { return s.checkExtentFiles(e, d) })
 	}
+	if position := slices.IndexFunc(s.fileCheck.checks, func(check *diskCheck) bool { return check.disk == d }); position >= 0 {
+		s.fileCheck.checks[position].pending = extents
+		return
+	}
+	check := &diskCheck{d, extents}
+	s.fileCheck.checks = append(s.fileCheck.checks, check)
+	s.tasks.Start(func() {
+		for e := s.takePendingExtent(check); e != nil; e = s.takePendingExtent(check) {
+			s.tasks.RetryUntilStopped("checking a file failed", func() error { return s.checkExtentFiles(e, d) })
+		}
+	})
+}
+
+// takePendingExtent ends check if it returns nil.
+func (s *Store) takePendingExtent(check *diskCheck) *extent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(check.pending) == 0 {
+		s.fileCheck.checks = slices.DeleteFunc(s.fileCheck.checks, func(other *diskCheck) bool { return other == check })
+		return nil
+	}
+	next := check.pending[0]
+	check.pending = check.pending[1:]
+	return next
 }
 
 func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
@@ -157,7 +153,7 @@ func (s *Store) ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, i
 			failed = append(failed, d)
 		}
 	}
-	isPending := func(d *disk.Disk) bool { return d.IsUsable() && !slices.Contains(failed, d) }
+	isPending := func(check *diskCheck) bool { return check.disk.IsUsable() && !slices.Contains(failed, check.disk) }
 	if len(failed) > 0 {
 		for log, table := range s.logs {
 			for _, e := range table.extents {
@@ -171,5 +167,5 @@ func (s *Store) ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, i
 	for log, list := range ranges {
 		unreliable[log] = rangeset.Collect(list)
 	}
-	return unreliable, s.catalog.IsReady() && !slices.ContainsFunc(s.fileCheck.uncheckedDisks, isPending)
+	return unreliable, s.catalog.IsReady() && !slices.ContainsFunc(s.fileCheck.checks, isPending)
 }

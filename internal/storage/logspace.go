@@ -221,5 +221,5 @@ func (a *archiver) movePack(e *extent, job *archiveJob) error {
 	if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
 		return err
 	}
-	return a.switchPack(e, job.target)
+	return a.switchPack(e, job.target, nil)
 }

@@ -67,6 +67,9 @@ func (r *restorer) overwriteBatches(file filesystem.File, damage rangeset.Set) (
 			}
 		}
 	}
+	if r.hasFetchedPart {
+		return nil, errNeedsNewFile // This file is the only one that will have all valid blocks of that batch.
+	}
 	return written, nil
 }
 

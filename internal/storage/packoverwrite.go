@@ -63,10 +63,11 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 	e := o.view.extent
 	var damage rangeset.Set
 	s.withMutex(func() { damage = e.damaged })
-	if _, err := o.repairBlocks(rangeset.Set{{End: pack.BlockBytes}}, fetch); err != nil {
+	invalidHeader, err := o.repairBlocks(rangeset.Set{{End: pack.BlockBytes}}, fetch)
+	if err != nil {
 		return err
 	}
-	header, err := o.reader.ReadHeader()
+	header, err := o.reader.RecoverHeader()
 	if errors.Is(err, pack.ErrCorrupt) {
 		return errors.Join(errNoValidBlock, err)
 	} else if err != nil {
@@ -77,6 +78,7 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 	if err != nil {
 		return err
 	}
+	invalid = invalid.Union(invalidHeader)
 	// Even without a write, since an earlier process may have left valid blocks unsynced.
 	if err := o.sync(); err != nil {
 		return err

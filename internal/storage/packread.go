@@ -240,7 +240,7 @@ func readSummary(view extentView) (summary *index.Summary, err error) {
 
 func readPackSummary(class diskqueue.Class, file segment.Segment) (summary *index.Summary, err error) {
 	err = file.WithPackReader(class, func(reader pack.Reader) error {
-		header, err := reader.ReadHeader()
+		header, err := reader.RecoverHeader()
 		if err == nil {
 			summary, err = reader.ReadSummary(header)
 		}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -62,6 +63,7 @@ func (s *Store) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool
 
 // ReceivePack makes the store hold the pack id, whose batches are committed. If it has that pack, it fetches
 // only the invalid blocks. Otherwise it copies the file to an archive disk, continuing an earlier attempt.
+// A block that no copy supplies leaves its batches Damaged, and is reported as an error.
 // The files that had a part of the range stay until reclamation has read the new one back.
 func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
 	incoming := s.beginIncoming(id)
@@ -87,9 +89,14 @@ func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
 		if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
 			return err
 		}
+		damaged := writer.listDamagedBatches(header)
 		// A batch that is stored in the range meanwhile must not cost the transfer.
 		for attemptCount := 1; ; attemptCount++ {
-			if err := s.installReceivedPack(writer.target); !errors.Is(err, errExtentsChanged) || attemptCount == disk.AttemptCount {
+			err := s.installReceivedPack(writer.target, damaged)
+			if err == nil && len(writer.invalid) > 0 {
+				return newNoValidBlockError(id, writer.invalid)
+			}
+			if !errors.Is(err, errExtentsChanged) || attemptCount == disk.AttemptCount {
 				return err
 			}
 		}
@@ -134,7 +141,8 @@ func (s *Store) runIncoming(incoming *incomingPack, file segment.Segment, work f
 }
 
 // fetchValidBlocks returns a range of a pack's file, with each block from the first peer whose copy is
-// valid. A block's checksum covers the log, the pack's range and its own offset. The caller releases data.
+// valid. A block's checksum covers the log, the pack's range and its own offset. A block that is invalid in every
+// copy has the first bytes that are not all zeros, since records in it have their own checksums. The caller releases data.
 func fetchValidBlocks(id pack.ID, blocks rangeset.Range, fetch FetchPack) (data *buffer.Buffer, invalid rangeset.Set) {
 	invalid = rangeset.Set{blocks}
 	for copied := range fetch(blocks) {
@@ -146,7 +154,13 @@ func fetchValidBlocks(id pack.ID, blocks rangeset.Range, fetch FetchPack) (data 
 			data = copied
 		} else {
 			for _, r := range invalid {
-				copy(data.Bytes[r.Start-blocks.Start:r.End-blocks.Start], copied.Bytes[r.Start-blocks.Start:])
+				for offset := r.Start; offset < r.End; offset += pack.BlockBytes {
+					current := data.Bytes[offset-blocks.Start:][:pack.BlockBytes]
+					candidate := copied.Bytes[offset-blocks.Start:][:pack.BlockBytes]
+					if len(id.FindInvalidBlocks(candidate, offset)) == 0 || bytes.Count(current, []byte{0}) == pack.BlockBytes {
+						copy(current, candidate)
+					}
+				}
 			}
 			copied.Release()
 		}
@@ -162,12 +176,30 @@ func newNoValidBlockError(id pack.ID, invalid rangeset.Set) error {
 }
 
 func fetchHeader(id pack.ID, fetch FetchPack) (pack.Header, error) {
-	block, invalid := fetchValidBlocks(id, rangeset.Range{End: pack.BlockBytes}, fetch)
-	defer block.Release()
-	if len(invalid) > 0 {
-		return pack.Header{}, newNoValidBlockError(id, invalid)
+	header, err := pack.Reader{ID: id, File: fetchedPack{id, fetch}}.RecoverHeader()
+	if errors.Is(err, pack.ErrCorrupt) {
+		err = errors.Join(errNoValidBlock, err)
 	}
-	return id.DecodeHeader(block.Bytes)
+	return header, err
+}
+
+// fetchedPack reads whole blocks of the file of a pack that peers have.
+type fetchedPack struct {
+	id    pack.ID
+	fetch FetchPack
+}
+
+func (p fetchedPack) ReadAt(destination []byte, offset int64) (count int, err error) {
+	for part := range slices.Chunk(destination, receiveChunkBytes) {
+		start := uint64(offset) + uint64(count)
+		data, invalid := fetchValidBlocks(p.id, rangeset.Range{Start: start, End: start + uint64(len(part))}, p.fetch)
+		if data == nil {
+			return count, newNoValidBlockError(p.id, invalid)
+		}
+		count += copy(part, data.Bytes)
+		data.Release()
+	}
+	return count, nil
 }
 
 // prepareReception fetches the header, and chooses the file.
@@ -183,6 +215,13 @@ func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWrite
 	extents := s.logs[id.Log].listExtentsIn(id.Range)
 	for _, e := range extents {
 		generation = max(generation, e.segment.Generation()+1)
+	}
+	switch {
+	case len(extents) == 0:
+		// The catalog's rows come from the summary.
+		writer.dispensable = rangeset.Range{End: header.LocateSummary().Start}
+	case extents[0].isPack:
+		writer.dispensable = selectWholeFile(header.FileBytes())
 	}
 	for _, leftover := range leftovers {
 		isUsed := slices.ContainsFunc(extents, func(e *extent) bool { return e.segment == leftover.Segment })
@@ -260,10 +299,21 @@ func (s *Store) listPackFiles(id pack.ID) (files []packFile) {
 func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 	s := w.store
 	id := w.target.PackID()
-	start, err := w.measureValidPrefix(header)
-	if err != nil {
-		return err
+	var existing *pack.Reader
+	var start uint64
+	if w.existingPath != "" {
+		file, err := w.target.Disk.Bind(w.class).Open(w.existingPath, filesystem.Direct)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		existing = &pack.Reader{ID: id, File: file}
+		if start, err = w.measureValidPrefix(*existing, header); err != nil {
+			return err
+		}
 	}
+	fetch = w.addLocalBlocks(fetch, existing)
+	var err error
 	// Store.mutex guards writtenEnd and err.
 	writtenEnd := start
 	chunkCount := (header.FileBytes() - start + receiveChunkBytes - 1) / receiveChunkBytes
@@ -280,10 +330,11 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 		switch {
 		case s.waitUntil(0, hasFailed):
 			data.Release()
-		case len(invalid) > 0:
+		case data == nil || len(invalid.Subtract(rangeset.Set{}.Add(w.dispensable))) > 0:
 			data.Release()
 			chunkErr = newNoValidBlockError(id, invalid)
 		default:
+			w.invalid = w.invalid.Union(invalid)
 			chunkErr = w.writeAndSyncChunk(data, blocks)
 		}
 		s.update(func() {
@@ -292,6 +343,47 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 		})
 	})
 	return err
+}
+
+// addLocalBlocks extends fetch with the blocks that the new file replaces: those of existing, which may be nil,
+// and those of the pack that the catalog names. If no peer answers it yields nothing, which interrupts the transfer.
+func (w *packWriter) addLocalBlocks(fetch FetchPack, existing *pack.Reader) FetchPack {
+	return func(blocks rangeset.Range) iter.Seq[*buffer.Buffer] {
+		return func(yield func(*buffer.Buffer) bool) {
+			hasAnswer := false
+			for data := range fetch(blocks) {
+				hasAnswer = true
+				if !yield(data) {
+					return
+				}
+			}
+			if !hasAnswer {
+				return
+			}
+			if existing != nil {
+				data := buffer.Get(int(blocks.Length()))
+				if existing.ReadBlocks(data.Bytes, blocks.Start) != nil {
+					data.Release()
+				} else if !yield(data) {
+					return
+				}
+			}
+			if data, err := w.store.ReadPack(diskqueue.Requester{Class: w.class}, w.target.PackID(), blocks); err == nil {
+				yield(data)
+			}
+		}
+	}
+}
+
+// listDamagedBatches returns the batches that depend on w.invalid, once the file has its name.
+func (w *packWriter) listDamagedBatches(header pack.Header) (damaged rangeset.Set) {
+	if len(w.invalid) > 0 && w.target.WithPackReader(w.class, func(reader pack.Reader) (err error) {
+		damaged, err = reader.ListAffectedBatches(header, w.invalid)
+		return err
+	}) != nil {
+		return rangeset.Set{w.target.PackID().Range}
+	}
+	return damaged
 }
 
 // writeAndSyncChunk syncs only if blocks reaches a multiple of receiveSyncBytes.
@@ -306,16 +398,7 @@ func (w *packWriter) writeAndSyncChunk(data *buffer.Buffer, blocks rangeset.Rang
 }
 
 // measureValidPrefix reads what an earlier attempt has left on the device.
-func (w *packWriter) measureValidPrefix(header pack.Header) (sizeBytes uint64, err error) {
-	if w.existingPath == "" {
-		return 0, nil
-	}
-	file, err := w.target.Disk.Bind(w.class).Open(w.existingPath, filesystem.Direct)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	reader := pack.Reader{ID: w.target.PackID(), File: file}
+func (w *packWriter) measureValidPrefix(reader pack.Reader, header pack.Header) (sizeBytes uint64, err error) {
 	for sizeBytes < header.FileBytes() {
 		blocks := rangeset.Range{Start: sizeBytes, End: min(sizeBytes+packChunkBytes, header.FileBytes())}
 		invalid, err := w.store.findInvalidBlocks(reader, blocks, w.onProgress)
@@ -331,11 +414,11 @@ func (w *packWriter) measureValidPrefix(header pack.Header) (sizeBytes uint64, e
 }
 
 // installReceivedPack makes the catalog name file, and leaves the files that it replaces to reclamation.
-func (s *Store) installReceivedPack(file segment.Segment) error {
+func (s *Store) installReceivedPack(file segment.Segment, damaged rangeset.Set) error {
 	id := file.PackID()
 	defer s.withMutex(func() { s.requestReclamation(file.Disk, id.Log) }) // The file may end up unused.
 	if view, _ := s.viewExtent(id.Log, id.Start); view.isPack && view.Range == id.Range {
-		return s.switchPack(view.extent, file)
+		return s.switchPack(view.extent, file, damaged)
 	}
 	s.waitUntil(indexWaitTimeout, func() bool {
 		extents := s.logs[id.Log].listExtentsIn(id.Range)
@@ -344,19 +427,16 @@ func (s *Store) installReceivedPack(file segment.Segment) error {
 		})
 		return !slices.ContainsFunc(extents, func(e *extent) bool { return e.builder != nil })
 	})
-	var committed CommittedLength
-	if a := s.archiver.Load(); a != nil {
-		committed = a.findCommitted(id.Log)
-	}
+	committed := s.findCommitted(id.Log)
 	if err := cmp.Or(s.splitExtent(id.Log, id.Start, committed), s.splitExtent(id.Log, id.End, committed)); err != nil {
 		return err
 	}
-	_, removed, err := s.replaceWithPack(file)
+	_, removed, err := s.replaceWithPack(file, damaged)
 	s.withMutex(func() { s.requestReclamationOf(removed) })
 	switch {
 	case err == nil:
 		s.logger.Info("received a pack", "log", id.Log, "range", id.Range, "path", file.Path())
-	case errors.Is(err, errExtentsChanged), filesystem.IsNoSpace(err), filesystem.IsResourceShortage(err):
+	case errors.Is(err, errExtentsChanged), errors.Is(err, errNoValidBlock), filesystem.IsNoSpace(err), filesystem.IsResourceShortage(err):
 	case !s.State(id.Log).Indexed.Contains(id.Range):
 		// The file may become the last copy, so the disk proves no loss until recovery has adopted it.
 		file.Disk.CheckRecoveryError(err)
@@ -364,8 +444,8 @@ func (s *Store) installReceivedPack(file segment.Segment) error {
 	return err
 }
 
-// switchPack replaces the file of e with an identical one, so the catalog's other rows stay.
-func (s *Store) switchPack(e *extent, file segment.Segment) error {
+// switchPack replaces the file of e with another of the same pack, so the catalog's other rows stay.
+func (s *Store) switchPack(e *extent, file segment.Segment, damaged rangeset.Set) error {
 	view, isCurrent := s.lockExtent(e)
 	if !isCurrent {
 		return errExtentsChanged
@@ -373,7 +453,7 @@ func (s *Store) switchPack(e *extent, file segment.Segment) error {
 	defer s.unlockExtent(e)
 	// switchSegment deletes a whole file at once.
 	s.withMutex(func() { e.isWholeFile = false })
-	s.switchSegment(view, file, nil, nil)
+	s.switchSegment(view, file, damaged, nil)
 	s.withMutex(func() { s.requestReclamation(view.Segment.Disk, file.Log) })
 	return nil
 }

@@ -70,6 +70,10 @@ type packWriter struct {
 	existingPath string
 	// isReadBackDeferred leaves the read-back to reclamation, so the caller must delete no other copy.
 	isReadBackDeferred bool
+	// dispensable is the range of the file in which receive goes on after a block that no copy
+	// supplies. invalid holds those blocks.
+	dispensable rangeset.Range
+	invalid     rangeset.Set
 
 	file filesystem.File
 	// latestWrite is nil before the first chunk. err is the first failure of the writes that have been waited for.

@@ -196,7 +196,8 @@ func (s *Store) isDurableCopy(e *extent) bool {
 	var view extentView
 	isCataloged := func() bool {
 		view = e.view()
-		return len(e.listDamage()) == 0 && e.builder == nil && s.catalog.IsReady()
+		// A pack that is indexed like a segment has an invalid block, even if its batches can be reproduced.
+		return len(e.listDamage()) == 0 && e.builder == nil && view.isPack == view.Segment.IsPack() && s.catalog.IsReady()
 	}
 	if !s.waitUntil(0, isCataloged) {
 		return false

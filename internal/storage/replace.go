@@ -168,7 +168,7 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 	}
 	locked, err := s.lockSegmentExtents(log, view.Range)
 	if err != nil {
-		s.discardUnrestorableIndex(view.extent, committed)
+		s.DiscardUnrestorableIndexes(log, committed)
 		return err
 	}
 	defer s.unlockExtents(locked)
@@ -189,22 +189,6 @@ func (s *Store) splitExtent(log cluster.EpochID, offset uint64, committed Commit
 	}
 	s.removeFile(segment.FileKey{Segment: view.Segment, Index: view.Range})
 	return nil
-}
-
-// discardUnrestorableIndex has the catalog rebuilt if the index of e is lost together with a batch that no
-// repair supplies. Only that index names the rows of e, and a rebuild replaces e with its intact batches.
-func (s *Store) discardUnrestorableIndex(e *extent, committed CommittedLength) {
-	var isUnrestorable bool
-	s.withMutex(func() {
-		isUnrestorable = e.needsRestoredIndex && len(e.damaged) > 0 && committed.excludes(e.damaged[0].Start)
-	})
-	if !isUnrestorable {
-		return
-	}
-	if handle := s.catalog.AcquireReady(); handle != nil {
-		handle.Fail(fmt.Errorf("the index of log range %v is lost, and so is a batch beyond the final length %d", e.Range, committed.Bytes))
-		handle.Release()
-	}
 }
 
 // writeIndexOfPart returns no summary if the part is empty.
@@ -237,7 +221,7 @@ func (s *Store) writeIndexOfPart(view extentView, r rangeset.Range, committed Co
 // segments of its range. It deletes those only once that record is durable.
 func (s *Store) installPack(file segment.Segment) error {
 	id := file.PackID()
-	added, removed, err := s.replaceWithPack(file)
+	added, removed, err := s.replaceWithPack(file, nil)
 	if err != nil {
 		// If only the sync failed, the segments are now unused.
 		s.withMutex(func() { s.requestReclamationOf(removed) })
@@ -269,7 +253,8 @@ func (s *Store) installPack(file segment.Segment) error {
 }
 
 // replaceWithPack durably substitutes file for the extents and the gaps in its range, and deletes no file.
-func (s *Store) replaceWithPack(file segment.Segment) (added *extent, removed []summarizedExtent, err error) {
+// It replaces no extent that overlaps damaged, the batches that file lacks.
+func (s *Store) replaceWithPack(file segment.Segment, damaged rangeset.Set) (added *extent, removed []summarizedExtent, err error) {
 	id := file.PackID()
 	summary, err := readPackSummary(diskqueue.Archive, file)
 	if err != nil {
@@ -277,6 +262,9 @@ func (s *Store) replaceWithPack(file segment.Segment) (added *extent, removed []
 	}
 	defer func() { s.unlockExtents(removed) }()
 	indexed := s.State(id.Log).Indexed.Intersect(rangeset.Set{id.Range})
+	if overlap := indexed.Intersect(damaged); len(overlap) > 0 {
+		return nil, nil, fmt.Errorf("%w for range %v of %v, which is stored in a segment", errNoValidBlock, overlap[0], id)
+	}
 	for _, r := range indexed {
 		locked, err := s.lockSegmentExtents(id.Log, r)
 		if err != nil {
@@ -293,6 +281,7 @@ func (s *Store) replaceWithPack(file segment.Segment) (added *extent, removed []
 		}
 	}
 	added = newPackExtent(file)
+	added.damaged = damaged
 	return added, removed, s.replaceExtents(removed, []summarizedExtent{{added, summary}})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
@@ -12,12 +13,17 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
+
+// ErrNoValidCopy reports that a restore has kept all that it obtained, and that this was not everything.
+var ErrNoValidCopy = errors.New("no valid copy is available")
 
 // Fetch yields, one peer at a time, unverified and aligned copies of a prefix of r.
 // The consumer owns them.
@@ -25,8 +31,8 @@ type Fetch = func(r rangeset.Range) iter.Seq[[]byte]
 
 // Restore repairs the extent that contains damaged.Start with fetched batches: in place if
 // that is safe, and otherwise in a new file that also has the valid local ones. It succeeds if that extent is
-// then no longer Damaged. Otherwise it keeps what it could repair, and writes nothing
-// if that is nothing.
+// then no longer Damaged. Otherwise it keeps the batches, metadata and blocks that it could
+// repair, and writes nothing if that is nothing.
 func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch Fetch) error {
 	view, err := s.viewExtent(log, damaged.Start)
 	if err != nil {
@@ -55,6 +61,18 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	view.Requester.Class = class
 	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetch, view.Segment), scanner: segment.NewScanner(view.Slice)}
 	defer r.scanner.Close()
+	r.fetchRecords = func(part rangeset.Range) (list protocol.RecordList) {
+		list.Entries, list.End, list.IsKnown = s.ListRecords(log, part)
+		return list
+	}
+	if view.isPack {
+		r.fetch, r.fetchLocal = fetch, s.addUnusedSegments(fetchNothing, view.Segment)
+	}
+	if disk.IsAbsent(r.scanner.Err) && view.isPack {
+		s.markIndexLost(view)
+	} else if disk.IsAbsent(r.scanner.Err) {
+		s.suspectIndex(view)
+	}
 	remaining := damage
 	if attempt := e.latestAttempt; e.isPack && attempt != nil && len(attempt.damaged) > 0 {
 		// A pack is replaced only as a whole, so another copy of the same batches would achieve nothing.
@@ -69,7 +87,7 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 		}
 	}
 	if len(remaining) > 0 {
-		return fmt.Errorf("restore log %v: no valid copy of %v is available", log, remaining)
+		return fmt.Errorf("restore ranges %v of log %v: %w", remaining, log, ErrNoValidCopy)
 	}
 	return nil
 }
@@ -114,7 +132,8 @@ func (s *Store) restoreFromBatches(class diskqueue.Class, batches []*batch.Batch
 	return nil
 }
 
-// restoreAttempt is a file that a restore wrote, and the ranges that are damaged in it.
+// restoreAttempt is a file that a restore wrote, and the ranges that are damaged in it. If the files of a
+// pack already had every available byte, Segment is zero.
 type restoreAttempt struct {
 	segment.Segment
 	damaged rangeset.Set
@@ -126,6 +145,15 @@ type restorer struct {
 	view    extentView
 	fetch   Fetch
 	scanner *segment.Scanner
+	// fetchLocal, unless nil, yields the copies that count as stored already. They precede those of fetch.
+	fetchLocal Fetch
+	// fetchRecords, unless nil, describes the batches whose metadata is damaged in every copy.
+	fetchRecords FetchRecords
+	// hasFetchedBatch and hasFetchedPart are true once fetch has supplied a valid batch, or a valid
+	// part of a damaged one, that was not stored.
+	hasFetchedBatch, hasFetchedPart bool
+	// undecodable holds the spans whose entries came from fetchRecords.
+	undecodable rangeset.Set
 	// fetched holds the latest batches from peers, so that canRepairAny costs no transfer.
 	fetched []segment.Span
 	// hasMerged is true once a batch was assembled from several damaged copies.
@@ -137,7 +165,7 @@ type restorer struct {
 }
 
 // obtainSpans returns consecutive spans that start at offset: intact ones, or one
-// for which no valid copy exists.
+// for which no valid copy exists. That has the valid blocks of all copies, if its records are known.
 func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 	if len(r.fetched) > 0 && r.fetched[0].Start == offset {
 		return r.fetched
@@ -147,17 +175,28 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 		return []segment.Span{local}
 	}
 	log := r.view.Segment.Log
-	var copies [][]byte
-	for data := range r.fetch(local.Range) {
-		if copies == nil {
-			copies = append(copies, r.scanner.Peek(offset, int(min(local.Length(), batch.MaxBytes))))
+	copies := [][]byte{r.scanner.Peek(offset, int(min(local.Length(), batch.MaxBytes)))}
+	collectCopies := func(fetch Fetch) (isValid bool) {
+		for data := range fetch(local.Range) {
+			copies = append(copies, data[:min(uint64(len(data)), local.Length())])
+			if spans, isMerged := decodeCopies(copies, log, offset); len(spans) > 0 {
+				r.fetched = spans
+				r.hasMerged = r.hasMerged || isMerged
+				return true
+			}
 		}
-		copies = append(copies, data[:min(uint64(len(data)), local.Length())])
-		if spans, isMerged := decodeCopies(copies, log, offset); len(spans) > 0 {
-			r.fetched = spans
-			r.hasMerged = r.hasMerged || isMerged
-			return spans
-		}
+		return false
+	}
+	if r.fetchLocal != nil && collectCopies(r.fetchLocal) {
+		return r.fetched
+	}
+	storedCount := len(copies)
+	if collectCopies(r.fetch) {
+		r.hasFetchedBatch = true
+		return r.fetched
+	}
+	if len(copies) == 1 {
+		return []segment.Span{local}
 	}
 	// The damage ends where any copy has the next batch.
 	for _, data := range copies {
@@ -167,7 +206,53 @@ func (r *restorer) obtainSpans(offset uint64) []segment.Span {
 			}
 		}
 	}
-	return []segment.Span{local}
+	merged := r.mergePartially(local.Range, copies, storedCount)
+	if merged == nil {
+		return []segment.Span{{Range: local.Range}}
+	}
+	r.fetched = []segment.Span{{Range: merged.Range(), Batch: merged}}
+	return r.fetched
+}
+
+// mergePartially returns the first batch of damaged with the valid blocks of all copies, or nil if its
+// records are unknown. The first storedCount copies are stored already.
+func (r *restorer) mergePartially(damaged rangeset.Range, copies [][]byte, storedCount int) *batch.Batch {
+	log := r.view.Segment.Log
+	merged, err := batch.MergeMetadata(copies, log, damaged.Start)
+	if err == nil && merged.Range().End <= r.view.End {
+		_, err := batch.MergeMetadata(copies[:storedCount], log, damaged.Start)
+		r.hasFetchedPart = r.hasFetchedPart || err != nil
+	} else if merged = r.describeUndecodable(damaged, copies); merged == nil {
+		return nil
+	}
+	invalidCount := merged.MergeBlocks(copies[:storedCount])
+	if merged.MergeBlocks(copies) < invalidCount {
+		r.hasFetchedPart = true
+	}
+	return merged
+}
+
+// describeUndecodable returns the first batches of damaged with the entries of an index, or nil if none has them.
+func (r *restorer) describeUndecodable(damaged rangeset.Range, copies [][]byte) *batch.Batch {
+	if r.fetchRecords == nil {
+		return nil
+	}
+	damaged.End = min(damaged.End, damaged.Start+batch.MaxBytes)
+	list := r.fetchRecords(damaged)
+	damaged.End = min(damaged.End, list.End)
+	if cut := slices.IndexFunc(list.Entries, func(entry record.Entry) bool { return entry.Location.Batch.End > damaged.End }); cut >= 0 {
+		damaged.End = min(damaged.End, list.Entries[cut].Location.Batch.Start)
+		list.Entries = list.Entries[:cut]
+	}
+	if !list.IsKnown || damaged.IsEmpty() {
+		return nil
+	}
+	b, err := batch.NewUndecodable(copies, r.view.Segment.Log, damaged.Start, int(damaged.Length()), list.Entries)
+	if err != nil {
+		return nil
+	}
+	r.undecodable = r.undecodable.Add(damaged)
+	return b
 }
 
 // decodeCopies returns the valid batches at the start of the last copy, or else the
@@ -191,17 +276,37 @@ func decodeCopies(copies [][]byte, log cluster.EpochID, offset uint64) (spans []
 	return spans, false
 }
 
+// canRepairAny reports whether a new file would have more than the present one, or be on a usable disk instead of a failed one.
 func (r *restorer) canRepairAny(damage rangeset.Set) bool {
+	s := r.store
+	e := r.view.extent
+	var unavailable rangeset.Set
+	hasAllMetadata := true
 	for _, damaged := range damage {
 		for offset := damaged.Start; offset < damaged.End; {
-			first := r.obtainSpans(offset)[0]
-			if first.IsIntact {
-				return true
+			for _, found := range r.obtainSpans(offset) {
+				// A pack is replaced only as a whole, so its other batches are no reason to copy it.
+				isMovable := !e.isPack && (found.IsIntact || found.Batch != nil && !r.view.Segment.Disk.IsUsable())
+				if isMovable || r.hasFetchedBatch || r.hasFetchedPart {
+					return true
+				}
+				if !found.IsIntact {
+					unavailable = unavailable.Add(found.Range)
+				}
+				hasAllMetadata = hasAllMetadata && found.Batch != nil
+				offset = found.End
 			}
-			offset = first.End
 		}
 	}
-	return false
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !e.isPack {
+		return e.needsRestoredIndex && hasAllMetadata && len(r.undecodable) == 0
+	}
+	if e.latestAttempt == nil && len(unavailable) > 0 && (e.needsRestoredIndex || e.segment.Disk.IsLost()) {
+		e.latestAttempt = &restoreAttempt{damaged: unavailable}
+	}
+	return len(unavailable) == 0
 }
 
 // replaceFile rewrites the extent in its present format. It returns the ranges that are still damaged.
@@ -241,6 +346,10 @@ func (r *restorer) replaceSegment(selected *disk.Disk) (remaining rangeset.Set, 
 			return nil, err
 		}
 	}
+	if r.mayLeaveLastCopy() {
+		// The old file stays as an unused one, which reads and restores search, until the range is intact.
+		s.withMutex(func() { e.isWholeFile = false })
+	}
 	s.switchSegment(r.view, replacement, r.remaining, encodedIndex)
 	return r.remaining, nil
 }
@@ -253,8 +362,7 @@ func (r *restorer) copyToSegment(selected *disk.Disk) (copied segment.Segment, e
 	old := r.view.Segment
 	copied = segment.New(r.store.runtime, selected, old.Log, r.view.Start, old.Generation()+1)
 	if err := r.writeSegment(copied); err != nil {
-		// A file that was renamed stays, as after a crash: its fetched batches may be the last copy by now.
-		return copied, errors.Join(err, selected.FileSystem.Remove(copied.Path()+filesystem.TemporarySuffix))
+		return copied, err
 	}
 	r.removeSupersededAttempt(copied)
 	return copied, nil
@@ -298,39 +406,61 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 func (r *restorer) removeSupersededAttempt(replacement segment.Segment) {
 	e := r.view.extent
 	if previous := e.latestAttempt; previous != nil && len(r.remaining.Subtract(previous.damaged)) == 0 {
-		if previous.Disk.IsReadable() {
+		if previous.Disk != nil && previous.Disk.IsReadable() {
 			_ = previous.Disk.FileSystem.Remove(previous.Path()) // A file that stays is left to reclamation.
 		}
 	}
-	e.latestAttempt = &restoreAttempt{replacement, r.remaining}
+	r.store.withMutex(func() { e.latestAttempt = &restoreAttempt{replacement, r.remaining} })
 }
 
 // writeSegment durably copies the extent to target.
 func (r *restorer) writeSegment(target segment.Segment) error {
+	return writeSegmentFile(r.view.Requester.Class, target, func(file filesystem.File) error {
+		if err := r.copyBatches(file, target.Disk); err != nil {
+			return err
+		}
+		// A read error may end, so the extent keeps its file unless that is of no use any more.
+		if r.mayLeaveLastCopy() && !r.view.isPack && r.view.Segment.Disk.IsUsable() && !r.store.findCommitted(target.Log).isAbandoned(r.remaining) {
+			return fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", r.remaining, r.view.Segment.Path(), r.scanner.Err)
+		}
+		return nil
+	})
+}
+
+// mayLeaveLastCopy reports whether the old file may have bytes that could not be read, and that the new one lacks.
+func (r *restorer) mayLeaveLastCopy() bool {
+	return len(r.remaining) > 0 && r.scanner.HasUnreadBytes && !r.view.Segment.Disk.IsLost()
+}
+
+// writeSegmentFile gives target its name once what fill has written is durable.
+func writeSegmentFile(class diskqueue.Class, target segment.Segment, fill func(filesystem.File) error) error {
+	fileSystem := target.Disk.FileSystem
+	temporaryPath := target.Path() + filesystem.TemporarySuffix
 	var file filesystem.File
-	if err := target.Disk.TrackWrite(r.view.Requester.Class, 0, func() (err error) {
+	err := target.Disk.TrackWrite(class, 0, func() (err error) {
 		file, err = target.Create(filesystem.TemporarySuffix)
 		return err
-	}); err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := r.copyBatches(file, target.Disk); err != nil {
-		return err
-	}
-	// What could not be read this time may be the last copy, so it is not replaced with zeros.
-	if len(r.remaining) > 0 && r.scanner.HasUnreadBytes && !r.view.Segment.Disk.IsLost() {
-		return fmt.Errorf("no valid copy of %v is available, and %s may still have one: %w", r.remaining, r.view.Segment.Path(), r.scanner.Err)
-	}
-	return target.Disk.TrackWrite(r.view.Requester.Class, 0, func() error {
-		if err := file.Sync(); err != nil {
-			return err
-		}
-		if err := target.Disk.FileSystem.Rename(target.Path()+filesystem.TemporarySuffix, target.Path()); err != nil {
-			return err
-		}
-		return target.Disk.FileSystem.SyncDirectory(target.Directory())
 	})
+	if err == nil {
+		defer file.Close()
+		err = fill(file)
+	}
+	if err == nil {
+		err = target.Disk.TrackWrite(class, 0, func() error {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+			if err := fileSystem.Rename(temporaryPath, target.Path()); err != nil {
+				return err
+			}
+			return fileSystem.SyncDirectory(target.Directory())
+		})
+	}
+	if err != nil {
+		// A file that was renamed stays, as after a crash: its fetched batches may be the last copy by now.
+		return errors.Join(err, fileSystem.Remove(temporaryPath))
+	}
+	return nil
 }
 
 // copyBatches obtains and verifies each part of the extent while it writes the previous one.
@@ -359,14 +489,17 @@ func (r *restorer) copyBatches(file filesystem.File, target *disk.Disk) (err err
 func (r *restorer) appendPart(part []byte, offset uint64) []byte {
 	for len(part) < segment.ReadAheadBytes && offset < r.view.End {
 		for _, found := range r.obtainSpans(offset) {
-			if found.IsIntact {
+			if !found.IsIntact {
+				r.remaining = r.remaining.Add(found.Range)
+			}
+			if found.Batch != nil {
 				part = append(part, found.Batch.Bytes...)
 			} else {
 				// The damaged bytes are kept: with a peer's they may still form a valid batch.
-				r.remaining = r.remaining.Add(found.Range)
 				part = append(part, r.scanner.Peek(offset, int(found.Length()))...)
 			}
-			if found.Batch == nil {
+			// The catalog's rows depend on the order of a batch's records, which only its metadata states.
+			if found.Batch == nil || r.undecodable.Contains(found.Range) {
 				r.builder = nil
 			} else if r.builder != nil {
 				r.builder.Add(found.Batch)

@@ -46,7 +46,8 @@ func (s *Store) computeSpareCapacity() uint64 {
 // takeSpare returns a file for a live segment that starts with first. current is the
 // open segment that could take first, or nil. It needs the mutex.
 func (s *Store) takeSpare(first *batch.Batch, current *segmentWriter) (spare disk.Spare, isFound bool) {
-	if current != nil && current.overwritesSpare() {
+	// A batch that is written again could overwrite its own earlier copy, and recovery would trim it as old content.
+	if current != nil && current.overwritesSpare() || first.Offset < s.logs[first.Log].recycledEnd {
 		return disk.Spare{}, false
 	}
 	spare, isFound = s.disks.TakeSpare(func(spare disk.Spare) bool {
@@ -74,6 +75,7 @@ func (s *Store) retireSegments(d *disk.Disk, extents []summarizedExtent) {
 			continue
 		}
 		old := segment.Slice{Range: e.Range, Segment: e.segment}
+		s.withMutex(func() { s.logs[old.Segment.Log].recycledEnd = max(s.logs[old.Segment.Log].recycledEnd, old.End) })
 		if spare, isRenamed := s.renameToSpare(old); isRenamed {
 			retired = append(retired, retiredSegment{old, spare})
 			s.files.Invalidate(segment.FileKey{Segment: e.segment})

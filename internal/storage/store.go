@@ -111,6 +111,8 @@ type Store struct {
 	checksumErrors, archivedBytes atomic.Uint64
 	// archiver is nil until StartArchiver, and without archive disks.
 	archiver atomic.Pointer[archiver]
+	// committedSource is the argument of StartArchiver.
+	committedSource atomic.Pointer[func(cluster.EpochID) CommittedLength]
 	// hasPacks is set by the first extent that is a pack.
 	hasPacks atomic.Bool
 	// finalLengths and isRecovered are not modified after Recover.

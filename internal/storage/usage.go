@@ -77,7 +77,7 @@ func (s *Store) readPackWrites(view extentView, r rangeset.Range) (WriteSource, 
 	var summary *index.Summary
 	var batchTimes map[uint64]int64
 	err := view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
-		header, err := reader.ReadHeader()
+		header, err := reader.RecoverHeader()
 		if err == nil {
 			summary, err = reader.ReadSummary(header)
 		}

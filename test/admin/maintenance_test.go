@@ -120,7 +120,10 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(newDirectory, newDirectory+".unmounted"))
 	testutil.RequireNoError(t, os.WriteFile(newDirectory, nil, 0o600))
 	c.WaitForStatus(name, "a failed disk", func(s protocol.ServerStatus) bool { return s.Disks[1].State == protocol.DiskFailed })
-	expectText(t, c.Run("admin", "declare-lost", "disk", name, filepath.Dir(newDirectory), "--wait", "1m"), "2 complete copies (h0-s0, h2-s0)")
+	c.WaitForStatus(name, "a repair without a declaration", func(s protocol.ServerStatus) bool {
+		return s.Counters.RepairedBytes > before.Counters.RepairedBytes && s.MissingBytes != nil && *s.MissingBytes == 0
+	})
+	expectText(t, c.Run("admin", "declare-lost", "disk", name, filepath.Dir(newDirectory), "--wait", "1m"), "3 complete copies (h0-s0, h1-s0, h2-s0)")
 	load.WaitForProgress()
 	after := c.WaitForStatus(name, "one disk", func(s protocol.ServerStatus) bool { return len(s.Disks) == 1 })
 	if after.Projection.Epoch != before.Projection.Epoch || after.Counters.RepairedBytes == before.Counters.RepairedBytes {

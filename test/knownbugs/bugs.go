@@ -23,7 +23,6 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "local-4", script: "local_foreign_segment_truncated", needs: "tmpfs"},
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
-	{id: "storage-3", script: "storage_uncommitted_tail_blocks_repair"},
 	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
 	{id: "storage-10", script: "storage_smaller_segment_size_false_data_lost", isDeterministic: true},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
@@ -47,7 +46,6 @@ var openBugs = []bug{
 	{id: "admin-3", script: "admin_verify_false_data_lost", isDeterministic: true},
 	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
 	{id: "admin-9", script: "admin_declare_lost_accepts_running_server", isDeterministic: true},
-	{id: "runbook-5", script: "runbook_waive_proof_does_not_restore_listings", isDeterministic: true},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 	{id: "runbook-15", script: "runbook_read_error_counts_as_lost_range"},
 	{id: "K10", script: "format_with_emptied_registry", isDeterministic: true},

@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		{"storage/overwrite.go", "r.hasMerged || ", ""},
 	}},
 	{"R17", "Segments are deleted for a received pack that was not read back", nameScript("TestR17ReceivedPackNeverReplacesTheLastGoodCopy"), []edit{
-		{"storage/packreceive.go", "_, removed, err := s.replaceWithPack(file)", "removed, err := []summarizedExtent(nil), s.installPack(file)"},
+		{"storage/packreceive.go", "_, removed, err := s.replaceWithPack(file, damaged)", "removed, err := []summarizedExtent(nil), s.installPack(file)"},
 	}},
 	{"R18", "A transfer waits for a hung archive disk", nameScript("TestHungArchiveDiskDoesNotStopARebuild"), []edit{
 		{"storage/packreceive.go", "return s.disks.RunOnDisks([]*disk.Disk{file.Disk}, func(*disk.Disk) error {", "return func(run func() error) []error { return []error{run()} }(func() error {"},

@@ -1,11 +1,13 @@
 package batch
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
@@ -27,6 +29,41 @@ func Merge(copies [][]byte, log cluster.EpochID, offset uint64) (b *Batch, stora
 	return b, storage, nil
 }
 
+// MergeMetadata returns the batch at offset of log with valid metadata from copies, and zeros for its payloads.
+func MergeMetadata(copies [][]byte, log cluster.EpochID, offset uint64) (*Batch, error) {
+	b, _, err := mergeMetadata(copies, log, offset) // The garbage collector frees it.
+	return b, err
+}
+
+// MergeBlocks fills each block of b that is valid in copies, or in a splice of two, and returns the number of the
+// others. Those get the bytes of the first copy that has any, which a later merge may still complete.
+func (b *Batch) MergeBlocks(copies [][]byte) (invalidCount int) {
+	invalid := b.mergePayloads(copies)
+	for _, r := range invalid {
+		r.copyFirstNonZero(b.Bytes, copies)
+	}
+	return len(invalid)
+}
+
+// NewUndecodable returns lengthBytes at offset of log, in which no copy has valid metadata, as one batch with the
+// entries of an index. Its bytes are those of the first copy that has any, so Decode refuses them.
+func NewUndecodable(copies [][]byte, log cluster.EpochID, offset uint64, lengthBytes int, entries []record.Entry) (*Batch, error) {
+	b := &Batch{Header: Header{Log: log, Offset: offset}, Entries: entries, Bytes: make([]byte, lengthBytes)}
+	for index := range entries {
+		entry := &entries[index]
+		location := &entry.Location
+		payload := rangeset.Range{Start: location.Position, End: location.Position + entry.PayloadBytes()}
+		if location.Log != log || !b.Range().Contains(location.Batch) || !location.Batch.Contains(payload) ||
+			uint64(len(location.BlockChecksums)) != record.CountBlocks(entry.PayloadBytes()) {
+			return nil, newCorruptError(log, offset, "entry %d at %+v does not fit in %d bytes", index, *location, lengthBytes)
+		}
+	}
+	for start := 0; start < lengthBytes; start += Alignment {
+		region{start: start, end: start + Alignment}.copyFirstNonZero(b.Bytes, copies)
+	}
+	return b, nil
+}
+
 // MergeBlock returns the block of a payload that has the checksum expected, from copies of
 // lengthBytes that may each be damaged. It returns nil unless Merge could supply that block.
 func MergeBlock(copies [][]byte, lengthBytes int, expected checksum.Sum) []byte {
@@ -37,6 +74,15 @@ func MergeBlock(copies [][]byte, lengthBytes int, expected checksum.Sum) []byte 
 type region struct {
 	start, end int
 	expected   checksum.Sum
+}
+
+func (r region) copyFirstNonZero(destination []byte, copies [][]byte) {
+	for _, source := range copies {
+		if len(source) >= r.end && bytes.Count(source[r.start:r.end], []byte{0}) < r.end-r.start {
+			copy(destination[r.start:], source[r.start:r.end])
+			return
+		}
+	}
 }
 
 // listCandidates yields r from each copy that has all of it, and then the splices of each two.
@@ -117,9 +163,9 @@ func mergeMetadata(copies [][]byte, log cluster.EpochID, offset uint64) (*Batch,
 
 // mergePayloads fills the blocks of b from copies, and returns those that they do not supply.
 func (b *Batch) mergePayloads(copies [][]byte) (invalid []region) {
-	position := b.metadataBytes
 	for index := range b.Entries {
 		entry := &b.Entries[index]
+		position := int(entry.Location.Position - b.Offset)
 		blockIndex := uint64(0)
 		for block := range slices.Chunk(b.Payload(entry), record.BlockBytes) {
 			r := region{position, position + len(block), entry.BlockChecksum(blockIndex)}

@@ -190,7 +190,7 @@ func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.Hist
 }
 
 // findGaps returns the visible log ranges that the local index does not cover
-// and whose proof no operator has waived.
+// and whose proof no operator has waived. A waiver applies only once no peer can have a record of its range.
 func (f *Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
 	var gaps []protocol.LogRanges
 	findIndexed := func(log cluster.EpochID) rangeset.Set { return f.Store.State(log).Indexed }
@@ -202,7 +202,7 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
 		for _, lost := range f.Topology.Snapshot().Chain.LostRanges {
 			if lost.Epoch == number && lost.WaiveProof {
-				missing = missing.Subtract(rangeset.Set{lost.Range})
+				missing = missing.Subtract(f.ListSalvaged(log).Intersect(rangeset.Set{lost.Range}))
 			}
 		}
 		if len(missing) > 0 {

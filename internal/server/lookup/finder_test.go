@@ -24,6 +24,7 @@ type fakeServer struct {
 	Store
 	snapshot                               *topology.Snapshot
 	missing                                rangeset.Range
+	salvaged                               rangeset.Set
 	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
 }
@@ -49,7 +50,7 @@ func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.Ep
 
 func (s *fakeServer) newFinder(snapshot *topology.Snapshot) *Finder {
 	s.snapshot = snapshot
-	return New(Config{Runtime: platform.System{}, Logger: servertest.Logger, Store: s, Topology: s})
+	return New(Config{Runtime: platform.System{}, Logger: servertest.Logger, Store: s, Topology: s, ListSalvaged: func(cluster.EpochID) rangeset.Set { return s.salvaged }})
 }
 
 func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.Peer {
@@ -69,6 +70,8 @@ func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.P
 func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 	firstHalf, secondHalf := rangeset.Range{End: logBytes / 2}, rangeset.Range{Start: logBytes / 2, End: logBytes}
 	incomplete := fakeServer{missing: firstHalf}
+	salvaged := fakeServer{missing: firstHalf, salvaged: rangeset.Set{firstHalf}}
+	waived := []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}
 	for _, testCase := range []struct {
 		name          string
 		local, peer   fakeServer
@@ -92,7 +95,9 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 		{name: "common gap", local: incomplete, peer: incomplete, expectedError: protocol.DataLost},
 		{name: "common gap while a disk is missing", local: incomplete, peer: fakeServer{missing: firstHalf, lacksDisk: true}, expectedError: protocol.Unavailable},
 		{name: "gap declared lost", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
-		{name: "gap whose proof is waived", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}},
+		{name: "gap whose proof is waived", local: salvaged, peer: incomplete, lostRanges: waived},
+		{name: "salvaged gap without a waiver", local: salvaged, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
+		{name: "waived gap whose record a peer has", local: incomplete, peer: fakeServer{hasEntry: true}, lostRanges: waived, expectedCount: 1},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			seal := cluster.Seal{Epoch: 1, Length: logBytes}

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -59,6 +60,8 @@ type LogReader interface {
 	RegressionCount() uint64
 	State(log cluster.EpochID) storage.LogState
 	ListUnreliable() (unreliable map[cluster.EpochID]rangeset.Set, isChecked bool)
+	ListDamagedCopies(log cluster.EpochID) (copies rangeset.Set, version uint64)
+	ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool)
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
 	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error
 	ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)
@@ -73,6 +76,8 @@ type LogWriter interface {
 	HasSeekLimitedWriter(log cluster.EpochID) bool
 	CloseSegments(log cluster.EpochID)
 	Restore(class diskqueue.Class, log cluster.EpochID, damaged rangeset.Range, fetch storage.Fetch) error
+	SalvageGap(log cluster.EpochID, gap rangeset.Range, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
+	DiscardUnrestorableIndexes(log cluster.EpochID, committed storage.CommittedLength)
 	FindExtentEnd(log cluster.EpochID, offset uint64) uint64
 	Patch(log cluster.EpochID, batchRange rangeset.Range, position uint64, data []byte) error
 	AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error

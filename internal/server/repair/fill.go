@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -36,6 +38,8 @@ type fillMode struct {
 	// readsPacks is true if a source has the range in a pack. avoidsPacks makes a source
 	// refuse a range that it has archived meanwhile, which is better copied as a file.
 	readsPacks, avoidsPacks bool
+	// onFetchError, unless nil, receives each failure to fetch an unverified copy.
+	onFetchError func(peer *topology.Peer, request protocol.FetchRequest, err error)
 }
 
 func (m fillMode) selectTimeout() time.Duration {
@@ -148,9 +152,7 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 	if sourceCount > 1 {
 		r.Logger.Debug("log repaired from several sources", "epoch", log.Number)
 	}
-	for _, damaged := range ranges.Intersect(r.Store.State(log).Damaged) {
-		r.restoreRange(protocol.LogRange{Log: log, Range: damaged}, peers, mode)
-	}
+	_ = r.restoreRanges(log, ranges, peers, mode) // It has logged each failure, which concerns only one extent.
 	return nil
 }
 
@@ -164,11 +166,18 @@ func (r *Repairer) listSources() []*topology.Peer {
 // fetchUnverified yields the copies that peers have of a prefix of request.Range. The consumer owns them.
 // The copies that their catalogs name come first. A batch that recovery found damaged is in no such
 // copy, nor are the batches that an incomplete restore of a pack has collected, so their other files follow.
-func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, timeout time.Duration) iter.Seq[[]byte] {
+func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, mode fillMode) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		fetchFrom := func(peer *topology.Peer) (*buffer.Buffer, error) {
+			body, err := peer.Fetch(request, mode.selectTimeout())
+			if err != nil && mode.onFetchError != nil {
+				mode.onFetchError(peer, request, err)
+			}
+			return body, err
+		}
 		var answering []*topology.Peer
 		for _, peer := range peers {
-			body, err := peer.Fetch(request, timeout)
+			body, err := fetchFrom(peer)
 			if err == nil && !yield(body.Bytes) {
 				return
 			}
@@ -179,7 +188,7 @@ func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, time
 		request.Mode = protocol.FetchCopies
 		request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
 		for _, peer := range answering {
-			body, err := peer.Fetch(request, timeout)
+			body, err := fetchFrom(peer)
 			if err != nil {
 				continue
 			}
@@ -192,11 +201,11 @@ func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, time
 	}
 }
 
-// restoreRange tries once to rewrite each damaged segment and pack in a range.
-func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer, mode fillMode) {
-	fetchCopies := func(part rangeset.Range) iter.Seq[[]byte] {
+// newFetch returns a paced source of the copies that peers have of log.
+func (r *Repairer) newFetch(log cluster.EpochID, peers []*topology.Peer, mode fillMode) storage.Fetch {
+	return func(part rangeset.Range) iter.Seq[[]byte] {
 		return func(yield func([]byte) bool) {
-			for data := range fetchUnverified(peers, mode.newFetchRequest(target.Log, part), mode.selectTimeout()) {
+			for data := range fetchUnverified(peers, mode.newFetchRequest(log, part), mode) {
 				r.repairedBytes.Add(uint64(len(data)))
 				mode.pacer.waitAfter(uint64(len(data)))
 				if !yield(data) {
@@ -205,20 +214,32 @@ func (r *Repairer) restoreRange(target protocol.LogRange, peers []*topology.Peer
 			}
 		}
 	}
+}
+
+// restoreRanges tries once to rewrite each damaged segment and pack in ranges. It returns the
+// failures that kept it from storing what peers have.
+func (r *Repairer) restoreRanges(log cluster.EpochID, ranges rangeset.Set, peers []*topology.Peer, mode fillMode) (failures error) {
 	for {
-		damaged := r.Store.State(target.Log).Damaged.Intersect(rangeset.Set{}.Add(target.Range))
+		damaged := r.Store.State(log).Damaged.Intersect(ranges)
 		if len(damaged) == 0 {
-			return
+			return failures
 		}
-		if id, isPack := r.Store.FindPack(target.Log, damaged[0].Start); isPack && !r.copyPack(id, peers) {
-			target.Range.Start = id.End
+		if id, isPack := r.Store.FindPack(log, damaged[0].Start); isPack && !r.copyPack(id, peers) {
+			if !r.Held(id.Log).Contains(id.Range) {
+				failures = errors.Join(failures, fmt.Errorf("the copy of %v was interrupted", id))
+			}
+			ranges = ranges.Subtract(rangeset.Set{{End: id.End}})
 			continue
 		}
-		if err := r.Store.Restore(mode.class, target.Log, damaged[0], fetchCopies); err != nil {
-			r.Logger.Warn("restoring a damaged segment failed", "epoch", target.Log.Number, "range", damaged[0], "error", err)
+		err := r.Store.Restore(mode.class, log, damaged[0], r.newFetch(log, peers, mode))
+		if err != nil {
+			r.Logger.Warn("restoring a damaged segment failed", "epoch", log.Number, "range", damaged[0], "error", err)
 		} else {
-			r.Logger.Info("damaged segment restored", "epoch", target.Log.Number, "range", damaged[0])
+			r.Logger.Info("damaged segment restored", "epoch", log.Number, "range", damaged[0])
 		}
-		target.Range.Start = r.Store.FindExtentEnd(target.Log, damaged[0].Start)
+		if !errors.Is(err, storage.ErrNoValidCopy) {
+			failures = errors.Join(failures, err)
+		}
+		ranges = ranges.Subtract(rangeset.Set{{End: r.Store.FindExtentEnd(log, damaged[0].Start)}})
 	}
 }

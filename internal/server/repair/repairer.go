@@ -3,6 +3,9 @@
 package repair
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,9 +33,11 @@ type Repairer struct {
 	repairedBytes, scrubbedBytes atomic.Uint64
 	// passStartTimes maps a disk ID to the time.Time at which its current scrub began.
 	passStartTimes sync.Map
+	// salvageResults maps a cluster.EpochID to its *salvageResult. Only Run stores one.
+	salvageResults sync.Map
 }
 
-// Deficit is what a server lacks of the visible logs, apart from ranges that were declared lost.
+// Deficit is what a server lacks of the visible logs, apart from the declared losses that it has salvaged.
 type Deficit struct {
 	Epoch        cluster.EpochID
 	VisibleBytes uint64
@@ -43,7 +48,9 @@ type Deficit struct {
 	// IsUnchecked is true while the store may lack more, because its catalog is incomplete or was not compared with the disks.
 	IsUnchecked bool
 
-	measuredAt time.Time
+	// incompleteLogs have a visible range that is not held or not reliable, even if it was declared lost.
+	incompleteLogs []cluster.EpochID
+	measuredAt     time.Time
 }
 
 // ReportMissingBytes returns MissingBytes, or nil while that is only a lower bound.
@@ -97,16 +104,24 @@ func (r *Repairer) MeasureDeficit(view *epoch.View) *Deficit {
 	for _, number := range unsettled {
 		log := view.History.FindID(number)
 		length := view.History.VisibleLength(log, watermark)
-		missing := r.Held(log).Gaps(rangeset.Range{End: length}).Subtract(r.listLostRanges(number))
+		missing := r.Held(log).Gaps(rangeset.Range{End: length})
+		if len(missing) > 0 {
+			deficit.incompleteLogs = append(deficit.incompleteLogs, log)
+			missing = missing.Subtract(r.ListSalvaged(log))
+		}
 		if len(missing) > 0 {
 			deficit.MissingBytes += missing.Length()
 			deficit.Missing = append(deficit.Missing, protocol.LogRanges{Epoch: number, Ranges: missing})
 		}
 	}
-	for log, ranges := range unreliable {
-		if view.History.Contains(log) {
-			visible := rangeset.Set{}.Add(rangeset.Range{End: view.History.VisibleLength(log, watermark)})
-			deficit.MissingBytes += ranges.Intersect(visible).Intersect(r.Held(log)).Length()
+	for _, log := range slices.SortedFunc(maps.Keys(unreliable), func(a, b cluster.EpochID) int { return cmp.Compare(a.Number, b.Number) }) {
+		if !view.History.Contains(log) {
+			continue
+		}
+		visible := rangeset.Set{}.Add(rangeset.Range{End: view.History.VisibleLength(log, watermark)})
+		deficit.MissingBytes += unreliable[log].Intersect(visible).Intersect(r.Held(log).Union(r.ListSalvaged(log))).Length()
+		if !slices.Contains(deficit.incompleteLogs, log) {
+			deficit.incompleteLogs = append(deficit.incompleteLogs, log)
 		}
 	}
 	r.deficit.Store(deficit)
@@ -135,6 +150,7 @@ func (r *Repairer) Run() {
 			r.pacer.resetSpeed()
 			delay = min(2*delay, maximumRetryDelay)
 		}
+		r.salvageLogs()
 		if epochChanged.Wait(r.Runtime.Context(), delay) {
 			r.Runtime.Sleep(checkInterval / 10)
 		}
@@ -145,7 +161,10 @@ func (r *Repairer) repairDeficit() (hasProgress bool) {
 	hasProgress, err := r.runPass(r.pacer, func() (logs []missingLog) {
 		view := r.Epochs.View()
 		for _, missing := range r.MeasureDeficit(view).Missing {
-			logs = append(logs, r.newMissingLog(view, view.History.FindID(missing.Epoch), missing.Ranges))
+			// salvageLogs fetches a declared loss only if some server's copy has changed.
+			if ranges := missing.Ranges.Subtract(r.listLostRanges(missing.Epoch)); len(ranges) > 0 {
+				logs = append(logs, r.newMissingLog(view, view.History.FindID(missing.Epoch), ranges))
+			}
 		}
 		return logs
 	})

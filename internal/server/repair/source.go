@@ -46,8 +46,8 @@ func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchR
 		data, err = r.readCopies(reader, fetch.LogRange)
 	case fetch.Mode == protocol.FetchFragment:
 		data, err = r.Store.ReadFragment(fetch.Log, protocol.Fragment{Segment: fetch.Segment, Range: fetch.Range})
-	case fetch.Range.Start%batch.Alignment != 0 || fetch.Range.End%batch.Alignment != 0:
-		err = protocol.Errorf(protocol.InvalidArgument, "range %v is not aligned to %d", fetch.Range, batch.Alignment)
+	case checkAligned(fetch.Range) != nil:
+		err = checkAligned(fetch.Range)
 	case fetch.Mode == protocol.FetchCheck:
 		_, err = r.Store.Verify(diskqueue.Repair, fetch.Log, fetch.Range)
 	case fetch.Mode == protocol.FetchAdopt:
@@ -58,6 +58,13 @@ func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchR
 		data, err = r.Store.ReadRaw(diskqueue.Repair, fetch.Log, fetch.Range)
 	}
 	return data, err
+}
+
+func checkAligned(r rangeset.Range) error {
+	if r.IsEmpty() || (r.Start|r.End)%batch.Alignment != 0 {
+		return protocol.Errorf(protocol.InvalidArgument, "range %v is empty or not aligned to %d", r, batch.Alignment)
+	}
+	return nil
 }
 
 func (r *Repairer) readBlocks(reader diskqueue.Requester, blocks protocol.LogRange) (*buffer.Buffer, error) {

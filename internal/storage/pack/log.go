@@ -23,9 +23,13 @@ const (
 
 // readTable returns the table entries of the batches that overlap logRange, a non-empty part of the pack's range.
 func (r Reader) readTable(header Header, logRange rangeset.Range) (batches []tableBatch, err error) {
+	return r.decodeTable(header, logRange, r.readRange)
+}
+
+func (r Reader) decodeTable(header Header, logRange rangeset.Range, readRange func(rangeset.Range) ([]byte, error)) (batches []tableBatch, err error) {
 	firstNumber := (logRange.Start - r.ID.Start) / directoryStrideBytes
 	lastNumber := (logRange.End-1-r.ID.Start)/directoryStrideBytes + 1
-	directory, err := r.readRange(rangeset.Range{
+	directory, err := readRange(rangeset.Range{
 		Start: header.directoryStart + firstNumber*directoryEntryBytes, End: header.directoryStart + (lastNumber+1)*directoryEntryBytes,
 	})
 	if err != nil {
@@ -38,7 +42,7 @@ func (r Reader) readTable(header Header, logRange rangeset.Range) (batches []tab
 	if !table.Contains(positions) || first.logOffset < r.ID.Start || first.logOffset > logRange.Start {
 		return nil, r.ID.newCorruptError("directory gives log offset %d and positions %v for log range %v", first.logOffset, positions, logRange)
 	}
-	encoded, err := r.readRange(positions)
+	encoded, err := readRange(positions)
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +69,8 @@ func (h Header) isOutsideRuns(r tableRecord) bool {
 
 // ReadLog fills destination with the unverified bytes of the log at offset, inside the pack's range.
 // A damaged payload is returned as it is stored, and damaged metadata as zeros, so the batches' own
-// checksums show both. So is each MiB whose part of the batch table is damaged, and the
-// error then matches ErrCorrupt.
+// checksums show both. If a MiB's part of the batch table is in an invalid block, the error matches
+// ErrCorrupt, and that MiB has what the block still yields.
 //
 // It needs up to two requests to the file for each run that has a record in the range.
 func (r Reader) ReadLog(header Header, destination []byte, offset uint64) error {
@@ -87,6 +91,13 @@ func (r Reader) readLogInSteps(header Header, output logBuffer, stepBytes uint64
 			err = r.reproduceBatches(batches, step)
 		} else if errors.Is(err, ErrCorrupt) && stepBytes > directoryStrideBytes {
 			err = r.readLogInSteps(header, step, directoryStrideBytes)
+		} else if errors.Is(err, ErrCorrupt) {
+			// The damage may be elsewhere in a block of the table.
+			if batches, tableErr := r.decodeTable(header, step.Range, r.readUnverifiedRange); tableErr == nil {
+				err = cmp.Or(r.reproduceBatches(batches, step), err)
+			} else if !errors.Is(tableErr, ErrCorrupt) {
+				err = tableErr
+			}
 		}
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return err

@@ -9,11 +9,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
 
-// DecodeHeader decodes the first block of the pack's file.
-func (id ID) DecodeHeader(block []byte) (Header, error) {
-	return Reader{ID: id, File: bytes.NewReader(block)}.ReadHeader()
-}
-
 // ListBlocks returns the file ranges that hold the records of the batches in logRange, a
 // part of the pack's range.
 func (r Reader) ListBlocks(header Header, logRange rangeset.Range) (blocks rangeset.Set, err error) {

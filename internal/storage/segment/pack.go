@@ -58,7 +58,7 @@ func (r *logReader) ReadAt(destination []byte, offset int64) (count int, err err
 		return 0, io.EOF
 	}
 	if r.header == (pack.Header{}) {
-		r.header, err = r.pack.ReadHeader()
+		r.header, err = r.pack.GuessHeader()
 	}
 	count = int(stored.Length())
 	if errors.Is(err, pack.ErrCorrupt) {

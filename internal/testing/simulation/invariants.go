@@ -16,6 +16,8 @@ import (
 // monitor holds what the invariants remember. They catch a broken rule at once,
 // whereas a client notices only if the right faults follow.
 type monitor struct {
+	// intactPacks holds the packs that passed checkNewPack. Those with one start may differ in their end.
+	intactPacks      []*decodedPack
 	writes, arrivals frameDecoder
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest

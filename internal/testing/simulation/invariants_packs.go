@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -38,16 +40,57 @@ func (s *simulation) observeNewPack(m *machine, path string) {
 		}
 		return
 	}
-	if content := m.disks.Content(path); content != nil {
-		if err := s.checkNewPack(path, content); err != nil {
+	content := m.disks.Content(path)
+	if content == nil {
+		return
+	}
+	if p := decodePack(path, content); !s.recordInheritedDamage(m, path, p, content) {
+		if err := s.checkNewPack(path, p, content); err != nil {
 			s.failf("%s completes %s: %w", m.name, path, err)
 		}
 	}
 }
 
-func (s *simulation) checkNewPack(path string, content []byte) error {
+// recordInheritedDamage reports whether p is a copy of an intact pack that differs only in invalid blocks, and
+// lacks only batches that a fault has damaged in some server's pack. Repair installs such a copy as Damaged.
+func (s *simulation) recordInheritedDamage(m *machine, path string, p *decodedPack, content []byte) bool {
+	start := parsePackStart(path)
+	index := slices.IndexFunc(s.monitor.intactPacks, func(intact *decodedPack) bool {
+		return start == packStart{intact.log, intact.logRange.Start} && strings.Contains(path, fmt.Sprintf("-%016x.pack", intact.logRange.End))
+	})
+	if index < 0 {
+		return false
+	}
+	intact := s.monitor.intactPacks[index]
+	copied := &decodedPack{}
+	copied.verifyBlocks(intact.identity, content)
+	if len(copied.content) != len(intact.content) || slices.Equal(copied.validBlocks, intact.validBlocks) {
+		return false
+	}
+	for _, blocks := range copied.validBlocks {
+		from, to := blocks.Start/packBlockBytes*packBlockContentBytes, blocks.End/packBlockBytes*packBlockContentBytes
+		if !bytes.Equal(copied.content[from:to], intact.content[from:to]) {
+			return false
+		}
+	}
+	lacked := slices.DeleteFunc(slices.Clone(intact.batches), func(b packedBatch) bool {
+		return slices.ContainsFunc(p.batches, func(other packedBatch) bool { return other.batchKey == b.batchKey })
+	})
+	for _, b := range lacked {
+		if !slices.ContainsFunc(s.machines, func(other *machine) bool { return other.ledger.damagedBatches[b.getID()] }) {
+			return false
+		}
+	}
+	s.recordLoss(m, "damage copied with a pack", path)
+	for _, b := range lacked {
+		b.path = strings.TrimSuffix(path, ".tmp")
+		m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
+	}
+	return true
+}
+
+func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) error {
 	s.counters["archive: new pack checked"]++
-	p := decodePack(path, content)
 	var reproduced rangeset.Set
 	for _, b := range p.batches {
 		if expected := s.records.batches[b.getID()]; b.checksum != expected {
@@ -64,9 +107,14 @@ func (s *simulation) checkNewPack(path string, content []byte) error {
 	start := parsePackStart(path)
 	actual := packDigest{p.logRange.End, checksum.Compute(content)}
 	expected, exists := s.monitor.packs[start]
+	if actual != expected {
+		s.monitor.intactPacks = append(s.monitor.intactPacks, p)
+	}
 	switch {
 	case !exists:
 		s.monitor.packs[start] = actual
+	// A pack ends next to a segment with a declared loss, and servers divide their segments differently.
+	case actual.end != expected.end && slices.ContainsFunc(s.registry.clusterMap.Chains[0].LostRanges, func(lost cluster.LostRange) bool { return lost.Epoch == p.log.Number }):
 	// Two histories may end one log at different lengths.
 	case actual != expected && !s.registry.hasForked:
 		return fmt.Errorf("R17: it is %+v, but an earlier pack with the same start is %+v", actual, expected)

@@ -37,6 +37,7 @@ type decodedPack struct {
 	// batches is reproducible if the summary is intact too, and otherwise empty: a server holds only such a pack.
 	batches, reproducible []packedBatch
 
+	identity    checksum.Sum
 	content     []byte
 	validBlocks rangeset.Set
 }
@@ -55,7 +56,9 @@ func decodePack(path string, data []byte) *decodedPack {
 	if header.Err() != nil || magicAndVersion != packMagicAndVersion || p.log != log || p.logRange.Start != start {
 		return p
 	}
-	p.verifyBlocks(data)
+	// The header repeats the identity that seeds each block's checksum.
+	p.identity = checksum.Compute(data[len(packMagicAndVersion):][:4*8])
+	p.verifyBlocks(p.identity, data)
 	shared := addBlocks(addBlocks(nil, rangeset.Range{End: packHeaderBytes}), rangeset.Range{Start: table.Start, End: summary.Start})
 	if !p.isValid(shared) {
 		return p
@@ -72,9 +75,7 @@ func decodePack(path string, data []byte) *decodedPack {
 	return p
 }
 
-func (p *decodedPack) verifyBlocks(data []byte) {
-	// The header repeats the identity that seeds each block's checksum.
-	seed := checksum.Compute(data[len(packMagicAndVersion):][:4*8])
+func (p *decodedPack) verifyBlocks(seed checksum.Sum, data []byte) {
 	p.content = make([]byte, 0, len(data))
 	for offset := uint64(0); offset+packBlockBytes <= uint64(len(data)); offset += packBlockBytes {
 		content := data[offset:][:packBlockContentBytes]

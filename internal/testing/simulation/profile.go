@@ -51,6 +51,8 @@ type profile struct {
 	// isLossy allows faults that destroy synced data. It excludes a rollback of the
 	// registry, and automatic replacement, which trusts unverified replicas.
 	isLossy bool
+	// losesABlock ends the run with the loss of every copy of one block, and what an operator does in the years after.
+	losesABlock bool
 	// favorsPowerLoss makes that the usual fault at a step.
 	favorsPowerLoss bool
 	// hasRollback allows a rollback of the registry, and so no replacement of a server.

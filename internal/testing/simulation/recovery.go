@@ -71,7 +71,10 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 			return err
 		}
 	}
-	return s.checkEpochCounts(epochCount)
+	if err := s.checkEpochCounts(epochCount); err != nil || !s.profile.losesABlock {
+		return err
+	}
+	return s.checkLossOfABlock(auditor)
 }
 
 // probeChains checks that an append to each chain succeeds in time, with a client that lived through the faults.

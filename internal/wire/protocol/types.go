@@ -55,6 +55,9 @@ const (
 	TypePatch     Type = 59 // PatchRequest, empty
 	TypeListPacks Type = 60 // PackListRequest, PackListResponse
 	TypeFetchPack Type = 61 // PackFetchRequest, blocks of the file
+
+	TypeReportDamage Type = 62 // cluster.EpochID, DamageReport
+	TypeListRecords  Type = 63 // LogRange, RecordList
 )
 
 // TypeFrozen is a request from a later owner of the chain's slots.

@@ -1,0 +1,285 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// A pass copies whole, valid batches. Salvage copies what is left of the others: their records and their
+// intact blocks. A range that was declared lost counts as missing until this server has done that with
+// every peer, or with one peer that has.
+
+const (
+	// An attempt is repeated as soon as any server's copies change. Otherwise the delay after a failure
+	// doubles up to maximumSalvageDelay, and a success lasts for salvageLifetime.
+	maximumSalvageDelay = time.Hour
+	salvageLifetime     = 24 * time.Hour
+	// A RecordList ends at the first batch boundary after maxListedRecords.
+	maxListedRecords = 4096
+)
+
+// salvageResult is the outcome of the latest attempt for one log. It is immutable.
+type salvageResult struct {
+	input salvageInput
+	// examined and salvaged are the fields of protocol.DamageReport. salvaged rests on the local copies
+	// in damaged, which had version.
+	examined, salvaged, damaged rangeset.Set
+	version                     uint64
+	time                        time.Time
+	retryDelay                  time.Duration
+}
+
+// salvageInput is everything that decides the outcome of an attempt, apart from failures.
+type salvageInput struct {
+	// unheld holds the visible ranges that are not held, and declared those of them that were declared lost.
+	unheld, declared rangeset.Set
+	// local has no Examined and no Salvaged.
+	local       protocol.DamageReport
+	hasAllDisks bool
+	// reports has the peers that answered, of peerCount.
+	reports   map[string]peerReport
+	peerCount int
+}
+
+// peerReport is restricted to salvageInput.unheld.
+type peerReport struct {
+	protocol.DamageReport
+	incarnation uint64
+	// isUnknown is true for a peer of an earlier release, which supplies bytes but cannot list them.
+	isUnknown bool
+}
+
+func (p peerReport) listOffered() rangeset.Set { return p.Held.Union(p.Damaged) }
+
+func (r *Repairer) findSalvageResult(log cluster.EpochID) *salvageResult {
+	if result, isFound := r.salvageResults.Load(log); isFound {
+		return result.(*salvageResult)
+	}
+	return &salvageResult{}
+}
+
+// ListSalvaged returns the ranges of log that were declared lost, and of which this server has
+// every record and every block that any server has. It does no I/O.
+func (r *Repairer) ListSalvaged(log cluster.EpochID) rangeset.Set {
+	result := r.findSalvageResult(log)
+	if len(result.salvaged) == 0 {
+		return nil
+	}
+	damaged, _ := r.Store.ListDamagedCopies(log)
+	return result.salvaged.Subtract(result.damaged.Subtract(damaged)).Intersect(r.listLostRanges(log.Number))
+}
+
+// ReportDamage answers a peer. It does no I/O.
+func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
+	hasAllDisks := r.hasCheckedAllDisks()
+	report := protocol.DamageReport{Held: r.Held(log), Salvaged: r.ListSalvaged(log)}
+	report.Damaged, report.Version = r.Store.ListDamagedCopies(log)
+	if hasAllDisks {
+		report.Examined = r.findSalvageResult(log).examined
+	}
+	return report
+}
+
+func (r *Repairer) hasCheckedAllDisks() bool {
+	_, isChecked := r.Store.ListUnreliable()
+	return isChecked && r.Store.Health().HasAllDisks
+}
+
+// ListRecords answers a peer. It blocks.
+func (r *Repairer) ListRecords(target protocol.LogRange) (list protocol.RecordList, err error) {
+	if err := checkAligned(target.Range); err != nil {
+		return list, err
+	}
+	list.Entries, list.End, list.IsKnown = r.Store.ListRecords(target.Log, target.Range)
+	for count := maxListedRecords; count < len(list.Entries); count++ {
+		if start := list.Entries[count].Location.Batch.Start; start > list.Entries[count-1].Location.Batch.Start {
+			list.Entries, list.End = list.Entries[:count], start
+		}
+	}
+	return list, nil
+}
+
+// salvageLogs follows a pass. It examines each log that is still not held or not indexed.
+func (r *Repairer) salvageLogs() {
+	view := r.Epochs.View()
+	for _, log := range r.FindDeficit(view).incompleteLogs {
+		if r.Runtime.IsStopped() {
+			return
+		}
+		r.salvageLog(view, log)
+		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
+	}
+}
+
+func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
+	visible := rangeset.Range{End: view.History.VisibleLength(log, r.findWatermark(view))}
+	input := salvageInput{unheld: r.Held(log).Gaps(visible), hasAllDisks: r.hasCheckedAllDisks(), reports: map[string]peerReport{}}
+	input.declared = input.unheld.Intersect(r.listLostRanges(log.Number))
+	// A pass restores the other Damaged ranges, from damaged copies too.
+	input.unheld = input.declared.Union(r.Store.State(log).Indexed.Gaps(visible))
+	if len(input.unheld) == 0 {
+		return
+	}
+	input.local.Damaged, input.local.Version = r.Store.ListDamagedCopies(log)
+	snapshot := r.Topology.Snapshot()
+	input.peerCount = len(snapshot.Peers)
+	var peers []*topology.Peer
+	for _, peer := range snapshot.ListAnsweringPeers() {
+		if report, err := fetchDamageReport(peer, log, input.unheld); err == nil {
+			input.reports[peer.Name] = report
+			peers = append(peers, peer)
+		}
+	}
+	previous := r.findSalvageResult(log)
+	retryDelay := maximumRetryDelay
+	if reflect.DeepEqual(previous.input, input) {
+		if r.Runtime.Now().Sub(previous.time).Abs() < previous.retryDelay {
+			return
+		}
+		retryDelay = min(2*previous.retryDelay, maximumSalvageDelay)
+	}
+	a := &salvageAttempt{Repairer: r, salvageInput: input, log: log, peers: peers, failedPeers: map[string]bool{}}
+	// A copy that has turned up is missing from now on.
+	interim := *previous
+	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
+	r.salvageResults.Store(log, &interim)
+
+	result := a.run(view)
+	if input.local.Version == previous.version {
+		result.salvaged = result.salvaged.Union(r.ListSalvaged(log))
+	}
+	result.retryDelay = retryDelay
+	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 {
+		result.retryDelay = salvageLifetime
+	}
+	r.salvageResults.Store(log, result)
+	if pending := input.declared.Subtract(result.salvaged).Subtract(r.Held(log)); len(pending) > 0 {
+		r.Logger.Warn("a range that was declared lost counts as missing until every server has answered with all its disks, and its intact blocks are copied",
+			"epoch", log.Number, "range", pending[0], "answering_peers", slices.Sorted(maps.Keys(input.reports)),
+			"failed_peers", slices.Sorted(maps.Keys(a.failedPeers)), "uncopied_bytes", a.listUncopied(result.damaged).Length(), "error", a.err)
+	}
+}
+
+func fetchDamageReport(peer *topology.Peer, log cluster.EpochID, bounds rangeset.Set) (peerReport, error) {
+	report := peerReport{incarnation: peer.LastHeartbeat().Incarnation}
+	err := peer.Control.CallJSON(context.Background(), protocol.TypeReportDamage, log, &report.DamageReport, holdingsTimeout)
+	if errors.Is(err, protocol.InvalidArgument) {
+		report.isUnknown, report.Examined = true, bounds
+		return report, nil
+	}
+	for _, ranges := range [...]*rangeset.Set{&report.Held, &report.Damaged, &report.Examined, &report.Salvaged} {
+		*ranges = ranges.Intersect(bounds)
+	}
+	return report, err
+}
+
+// salvageAttempt copies once what the peers have of one log. One task runs it.
+type salvageAttempt struct {
+	*Repairer
+	salvageInput
+	log   cluster.EpochID
+	peers []*topology.Peer
+	// failedPeers may have bytes that they did not supply.
+	failedPeers map[string]bool
+	// err holds the local failures.
+	err error
+}
+
+func (a *salvageAttempt) listOffered() (offered rangeset.Set) {
+	for _, report := range a.reports {
+		offered = offered.Union(report.listOffered())
+	}
+	return offered
+}
+
+// listUncopied returns what a peer has indexed, and this server neither holds nor has in damaged.
+func (a *salvageAttempt) listUncopied(damaged rangeset.Set) rangeset.Set {
+	return a.listOffered().Intersect(a.declared).Subtract(a.Held(a.log)).Subtract(damaged)
+}
+
+func (a *salvageAttempt) listGaps(ranges rangeset.Set) rangeset.Set {
+	return ranges.Subtract(a.Store.State(a.log).Indexed)
+}
+
+func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
+	result := &salvageResult{input: a.salvageInput}
+	if a.hasAllDisks {
+		result.examined = a.declared
+	}
+	for _, gap := range a.listGaps(a.declared) {
+		if a.Store.AdoptCorrupt(a.log, gap) != nil {
+			result.examined = nil
+		}
+	}
+	var held, partial rangeset.Set
+	for _, report := range a.reports {
+		held, partial = held.Union(report.Held), partial.Union(report.Damaged)
+		if report.isUnknown {
+			partial = partial.Union(a.declared)
+		}
+	}
+	// A pack is copied as a file, because its runs stay readable beside a batch that it cannot reproduce.
+	if offered := held.Union(partial).Intersect(a.declared); len(a.listGaps(offered)) > 0 {
+		_, a.err = a.runPass(a.pacer, func() []missingLog { return []missingLog{a.newMissingLog(view, a.log, a.listGaps(offered))} })
+	}
+	mode := fillMode{class: diskqueue.Repair, pacer: a.pacer, readsPacks: true, onFetchError: a.recordFetchError}
+	a.err = errors.Join(a.err, a.restoreRanges(a.log, a.declared, a.peers, mode))
+	for _, gap := range a.listGaps(partial.Subtract(held)) {
+		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
+	}
+	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
+	if a.err == nil {
+		result.salvaged = a.listProven(result.examined).Subtract(a.listUncopied(result.damaged))
+	}
+	result.time = a.Runtime.Now()
+	return result
+}
+
+// listProven returns the declared ranges of which no server can have more than the peers have just supplied.
+func (a *salvageAttempt) listProven(examined rangeset.Set) (proven rangeset.Set) {
+	if len(a.reports) < a.peerCount || len(a.failedPeers) > 0 {
+		examined = nil
+	}
+	for name, report := range a.reports {
+		examined = examined.Intersect(report.Examined.Union(report.Held))
+		if !a.failedPeers[name] {
+			proven = proven.Union(report.Salvaged)
+		}
+	}
+	return proven.Union(examined).Intersect(a.declared)
+}
+
+// recordFetchError ignores the refusal of a peer that has not indexed the range.
+func (a *salvageAttempt) recordFetchError(peer *topology.Peer, request protocol.FetchRequest, err error) {
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	isOffered := a.reports[peer.Name].listOffered().ContiguousEnd(request.Range.Start) > request.Range.Start
+	if request.Mode != protocol.FetchRaw || !isRefusal || refusal.Code == protocol.Overloaded || isOffered {
+		a.failedPeers[peer.Name] = true
+	}
+}
+
+func (a *salvageAttempt) fetchRecords(r rangeset.Range) protocol.RecordList {
+	for _, peer := range a.peers {
+		if a.reports[peer.Name].isUnknown {
+			continue
+		}
+		var list protocol.RecordList
+		if peer.Bulk.CallJSON(context.Background(), protocol.TypeListRecords, protocol.LogRange{Log: a.log, Range: r}, &list, packTimeout) != nil {
+			a.failedPeers[peer.Name] = true
+		} else if list.IsKnown {
+			return list
+		}
+	}
+	return protocol.RecordList{}
+}
