@@ -73,6 +73,10 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	} else if disk.IsAbsent(r.scanner.Err) {
 		s.suspectIndex(view)
 	}
+	// An earlier release may have recorded damage that starts inside a batch.
+	for _, damaged := range damage {
+		damage = damage.Add(rangeset.Range{Start: r.scanner.FindBatchStart(damaged.Start), End: damaged.End})
+	}
 	remaining := damage
 	if attempt := e.latestAttempt; e.isPack && attempt != nil && len(attempt.damaged) > 0 {
 		// A pack is replaced only as a whole, so another copy of the same batches would achieve nothing.

@@ -44,18 +44,22 @@ func (s *Store) trimSegment(g segment.Segment) error {
 func (s *Store) trimClosedSegment(g segment.Segment) error {
 	var last *extent
 	var state extent
-	s.withMutex(func() {
-		for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: g.Start + s.computeMaxSegmentBytes()}) {
-			if e.segment == g {
-				last = e
-				state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile}
+	findLastExtent := func(end uint64) {
+		s.withMutex(func() {
+			for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: end}) {
+				if e.segment == g {
+					last = e
+					state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile}
+				}
 			}
-		}
-	})
+		})
+	}
+	findLastExtent(g.Start + 1)
 	if state.isTrimmed {
 		return nil
 	}
 	fileEnd, err := g.FindEnd()
+	findLastExtent(fileEnd)
 	switch syncedEnd := max(g.Start, state.End); {
 	case err != nil || fileEnd <= syncedEnd:
 	case state.isWholeFile:

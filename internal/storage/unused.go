@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -35,18 +34,32 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment.Segment) Fetch {
 	}
 }
 
-func (s *Store) computeMaxSegmentBytes() uint64 {
-	sizeBytes := s.config.SegmentBytes + batch.MaxBytes
-	if s.disks.HasArchive() || s.hasPacks.Load() {
-		sizeBytes += s.config.PackBytes // The restore of a pack copies it to a segment.
+// mayReach reports whether g may have bytes beyond the log offset. An earlier process may have
+// written it with other settings, so only its name, its extent or its size can tell.
+func (s *Store) mayReach(g segment.Segment, offset uint64) (bool, error) {
+	if g.IsPack() {
+		return offset < g.PackEnd, nil
 	}
-	return sizeBytes
+	// A segment of this process may be growing.
+	if offset < g.Start+s.config.SegmentBytes+batch.MaxBytes {
+		return true, nil
+	}
+	var end uint64
+	s.withMutex(func() {
+		if e := s.logs[g.Log].findExtent(g.Start); e != nil && e.segment == g && e.isWholeFile {
+			end = e.End
+		}
+	})
+	if end > 0 {
+		return offset < end, nil
+	}
+	end, err := g.FindEnd()
+	return offset < end, err
 }
 
 // listCandidateSegments returns the files of log that may hold a part of r, and no old content. It fails
 // unless it has listed every disk, and then returns the files of the others.
 func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (segments []segment.Segment, listErr error) {
-	maxSegmentBytes := s.computeMaxSegmentBytes()
 	disks, hasAllDisks := s.disks.ListForProof()
 	if !hasAllDisks {
 		listErr = errors.New("a disk is missing, failed or not read completely")
@@ -58,15 +71,18 @@ func (s *Store) listCandidateSegments(log cluster.EpochID, r rangeset.Range) (se
 		}
 		for _, name := range names {
 			g, indexed, isValid := segment.ParseFileName(d, log, name)
-			isCandidate := isValid && indexed.IsEmpty() && g.Start < r.End && r.Start < cmp.Or(g.PackEnd, g.Start+maxSegmentBytes)
-			if !isCandidate {
+			if !isValid || !indexed.IsEmpty() || g.Start >= r.End {
 				continue
 			}
-			if err := s.trimSegment(g); err != nil {
+			isCandidate, err := s.mayReach(g, r.Start)
+			if isCandidate && err == nil {
+				err = s.trimSegment(g)
+			}
+			if err != nil {
 				listErr = err
-				continue
+			} else if isCandidate {
+				segments = append(segments, g)
 			}
-			segments = append(segments, g)
 		}
 	}
 	return segments, listErr

@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 		{"storage/archiver.go", "range log.listCommitted().Subtract(taken)", "range log.ranges.Subtract(taken)"},
 	}},
 	{"R17", "A pack that the catalog does not name is no copy", testID{"internal/storage", "TestPackThatTheCatalogDoesNotNameCountsAsACopy"}, []edit{
-		{"storage/unused.go", "isValid && indexed.IsEmpty()", "isValid && !g.IsPack() && indexed.IsEmpty()"},
+		{"storage/unused.go", "!isValid || !indexed.IsEmpty()", "!isValid || g.IsPack() || !indexed.IsEmpty()"},
 	}},
 	{"R17", "The first pack precedes the identity's new version", testID{"internal/storage", "TestIdentityHasVersion2BeforeTheFirstPack"}, []edit{
 		{"storage/packwrite.go", "err := w.store.disks.EnablePacks(d); err != nil", "err := error(nil); err != nil"},

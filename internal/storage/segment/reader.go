@@ -64,6 +64,12 @@ func (r *Reader) Verify(starts rangeset.Range, onDamage func(rangeset.Range)) (n
 		return starts.Start, scanner.Err
 	}
 	for found := range scanner.ScanRange(starts) {
+		if found.Start == starts.Start && found.Batch == nil {
+			// A cursor from a client or from another history may be inside a batch.
+			if start := scanner.FindBatchStart(starts.Start); start < starts.Start {
+				return r.Verify(rangeset.Range{Start: start, End: starts.End}, onDamage)
+			}
+		}
 		next = found.End
 		if !found.IsIntact {
 			onDamage(found.Range)

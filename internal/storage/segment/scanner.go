@@ -159,6 +159,24 @@ func (c *Scanner) Scan(offset, limit uint64) Span {
 	return Span{Range: rangeset.Range{Start: offset, End: end}}
 }
 
+// FindBatchStart returns the start of the batch with valid metadata that contains the aligned offset, or else offset.
+func (c *Scanner) FindBatchStart(offset uint64) uint64 {
+	if c.file == nil || offset <= c.view.Start || c.decodeMetadata(offset) != nil {
+		return offset
+	}
+	lowest := offset - min(offset-c.view.Start, batch.MaxBytes)
+	c.Peek(lowest, int(offset-lowest)) // The search then reads from the buffer.
+	for start := offset; start > lowest; {
+		start -= batch.Alignment
+		if b := c.decodeMetadata(start); b != nil && b.Range().End > offset {
+			return start
+		} else if b != nil {
+			break
+		}
+	}
+	return offset
+}
+
 // ScanRange yields the spans that start in r.
 func (c *Scanner) ScanRange(r rangeset.Range) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
