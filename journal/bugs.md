@@ -209,6 +209,6 @@ The model that reviewed these again wrote none of them. Changes that only follow
 | 408291, 4901007 | A server received a pack, but could not read its summary. The other copies were then lost, and the range read `data_lost` beside the intact file | The disk counts as unread, so recovery adopts the file in the background |
 | 414952, 4901007 | Full disks kept a chain from storing an epoch, and a rollback then removed it. Every server reported a failed adoption for good, so none proposed | A successful poll of the registry clears that state |
 
-Two windows of the second kind remain: while a complete pack is being installed, and while the catalog has no space for it.
+Two windows of the second kind remained: while a complete pack is being installed, and while the catalog has no space for it. See [K2](bugs/K2.md).
 
 Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. See [K14](bugs/K14.md).

@@ -3,6 +3,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/admin"
 )
@@ -57,7 +59,10 @@ func (c *lostRangeCommand) Run(env *environment) error {
 		}
 		return plan, c.withClient(func(store *client.Client) error {
 			losses, err := store.ListLosses(env.ctx, int(c.Chain))
-			plan.Effects = append(plan.Effects, describeLosses(int(c.Chain), losses, err)...)
+			if err != nil {
+				return fmt.Errorf("no range is declared lost while a server cannot read its copies: %w", err)
+			}
+			plan.Effects = append(plan.Effects, describeLosses(int(c.Chain), losses, nil)...)
 			return nil
 		})
 	})

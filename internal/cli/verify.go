@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -62,14 +64,18 @@ type verifyReport struct {
 	Lost *client.Losses `json:"lost,omitempty"`
 }
 
-// addLosses returns the reports of results, and the description of their losses.
-func addLosses(env *environment, store *client.Client, results []client.VerifyResult) (reports []verifyReport, lines []string) {
+// addLosses returns the reports of results, and the description of their losses. unprovenError is set
+// if a server cannot read its copies, so that the unrepaired bytes may be intact.
+func addLosses(env *environment, store *client.Client, results []client.VerifyResult) (reports []verifyReport, lines []string, unprovenError error) {
 	lossesByChain := map[int]*client.Losses{}
 	for _, result := range results {
 		report := verifyReport{VerifyResult: result}
 		if result.UnrepairedBytes > 0 {
 			if _, isListed := lossesByChain[result.Chain]; !isListed {
 				losses, err := store.ListLosses(env.ctx, result.Chain)
+				if errors.Is(err, protocol.Unavailable) {
+					unprovenError = err
+				}
 				lossesByChain[result.Chain] = losses
 				lines = append(lines, describeLosses(result.Chain, losses, err)...)
 			}
@@ -77,13 +83,13 @@ func addLosses(env *environment, store *client.Client, results []client.VerifyRe
 		}
 		reports = append(reports, report)
 	}
-	return reports, lines
+	return reports, lines, unprovenError
 }
 
 func (c *verifyCommand) printResults(env *environment, store *client.Client, results []client.VerifyResult) error {
-	reports, lossLines := addLosses(env, store, results)
+	reports, lossLines, unprovenError := addLosses(env, store, results)
 	if c.JSON {
-		return env.printJSON(reports)
+		return cmp.Or(env.printJSON(reports), unprovenError)
 	}
 	table := env.newTable("CHAIN", "SERVER", "CHECKED", "DAMAGED", "RESULT")
 	for _, result := range results {
@@ -103,5 +109,5 @@ func (c *verifyCommand) printResults(env *environment, store *client.Client, res
 	for _, line := range lossLines {
 		fmt.Fprintln(table, line)
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), unprovenError)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -56,24 +57,46 @@ func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r
 	return copies, nil
 }
 
-var errNotProven = errors.New("a batch is intact or unreadable")
+var errIntact = errors.New("a batch is intact")
 
 // IsDamageProven reads r again from every file, and reports whether that gave no error
 // and no intact batch. A Damaged range may be intact if it was marked after a read error.
 func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
-	err := s.visitCopies(log, r, func(g segment.Segment) error {
-		view := segment.Slice{Range: rangeset.Range{Start: max(g.Start, r.Start), End: r.End}, Segment: g, IsReadable: true}
-		scanner := segment.NewScanner(view)
-		defer scanner.Close()
-		for found := range scanner.ScanRange(view.Range) {
+	return s.visitCopies(log, r, func(g segment.Segment) error {
+		return scanCopy(g, r, func(found segment.Span) error {
 			if found.IsIntact {
-				return errNotProven
+				return errIntact
 			}
+			return nil
+		})
+	}) == nil
+}
+
+// CheckReadable reads r again from every file. It fails if a disk or a byte cannot be read, since that may be intact.
+func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
+	return s.visitCopies(log, r, func(g segment.Segment) error {
+		// r may span many files, so each scan stops at the end of its own.
+		end, err := g.FindEnd()
+		if err != nil {
+			return err
 		}
-		if scanner.HasUnreadBytes {
-			return errNotProven
-		}
-		return nil
+		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
+		return scanCopy(g, stored, func(segment.Span) error { return nil })
 	})
-	return err == nil
+}
+
+// scanCopy calls visit for each span of g that starts in r. It fails if bytes could not be read.
+func scanCopy(g segment.Segment, r rangeset.Range, visit func(segment.Span) error) error {
+	r.Start = max(g.Start, r.Start)
+	scanner := segment.NewScanner(segment.Slice{Range: r, Segment: g, IsReadable: true})
+	defer scanner.Close()
+	for found := range scanner.ScanRange(r) {
+		if err := visit(found); err != nil {
+			return err
+		}
+	}
+	if scanner.HasUnreadBytes {
+		return scanner.Err
+	}
+	return nil
 }

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -25,6 +28,8 @@ type Health struct {
 	// HasAllDisks is true if each disk was read completely and works, or was declared lost.
 	HasAllDisks    bool
 	IsCatalogReady bool
+	// HasUninstalledPack is true while a received pack has a range that is not Indexed.
+	HasUninstalledPack bool
 	// ChecksumErrors counts the damage found since Open.
 	ChecksumErrors uint64
 	// RemovedExtentCount increases whenever a catalog rebuild shrinks LogState.Indexed, even briefly.
@@ -42,6 +47,10 @@ func (s *Store) Health() Health {
 		IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 	}
+	s.receivedPacks = slices.DeleteFunc(s.receivedPacks, func(file segment.Segment) bool {
+		return file.Disk.IsLost() || s.ensureTable(file.Log).Indexed.Contains(file.PackID().Range)
+	})
+	health.HasUninstalledPack = len(s.receivedPacks) > 0
 	s.applyArchiveSpace(&health)
 	return health
 }

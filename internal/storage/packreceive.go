@@ -86,7 +86,12 @@ func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
 		return err
 	}
 	return s.runIncoming(incoming, writer.target, func() error {
-		if err := writer.write(func() error { return writer.receive(header, fetch) }); err != nil {
+		if err := writer.write(func() error {
+			err := writer.receive(header, fetch)
+			s.setPackReceived(writer.target, err == nil)
+			return err
+		}); err != nil {
+			s.setPackReceived(writer.target, false)
 			return err
 		}
 		damaged := writer.listDamagedBatches(header)
@@ -101,6 +106,15 @@ func (s *Store) ReceivePack(id pack.ID, fetch FetchPack) error {
 			}
 		}
 	})
+}
+
+func (s *Store) setPackReceived(file segment.Segment, isReceived bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.receivedPacks = slices.DeleteFunc(s.receivedPacks, func(other segment.Segment) bool { return other == file })
+	if isReceived {
+		s.receivedPacks = append(s.receivedPacks, file)
+	}
 }
 
 // beginIncoming waits for other transfers of the range, and returns nil if that is then held.

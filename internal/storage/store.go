@@ -138,6 +138,8 @@ type Store struct {
 	pendingReclamations []logDirectory
 	// incomingPacks are being received from peers.
 	incomingPacks []*incomingPack
+	// receivedPacks has at least the complete files of those whose range is not Indexed yet.
+	receivedPacks []segment.Segment
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// overwriters has the segments in spare files until they are closed, and trimming those that a task trims.

@@ -33,6 +33,7 @@ type Store interface {
 	ReadArchived(requester diskqueue.Requester, name string, offset uint64, destination []byte, visibleLength func(cluster.EpochID) uint64) (count int, err error)
 	ReadPayloads(requester diskqueue.Requester, reads []storage.PayloadRead, complete func(index int, err error))
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
+	CheckReadable(log cluster.EpochID, r rangeset.Range) error
 	ReportDamage(log cluster.EpochID, batchRange rangeset.Range)
 }
 

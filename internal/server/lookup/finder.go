@@ -175,7 +175,8 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 	var response protocol.LookupResponse
 	if len(f.findGaps(history, request)) > 0 {
 		// The disks matter only for gaps, and asking about them costs more than the query.
-		response = protocol.LookupResponse{HasAllDisks: f.Store.Health().HasAllDisks, Gaps: f.findGaps(history, request)}
+		health := f.Store.Health()
+		response = protocol.LookupResponse{HasAllDisks: health.HasAllDisks && !health.HasUninstalledPack, Gaps: f.findGaps(history, request)}
 	}
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)
