@@ -26,7 +26,6 @@ var openBugs = []bug{
 	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
-	{id: "core-5", script: "core_fill_request_marks_intact_data", isDeterministic: true},
 	{id: "public-7", script: "public_read_only_disk", isDeterministic: true, needs: "loop"},
 	{id: "names-10", script: "names_full_chain_cannot_restore", isDeterministic: true, needs: "tmpfs"},
 	{id: "names-13", script: "names_object_with_metadata_not_restored", isDeterministic: true, needs: "curl"},
@@ -40,7 +39,6 @@ var openBugs = []bug{
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "admin-2", script: "admin_verify_passes_absent_replica", isDeterministic: true, needs: "nft"},
-	{id: "admin-3", script: "admin_verify_false_data_lost", isDeterministic: true},
 	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
 	{id: "admin-9", script: "admin_declare_lost_accepts_running_server", isDeterministic: true},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
