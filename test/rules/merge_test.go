@@ -343,6 +343,7 @@ func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
 			path, offset := m.findPayload(payload[:markerBytes])
 			blob.positions[m] = filePosition{path, offset}
 			blob.flipBit(m, index*record.BlockBytes+100)
+			m.dropFrames(protocol.TypeReportDamage) // Salvage would otherwise index the copies.
 		}
 		s.b.start()
 		s.c.start()
