@@ -7,6 +7,15 @@ var _ = registerMutants([]mutant{
 	{"P5", "A link that carries only heartbeats counts as working", nameScript("TestP5HeadThatOpensNoConnectionIsRemoved"), []edit{
 		{"server/membership/links.go", " && !slices.Contains(heartbeat.FailedLinks, target)", ""},
 	}},
+	{"P5", "The timeout of a link test ignores the round trip", nameScript("TestP5SlowLinksPassTheirTests"), []edit{
+		{"server/membership/links.go", "linkTestRoundTripCount = 6", "linkTestRoundTripCount = 0"},
+	}},
+	{"P5", "A heartbeat's timeout omits the handshakes", nameScript("TestP5ServerWithSlowHandshakesRejoins"), []edit{
+		{"server/manager/heartbeat.go", "timeout = firstHeartbeatTimeout", "timeout = membership.AnswerTimeout"},
+	}},
+	{"P5", "A failed link blocks every optional change", nameScript("TestP5FailedLinkDoesNotBlockTheDrainOfItsServer"), []edit{
+		{"server/membership/plan.go", "|| lacksHeartbeats", "|| lacksHeartbeats || m.isCutFromMember(member.Name)"},
+	}},
 	{"P5", "A source that supplies no extension blocks every proposal", nameScript("TestP5ReporterThatSuppliesNoExtensionCountsAsSilent"), []edit{
 		{"server/manager/proposal.go", "err != nil && p.omitOtherReports()", "false && p.omitOtherReports()"},
 	}},

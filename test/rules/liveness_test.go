@@ -108,3 +108,49 @@ func TestP5OptionalChangeWaitsWhileTheHeadOpensNoConnection(t *testing.T) {
 		s.waitForMembers(s.a, s.b)
 	})
 }
+
+func TestP5SlowLinksPassTheirTests(t *testing.T) {
+	runScript(t, func(s *script) {
+		const roundTrip = 600 * time.Millisecond
+		for _, m := range s.machines {
+			m.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+				if frameType == protocol.TypeHeartbeat && len(body) > 1500 {
+					s.sleep(6 * roundTrip)
+				} else if frameType == protocol.TypeHeartbeat {
+					s.sleep(roundTrip)
+				}
+				return true
+			}
+		}
+		s.sleep(2 * time.Second)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].Servers[2].State = cluster.ServerDrained })
+		s.expectRecovery(s.a, s.b)
+	})
+}
+
+func TestP5ServerWithSlowHandshakesRejoins(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.b.kill()
+		s.waitForMembers(s.a, s.c)
+		s.b.dialDelay = 1200 * time.Millisecond
+		s.b.start()
+		s.expectRecovery(s.a, s.b, s.c)
+	})
+}
+
+func TestP5FailedLinkDoesNotBlockTheDrainOfItsServer(t *testing.T) {
+	runScript(t, func(s *script) {
+		s.a.filterFrame = func(_ protocol.Type, address string, body []byte) bool {
+			return address != s.c.name+":1" || len(body) <= 1500
+		}
+		// A stalled commit starts the link tests.
+		s.b.isSyncBlocked = true
+		s.sendWrite(s.newAppend("during the stall")).expectPending()
+		s.sleep(1500 * time.Millisecond)
+		s.b.isSyncBlocked = false
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].Servers[2].State = cluster.ServerDrained })
+		s.expectRecovery(s.a, s.b)
+	})
+}

@@ -50,6 +50,8 @@ type machine struct {
 	isRegistryUnreachable bool
 	// isDialBlocked makes new outgoing connections time out. Established ones keep working.
 	isDialBlocked bool
+	// dialDelay is the duration of the handshakes of a new outgoing connection.
+	dialDelay time.Duration
 	// isSyncBlocked makes every sync of a log file wait.
 	isSyncBlocked bool
 	// injectDiskError, unless nil, returns the error of a filesystem operation.
@@ -210,6 +212,9 @@ func (n filteredNetwork) Dial(address string, timeout time.Duration) (platform.C
 	if n.machine.isDialBlocked {
 		n.machine.script.sleep(timeout)
 		return nil, os.ErrDeadlineExceeded
+	}
+	if n.machine.dialDelay > 0 {
+		n.machine.script.sleep(n.machine.dialDelay)
 	}
 	conn, err := n.Network.Dial(address, timeout)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 const (
 	certificateCheckInterval = time.Second
 	// handshakeTimeout is short, because a handshake delays the heartbeat that caused it.
+	// It excludes the two round trips of TCP and TLS.
 	handshakeTimeout = 300 * time.Millisecond
 )
 
@@ -50,11 +51,11 @@ type certificateVerifier struct {
 }
 
 // verifyIfChanged fails only if the certificate is refused. After another failure, the next call tries again.
-func (v *certificateVerifier) verifyIfChanged(id string) error {
+func (v *certificateVerifier) verifyIfChanged(id string, roundTrip time.Duration) error {
 	if id == v.verifiedID {
 		return nil
 	}
-	conn, err := v.network.Dial(v.address, handshakeTimeout)
+	conn, err := v.network.Dial(v.address, min(handshakeTimeout+2*roundTrip, firstHeartbeatTimeout))
 	if platform.IsCertificateError(err) {
 		return err
 	}

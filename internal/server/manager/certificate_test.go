@@ -15,13 +15,16 @@ type scriptedNetwork struct {
 	platform.Network
 	err       error
 	dialCount int
+	// timeout is that of the last dial.
+	timeout time.Duration
 }
 
 type idleConn struct{ platform.Conn }
 
 func (idleConn) Close() error { return nil }
 
-func (n *scriptedNetwork) Dial(string, time.Duration) (platform.Conn, error) {
+func (n *scriptedNetwork) Dial(_ string, timeout time.Duration) (platform.Conn, error) {
+	n.timeout = timeout
 	n.dialCount++
 	return idleConn{}, n.err
 }
@@ -44,9 +47,18 @@ func TestPeerVerifiesEachNewCertificate(t *testing.T) {
 		{"valid by now", "2", nil, 4, false},
 	} {
 		network.err = step.dialError
-		err := verifier.verifyIfChanged(step.id)
+		err := verifier.verifyIfChanged(step.id, 0)
 		if (err != nil) != step.expectsFailure || network.dialCount != step.expectedDialCount {
 			t.Errorf("%s: error = %v after %d dials, expected failure=%t after %d", step.name, err, network.dialCount, step.expectsFailure, step.expectedDialCount)
 		}
+	}
+}
+
+func TestVerificationTimeoutCoversTwoRoundTrips(t *testing.T) {
+	const roundTrip = 500 * time.Millisecond
+	network := &scriptedNetwork{}
+	verifier := &certificateVerifier{network: network}
+	if err := verifier.verifyIfChanged("1", roundTrip); err != nil || network.timeout <= 2*roundTrip {
+		t.Errorf("error = %v with timeout %v, expected none with more than %v", err, network.timeout, 2*roundTrip)
 	}
 }

@@ -21,6 +21,8 @@ import (
 
 const (
 	heartbeatInterval = 330 * time.Millisecond
+	// firstHeartbeatTimeout applies to a silent peer, whose heartbeat may also need the TCP and TLS handshakes.
+	firstHeartbeatTimeout = 2 * membership.AnswerTimeout
 	// minimumHeartbeatInterval bounds the heartbeats that events trigger.
 	minimumHeartbeatInterval = 5 * time.Millisecond
 	probeInterval            = 500 * time.Millisecond
@@ -162,8 +164,12 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 	request := m.buildHeartbeat(m.Epochs.View())
 	m.mutex.Unlock()
 
-	response := &protocol.Heartbeat{}
-	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, membership.AnswerTimeout)
+	response, start, timeout := &protocol.Heartbeat{}, m.Runtime.Now(), membership.AnswerTimeout
+	if peer.IsSilent() {
+		timeout = firstHeartbeatTimeout
+	}
+	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, timeout)
+	roundTrip := m.Runtime.Now().Sub(start)
 	if err == nil && response.Name != peer.Name {
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
@@ -171,7 +177,7 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 		err = m.checkRelease(peer.Name, response.MapFormat)
 	}
 	if err == nil {
-		err = verifier.verifyIfChanged(response.CertificateID)
+		err = verifier.verifyIfChanged(response.CertificateID, roundTrip)
 	}
 	if err != nil {
 		// If the peer's machine restarted, the idle connections are broken too, and would fail their next call.
@@ -196,5 +202,6 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 	}
 	peer.RecordHeartbeat(response)
 	m.monitor.RecordReply(*response)
+	m.monitor.RecordRoundTrip(peer.Name, roundTrip)
 	return response, nil
 }

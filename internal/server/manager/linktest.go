@@ -2,8 +2,8 @@ package manager
 
 import (
 	"strings"
+	"time"
 
-	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -13,10 +13,10 @@ import (
 const linkTestBytes = 16 << 10
 
 // testLink sends heartbeat with padding to peer over a new connection, and gives the monitor the result.
-func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat) {
+func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat, timeout time.Duration) {
 	heartbeat.Padding = strings.Repeat(" ", linkTestBytes)
 	client := transport.NewClient(m.Runtime, m.Network, peer.Address, "")
-	err := client.CallJSON(m.Runtime.Context(), protocol.TypeHeartbeat, heartbeat, nil, membership.LinkTestTimeout)
+	err := client.CallJSON(m.Runtime.Context(), protocol.TypeHeartbeat, heartbeat, nil, timeout)
 	client.Disconnect()
 	if err != nil {
 		m.Logger.Debug("link test failed", "peer", peer.Name, "error", err)

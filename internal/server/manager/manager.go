@@ -129,7 +129,8 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	}
 	for _, peer := range snapshot.Peers {
 		if m.monitor.StartLinkTest(peer.Name) {
-			m.Runtime.Go(func() { m.testLink(peer, own) })
+			timeout := m.monitor.ComputeLinkTestTimeout(peer.Name)
+			m.Runtime.Go(func() { m.testLink(peer, own, timeout) })
 		}
 	}
 	m.peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark)

@@ -11,9 +11,10 @@ import (
 // replication stream. A link test opens a new connection and sends a large message each way.
 
 const (
-	// LinkTestTimeout bounds one test. A link has failed once a peer has answered
-	// heartbeats, but no test, for that long.
-	LinkTestTimeout = 3 * time.Second
+	// minimumLinkTestTimeout is the timeout of a test on a link without latency.
+	minimumLinkTestTimeout = 3 * time.Second
+	// linkTestRoundTripCount covers the TCP and TLS handshakes, and slow start in both directions.
+	linkTestRoundTripCount = 6
 	// linkTestInterval separates the tests of one link. A commit stall of that length starts them.
 	linkTestInterval = time.Second
 )
@@ -28,6 +29,17 @@ type linkState struct {
 	pendingSince time.Time
 	// hasFailed stays true until a test succeeds.
 	hasFailed bool
+}
+
+// RecordRoundTrip records the duration of a heartbeat that the peer called name answered.
+func (m *Monitor) RecordRoundTrip(name string, duration time.Duration) {
+	m.findObservation(name).roundTrip = min(duration, AnswerTimeout)
+}
+
+// ComputeLinkTestTimeout returns the bound of one test of the link to the peer called name.
+// The link has failed once the peer has answered heartbeats, but no test, for that long.
+func (m *Monitor) ComputeLinkTestTimeout(name string) time.Duration {
+	return max(minimumLinkTestTimeout, AnswerTimeout+linkTestRoundTripCount*m.findObservation(name).roundTrip)
 }
 
 // StartLinkTest reports whether a test of the link to a peer is due. If so, the caller runs
@@ -76,6 +88,12 @@ func (m *Monitor) AddLinkState(heartbeat *protocol.Heartbeat, name string) {
 // areLinked reports whether two servers reach each other in both directions.
 func (m *Monitor) areLinked(first, second string) bool {
 	return m.canReach(first, second) && m.canReach(second, first)
+}
+
+// areExchangingHeartbeats reports whether two servers answer each other's heartbeats, whatever their link tests show.
+func (m *Monitor) areExchangingHeartbeats(first, second string) bool {
+	return first == second ||
+		slices.Contains(m.findObservation(first).heartbeat.Reaches, second) && slices.Contains(m.findObservation(second).heartbeat.Reaches, first)
 }
 
 // canReach reports whether target answers the heartbeats of origin, and has not failed its link tests.

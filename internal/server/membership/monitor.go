@@ -36,6 +36,8 @@ const (
 type observation struct {
 	heartbeat protocol.Heartbeat
 	lastReply time.Time
+	// roundTrip is the duration of the last answered heartbeat.
+	roundTrip time.Duration
 	// hasFailure is true if a heartbeat failed after lastReply, and isRefused if
 	// no process was listening.
 	hasFailure, isRefused bool
@@ -206,7 +208,7 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 // updateTimers starts and stops a server's slowness and probation timers, and notes a failed link.
 func (m *Monitor) updateTimers(name string) {
 	o, isSlow := m.findObservation(name), false
-	o.link.hasFailed = o.link.hasFailed || m.MeasureSince(o.link.pendingSince) >= LinkTestTimeout
+	o.link.hasFailed = o.link.hasFailed || m.MeasureSince(o.link.pendingSince) >= m.ComputeLinkTestTimeout(name)
 	latencyLimit, chainSpace := slowLatency, protocol.SpaceAvailable
 	for _, member := range m.listMembers() {
 		if member.Name != name {

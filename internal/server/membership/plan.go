@@ -297,16 +297,22 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 
 // findOptionalReason returns how a working epoch could improve. While a member
 // is in doubt it returns "", because a change would remove that member early.
+// A failed link test is no reason by itself, but a change for another reason omits one end of that link.
 func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
-	leastMissing := ^uint64(0)
+	leastMissing, hasFailedLink := ^uint64(0), false
 	for _, member := range m.projection.Members {
 		heartbeat, _ := m.FindHeartbeat(member.Name)
-		if !m.isUsable(member.Name) || heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing || m.isCutFromMember(member.Name) {
+		lacksHeartbeats := slices.ContainsFunc(m.projection.Members, func(other cluster.Member) bool { return !m.areExchangingHeartbeats(member.Name, other.Name) })
+		if !m.isUsable(member.Name) || heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing || lacksHeartbeats {
 			return ""
 		}
+		hasFailedLink = hasFailedLink || m.isCutFromMember(member.Name)
 		if !member.Repairing && heartbeat.MissingBytes != nil {
 			leastMissing = min(leastMissing, *heartbeat.MissingBytes)
 		}
+	}
+	if hasFailedLink && (len(plan.Members) < 2 || slices.ContainsFunc(plan.Members, func(name string) bool { return !m.isMember(name) })) {
+		return ""
 	}
 	for _, name := range plan.Members {
 		if !m.isMember(name) {
@@ -319,8 +325,10 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		switch {
 		case !isKept && m.isSlow(member.Name):
 			return "the disk of " + member.Name + " is much slower than its peers'"
-		case !isKept:
+		case !isKept && (!hasFailedLink || state.Chain.FindServer(member.Name).State == cluster.ServerDrained):
 			return member.Name + " is drained"
+		case hasFailedLink:
+			// The end of a repair does not justify the loss of a copy.
 		case member.Repairing && heartbeat.MissingBytes != nil && leastMissing != ^uint64(0) && *heartbeat.MissingBytes <= leastMissing:
 			return member.Name + " finished repair"
 		}

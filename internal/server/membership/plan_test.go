@@ -193,3 +193,15 @@ func TestExhaustedServerJoinsOnlyAChainThatTakesNoBlobs(t *testing.T) {
 	levels["b"] = protocol.SpaceFull
 	f.expectPlan(minimumProbation, minimumProbation+2*step, "a", "b", "c")
 }
+
+func TestFailedLinkIsNoReasonButBlocksNoAddedChain(t *testing.T) {
+	f := newFixture(t, "b", "a", "b", "c")
+	f.adjust = func(heartbeat *protocol.Heartbeat) {
+		if heartbeat.Name == "a" {
+			heartbeat.FailedLinks = []string{"c"}
+		}
+	}
+	f.expectNoPlan(time.Minute)
+	f.state.ChainsVersion = 2
+	f.expectPlan(0, 5*time.Second, "a", "b")
+}
