@@ -1,0 +1,15 @@
+# epoch-2: Link tests timed out on slow links, and one crash left the chain read-only
+
+Found by a model acting as a tester, as a regression of the fix for [record-12](record-12.md), with TLS and a round trip of 0.6 s.
+
+**Cause.** The handshakes and slow start of a test exceeded its fixed timeout of 3 s, so no pair of servers counted as linked.
+
+**Fix.** The timeout is 1 s plus six round trips of the last heartbeat, and at least 3 s.
+
+**Test.** `TestP5SlowLinksPassTheirTests`. The script's append succeeded 5.0 s after the crash.
+
+**Cost.** Above a round trip of 0.33 s, a faulty link is found later, after at most 7 s. A link with fast heartbeats that needs over 3 s for
+32 KiB, as with heavy packet loss, still counts as failed (not measured).
+
+**Rejected, not tried.** A fallback to a pair that only exchanges heartbeats. If that pair cannot replicate, the commit timeout would replace
+its epoch every 10 s, as in record-12.
