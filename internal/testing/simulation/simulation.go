@@ -105,6 +105,7 @@ func (s *simulation) runPhases() error {
 		s.startWorker(ctx, c)
 	}
 	s.injectFaults()
+	s.waiveLostEpochs()
 	if err := s.checkRecovery(stopWorkload); err != nil || s.profile.memoryDivisor == 0 {
 		return err
 	}
