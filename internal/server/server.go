@@ -140,6 +140,7 @@ func (s *Server) loadClusterMap() error {
 // Run serves until Close, which returns nil, or until the listener is closed.
 func (s *Server) Run() error {
 	s.tasks.Go(s.epochs.RunRegistryPolling)
+	s.tasks.Go(s.topology.RefreshStoredMap)
 	s.tasks.Go(s.manager.Run)
 	s.tasks.Go(s.repairer.Run)
 	s.config.Store.StartArchiver(s.repairer.FindCommittedLength)
