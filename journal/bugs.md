@@ -98,7 +98,8 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 
 ## Still open
 
-No seed is known to fail. Two limits are by design; [simulation.md](simulation.md) has the reasons:
+Seeds have failed since: see [K14](bugs/K14.md), [K26](bugs/K26.md) and the README's known issues. [bugs/](bugs/) has one file for each later bug.
+Two limits are by design; [simulation.md](simulation.md) has the reasons:
 
 - A batch that is damaged on every member before any of them recorded its commit looks like a torn write, and the log ends before it.
 - A registry rollback that the servers repair is logged, and raises no alarm.

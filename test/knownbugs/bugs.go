@@ -100,7 +100,6 @@ var openBugs = []bug{
 
 	// Tokens
 	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
-	{id: "upgrade-6", script: "upgrade_restart_accepts_revoked_token"},
 	{id: "upgrade-10", script: "upgrade_keep_tokens_ignored", isDeterministic: true},
 	{id: "upgrade-14", script: "upgrade_token_record_torn", isDeterministic: true},
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},

@@ -29,6 +29,7 @@ const (
 // checkRecovery runs the fault-free phase.
 func (s *simulation) checkRecovery(stopWorkload func()) error {
 	epochCount := s.countEpochs()
+	s.declareReplacedDisks()
 	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
 	err := s.probeChains()
 	s.Sleep(loadEnd - s.Now())
@@ -151,7 +152,8 @@ func (s *simulation) formatEmptyDisks() {
 }
 
 // declareReplacedDisks does what an operator does about a disk that stays missing because its
-// replacement was formatted while no disk that knew it was readable: declare it lost.
+// replacement was formatted while no disk that knew it was readable: declare it lost. Its content
+// is gone in any case, and until then its server is not heard for a seal.
 func (s *simulation) declareReplacedDisks() {
 	for _, m := range s.machines {
 		if m.server == nil || s.findChain(m) == nil {
