@@ -63,6 +63,7 @@ var openBugs = []bug{
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
+	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "K26", unreproduced: "simulation seed 46155212 showed it, and no longer does"},
 	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
 	{id: "core-2", script: "core_head_accepts_no_connection"},
@@ -79,6 +80,10 @@ var openBugs = []bug{
 	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
 
 	// Clients and tools
+	{id: "reply-2", script: "reply_s3_http10_refuses_text", isDeterministic: true},
+	{id: "reply-3", script: "reply_bucket_location_needs_every_chain", isDeterministic: true, isSlow: true, needs: "modules"},
+	{id: "reply-4", script: "reply_append_token_cannot_repeat_old_object", isDeterministic: true, needs: "b6cd9d4"},
+	{id: "reply-5", script: "reply_upgrade_fails_repeated_put", isDeterministic: true, isSlow: true, needs: "b6cd9d4 modules"},
 	{id: "gateway-10", unreproduced: "this remainder was inferred from the source of the AWS CLI"},
 	{id: "client-3", script: "client_cancellation_ignored_while_delivering", isDeterministic: true},
 	{id: "client-4", script: "client_follow_sleeps_after_outage", isDeterministic: true},
