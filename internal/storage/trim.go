@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -54,12 +55,14 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 			}
 		})
 	}
-	findLastExtent(g.Start + 1)
+	// The file's size must not bound this search: g may be a new segment that grows while it is measured.
+	if findLastExtent(g.Start + 1); !state.isTrimmed {
+		findLastExtent(math.MaxUint64)
+	}
 	if state.isTrimmed {
 		return nil
 	}
 	fileEnd, err := g.FindEnd()
-	findLastExtent(fileEnd)
 	switch syncedEnd := max(g.Start, state.End); {
 	case err != nil || fileEnd <= syncedEnd:
 	case state.isWholeFile:

@@ -36,6 +36,7 @@ var openBugs = []bug{
 	{id: "K19", unreproduced: "it was found by reading the code"},
 	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
 	{id: "storage-13", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
+	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
 
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},

@@ -157,6 +157,7 @@ func (s *simulation) destroyPattern(m *machine, pattern []byte) {
 		s.recordLoss(m, "block destroyed in every "+classifyFile(path), path)
 	}
 	remaining := scanBatches(m.disks)
+	recordLostDuplicates(m, stored, remaining)
 	for _, b := range stored {
 		if !slices.Contains(remaining, b) {
 			m.forgetInitialBatch(b)
