@@ -64,6 +64,8 @@ var openBugs = []bug{
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
+	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
+	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "K26", unreproduced: "simulation seed 46155212 showed it, and no longer does"},
 	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
