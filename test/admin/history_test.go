@@ -51,7 +51,9 @@ func TestLossOfAnEpochsMembersIsReportedUntilItIsWaived(t *testing.T) {
 	c.WaitForStatus(servers[2], "an answer", func(protocol.ServerStatus) bool { return true })
 	c.Run("admin", "declare-lost", "server", servers[0], servers[1], "--accept-data-loss")
 	c.ExpectFailure("was lost with their members", "verify")
-	c.WaitForStatus(servers[2], "a writable epoch", func(status protocol.ServerStatus) bool { return status.IsServing && status.Projection.IsWritable() })
+	c.WaitForStatus(servers[2], "an epoch with both spares", func(status protocol.ServerStatus) bool {
+		return status.IsServing && len(status.Projection.Members) == len(servers)
+	})
 	c.ExpectFailure("was lost with their members", "verify")
 	expectText(t, c.Run("status"), "chainstore admin declare-lost range 0 --waive-proof")
 	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as never written")
