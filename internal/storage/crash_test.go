@@ -177,11 +177,19 @@ func TestRecoveryReadsNoCompleteLog(t *testing.T) {
 		m.kill()
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
 			if strings.Contains(path, "/logs/") {
-				m.t.Errorf("recovery performed %s on %s", operation, path)
+				// Only the check of the files, which runs in the background, may open them. It reads none.
+				if operation == memoryfilesystem.OperationRead {
+					m.t.Errorf("the store read %s", path)
+				}
+				time.Sleep(time.Second)
 			}
 			return nil
 		})
+		start := time.Now()
 		m.check(m.tryStart(map[cluster.EpochID]uint64{log.id: log.length()}))
+		if elapsed := time.Since(start); elapsed > 0 {
+			m.t.Errorf("recovery waited %v for operations on a complete log, expected none", elapsed)
+		}
 		if actual := m.State(log.id).Indexed.Length(); actual != log.length() {
 			m.t.Errorf("indexed bytes = %d, expected %d", actual, log.length())
 		}

@@ -129,6 +129,7 @@ func (m *machine) tryStart(finalLengths map[cluster.EpochID]uint64) (err error) 
 	}
 	m.config.FormatEmpty = false
 	m.Recover(finalLengths)
+	synctest.Wait() // The check of the files would otherwise race with the test's next fault.
 	return nil
 }
 

@@ -39,6 +39,10 @@ var openBugs = []bug{
 	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
 
 	// Verification and declared losses
+	{id: "repair-3", script: "repair_catalog_rebuild_drops_pack", isDeterministic: true, isSlow: true},
+	{id: "repair-1", script: "repair_waiver_lapses_after_restart", isDeterministic: true, isSlow: true},
+	{id: "repair-2", script: "repair_pack_end_blocks_repair", isDeterministic: true, isSlow: true},
+	{id: "repair-4", script: "repair_lost_block_reads_unavailable", isDeterministic: true, isSlow: true},
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "admin-2", script: "admin_verify_passes_absent_replica", isDeterministic: true, needs: "nft"},
 	{id: "admin-8", script: "admin_verify_ignores_metadata", isDeterministic: true},
