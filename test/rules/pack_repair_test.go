@@ -353,18 +353,20 @@ func TestHungArchiveDiskDoesNotStopARebuild(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
-		isHung := false
+		// Disks are drawn at random, so the one that hangs is the first that gets a pack.
+		var hungDirectory string
 		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
-			isOnDisk := strings.HasPrefix(path, archiveDirectories[0])
-			isHung = isHung || isOnDisk && operation == memoryfilesystem.OperationWrite && strings.Contains(path, ".pack")
-			for isHung && isOnDisk {
+			if hungDirectory == "" && operation == memoryfilesystem.OperationWrite && strings.Contains(path, ".pack") {
+				hungDirectory, _, _ = strings.Cut(path, "/logs/")
+			}
+			for hungDirectory != "" && strings.HasPrefix(path, hungDirectory) {
 				s.sleep(time.Second)
 			}
 			return nil
 		}
 		s.c.start()
 		s.sleep(15 * time.Second)
-		expectEqual(s, "the disk has hung", isHung, true)
+		expectEqual(s, "a disk has hung", hungDirectory != "", true)
 		s.waitUntilComplete(s.c)
 	})
 }
