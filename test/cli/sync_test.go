@@ -239,7 +239,7 @@ func testFalseMarkerBindsNoName(s *shell) {
 func testOpenFileDelaysNames(s *shell) {
 	s.writeFiles(map[string]string{"run/done": "", "run/closed": "1", "run/open": "half"})
 	writer := s.openFile("run/open", os.O_WRONLY|os.O_APPEND)
-	s.newCommand("sync", "run", "delayed", "--marker", "done", "--settle", "0s").requireExit("unwritten", `"open": file is open for writing`)
+	s.newCommand("sync", "run", "delayed", "--marker", "done", "--settle", "0s").requireExit("unwritten", `the marker exists, but "open": file is open for writing`)
 	checkEqual(s, "names", s.listNames("-r", "delayed"), "")
 	testutil.RequireNoError(s, writer.Close())
 	s.run("sync", "run", "delayed", "--marker", "done", "--settle", "300ms")

@@ -35,6 +35,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R6", "Adopting an epoch leaves the previous one running", nameScript("TestR6WriteInFlightFailsWhenANewerEpochIsAdopted"), []edit{
 		{"server/epoch/tracker.go", "t.SealThrough(projections[len(projections)-1].Epoch - 1)", ""},
+		{"server/epoch/tracker.go", "t.SealThrough(history.Length() - 1)\n\thistory, err", "history, err"},
 	}},
 
 	{"R7", "A read is not confirmed", nameScript("TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer"), []edit{

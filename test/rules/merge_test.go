@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -235,6 +236,8 @@ func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
 		epoch := s.waitForMembers(s.machines...).Epoch
 		s.sleep(observationDuration)
 		s.sendRead(blob.receipt).expectError(protocol.Unavailable)
+		isProvisional := slices.ContainsFunc(s.readLatestProjection().Seals, func(seal cluster.Seal) bool { return seal.Epoch == 1 && !seal.IsFinal() })
+		expectEqual(s, "the seal is provisional while the read errors last", isProvisional, true)
 		if actual := s.readLatestProjection().Epoch; actual > epoch+1 {
 			s.Fatalf("epoch = %d while the read errors last, expected at most %d", actual, epoch+1)
 		}

@@ -353,10 +353,11 @@ func TestHungArchiveDiskDoesNotStopARebuild(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
-		// Disks are drawn at random, so the one that hangs is the first that gets a pack.
+		// Disks are drawn at random, so the one that hangs is the first that receives a pack.
+		missedLog := fmt.Sprintf("/logs/%010d-", s.readLatestProjection().Epoch)
 		var hungDirectory string
 		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
-			if hungDirectory == "" && operation == memoryfilesystem.OperationWrite && strings.Contains(path, ".pack") {
+			if hungDirectory == "" && operation == memoryfilesystem.OperationWrite && strings.Contains(path, missedLog) && strings.Contains(path, ".pack") {
 				hungDirectory, _, _ = strings.Cut(path, "/logs/")
 			}
 			for hungDirectory != "" && strings.HasPrefix(path, hungDirectory) {
