@@ -5,6 +5,7 @@ Usage: tools.py LIBRARY write|read|check
 
 import os
 import sys
+import traceback
 import urllib.request
 from pathlib import Path
 
@@ -129,4 +130,11 @@ def read_pyarrow():
         Path("wrong partitions").touch()
 
 
-globals()[f"{sys.argv[2]}_{sys.argv[1]}"]()
+try:
+    globals()[f"{sys.argv[2]}_{sys.argv[1]}"]()
+except Exception:
+    # After a failed write, pyarrow can hang in the interpreter's shutdown.
+    traceback.print_exc()
+    sys.stdout.flush()
+    sys.stderr.flush()
+    os._exit(1)
