@@ -160,9 +160,8 @@ func TestStalledReadersHoldLittleAndResume(t *testing.T) {
 }
 
 func TestStalledWritersHoldTheirBytesAndResume(t *testing.T) {
-	const connCount, sentBytes = 24, 100_000
+	const connCount, sentBytes, stepBytes = 24, 100_000, 16 << 10
 	server := startContentServer(t)
-	body := buffer.Copy(content)
 	var conns []*Conn
 	for range connCount {
 		conn := server.dial(t)
@@ -173,8 +172,13 @@ func TestStalledWritersHoldTheirBytesAndResume(t *testing.T) {
 	server.waitForPools(t, "about the sent bytes in use", func() bool {
 		return server.Admission.Slow.Status().UsedBytes >= connCount*sentBytes && server.Admission.SumStatus().UsedBytes <= 2*connCount*sentBytes
 	})
-	for _, conn := range conns {
-		testutil.RequireNoError(t, conn.stream.WriteBuffers([][]byte{body.Bytes[sentBytes:]}))
+	for index, conn := range conns {
+		// A stall must not span all earlier transfers, which can exceed bodyStallTimeout on busy processors.
+		remainder := content[sentBytes+index*stepBytes:]
+		for _, stalled := range conns[index+1:] {
+			testutil.RequireNoError(t, stalled.stream.WriteBuffers([][]byte{remainder[:stepBytes]}))
+		}
+		testutil.RequireNoError(t, conn.stream.WriteBuffers([][]byte{remainder}))
 		expectReplies(t, conn, content, 1)
 	}
 }
