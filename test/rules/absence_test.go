@@ -11,6 +11,7 @@ import (
 )
 
 func TestR8IncompleteTailNeedsAPeerToProveAbsence(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		var receipt protocol.Receipt
 		s.runWithoutC(func() {
@@ -31,6 +32,7 @@ func TestR8IncompleteTailNeedsAPeerToProveAbsence(t *testing.T) {
 }
 
 func TestR8IncompleteHeadNeedsAPeerToProveAbsence(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		file := s.reserveRange(100).File
 		newWrites := func() []write {
@@ -55,6 +57,7 @@ func TestR8IncompleteHeadNeedsAPeerToProveAbsence(t *testing.T) {
 }
 
 func TestR8MissingReservationNeedsProof(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		var file string
 		s.runWithoutC(func() { file = s.reserveRange(100).File })
@@ -68,6 +71,7 @@ func TestR8MissingReservationNeedsProof(t *testing.T) {
 }
 
 func TestR8FileOfAnotherHistoryIsNeverUnwritten(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		file := record.FileName{Prefix: "prefix", Epoch: s.readLatestProjection().ID(), Counter: 1}
 		s.sendRead(protocol.Receipt{File: file.String(), Length: 1}).expectError(protocol.Unwritten)
@@ -77,6 +81,7 @@ func TestR8FileOfAnotherHistoryIsNeverUnwritten(t *testing.T) {
 }
 
 func TestR8DamagedBlockIsReadFromAPeerAndRepaired(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("intact")
 		s.c.corruptPayload("intact")
@@ -86,6 +91,7 @@ func TestR8DamagedBlockIsReadFromAPeerAndRepaired(t *testing.T) {
 }
 
 func TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		added := describeServers(s.addMachine("d"), s.addMachine("e"), s.addMachine("f"))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestR1RecordCommitsOnlyAfterEveryMemberSynced(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		next := locateNext(s.appendBlob("first"), "second")
 		member.isSyncBlocked = true
@@ -28,6 +29,7 @@ func TestR1RecordCommitsOnlyAfterEveryMemberSynced(t *testing.T) {
 }
 
 func TestR1EveryMemberVerifiesWhatItReceives(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		damaged := s.newAppend("intact")
 		damaged.payload = "Intact"
@@ -46,6 +48,7 @@ func TestR1EveryMemberVerifiesWhatItReceives(t *testing.T) {
 }
 
 func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		expectEqual(s, "copies", s.appendBlob("first").Copies, 3)
 		s.c.kill()
@@ -58,6 +61,7 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 }
 
 func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob").asRedirect(1)
 		expectEqual(s, "copies", s.sendWrite(redirect).expectReceipt().Copies, 2)
@@ -70,6 +74,7 @@ func TestR2RedirectDoesNotCountTheOwnersMembers(t *testing.T) {
 }
 
 func TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		file := s.reserveRange(100).File
 		for _, writes := range [][2]write{
@@ -87,6 +92,7 @@ func TestR3CompetingWriteIsRefusedOnlyAfterTheWinnerCommits(t *testing.T) {
 }
 
 func TestR3WriteMustLieInsideOneReservation(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		file := s.reserveRange(4).File
 		s.reserveRange(4)
@@ -97,6 +103,7 @@ func TestR3WriteMustLieInsideOneReservation(t *testing.T) {
 }
 
 func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		keyed := s.newKeyedAppend("key", "keyed")
 		writes := []write{
@@ -117,6 +124,7 @@ func TestR4RetryReturnsTheOriginalReceiptAfterARestart(t *testing.T) {
 }
 
 func TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		original, otherBytes := s.newAppend("first"), s.newAppend("other")
 		s.sendWrite(original).expectReceipt()
@@ -130,6 +138,7 @@ func TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix(t *testing.T) {
 }
 
 func TestR4ConcurrentAttemptsStoreOneRecord(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		uncommitted := s.newAppend("first")
 		s.c.isSyncBlocked = true
@@ -145,6 +154,7 @@ func TestR4ConcurrentAttemptsStoreOneRecord(t *testing.T) {
 }
 
 func TestR4RetryAfterItsAcknowledgmentIsNotStored(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		abandoned := s.newAppend("abandoned")
 		s.sendWrite(abandoned).expectReceipt()
@@ -158,6 +168,7 @@ func TestR4RetryAfterItsAcknowledgmentIsNotStored(t *testing.T) {
 }
 
 func TestR4ChainDecidesOncePerHopWhetherItStoresAKey(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		keyed := s.newKeyedAppend("key", "blob")
 		s.sendWrite(keyed.asForward(7)).expectNextChain(7)
@@ -174,6 +185,7 @@ func TestR4ChainDecidesOncePerHopWhetherItStoresAKey(t *testing.T) {
 }
 
 func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		stored, forwarded := s.newKeyedAppend("stored", "blob"), s.newKeyedAppend("forwarded", "blob")
 		s.c.isSyncBlocked = true
@@ -191,6 +203,7 @@ func TestR4ForwardAndBlobOfAKeyExcludeEachOther(t *testing.T) {
 }
 
 func TestR4StaleHeadDoesNotAnswerFromItsIndex(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		original := s.newWrite(record.KindObject, "name", 0, "first")
 		stale := s.readLatestProjection().ID()
@@ -203,6 +216,7 @@ func TestR4StaleHeadDoesNotAnswerFromItsIndex(t *testing.T) {
 }
 
 func TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		original := s.newAppend("missed")
 		resumeRepair := s.runWithoutC(func() { s.sendWrite(original).expectReceipt() })
@@ -214,6 +228,7 @@ func TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal(t *testing.T) {
 }
 
 func TestR5SyncErrorEndsTheEpoch(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.suspendEpochChanges()
 		member.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {

@@ -24,6 +24,7 @@ func (m *machine) restartWithArchiveDirectories(directories []string) {
 }
 
 func TestServerWithoutAWorkingArchiveDiskKeepsItsPacksOnLogDisks(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.a, s.b)
 		s.c.restartWithArchiveDirectories(archiveDirectories[:1])
@@ -55,6 +56,7 @@ func TestServerWithoutAWorkingArchiveDiskKeepsItsPacksOnLogDisks(t *testing.T) {
 }
 
 func TestDeclaredLossLetsTheRestOfItsWindowBeArchived(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendNumbered(1, 2)
 		lost := s.appendBlob("destroyed")
@@ -99,6 +101,7 @@ func (s *script) appendInterleaved(fileCount, blobCount, sizeBytes int) {
 }
 
 func TestBatchesLeaveAPackWithAboutOneSeekPerRun(t *testing.T) {
+	t.Parallel()
 	const fileCount, blobCount, sizeBytes = 10, 40, 30_000
 	runScript(t, func(s *script) {
 		devices := hardDisks{}
@@ -128,6 +131,7 @@ func TestBatchesLeaveAPackWithAboutOneSeekPerRun(t *testing.T) {
 }
 
 func TestRepeatedKeyReadsOnlyItsRecordOfAPack(t *testing.T) {
+	t.Parallel()
 	const fileCount = 100
 	runScript(t, func(s *script) {
 		var writes []write
@@ -157,6 +161,7 @@ func TestRepeatedKeyReadsOnlyItsRecordOfAPack(t *testing.T) {
 }
 
 func TestR4RepeatedKeyRepairsADamagedRecordOfAPack(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		keyed := s.newKeyedAppend("key", "archived")
@@ -169,6 +174,7 @@ func TestR4RepeatedKeyRepairsADamagedRecordOfAPack(t *testing.T) {
 }
 
 func TestSequentialReadInSmallPiecesLoadsAhead(t *testing.T) {
+	t.Parallel()
 	const pieceCount, pieceBytes = 12, 100_000
 	runScript(t, func(s *script) {
 		var receipts []protocol.Receipt
@@ -198,6 +204,7 @@ func TestSequentialReadInSmallPiecesLoadsAhead(t *testing.T) {
 }
 
 func TestNewPackIsCopiedWhileEarlierBatchesAreStillInTransfer(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(16<<20, s.machines...)
 		s.c.kill()

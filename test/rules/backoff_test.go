@@ -10,6 +10,7 @@ import (
 // A fleet that starts at once overloads the registry, which recovers only if servers
 // that cannot form an epoch pause between their calls.
 func TestServersBackOffFromOverloadedRegistry(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const overloadDuration = 2 * time.Minute
 		s.suspendEpochChanges()
@@ -33,6 +34,7 @@ func TestServersBackOffFromOverloadedRegistry(t *testing.T) {
 
 // After a restart of the whole fleet, the registry's work per chain decides whether appends resume in time.
 func TestRestartedChainCallsRegistryFromOneServer(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.registry.latency = 200 * time.Millisecond
 		for _, m := range s.machines {

@@ -24,6 +24,7 @@ func (s *script) fillPipeline() (batched []*call) {
 }
 
 func TestStalledHeadHandsBackOnlyWritesThatAreInNoBatch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("before")
 		expectEqual(s, "load of an idle head", s.probeHead(), protocol.Load{})
@@ -47,6 +48,7 @@ func TestStalledHeadHandsBackOnlyWritesThatAreInNoBatch(t *testing.T) {
 }
 
 func TestResumedHeadDropsCanceledWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("before")
 		s.a.process.SetPaused(true)
@@ -62,6 +64,7 @@ func TestResumedHeadDropsCanceledWrite(t *testing.T) {
 }
 
 func TestR4RetryIsStoredOnceWhetherOrNotItsFirstAttemptWasCanceled(t *testing.T) {
+	t.Parallel()
 	for name, isCanceled := range map[string]bool{"canceled": true, "queued": false} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {

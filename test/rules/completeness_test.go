@@ -36,6 +36,7 @@ func (m *machine) listLogFiles(epoch uint64, suffix string) (paths []string) {
 }
 
 func TestServerWhoseFileIsAbsentOrShortIsNotComplete(t *testing.T) {
+	t.Parallel()
 	testCases := []struct {
 		name, suffix string
 		isTruncated  bool
@@ -79,6 +80,7 @@ func TestServerWhoseFileIsAbsentOrShortIsNotComplete(t *testing.T) {
 }
 
 func TestAbsentIndexIsRebuiltBeforeItsServerIsComplete(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendNumbered(1, 3)
 		s.restartAll()
@@ -92,6 +94,7 @@ func TestAbsentIndexIsRebuiltBeforeItsServerIsComplete(t *testing.T) {
 }
 
 func TestServerWithDataOnAFailedDiskIsNotComplete(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendNumbered(1, 3)
 		s.restartAll()

@@ -42,6 +42,7 @@ func (s *script) expectPayloadOnEveryServer(payload string) {
 }
 
 func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		payload := strings.Repeat("payload ", 10_000)
 		writes := []write{
@@ -65,6 +66,7 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 }
 
 func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		redirect := s.newKeyedAppend("key", "blob").asRedirect(1)
 		s.sendWrite(redirect).expectReceipt()
@@ -73,6 +75,7 @@ func TestR4OnlyTheChainOfABlobAcknowledgesItsKey(t *testing.T) {
 }
 
 func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
+	t.Parallel()
 	for name, selectDamage := range map[string]func(serverIndex int) (offset int, replacement string){
 		"the same byte": func(int) (int, string) { return record.BlockBytes + 100, "!" },
 		// A read can splice copies whose damage has similar sizes, but not these.
@@ -101,6 +104,7 @@ func TestR4RepeatedKeyRestoresALostBlock(t *testing.T) {
 }
 
 func TestR14ReadMergesCopiesWithDifferentLostSectors(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		w, expected := s.storeKeyed("merged")
 		for index, m := range s.machines {
@@ -116,6 +120,7 @@ func TestR14ReadMergesCopiesWithDifferentLostSectors(t *testing.T) {
 }
 
 func TestR4CollidingBytesDoNotReplaceALostBlock(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const damagedOffset = record.BlockBytes + 100
 		w, receipt := s.storeKeyed("attacked")
@@ -129,6 +134,7 @@ func TestR4CollidingBytesDoNotReplaceALostBlock(t *testing.T) {
 }
 
 func TestR4RepeatedKeyFailsIfEqualityIsUnprovable(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		w, receipt := s.storeKeyed("unprovable")
 		for _, m := range s.machines {
@@ -140,6 +146,7 @@ func TestR4RepeatedKeyFailsIfEqualityIsUnprovable(t *testing.T) {
 }
 
 func TestR4BlobsOfOneBatchAreRestoredOneAtATime(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.isSyncBlocked = true
 		for range 3 { // The head queues small records while 3 batches are uncommitted.
@@ -168,6 +175,7 @@ func TestR4BlobsOfOneBatchAreRestoredOneAtATime(t *testing.T) {
 }
 
 func TestR14IndexNamesTheRecordsOfADestroyedBatch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("intact")
 		receipt := s.appendBlob("destroyed")

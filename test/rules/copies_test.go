@@ -21,6 +21,7 @@ func (s *script) isEpochConfirmed(m *machine) bool {
 }
 
 func TestR14OnlyTheLatestEpochIsConfirmedInAStatus(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		expectEqual(s, "confirmation in the latest epoch", s.isEpochConfirmed(s.c), true)
 		s.isolate(s.c)
@@ -35,6 +36,7 @@ func TestR14OnlyTheLatestEpochIsConfirmedInAStatus(t *testing.T) {
 }
 
 func TestR14MemberThatLacksBytesIsNoCopy(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.appendBlob("first")
 		expectEqual(s, "copies", s.countCopies(), 3)
@@ -51,6 +53,7 @@ func TestR14MemberThatLacksBytesIsNoCopy(t *testing.T) {
 }
 
 func TestR14RetiringServerStaysWithoutItsReplacement(t *testing.T) {
+	t.Parallel()
 	for _, state := range []cluster.ServerState{cluster.ServerDrained, cluster.ServerLost} {
 		t.Run(string(state), func(t *testing.T) {
 			runScript(t, func(s *script) {

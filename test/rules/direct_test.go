@@ -50,6 +50,7 @@ func (s *script) expectReceiptWithin(timeout time.Duration, payload string) {
 }
 
 func TestR1OffsetsTakeOneHop(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.bypassChain()
 		headDurables, middleWatermarks := s.a.countFrames(protocol.TypeDurable), s.b.countFrames(protocol.TypeWatermark)
@@ -64,6 +65,7 @@ func TestR1OffsetsTakeOneHop(t *testing.T) {
 }
 
 func TestR1DirectCommitNeedsEveryMembersSync(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.bypassChain()
 		next := locateNext(s.appendBlob("first"), "second")
@@ -76,6 +78,7 @@ func TestR1DirectCommitNeedsEveryMembersSync(t *testing.T) {
 }
 
 func TestR1RepairingMemberSendsNoWatermarkPastTheTail(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.runWithoutC(func() { s.appendBlob("missed") })
 		s.appendBlob("first")
@@ -86,6 +89,7 @@ func TestR1RepairingMemberSendsNoWatermarkPastTheTail(t *testing.T) {
 }
 
 func TestP5BrokenDirectStreamIsBypassed(t *testing.T) {
+	t.Parallel()
 	for name, breakStream := range map[string]func(s *script){
 		"head to tail": func(s *script) { s.network.Block(s.a.host, s.c.host) },
 		"tail to head": func(s *script) { s.network.Block(s.c.host, s.a.host) },
@@ -104,6 +108,7 @@ func TestP5BrokenDirectStreamIsBypassed(t *testing.T) {
 }
 
 func TestP5HeadReturnsToItsDirectStream(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.bypassChain()
 		restore := s.a.dropFrames(protocol.TypeDurable, s.c)
@@ -118,6 +123,7 @@ func TestP5HeadReturnsToItsDirectStream(t *testing.T) {
 
 // An earlier release opens no direct stream, and as the tail it refuses one.
 func TestP5MemberWithoutDirectStreamsDelaysNoCommit(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		refusalCount := 0
 		for _, m := range s.machines {
@@ -139,6 +145,7 @@ func TestP5MemberWithoutDirectStreamsDelaysNoCommit(t *testing.T) {
 
 // The watermark no longer passes the middle, so its seal does not stop a write that it has announced.
 func TestR10SealedMiddleReportsEveryRecordThatCanStillCommit(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.bypassChain()
@@ -156,6 +163,7 @@ func TestR10SealedMiddleReportsEveryRecordThatCanStillCommit(t *testing.T) {
 
 // A seal's witness is verified from the highest watermark that it knows, and judged by the one in memory.
 func TestR12MemberLearnsTheWatermarkFromABatch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.bypassChain()
 		isForHead := false

@@ -86,6 +86,7 @@ func (s *script) expectHealthyDisks(m *machine) {
 
 // The reads need more disk time than any timeout of the servers allows.
 func TestR18ReadsDelayNoAppendAndABusyDiskIsNotHung(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.restartOnHardDisks(true)
 		receipt := s.appendBlob("cold")
@@ -104,6 +105,7 @@ func TestR18ReadsDelayNoAppendAndABusyDiskIsNotHung(t *testing.T) {
 }
 
 func TestR18VerificationAndRepairSourcesDelayNoAppend(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.restartOnHardDisks(true)
 		s.appendBlob(strings.Repeat("x", 256<<10))
@@ -123,6 +125,7 @@ func TestR18VerificationAndRepairSourcesDelayNoAppend(t *testing.T) {
 }
 
 func TestR18ReadsOfAHungDiskGoToAPeer(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		devices := s.restartOnHardDisks(false)
 		receipt := s.appendBlob("cold")
@@ -148,6 +151,7 @@ func TestR18ReadsOfAHungDiskGoToAPeer(t *testing.T) {
 }
 
 func TestR18ReadsOfAClosedConnectionAreDropped(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		devices := s.restartOnHardDisks(true)
 		receipt := s.appendBlob("cold")
@@ -189,6 +193,7 @@ func (s *script) archiveLogs(isCacheDisabled bool) map[*machine]*timeddisk.Disk 
 }
 
 func TestR18HungArchiveDiskFailsNoReadAndNoAppend(t *testing.T) {
+	t.Parallel()
 	for _, isCacheDisabled := range []bool{false, true} {
 		runScriptPerMember(t, func(s *script, member *machine) {
 			keyed := s.newKeyedAppend("key", "archived")
@@ -219,6 +224,7 @@ func TestR18HungArchiveDiskFailsNoReadAndNoAppend(t *testing.T) {
 }
 
 func TestReadOfAHungPackCostsAPeerOneSeek(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const blobCount = 20
 		whole := s.appendBlob("x")

@@ -19,6 +19,7 @@ func (s *script) sendWritesUntil(isDone func() bool) (calls []*call) {
 }
 
 func TestAdmissionLeavesNoWriteWithAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.restartOnHardDisks(false)
 		s.c.kill()
@@ -37,6 +38,7 @@ func TestAdmissionLeavesNoWriteWithAnUnknownOutcome(t *testing.T) {
 }
 
 func TestR4OnlyAWriteInNoBatchIsRefusedAsUnlogged(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.c.isSyncBlocked = true

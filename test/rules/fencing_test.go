@@ -8,6 +8,7 @@ import (
 )
 
 func TestR6EveryRequestInAnOlderEpochIsRefused(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		older := s.readLatestProjection().ID()
@@ -30,6 +31,7 @@ func TestR6EveryRequestInAnOlderEpochIsRefused(t *testing.T) {
 }
 
 func TestR6UnknownEpochWedgesUntilOneConfirmation(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		current := s.readLatestProjection().ID()
@@ -46,6 +48,7 @@ func TestR6UnknownEpochWedgesUntilOneConfirmation(t *testing.T) {
 }
 
 func TestR6WriteInFlightDoesNotCommitAfterASeal(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.suspendEpochChanges()
 		// The middle has no part in a commit once it has announced its sync.
@@ -64,6 +67,7 @@ func TestR6WriteInFlightDoesNotCommitAfterASeal(t *testing.T) {
 }
 
 func TestR6WriteInFlightFailsWhenANewerEpochIsAdopted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.c.isSyncBlocked = true
@@ -77,6 +81,7 @@ func TestR6WriteInFlightFailsWhenANewerEpochIsAdopted(t *testing.T) {
 }
 
 func TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		name                           string
 		silentCount                    int
@@ -118,6 +123,7 @@ func TestR7ReadNeedsAllMembersOrTheRegistryAndASecondServer(t *testing.T) {
 }
 
 func TestR7ReadDoesNotUseAConfirmationThatStartedEarlier(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		s.suspendEpochChanges()
@@ -133,6 +139,7 @@ func TestR7ReadDoesNotUseAConfirmationThatStartedEarlier(t *testing.T) {
 }
 
 func TestR9RestartedServerDoesNotServeInItsOldEpoch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		s.suspendEpochChanges()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestR16ReceiptOfALostEpochIsUnavailableOnALaggingServer(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
@@ -22,6 +23,7 @@ func TestR16ReceiptOfALostEpochIsUnavailableOnALaggingServer(t *testing.T) {
 }
 
 func TestR16EpochWithACommitIsNeverDiscarded(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		fork := s.configureSuccessor()
 		fork.Reason = "fork"

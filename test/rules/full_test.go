@@ -23,6 +23,7 @@ func (s *script) leaveOnlyMargin(machines ...*machine) {
 }
 
 func TestVerifyLeavesTheMarginOfAFullDisk(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		resumeRepair := s.runWithoutC(func() { s.appendBlob("missed") })
 		s.leaveOnlyMargin(s.c)
@@ -33,6 +34,7 @@ func TestVerifyLeavesTheMarginOfAFullDisk(t *testing.T) {
 }
 
 func TestR11FullMembersTakeTheExtensionOfASeal(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		s.leaveOnlyMargin(s.b, s.c)
@@ -64,6 +66,7 @@ func (m *machine) exceedQuota() {
 }
 
 func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
+	t.Parallel()
 	const maxEpochChangeCount = 3
 	for name, fill := range map[string]func(*machine){"another program": (*machine).fillDisks, "quota": (*machine).exceedQuota} {
 		for fullCount := 1; fullCount <= 3; fullCount++ {

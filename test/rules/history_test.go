@@ -23,6 +23,7 @@ func (s *script) fetchHistory(m *machine) (response protocol.HistoryResponse) {
 }
 
 func TestR16EpochsBehindADamagedProjectionAreReportedAndLoaded(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
 		expected := s.waitForMembers(s.a, s.b).ID()
@@ -42,6 +43,7 @@ func TestR16EpochsBehindADamagedProjectionAreReportedAndLoaded(t *testing.T) {
 }
 
 func TestR16DamagedMapIsFetchedWithoutTheRegistry(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.sleep(settleDuration)
 		clear(s.registry.streams)
@@ -53,6 +55,7 @@ func TestR16DamagedMapIsFetchedWithoutTheRegistry(t *testing.T) {
 }
 
 func TestR12SealWithoutAnyHeardMemberNeedsAWaiver(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
 		lostEpoch := s.waitForMembers(s.a, s.b).Epoch
@@ -82,6 +85,7 @@ func TestR12SealWithoutAnyHeardMemberNeedsAWaiver(t *testing.T) {
 }
 
 func TestUndrainedServerIsNotReplaced(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		spare := s.addMachine("d")
 		s.changeMap(func(next *cluster.Map) {

@@ -30,6 +30,7 @@ func (s *script) listOthers(excluded *machine) []*machine {
 }
 
 func TestP5MemberThatReachesNobodyIsRemoved(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		member.isRegistryUnreachable = true
 		member.filterFrame = func(_ protocol.Type, address string, _ []byte) bool { return address == "" }
@@ -38,6 +39,7 @@ func TestP5MemberThatReachesNobodyIsRemoved(t *testing.T) {
 }
 
 func TestP5RestartedServersDoNotWaitForAMemberWithoutTheRegistry(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.isRegistryUnreachable = true
 		for _, m := range s.listOthers(s.a) {
@@ -49,6 +51,7 @@ func TestP5RestartedServersDoNotWaitForAMemberWithoutTheRegistry(t *testing.T) {
 }
 
 func TestP5MemberThatLosesLargeFramesIsRemoved(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		first := s.appendBlob("first")
 		s.a.filterFrame = func(_ protocol.Type, _ string, body []byte) bool { return len(body) <= 1500 }
@@ -60,6 +63,7 @@ func TestP5MemberThatLosesLargeFramesIsRemoved(t *testing.T) {
 }
 
 func TestP5HeadThatOpensNoConnectionIsRemoved(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.isDialBlocked = true
 		s.c.kill()
@@ -71,6 +75,7 @@ func TestP5HeadThatOpensNoConnectionIsRemoved(t *testing.T) {
 }
 
 func TestP5ReporterThatSuppliesNoExtensionCountsAsSilent(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		first := s.appendBlob("first")
 		s.appendToHeadOnly(first, "only on the head")
@@ -85,6 +90,7 @@ func TestP5ReporterThatSuppliesNoExtensionCountsAsSilent(t *testing.T) {
 }
 
 func TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
@@ -98,6 +104,7 @@ func TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
 }
 
 func TestP5OptionalChangeWaitsWhileTheHeadOpensNoConnection(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.isDialBlocked = true
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].Servers[2].State = cluster.ServerDrained })
@@ -110,6 +117,7 @@ func TestP5OptionalChangeWaitsWhileTheHeadOpensNoConnection(t *testing.T) {
 }
 
 func TestP5SlowLinksPassTheirTests(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const roundTrip = 600 * time.Millisecond
 		for _, m := range s.machines {
@@ -129,6 +137,7 @@ func TestP5SlowLinksPassTheirTests(t *testing.T) {
 }
 
 func TestP5ServerWithSlowHandshakesRejoins(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.b.kill()
 		s.waitForMembers(s.a, s.c)
@@ -139,6 +148,7 @@ func TestP5ServerWithSlowHandshakesRejoins(t *testing.T) {
 }
 
 func TestP5FailedLinkDoesNotBlockTheDrainOfItsServer(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.filterFrame = func(_ protocol.Type, address string, body []byte) bool {
 			return address != s.c.name+":1" || len(body) <= 1500

@@ -21,6 +21,7 @@ func (s *script) replaceC() *machine {
 func (s *script) hasCLeftTheMap() bool { return s.readMap().FindChain("c") == nil }
 
 func TestR14RetiringServerStaysUntilTheOthersHoldEverything(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		resumeRepair := s.replaceC().dropFrames(protocol.TypeHoldings)
@@ -32,6 +33,7 @@ func TestR14RetiringServerStaysUntilTheOthersHoldEverything(t *testing.T) {
 }
 
 func TestR14RetiringServerStaysWhileAProvisionalSealListsIt(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.killAll()
 		s.a.start()
@@ -45,6 +47,7 @@ func TestR14RetiringServerStaysWhileAProvisionalSealListsIt(t *testing.T) {
 }
 
 func TestR14ServerOutsideTheEpochSuppliesTheLastCopy(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("last copy")
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerDrained })
@@ -56,6 +59,7 @@ func TestR14ServerOutsideTheEpochSuppliesTheLastCopy(t *testing.T) {
 }
 
 func TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("damaged")
 		s.b.corruptPayload("damaged")
@@ -77,6 +81,7 @@ func TestR14DamagedBlockIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
 }
 
 func TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		var receipt protocol.Receipt
 		s.runWithoutC(func() { receipt = s.appendBlob("missed") })
@@ -113,6 +118,7 @@ func TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
 }
 
 func TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		last := s.appendBlob("destroyed")
@@ -134,6 +140,7 @@ func (s *script) rollBackRegistry() {
 }
 
 func TestR16ServersRestoreWhatTheRegistryLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerDrained })
 		expected := s.waitForMembers(s.a, s.b).ID()
@@ -148,6 +155,7 @@ func TestR16ServersRestoreWhatTheRegistryLost(t *testing.T) {
 }
 
 func TestR16RestartedServerStopsAStaleTailAfterARollback(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		stale := s.readLatestProjection().ID()
 		s.suspendEpochChanges()
@@ -169,6 +177,7 @@ func TestR16RestartedServerStopsAStaleTailAfterARollback(t *testing.T) {
 }
 
 func TestR16EmptyRegistryIsNotUsed(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		clear(s.registry.streams)
 		s.c.kill()
@@ -185,6 +194,7 @@ func (s *script) expectHalted(m *machine) {
 }
 
 func TestR16ConflictWithTheRegistryHaltsTheChain(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		fork := s.configureSuccessor()
 		fork.Reason = "fork"
@@ -199,6 +209,7 @@ func TestR16ConflictWithTheRegistryHaltsTheChain(t *testing.T) {
 }
 
 func TestR16ConflictWithAPeerHaltsTheChain(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		reconnect := s.isolate(s.a)
@@ -216,6 +227,7 @@ func TestR16ConflictWithAPeerHaltsTheChain(t *testing.T) {
 }
 
 func TestR16FrozenServerStopsServing(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.sendJSON(s.a, protocol.TypeFreeze, protocol.FreezeRequest{ClusterID: clusterID}).expectReply()

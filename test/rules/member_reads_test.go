@@ -7,6 +7,7 @@ import (
 )
 
 func TestR7EarlierMembersReturnVisibleBytesWhileTheTailIsSilent(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()
@@ -17,6 +18,7 @@ func TestR7EarlierMembersReturnVisibleBytesWhileTheTailIsSilent(t *testing.T) {
 }
 
 func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		s.c.isSyncBlocked = true
@@ -30,6 +32,7 @@ func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
 
 // A member whose watermark is behind would deny bytes that the tail has already returned.
 func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()
@@ -50,6 +53,7 @@ func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
 
 // A repairing member commits before the tail, which would then deny bytes that were already returned.
 func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.runWithoutC(func() { s.appendBlob("missed") })
 		receipt := s.appendBlob("first")
@@ -63,6 +67,7 @@ func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
 }
 
 func TestR7EarlierMemberServesNoReadAfterANewerEpoch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()

@@ -105,6 +105,7 @@ func (s *script) expectRepaired(blobs ...unrecordedBlob) {
 }
 
 func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
+	t.Parallel()
 	for name, damageCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
 		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, index*record.BlockBytes+100) },
 		"different bits of one block": func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, 100+index) },
@@ -132,6 +133,7 @@ func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
 }
 
 func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const length = 3 * record.BlockBytes
 		blobs := s.crashAfterReceipts(generateBytes(1, length), generateBytes(2, length), generateBytes(3, length))
@@ -145,6 +147,7 @@ func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 }
 
 func TestR15DamagedHeadersOfAFinallySealedLogAreMerged(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("sealed")
 		s.killAll()
@@ -167,6 +170,7 @@ func TestR15DamagedHeadersOfAFinallySealedLogAreMerged(t *testing.T) {
 }
 
 func TestR15DamagedHeadersOfARecordedBatchAreMerged(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("recorded")
 		s.killAll()
@@ -191,6 +195,7 @@ func (s *script) leaveOneBlockEach(blob unrecordedBlob) {
 }
 
 func TestR12MemberWithADamagedCopyReportsAgain(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, firstAbsent *machine) {
 		blob := s.crashAfterReceipt()
 		s.leaveOneBlockEach(blob)
@@ -207,6 +212,7 @@ func TestR12MemberWithADamagedCopyReportsAgain(t *testing.T) {
 }
 
 func TestR12MemberWhoseDamagedCopyIsNotFetchedIsNotHeard(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		blob := s.crashAfterReceipt()
 		s.leaveOneBlockEach(blob)
@@ -225,6 +231,7 @@ func TestR12MemberWhoseDamagedCopyIsNotFetchedIsNotHeard(t *testing.T) {
 }
 
 func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		blob := s.crashAfterReceipt()
 		s.leaveOneBlockEach(blob)
@@ -248,6 +255,7 @@ func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
 }
 
 func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
+	t.Parallel()
 	const length = 3 * record.BlockBytes
 	sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, length-markerBytes))
 	sparse[record.BlockBytes+1] = 0xff
@@ -281,6 +289,7 @@ func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 }
 
 func TestR11MetadataThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
+	t.Parallel()
 	for name, batchOffset := range map[string]int{"magic": 0, "length": 60, "record": batch.HeaderBytes + 4} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -297,6 +306,7 @@ func TestR11MetadataThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 }
 
 func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
+	t.Parallel()
 	for name, tearCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
 		"zeros": func(b unrecordedBlob, m *machine, _ int) { b.replaceSector(m, 5000, make([]byte, sectorBytes)) },
 		"stale bytes": func(b unrecordedBlob, m *machine, index int) {
@@ -337,6 +347,7 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 
 // Recovery leaves a damaged last batch out of the index. No seal merges it while another server still lists it.
 func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		payload := string(generateBytes(0, 3*record.BlockBytes))
 		blob := unrecordedBlob{payload, s.sendWrite(s.newAppend(payload)).expectReceipt(), map[*machine]filePosition{}}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.appendNumbered(1, 2)
@@ -47,6 +48,7 @@ func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
 }
 
 func TestP1ReadMergesABlockThatIsDamagedInEveryPack(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		receipt := s.sendWrite(s.newAppend(newNumberedPayload(1))).expectReceipt()

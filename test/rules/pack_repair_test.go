@@ -129,6 +129,7 @@ func (s *script) missAppends() {
 }
 
 func TestReturningServerCopiesPacksFromBothPeersToAllDisks(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
@@ -156,6 +157,7 @@ func (s *script) rollBackWithinWindow() {
 }
 
 func TestReceivedPackReplacesAPartlyHeldWindow(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.rollBackWithinWindow()
 		fetches := s.c.recordFetches()
@@ -168,6 +170,7 @@ func TestReceivedPackReplacesAPartlyHeldWindow(t *testing.T) {
 }
 
 func TestR17ReceivedPackIsAdoptedAfterAReadError(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.rollBackWithinWindow()
 		// Once c has all of the pack, it cannot read it for a while, and its peers supply nothing more.
@@ -191,6 +194,7 @@ func TestR17ReceivedPackIsAdoptedAfterAReadError(t *testing.T) {
 }
 
 func TestR17ReceivedPackNeverReplacesTheLastGoodCopy(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.rollBackWithinWindow()
 		// Once c has all of the pack, payload 2 goes bad in it and on both peers.
@@ -214,6 +218,7 @@ func TestR17ReceivedPackNeverReplacesTheLastGoodCopy(t *testing.T) {
 }
 
 func TestPeersPackOfAnotherRangeIsNotAccepted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
@@ -230,6 +235,7 @@ func TestPeersPackOfAnotherRangeIsNotAccepted(t *testing.T) {
 }
 
 func TestR2ReceivedPackIsNotHeldUnlessItIsSynced(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
@@ -248,6 +254,7 @@ func TestR2ReceivedPackIsNotHeldUnlessItIsSynced(t *testing.T) {
 }
 
 func TestPackTransferResumesAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const blobBytes, blobCount = 4 << 20, 4
 		s.addArchiveDisks(64<<20, s.machines...)
@@ -283,6 +290,7 @@ func TestPackTransferResumesAfterARestart(t *testing.T) {
 }
 
 func TestServersWithOtherPacksOrNoneConverge(t *testing.T) {
+	t.Parallel()
 	testCases := map[string]func(s *script){
 		"the peers have other boundaries": func(s *script) {
 			s.addArchiveDisks(testPackBytes*3/4, s.a)
@@ -314,6 +322,7 @@ func TestServersWithOtherPacksOrNoneConverge(t *testing.T) {
 }
 
 func TestLostArchiveDiskCostsOnlyItsPacks(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.appendNumbered(1, 60)
@@ -334,6 +343,7 @@ func TestLostArchiveDiskCostsOnlyItsPacks(t *testing.T) {
 }
 
 func TestLostLogDisksCostOnlyUnarchivedData(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.appendNumbered(1, 40)
@@ -350,6 +360,7 @@ func TestLostLogDisksCostOnlyUnarchivedData(t *testing.T) {
 }
 
 func TestHungArchiveDiskDoesNotStopARebuild(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
@@ -385,6 +396,7 @@ func (m *machine) countWrites() *int {
 }
 
 func TestDamagedBlockOfAPackCostsThatBlock(t *testing.T) {
+	t.Parallel()
 	locations := map[string]func(markerOffset, fileBytes int64) int64{
 		"header":  func(_, _ int64) int64 { return 0 },
 		"payload": func(markerOffset, _ int64) int64 { return markerOffset },
@@ -414,6 +426,7 @@ func TestDamagedBlockOfAPackCostsThatBlock(t *testing.T) {
 }
 
 func TestDamagedBlockOfASegmentCostsOneBatchAndOneWrite(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendNumbered(1, 10)
 		s.archiveEverything()
@@ -431,6 +444,7 @@ func TestDamagedBlockOfASegmentCostsOneBatchAndOneWrite(t *testing.T) {
 }
 
 func TestR2BlockThatIsRepairedInPlaceIsNotHeldUnlessItIsSynced(t *testing.T) {
+	t.Parallel()
 	for name, archivingCount := range map[string]int{"segment": 0, "pack": 3} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -455,6 +469,7 @@ func TestR2BlockThatIsRepairedInPlaceIsNotHeldUnlessItIsSynced(t *testing.T) {
 }
 
 func TestMergedBatchIsNotWrittenOverItsLastGoodParts(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.storeKeyed("merged")
 		s.archiveEverything()
@@ -471,6 +486,7 @@ func TestMergedBatchIsNotWrittenOverItsLastGoodParts(t *testing.T) {
 }
 
 func TestPacksThatAreDamagedOnAllMembersAreMerged(t *testing.T) {
+	t.Parallel()
 	// The offsets are relative to the start of payload 3.
 	testCases := map[string][3]int64{"in different blocks of one payload": {100, 10_000, 20_000}, "in one block of two payloads": {-200, 20, 20}}
 	for name, offsets := range testCases {
@@ -495,6 +511,7 @@ func TestPacksThatAreDamagedOnAllMembersAreMerged(t *testing.T) {
 }
 
 func TestRepeatedWriteRestoresLostBlocksOfAPackInPlace(t *testing.T) {
+	t.Parallel()
 	damages := map[string]string{"one byte": "!", "a checksum too": strings.Repeat("!", 9)}
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {

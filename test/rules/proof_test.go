@@ -14,6 +14,7 @@ func (w write) asPinned() write {
 }
 
 func TestR4KeyedAndPinnedAppendsWaitForAFinalSeal(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		known := s.newKeyedAppend("known", "known")
 		knownReceipt := s.sendWrite(known).expectReceipt()
@@ -45,6 +46,7 @@ func TestR4KeyedAndPinnedAppendsWaitForAFinalSeal(t *testing.T) {
 }
 
 func TestR4IncompleteHeadDoesNotStoreAKeyAgain(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.runWithoutC(func() { s.sendWrite(s.newKeyedAppend("key", "first")).expectReceipt() })
 		s.reorderMembers(s.c, s.a, s.b)
@@ -56,6 +58,7 @@ func TestR4IncompleteHeadDoesNotStoreAKeyAgain(t *testing.T) {
 }
 
 func TestR4RecordsOfOtherPrefixesDoNotHideAKey(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		keyed := s.newKeyedAppend("key", "first")
 		for index := range protocol.MaxQueryLimit {
@@ -70,6 +73,7 @@ func TestR4RecordsOfOtherPrefixesDoNotHideAKey(t *testing.T) {
 }
 
 func TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.isSyncBlocked = true
 		for range 3 { // The head queues small records while 3 batches are uncommitted.
@@ -99,6 +103,7 @@ func TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch(t *testing.T) {
 }
 
 func TestR4RepeatedReservationRestoresACopyThatOnlyTheIndexLists(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		reservation := s.newWrite(record.KindReserve, "prefix", 0, "")
 		reservation.Length = 100

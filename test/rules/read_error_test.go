@@ -18,6 +18,7 @@ func failSegmentReads(operation memoryfilesystem.Operation, path string) error {
 }
 
 func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
@@ -45,6 +46,7 @@ func TestR12MemberThatCannotReadItsLastBatchIsNotHeard(t *testing.T) {
 }
 
 func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.sendWrite(s.newAppend("above the watermark")).expectReceipt()
 		s.killAll()
@@ -75,6 +77,7 @@ func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
 }
 
 func TestR12ReportThatOverlapsACatalogRebuildDoesNotCount(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first epoch")
 		s.reorderMembers(s.a, s.b, s.c)
@@ -110,6 +113,7 @@ func TestR12ReportThatOverlapsACatalogRebuildDoesNotCount(t *testing.T) {
 }
 
 func TestR14UnreadableLastCopyIsNotLost(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, holder *machine) {
 		receipt := s.appendBlob("last copy")
 		for _, m := range s.machines {
@@ -125,6 +129,7 @@ func TestR14UnreadableLastCopyIsNotLost(t *testing.T) {
 }
 
 func TestR14CopyThatMovesDuringTheSearchIsNotLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("last copy")
 		path, offset := s.c.findPayload("last copy")

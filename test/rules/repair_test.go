@@ -18,6 +18,7 @@ func (c *call) expectVerification(s *script) (response protocol.VerifyResponse) 
 }
 
 func TestR14LostBatchDoesNotBlockTheRepairOfLaterSegments(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("lost everywhere")
 		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
@@ -41,6 +42,7 @@ func TestR14LostBatchDoesNotBlockTheRepairOfLaterSegments(t *testing.T) {
 }
 
 func TestVerifyRepairsOverALinkThatHasJustHealed(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("damaged")
 		s.sleep(settleDuration)
@@ -54,6 +56,7 @@ func TestVerifyRepairsOverALinkThatHasJustHealed(t *testing.T) {
 }
 
 func TestVerifyIgnoresDamageBeyondTheSeal(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendToHeadOnly(s.appendBlob("committed"), "uncommitted")
 		s.a.kill()
@@ -70,6 +73,7 @@ func TestVerifyIgnoresDamageBeyondTheSeal(t *testing.T) {
 }
 
 func TestRepairDoesNotUseConnectionsToAMachineThatRestarted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("damaged")
 		firstBatch := protocol.LogRange{Log: s.readLatestProjection().ID(), Range: rangeset.Range{End: batch.Alignment}}

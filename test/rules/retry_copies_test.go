@@ -3,6 +3,7 @@ package rules
 import "testing"
 
 func TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack(t *testing.T) {
+	t.Parallel()
 	for name, destroyCopy := range map[string]func(m *machine){
 		"flipped bit": func(m *machine) { m.corruptPayload("original") },
 		"deleted segment": func(m *machine) {

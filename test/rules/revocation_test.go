@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestartedServerLearnsARevocationWithoutItsPeers(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("c").State = cluster.ServerDrained })
 		s.waitForMembers(s.a, s.b)

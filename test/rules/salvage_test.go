@@ -141,6 +141,7 @@ func destroyPayloadSector(m *machine) {
 }
 
 func TestBlockThatIsLostEverywhereCostsNothingElse(t *testing.T) {
+	t.Parallel()
 	destroyHeader := func(m *machine) {
 		path, offset := m.findBatchHeader(damagedNumber)
 		m.disks.Overwrite(path, offset, make([]byte, batch.HeaderBytes))
@@ -196,6 +197,7 @@ func TestBlockThatIsLostEverywhereCostsNothingElse(t *testing.T) {
 }
 
 func TestDeclaredRangeIsMissingUntilItsIntactBlocksAreCopied(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		shared := s.appendSharedBatch()
 		for _, m := range s.machines {
@@ -231,6 +233,7 @@ func TestDeclaredRangeIsMissingUntilItsIntactBlocksAreCopied(t *testing.T) {
 }
 
 func TestCopyThatTurnsUpAfterADeclarationIsUsed(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		shared := s.appendSharedBatch()
 		backup := s.a.disks.Snapshot(dataDirectory)
@@ -248,6 +251,7 @@ func TestCopyThatTurnsUpAfterADeclarationIsUsed(t *testing.T) {
 }
 
 func TestBlocksOfALostBatchAreMergedFromAllCopies(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		shared := s.appendSharedBatch()
 		for index, m := range s.machines {
@@ -265,6 +269,7 @@ func TestBlocksOfALostBatchAreMergedFromAllCopies(t *testing.T) {
 }
 
 func TestPackWithALostBlockIsCopiedOnceWithoutADeclaration(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		shared := s.appendSharedBatch()
@@ -289,6 +294,7 @@ func TestPackWithALostBlockIsCopiedOnceWithoutADeclaration(t *testing.T) {
 }
 
 func TestWaiverRestoresListingsAfterAFileIsLostEverywhere(t *testing.T) {
+	t.Parallel()
 	for _, suffixes := range [][]string{{".pack"}, {".log", ".idx"}} {
 		t.Run(suffixes[0], func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -327,6 +333,7 @@ func (s *script) endLogWithUncommittedBatch() {
 }
 
 func TestSegmentWithAnUncommittedEndIsRestoredWithAnIndex(t *testing.T) {
+	t.Parallel()
 	for _, isDeclaredLost := range []bool{true, false} {
 		t.Run(fmt.Sprint("is_declared_lost=", isDeclaredLost), func(t *testing.T) {
 			runScript(t, func(s *script) {

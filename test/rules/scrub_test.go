@@ -55,6 +55,7 @@ func (m *machine) blockLogReads(directory string) (unblock func()) {
 }
 
 func TestVerifyReadsAllDisksAtOnce(t *testing.T) {
+	t.Parallel()
 	for blockedIndex, blockedDirectory := range diskDirectories {
 		runScript(t, func(s *script) {
 			payloads := s.appendOnEachDisk(s.c)
@@ -70,6 +71,7 @@ func TestVerifyReadsAllDisksAtOnce(t *testing.T) {
 }
 
 func TestVerifyCountsEachByteOnce(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		payloads := s.appendOnEachDisk(s.c)
 		s.c.corruptPayload(payloads[0])
@@ -84,6 +86,7 @@ func TestVerifyCountsEachByteOnce(t *testing.T) {
 }
 
 func TestScrubberOfOneDiskDoesNotWaitForAnother(t *testing.T) {
+	t.Parallel()
 	for blockedIndex, blockedDirectory := range diskDirectories {
 		runScript(t, func(s *script) {
 			s.c.scrubBytesPerSecond = 1 << 20
@@ -99,6 +102,7 @@ func TestScrubberOfOneDiskDoesNotWaitForAnother(t *testing.T) {
 }
 
 func TestScrubberResumesAfterARestart(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		const blobBytes = 1 << 20
 		for range 8 {
@@ -121,6 +125,7 @@ func TestScrubberResumesAfterARestart(t *testing.T) {
 }
 
 func TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends(t *testing.T) {
+	t.Parallel()
 	const blobBytes, blobCount = 1 << 20, 4
 	for _, isAppending := range []bool{false, true} {
 		runScript(t, func(s *script) {
@@ -143,6 +148,7 @@ func TestScrubberSlowsOnlyWhileAHardLogDiskTakesAppends(t *testing.T) {
 }
 
 func TestScrubberSlowsWhileWritesQueue(t *testing.T) {
+	t.Parallel()
 	const blobBytes, blobCount = 1 << 20, 4
 	for _, commitDelay := range []time.Duration{0, 400 * time.Millisecond} {
 		runScript(t, func(s *script) {

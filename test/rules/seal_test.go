@@ -14,6 +14,7 @@ import (
 )
 
 func TestR10NobodyIsSealedWhileTheRegistryIsUnreachable(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		reconnect := s.isolate(s.c)
@@ -28,6 +29,7 @@ func TestR10NobodyIsSealedWhileTheRegistryIsUnreachable(t *testing.T) {
 }
 
 func TestR10SealHoldsForAnEpochThatIsAdoptedLater(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		next := s.commitProjection(s.configureSuccessor())
@@ -39,6 +41,7 @@ func TestR10SealHoldsForAnEpochThatIsAdoptedLater(t *testing.T) {
 }
 
 func TestR10EpochIsNotReplacedUntilAMemberIsFenced(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.c.kill()
 		expected := s.waitForMembers(s.a, s.b).ID()
@@ -56,6 +59,7 @@ func TestR10EpochIsNotReplacedUntilAMemberIsFenced(t *testing.T) {
 }
 
 func TestR10SealedMemberProposesIfNoEpochFollows(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		s.sealServer(member)
 		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b, s.c).Epoch, 2)
@@ -63,6 +67,7 @@ func TestR10SealedMemberProposesIfNoEpochFollows(t *testing.T) {
 }
 
 func TestR10ServerThatDoesNotAnswerTheSealIsOmitted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.a.isRegistryUnreachable = false
@@ -81,6 +86,7 @@ func (s *script) appendToHeadOnly(previous protocol.Receipt, payload string) pro
 }
 
 func TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		extension := s.appendToHeadOnly(s.appendBlob("first"), "extension")
 		isCopied := false
@@ -93,6 +99,7 @@ func TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted(t *testing.T) {
 }
 
 func TestR11ServerThatDoesNotStoreTheExtensionIsOmitted(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendToHeadOnly(s.appendBlob("first"), "extension")
 		s.suspendEpochChanges()
@@ -104,6 +111,7 @@ func TestR11ServerThatDoesNotStoreTheExtensionIsOmitted(t *testing.T) {
 }
 
 func TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		var winner *cluster.Projection
 		s.registry.beforeAppend = func(entry registry.Entry) {
@@ -119,6 +127,7 @@ func TestR11ProposerThatLosesTheCompareAndSwapAdoptsTheWinner(t *testing.T) {
 }
 
 func TestR11ProjectionIsStoredBeforeItIsUsed(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.suspendEpochChanges()
 		s.a.injectDiskError = func(_ memoryfilesystem.Operation, path string) error {
@@ -133,6 +142,7 @@ func TestR11ProjectionIsStoredBeforeItIsUsed(t *testing.T) {
 }
 
 func TestR11ProjectionWithAnotherParentIsRefused(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		next := s.configureSuccessor()
 		next.Parent.Checksum++
@@ -142,6 +152,7 @@ func TestR11ProjectionWithAnotherParentIsRefused(t *testing.T) {
 }
 
 func TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		known := s.appendBlob("known")
 		oldDisksOfA, oldDisksOfB := s.a.disks.Snapshot(dataDirectory), s.b.disks.Snapshot(dataDirectory)
@@ -166,6 +177,7 @@ func TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard(t *testing.T) {
 }
 
 func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		oldDisksOfB := s.b.disks.Snapshot(dataDirectory)
@@ -198,6 +210,7 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 }
 
 func TestR12MembersWithDifferentBatchesThatNeverReportTogether(t *testing.T) {
+	t.Parallel()
 	t.Run("flipped bit", func(t *testing.T) { checkMembersThatNeverReportTogether(t, (*machine).corruptPayload) })
 	// A seal extends across a corrupt batch, but not across one of which nothing remains.
 	t.Run("zeroed batch", func(t *testing.T) {
@@ -250,6 +263,7 @@ func checkMembersThatNeverReportTogether(t *testing.T, damagePayload func(m *mac
 }
 
 func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		s.c.kill()
@@ -264,6 +278,7 @@ func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 }
 
 func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		// Only c learns that the record is committed, and shows it to a reader.
 		committed := locateNext(s.appendBlob("first"), "committed")
@@ -285,6 +300,7 @@ func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testi
 }
 
 func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.appendBlob("first")
 		s.killAll()
@@ -302,6 +318,7 @@ func TestR12MemberWithAMissingDiskIsNotHeard(t *testing.T) {
 }
 
 func TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		first := s.appendBlob("first")
 		s.c.dropFrames(protocol.TypeWatermark)
@@ -318,6 +335,7 @@ func TestR12SurvivorsWithDamageDoNotDelayTheSealOnceTheAbsentMemberIsLost(t *tes
 }
 
 func TestR12OnlyAnOperatorDeclaresAPendingMemberLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.killAll()
 		s.a.start()
@@ -330,6 +348,7 @@ func TestR12OnlyAnOperatorDeclaresAPendingMemberLost(t *testing.T) {
 }
 
 func TestR13LoneSurvivorExposesOnlyCommittedRecords(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		committed := s.appendBlob("committed")
 		uncommitted := s.appendToHeadOnly(committed, "single copy")
@@ -342,6 +361,7 @@ func TestR13LoneSurvivorExposesOnlyCommittedRecords(t *testing.T) {
 }
 
 func TestR13TwoServersReplaceALoneSurvivorWithoutSealingIt(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		s.b.kill()

@@ -28,6 +28,7 @@ func (s *script) expectStored(payload string) {
 }
 
 func TestOnlyLargeBatchesOnLongLinksAreStriped(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		latency  time.Duration
 		payload  string
@@ -50,6 +51,7 @@ func TestOnlyLargeBatchesOnLongLinksAreStriped(t *testing.T) {
 }
 
 func TestR1DamagedPieceIsRefusedAndTheStreamResumes(t *testing.T) {
+	t.Parallel()
 	for senderIndex, role := range []string{"head", "middle"} {
 		t.Run(role, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -72,6 +74,7 @@ func TestR1DamagedPieceIsRefusedAndTheStreamResumes(t *testing.T) {
 }
 
 func TestP5SuccessorWithoutStripesGetsWholeBatches(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.a.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
 			if frameType == protocol.TypeReplicate && len(body) > streamKindIndex {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestR5RecordIsAcknowledgedFromANewFileAfterOneSyncError(t *testing.T) {
+	t.Parallel()
 	runScriptPerMember(t, func(s *script, member *machine) {
 		first := s.appendBlob("first")
 		expectedEpoch := s.readLatestProjection().Epoch

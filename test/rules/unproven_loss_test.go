@@ -14,6 +14,7 @@ import (
 )
 
 func TestR14UnreadableCopyIsNotListedAsLost(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		shared := s.appendSharedBatch()
@@ -35,6 +36,7 @@ func TestR14UnreadableCopyIsNotListedAsLost(t *testing.T) {
 }
 
 func TestR14RangeOfAReceivedPackIsNotLostWhileThatIsInstalled(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		shared := s.appendSharedBatch()
@@ -64,6 +66,7 @@ func TestR14RangeOfAReceivedPackIsNotLostWhileThatIsInstalled(t *testing.T) {
 }
 
 func TestPacksWithADamagedHeaderOrTableAreMerged(t *testing.T) {
+	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		shared := s.appendSharedBatch()
