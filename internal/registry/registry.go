@@ -14,8 +14,10 @@ import (
 // initialized, and servers do not use it.
 const MapStream = "map"
 
+const chainStreamKind = "chain"
+
 // ChainStream returns the stream of a chain's encoded projections, numbered by epoch.
-func ChainStream(chain uint32) string { return fmt.Sprintf("chain-%d", chain) }
+func ChainStream(chain uint32) string { return fmt.Sprintf("%s-%d", chainStreamKind, chain) }
 
 // RevocationStream returns the stream whose entry 1 is the encoded revocation list called name.
 func RevocationStream(name string) string { return "revocations-" + name }

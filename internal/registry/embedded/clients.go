@@ -5,12 +5,14 @@ import (
 	"net"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rivenmoor/chainstore/internal/base/logqueue"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -42,6 +44,9 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 	interceptRequest := func(callContext context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		if ctx.Err() != nil {
 			return nil, rpctypes.ErrGRPCStopped
+		}
+		if _, isProbe := request.(*etcdserverpb.StatusRequest); isProbe {
+			_ = grpc.SetHeader(callContext, metadata.MD{peersHeader: n.listPeerAddresses()}) // Without it the prober uses the membership.
 		}
 		response, err := handler(callContext, request)
 		auditWrite(callContext, auditLog, request, response, err)

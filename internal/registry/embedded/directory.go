@@ -23,6 +23,8 @@ import (
 type dataDirectory struct {
 	path string
 	lock io.Closer
+	// registryID is the etcd cluster ID that the directory had when it was opened, or "".
+	registryID string
 }
 
 func openDataDirectory(path, name string) (*dataDirectory, error) {
@@ -35,6 +37,7 @@ func openDataDirectory(path, name string) (*dataDirectory, error) {
 		directory.close()
 		return nil, err
 	}
+	directory.registryID = directory.readRegistryID()
 	return directory, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -53,10 +54,15 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 }
 
 // superviseMember promotes the member once it has caught up, and returns when it
-// stops or turns out not to belong to the quorum.
+// stops or turns out not to belong to the quorum, or to differ from it.
 func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
+	// The comparison reads the database, so it must end before the caller closes etcd.
+	var comparison sync.WaitGroup
+	defer comparison.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	divergence := make(chan error, 1)
+	comparison.Go(func() { divergence <- n.waitForDivergence(ctx, etcd.Server) })
 	exclusion := make(chan struct{})
 	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
@@ -75,6 +81,8 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 		return fmt.Errorf("%w: client listener failed: %w", errRestart, err)
 	case <-etcd.Server.StopNotify():
 		return fmt.Errorf("%w: it was removed", errRestart)
+	case err := <-divergence:
+		return fmt.Errorf("%w: %w", errRestart, err)
 	case <-exclusion:
 		return fmt.Errorf("%w: the other nodes have a quorum that does not include it", errRestart)
 	}

@@ -16,6 +16,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 )
@@ -44,9 +46,14 @@ type peerState struct {
 	Peer
 	// phase is empty for the probing node itself.
 	phase phase
-	// voterCount and clientURL are from the node's own, possibly stale, membership.
+	// voterCount, clientURL and members are from the node's own, possibly stale, membership.
 	voterCount int
 	clientURL  string
+	members    []membership.Member
+	// registryID is the etcd cluster ID of a running node.
+	registryID string
+	// configuredAddresses is the node's peersHeader, if it sent one.
+	configuredAddresses []string
 	// hasLeader is true for a voter that knows a leader.
 	hasLeader bool
 	// committedMembers is the result of a linearizable read, which proves a quorum, or nil.
@@ -125,6 +132,9 @@ func (n *node) answerProbes() (stop func(), err error) {
 			} else {
 				response.Header().Set(phaseHeader, string(phaseEmpty))
 			}
+			for _, address := range n.listPeerAddresses() {
+				response.Header().Add(peersHeader, address)
+			}
 			// etcd's transport also gets this answer. It takes 403 and 410 for its own removal.
 			response.WriteHeader(http.StatusServiceUnavailable)
 		}),
@@ -153,6 +163,9 @@ func (n *node) probePeers(ctx context.Context) peerStates {
 			if state.err == nil && state.clientURL != "" {
 				state.err = n.probeQuorum(ctx, state)
 			}
+			if err := n.checkSameRegistry(state); err != nil {
+				*state = peerState{Peer: peer, phase: phaseUnreachable, err: err}
+			}
 			if state.err != nil {
 				n.Logger.Debug("probe failed", "peer", peer.Name, "error", state.err)
 			}
@@ -174,16 +187,17 @@ func (n *node) probePhase(ctx context.Context, state *peerState) error {
 		return err
 	}
 	defer response.Body.Close()
+	state.configuredAddresses = response.Header.Values(peersHeader)
 	if reported := phase(response.Header.Get(phaseHeader)); reported == phaseEmpty || reported == phaseRestarting {
 		state.phase = reported
 		return nil
 	}
-	var members []membership.Member
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxMemberListBytes)).Decode(&members); err != nil {
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxMemberListBytes)).Decode(&state.members); err != nil {
 		return err
 	}
 	state.phase = phaseRunning
-	for _, member := range members {
+	state.registryID = response.Header.Get("X-Etcd-Cluster-ID")
+	for _, member := range state.members {
 		if member.IsLearner {
 			continue
 		}
@@ -204,7 +218,9 @@ func (n *node) probeQuorum(ctx context.Context, state *peerState) error {
 		return err
 	}
 	defer conn.Close()
-	status, err := etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{})
+	var header metadata.MD
+	status, err := etcdserverpb.NewMaintenanceClient(conn).Status(ctx, &etcdserverpb.StatusRequest{}, grpc.Header(&header))
+	state.configuredAddresses = header.Get(peersHeader)
 	if err != nil || status.Leader == 0 {
 		return err
 	}

@@ -3,6 +3,7 @@ package etcdregistry
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,7 +33,7 @@ const (
 // It starts at the endpoint that answered last and adds an attempt at the next
 // one after a failure or a delay. Earlier attempts keep running. It continues
 // past the first round, because etcd silently drops a request that a follower
-// forwarded to a failed leader.
+// forwarded to a failed leader. An unconfirmedError is a failure until enough nodes return it.
 func callHedged[Response any](c *Client, timeout time.Duration,
 	call func(context.Context, *grpc.ClientConn) (Response, error),
 ) (response Response, attemptCount int, err error) {
@@ -51,6 +52,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastError error
+	confirmations := map[confirmationGroup]map[int]bool{}
 	for {
 		select {
 		case <-timer.C:
@@ -73,6 +75,16 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 			pendingCount++
 		case result := <-results:
 			pendingCount--
+			if unconfirmed, isUnconfirmed := errors.AsType[*unconfirmedError](result.err); isUnconfirmed {
+				group := unconfirmed.group
+				if confirmations[group] == nil {
+					confirmations[group] = map[int]bool{}
+				}
+				confirmations[group][result.endpointIndex] = true
+				if len(confirmations[group]) >= group.requiredCount {
+					result.err = nil
+				}
+			}
 			if result.err == nil {
 				c.preferredIndex.Store(int64(result.endpointIndex))
 				c.recordLatency(result.latency)

@@ -18,8 +18,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"path"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +57,10 @@ type Client struct {
 	recentLatency atomic.Int64
 	// lastConnect is when a node last accepted a TCP connection, or nil.
 	lastConnect atomic.Pointer[time.Time]
+	// registryID is the etcd cluster ID in the last accepted response to a read.
+	registryID atomic.Uint64
+	// latestNumbers maps a stream to the last result of LatestNumber.
+	latestNumbers sync.Map
 }
 
 var _ registry.Registry = (*Client)(nil)
@@ -90,14 +94,57 @@ func (c *Client) Close() (err error) {
 
 // LatestNumber implements registry.Registry.
 func (c *Client) LatestNumber(stream string, timeout time.Duration) (uint64, error) {
-	response, err := c.readRange(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}, timeout)
+	latest, _, err := callHedged(c, timeout, func(ctx context.Context, conn *grpc.ClientConn) (latestResponse, error) {
+		return c.fetchLatestNumber(ctx, conn, stream)
+	})
 	if err != nil {
 		return 0, fmt.Errorf("read latest number of registry stream %s: %w", stream, err)
 	}
-	if len(response.Kvs) == 0 {
-		return 0, nil
+	c.registryID.Store(latest.registryID)
+	c.latestNumbers.Store(stream, latest.number)
+	return latest.number, nil
+}
+
+type latestResponse struct{ number, registryID uint64 }
+
+// loadLatestNumber returns the last result of LatestNumber for stream, or 0.
+func (c *Client) loadLatestNumber(stream string) uint64 {
+	stored, _ := c.latestNumbers.Load(stream)
+	number, _ := stored.(uint64)
+	return number
+}
+
+// fetchLatestNumber asks one node. The number has no checksum, so the same transaction counts the
+// entries at and above it. That takes a second request only if the number has changed.
+func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, stream string) (latestResponse, error) {
+	for expected := c.loadLatestNumber(stream); ; {
+		start, end := c.formatEntryRange(stream, expected)
+		response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}),
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: start, CountOnly: true}),
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: start, RangeEnd: end, CountOnly: true}),
+		}})
+		if err != nil {
+			return latestResponse{}, err
+		}
+		latest := latestResponse{registryID: response.Header.GetClusterId()}
+		pairs := response.Responses[0].GetResponseRange().GetKvs()
+		if len(pairs) > 0 {
+			if latest.number, err = parseNumber(stream, string(pairs[0].Value)); err != nil {
+				return latest, err
+			}
+		}
+		if latest.number != expected {
+			expected = latest.number
+			continue
+		}
+		for _, counted := range response.Responses[1:] {
+			if counted.GetResponseRange().GetCount() != int64(len(pairs)) {
+				return latest, fmt.Errorf("its latest number is %d, which is not that of its last entry", latest.number)
+			}
+		}
+		return latest, c.checkOrigin(response.Header, len(pairs) == 0)
 	}
-	return parseNumber(stream, string(response.Kvs[0].Value))
 }
 
 // Read implements registry.Registry.
@@ -112,7 +159,7 @@ func (c *Client) Read(stream string, from uint64, limit int, timeout time.Durati
 	}
 	var entries []registry.Entry
 	for _, pair := range response.Kvs {
-		number, err := parseNumber(stream, strings.TrimPrefix(string(pair.Key), c.formatEntryPrefix(stream)))
+		number, err := parseNumber(stream, path.Base(string(pair.Key)))
 		if err != nil {
 			return nil, err
 		}
@@ -124,6 +171,7 @@ func (c *Client) Read(stream string, from uint64, limit int, timeout time.Durati
 // Append implements registry.Registry with one transaction.
 func (c *Client) Append(stream string, entry registry.Entry, timeout time.Duration) (bool, error) {
 	key, end := c.formatEntryRange(stream, entry.Number)
+	mapKey := c.formatLatestKey(registry.MapStream)
 	request := &etcdserverpb.TxnRequest{
 		// The comparison holds only for a range without keys.
 		Compare: []*etcdserverpb.Compare{{
@@ -134,9 +182,17 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 			newPutOperation(key, entry.Value),
 			newPutOperation(c.formatLatestKey(stream), strconv.AppendUint(nil, entry.Number, 10)),
 		},
-		Failure: []*etcdserverpb.RequestOp{{
-			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: key}},
-		}},
+		Failure: []*etcdserverpb.RequestOp{
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: key}),
+			newRangeOperation(&etcdserverpb.RangeRequest{Key: mapKey}),
+		},
+	}
+	// Once the registry has a map, a node without one belongs to another registry, and must not commit.
+	requiresMap := c.loadLatestNumber(registry.MapStream) > 0
+	if requiresMap {
+		request.Compare = append(request.Compare, &etcdserverpb.Compare{
+			Key: mapKey, Target: etcdserverpb.Compare_CREATE, Result: etcdserverpb.Compare_GREATER, TargetUnion: &etcdserverpb.Compare_CreateRevision{},
+		})
 	}
 	if stream == registry.MapStream && entry.Number > retainedMapCount {
 		start, _ := c.formatEntryRange(stream, 0)
@@ -147,7 +203,11 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 	}
 	response, attemptCount, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.TxnResponse, error) {
-			return etcdserverpb.NewKVClient(conn).Txn(ctx, request)
+			response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, request)
+			if err == nil && requiresMap && !response.Succeeded && response.Responses[1].GetResponseRange().GetCount() == 0 {
+				return nil, errNoClusterData
+			}
+			return response, err
 		})
 	if err != nil {
 		return false, fmt.Errorf("append number %d to registry stream %s: %w", entry.Number, stream, err)
@@ -177,8 +237,15 @@ func (c *Client) ListNodes(timeout time.Duration) []protocol.RegistryNode {
 func (c *Client) readRange(request *etcdserverpb.RangeRequest, timeout time.Duration) (*etcdserverpb.RangeResponse, error) {
 	response, _, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.RangeResponse, error) {
-			return etcdserverpb.NewKVClient(conn).Range(ctx, request)
+			response, err := etcdserverpb.NewKVClient(conn).Range(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return response, c.checkEntries(response)
 		})
+	if err == nil {
+		c.registryID.Store(response.Header.GetClusterId())
+	}
 	return response, err
 }
 
@@ -202,6 +269,10 @@ func parseNumber(stream, text string) (uint64, error) {
 		return 0, fmt.Errorf("registry stream %s has an invalid number: %w", stream, err)
 	}
 	return number, nil
+}
+
+func newRangeOperation(request *etcdserverpb.RangeRequest) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}}
 }
 
 func newPutOperation(key, value []byte) *etcdserverpb.RequestOp {

@@ -1,0 +1,130 @@
+package embedded
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+)
+
+const (
+	// The pause after a comparison is comparisonPauseFactor times its duration, within these bounds.
+	minComparisonPause, maxComparisonPause = 5 * time.Second, time.Hour
+	comparisonPauseFactor                  = 100
+	comparisonPageLength                   = 1000
+	comparisonPageTimeout                  = 10 * time.Second
+)
+
+// errOutvoted reports that the other nodes are a majority, and agree on other keys than this node has.
+var errOutvoted = errors.New("its database differs from that of a majority")
+
+// waitForDivergence compares the member's keys with those of the other nodes periodically. It returns
+// errOutvoted, or the error of ctx. Raft notices neither a damaged database, nor a majority that has
+// forgotten entries and committed others at their indexes.
+func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdServer) error {
+	for pause := minComparisonPause; platform.SleepContext(ctx, pause) == nil; {
+		peers := slices.DeleteFunc(n.probePeers(ctx), func(peer peerState) bool { return peer.committedMembers == nil })
+		if len(peers) == 0 {
+			continue
+		}
+		startTime := time.Now()
+		err := n.compareKeys(ctx, server, peers)
+		if errors.Is(err, errOutvoted) {
+			return err
+		} else if err != nil {
+			n.Logger.Debug("the comparison with the other nodes failed", "error", err)
+			continue
+		}
+		pause = min(max(comparisonPauseFactor*time.Since(startTime), minComparisonPause), maxComparisonPause)
+	}
+	return ctx.Err()
+}
+
+// compareKeys compares all keys with those of peers, page by page.
+func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, peers peerStates) error {
+	var clients []etcdserverpb.KVClient
+	for _, peer := range peers {
+		conn, err := etcdregistry.Dial(peer.clientURL, n.buildClientTLS(peer.Peer))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		clients = append(clients, etcdserverpb.NewKVClient(conn))
+	}
+	for startKey := []byte{0}; ; {
+		own, others, err := readPages(ctx, server, clients, startKey)
+		if err != nil {
+			return err
+		}
+		if own.isOutvoted(others, len(n.Peers)) {
+			return errOutvoted
+		}
+		if own.countEqual(others) < len(others) {
+			n.Logger.Warn("registry nodes have different keys; if that lasts, rebuild the registry", "start_key", string(startKey))
+			return nil
+		}
+		if len(own) < comparisonPageLength {
+			return nil
+		}
+		startKey = append(slices.Clone(own[len(own)-1].Key), 0)
+	}
+}
+
+// keyPage is a sequence of consecutive keys of one node.
+type keyPage []*mvccpb.KeyValue
+
+// readPages reads from startKey on every node, at the revision that server has.
+func readPages(ctx context.Context, server *etcdserver.EtcdServer, clients []etcdserverpb.KVClient, startKey []byte) (own keyPage, others []keyPage, err error) {
+	ctx, cancel := context.WithTimeout(ctx, comparisonPageTimeout)
+	defer cancel()
+	request := &etcdserverpb.RangeRequest{Key: startKey, RangeEnd: []byte{0}, Limit: comparisonPageLength}
+	local, err := server.Range(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Revision = local.Header.Revision
+	for _, client := range clients {
+		// The read is linearizable, so a node that lacks the revision has lost it. Its page is empty.
+		remote, err := client.Range(ctx, request)
+		if err != nil && !errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+			return nil, nil, err
+		}
+		others = append(others, remote.GetKvs())
+	}
+	return local.Kvs, others, nil
+}
+
+func (p keyPage) countEqual(others []keyPage) (count int) {
+	for _, other := range others {
+		if slices.EqualFunc(p, other, func(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p keyPage) countDamaged() (count int) {
+	for _, pair := range p {
+		if etcdregistry.ValidatePair(pair) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// isOutvoted reports whether a majority of nodeCount nodes has another page. A snapshot
+// can spread damage to a majority, which must not displace the intact copy.
+func (p keyPage) isOutvoted(others []keyPage, nodeCount int) bool {
+	return slices.ContainsFunc(others, func(other keyPage) bool {
+		return other.countEqual(others) > nodeCount/2 && p.countEqual([]keyPage{other}) == 0 && other.countDamaged() <= p.countDamaged()
+	})
+}

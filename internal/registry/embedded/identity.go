@@ -1,0 +1,65 @@
+package embedded
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// peersHeader carries the addresses in Config.Peers, in the answers to both steps of a probe.
+const peersHeader = "chainstore-registry-peers"
+
+func (c *Config) listPeerAddresses() (addresses []string) {
+	for _, peer := range c.Peers {
+		addresses = append(addresses, peer.Address)
+	}
+	return addresses
+}
+
+// readRegistryID returns the etcd cluster ID of the stored member, or "" if that cannot be read.
+func (d *dataDirectory) readRegistryID() string {
+	snapshot, err := d.readLatestSnapshot()
+	if err != nil {
+		return ""
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(d.etcdPath()), snapshot)
+	if err != nil {
+		return ""
+	}
+	defer log.Close()
+	var metadata etcdserverpb.Metadata
+	if encoded, _, _, err := log.ReadAll(); err != nil || proto.Unmarshal(encoded, &metadata) != nil {
+		return ""
+	}
+	return types.ID(metadata.GetClusterID()).String()
+}
+
+// checkSameRegistry fails if another cluster's node has taken over the address of peer.
+// Names prove nothing, because every deployment uses the same ones.
+func (n *node) checkSameRegistry(peer *peerState) error {
+	own := n.ownPeer()
+	switch {
+	case n.Credentials != nil: // The handshake has proved the cluster.
+	case peer.registryID != "" && peer.registryID == n.directory.registryID:
+	case len(peer.configuredAddresses) > 0:
+		if !slices.Contains(peer.configuredAddresses, own.Address) {
+			return fmt.Errorf("it belongs to another registry: its --peers are %q, without %s", peer.configuredAddresses, own.Address)
+		}
+	// An earlier release, or a member without a quorum, reveals only its membership.
+	case slices.ContainsFunc(peer.members, func(member membership.Member) bool { return own.ownsAnyURL(member.PeerURLs) }):
+	default:
+		for _, member := range peer.members {
+			if !slices.ContainsFunc(n.Peers, func(configured Peer) bool { return configured.ownsAnyURL(member.PeerURLs) }) {
+				return fmt.Errorf("it belongs to another registry: its member at %q is not in --peers", member.PeerURLs)
+			}
+		}
+	}
+	return nil
+}

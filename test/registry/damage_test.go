@@ -1,0 +1,116 @@
+package registry_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+)
+
+// waitForDatabase returns the database of a node once it contains text.
+func (g *nodeGroup) waitForDatabase(index int, text string) (path string, content []byte) {
+	g.t.Helper()
+	path = filepath.Join(g.formatDataPath(index), "etcd/member/snap/db")
+	testutil.WaitUntil(g.t, "etcd has written the value", func() (err error) {
+		if content, err = os.ReadFile(path); err == nil && !bytes.Contains(content, []byte(text)) {
+			return fmt.Errorf("%s does not contain %q", path, text)
+		}
+		return err
+	})
+	return path, content
+}
+
+// flipLastBit damages every occurrence of text in the database of a running node.
+func (g *nodeGroup) flipLastBit(index int, text string) {
+	g.t.Helper()
+	path, content := g.waitForDatabase(index, text)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	testutil.RequireNoError(g.t, err)
+	defer file.Close()
+	for offset := range content {
+		if bytes.HasSuffix(content[:offset+1], []byte(text)) {
+			_, err := file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+			testutil.RequireNoError(g.t, err)
+		}
+	}
+}
+
+func TestDamagedNodeIsBypassedAndThenRejoins(t *testing.T) {
+	t.Parallel()
+	const serverName, latestNumber = "damaged-server", 987654321
+	expectedMap := cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}})
+	// The length in front of the number distinguishes the value from the end of the entry's key.
+	for name, text := range map[string]string{"entry": serverName, "latest number": "\x09987654321"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := startNodeGroup(t, 3)
+			_, err := g.client.Initialize(expectedMap, callTimeout)
+			testutil.RequireNoError(t, err)
+			_, err = g.client.Append("other", registry.Entry{Number: latestNumber}, callTimeout)
+			testutil.RequireNoError(t, err)
+			g.waitForDatabase(0, "/latest/other")
+			g.flipLastBit(0, text)
+
+			// Each client starts at a random node.
+			for range 30 {
+				client := g.openClient(0, 1, 2)
+				if actual, err := client.ReadClusterMap(callTimeout); err != nil || !bytes.Equal(actual.Encode(), expectedMap.Encode()) {
+					t.Fatalf("ReadClusterMap = %+v, %v; expected %+v", actual, err, expectedMap)
+				}
+				if actual, err := client.LatestNumber("other", callTimeout); err != nil || actual != latestNumber {
+					t.Fatalf("LatestNumber = %d, %v; expected %d", actual, err, latestNumber)
+				}
+			}
+			waitForLog(t, g.formatLogPath(0), "its database differs from that of a majority")
+			waitForLog(t, g.formatLogPath(0), "mode=join")
+			g.checkEntries()
+			_, err = g.openClient(0).ReadClusterMap(callTimeout)
+			testutil.RequireNoError(t, err)
+			_, err = g.openClient(0).LatestNumber("other", callTimeout)
+			testutil.RequireNoError(t, err)
+		})
+	}
+}
+
+func TestAnotherRegistryAtTheAddressOfANodeIsIgnored(t *testing.T) {
+	t.Parallel()
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: "a", Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	g.kill(2)
+	emptyDirectory(t, g.formatDataPath(2))
+	command := g.buildCommand(2)
+	ownPeer := command[len(command)-1]
+	startCommand(t, append(command[:slices.Index(command, "--peers")], "--peers", ownPeer, "--bootstrap"), g.formatLogPath(2))
+	foreign := g.openClient(2)
+	waitForVoters(t, foreign)
+
+	g.kill(0)
+	g.start(0)
+	waitForVoters(t, g.client)
+	g.checkLastStartMode(0, "resume")
+	for range 20 {
+		g.client = g.openClient(0, 1, 2)
+		_, err := g.client.ReadClusterMap(callTimeout)
+		testutil.RequireNoError(t, err)
+	}
+	g.appendEntries()
+
+	g.kill(0, 1)
+	if isStored, err := g.client.Append(testStream, formatEntry(g.entryCount+1), time.Second); err == nil {
+		t.Errorf("Append = %t, expected an error while only the other registry runs", isStored)
+	}
+	emptyDirectory(t, g.formatDataPath(1))
+	g.start(1)
+	waitForLog(t, g.formatLogPath(1), "the data directory is empty and the other nodes have no quorum")
+	if actual, err := foreign.LatestNumber(testStream, callTimeout); err != nil || actual != 0 {
+		t.Errorf("the other registry has latest number %d, error %v; expected 0", actual, err)
+	}
+}
