@@ -135,6 +135,8 @@ func (e *exchange) finishCall(now time.Time) {
 		}
 		if err != nil && !e.hasNewerEpoch() {
 			e.recordFailure(err, now)
+		} else if err == nil && e.hasNewerEpoch() {
+			e.progress.settled = max(e.progress.settled, now.Sub(call.sendTime))
 		}
 		return
 	}

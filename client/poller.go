@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -22,8 +23,12 @@ const (
 	// with each silent server.
 	minHedgeDelay = 100 * time.Millisecond
 	maxHedgeDelay = time.Second
-	// probeLimit bounds a poller's connections.
-	probeLimit = 2
+	// probeLimit bounds a poller's connections. Once no server has answered for probeTimeout, it grows by
+	// one per probeGrowthInterval up to maxProbeLimit, and the poller asks every server within about sweepDuration.
+	probeLimit          = 2
+	maxProbeLimit       = 32
+	probeGrowthInterval = 250 * time.Millisecond
+	sweepDuration       = 5 * time.Second
 	// probeTimeout is how long a poller waits before it asks a silent server again.
 	probeTimeout = 3 * time.Second
 	// roundLength bounds the servers that one round tries.
@@ -48,7 +53,12 @@ type poller struct {
 	isRunning bool
 	watchers  signalSet
 	outcome   pollOutcome
+
+	// answerDuration is the time that the last answer took, including any name lookup and handshake.
+	answerDuration atomic.Int64
 }
+
+func (p *poller) getAnswerDuration() time.Duration { return time.Duration(p.answerDuration.Load()) }
 
 // pollOutcome describes the failures of the running task since its last answer.
 type pollOutcome struct {
@@ -105,8 +115,8 @@ func (p *poller) run() {
 	t.runningPollers.Add(1)
 	defer t.runningPollers.Add(-1)
 	start := t.runtime.Now()
-	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: minHedgeDelay, refreshEnd: start.Add(refreshTimeout)}
-	defer session.closeProbes(0)
+	session := &pollSession{poller: p, signal: t.runtime.NewSignal(), hedgeDelay: minHedgeDelay, refreshEnd: start.Add(refreshTimeout), silenceStart: start}
+	defer session.closeProbes()
 	for session.runRound(); session.publishOutcome(); session.runRound() {
 		age := t.runtime.Now().Sub(start)
 		if session.failures.err != nil && p != &t.mapPoller && age > probeTimeout {
@@ -132,6 +142,8 @@ type pollSession struct {
 	hedgeDelay time.Duration
 	// refreshEnd is zero once a server has answered.
 	refreshEnd time.Time
+	// silenceStart is the time of the last answer, or the start of the task.
+	silenceStart time.Time
 	// queue holds the rest of a random order of addressCount servers. Its first is
 	// asked next, until rotationTime if that is set.
 	queue        []string
@@ -189,7 +201,7 @@ func (s *pollSession) runRound() {
 		}
 		sent := s.sendProbe(s.queue[0], now)
 		if sent != nil {
-			s.collectResponses(min(s.computeSlowdown()*s.hedgeDelay, 2*maxHedgeDelay), sent)
+			s.collectResponses(s.computeHedgeDelay(now), sent)
 		}
 		if s.answerCount > answerCount {
 			if s.rotationTime.IsZero() {
@@ -208,6 +220,25 @@ func (s *pollSession) runRound() {
 	}
 }
 
+func (s *pollSession) computeHedgeDelay(now time.Time) time.Duration {
+	delay := s.hedgeDelay
+	if now.Sub(s.silenceStart) >= probeTimeout {
+		delay = min(delay, sweepDuration/time.Duration(s.addressCount))
+	}
+	return min(s.computeSlowdown()*delay, 2*maxHedgeDelay)
+}
+
+func (s *pollSession) computeProbeLimit(now time.Time) int {
+	addedCount := max(now.Sub(s.silenceStart)-probeTimeout, 0) / probeGrowthInterval
+	return min(probeLimit+int(addedCount), maxProbeLimit)
+}
+
+// isExpired reports whether the request in flight has had probeTimeout on an open connection.
+func (p *probe) isExpired(now time.Time) bool {
+	age := now.Sub(p.sendTime)
+	return age >= probeTimeout+platform.MaxLinkDelay || age >= probeTimeout && p.call.MeasureStall() >= probeTimeout
+}
+
 func (s *pollSession) rotate() {
 	s.queue = s.queue[1:]
 	s.rotationTime = time.Time{}
@@ -218,7 +249,7 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 	t := s.topology
 	index := slices.IndexFunc(s.probes, func(p *probe) bool { return p.conn.address == address })
 	if index >= 0 && s.probes[index].call != nil {
-		if now.Sub(s.probes[index].sendTime) < probeTimeout {
+		if !s.probes[index].isExpired(now) {
 			return nil
 		}
 		s.closeProbe(index)
@@ -229,7 +260,14 @@ func (s *pollSession) sendProbe(address string, now time.Time) *probe {
 		if idle := slices.IndexFunc(s.probes, func(p *probe) bool { return p.call == nil }); idle >= 0 {
 			s.closeProbe(idle)
 		}
-		s.closeProbes(probeLimit - 1)
+		for len(s.probes) >= s.computeProbeLimit(now) {
+			// The oldest probe stays until it expires, or none would last long enough for a slow link.
+			if oldest := s.probes[0]; oldest.call == nil || oldest.isExpired(now) {
+				s.closeProbe(0)
+			} else {
+				s.closeProbe(1)
+			}
+		}
 		index = len(s.probes)
 		s.probes = append(s.probes, &probe{conn: t.pool.acquire(address)})
 	}
@@ -259,7 +297,9 @@ func (s *pollSession) collectResponses(timeout time.Duration, awaited *probe) {
 func (s *pollSession) handleResponse(p *probe) {
 	body, err := p.call.Finish()
 	p.call = nil
+	now := s.topology.runtime.Now()
 	if err == nil {
+		s.answerDuration.Store(int64(min(max(now.Sub(p.sendTime), 0), platform.MaxLinkDelay)))
 		err = s.topology.acceptResponse(p.conn.address, body)
 	}
 	if err != nil {
@@ -269,7 +309,8 @@ func (s *pollSession) handleResponse(p *probe) {
 	s.answerCount++
 	s.failures = pollFailures{}
 	s.refreshEnd = time.Time{}
-	s.hedgeDelay = min(max(minHedgeDelay, 2*s.topology.runtime.Now().Sub(p.sendTime)), maxHedgeDelay)
+	s.silenceStart = now
+	s.hedgeDelay = min(max(minHedgeDelay, 2*now.Sub(p.sendTime)), maxHedgeDelay)
 }
 
 func (s *pollSession) recordFailure(address string, err error) {
@@ -277,7 +318,7 @@ func (s *pollSession) recordFailure(address string, err error) {
 	failure := classifyError(err)
 	failures.closedAddresses = slices.DeleteFunc(failures.closedAddresses, func(closed string) bool { return closed == address })
 	failures.isLocal = isLocalFailure(err)
-	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal {
+	if _, hasCode := errors.AsType[*Error](err); !hasCode && !failures.isLocal && !isTimeout(err) {
 		failures.closedAddresses = append(failures.closedAddresses, address)
 		if isDialFailure(err) {
 			failures.hasDialFailure = true
@@ -297,9 +338,8 @@ func (s *pollSession) recordFailure(address string, err error) {
 	}
 }
 
-// closeProbes closes the oldest probes until at most limit remain.
-func (s *pollSession) closeProbes(limit int) {
-	for len(s.probes) > limit {
+func (s *pollSession) closeProbes() {
+	for len(s.probes) > 0 {
 		s.closeProbe(0)
 	}
 }

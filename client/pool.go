@@ -26,7 +26,8 @@ const (
 )
 
 // disconnectTimeout is how long a connection is silent before the client connects again. A
-// shorter pause keeps the server in its chain, and the requests on the connection.
+// shorter pause keeps the server in its chain, and the requests on the connection. The delay
+// of a slow link does not count.
 const disconnectTimeout = 5 * time.Second
 
 // connectionPool shares one connection per server. It has no timer: an expired
@@ -152,8 +153,7 @@ func (p *connectionPool) finish(call pooledCall, idleTimeout time.Duration) (*bu
 	} else if conn.silenceStart.IsZero() {
 		conn.silenceStart = call.sendTime
 	}
-	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout {
-		conn.DisconnectIfSilent(disconnectTimeout)
+	if !hasResult && now.Sub(conn.silenceStart) >= disconnectTimeout && call.DisconnectIfStalled(disconnectTimeout) {
 		conn.silenceStart = time.Time{}
 	}
 	if errors.Is(err, ErrWrongEpoch) {

@@ -171,7 +171,8 @@ func (r *router) waitForProbe(chain *chainView, call pooledCall, signal platform
 			wakeTime = now.Add(min(disconnectTimeout-quietTime, time.Second))
 		}
 		if quietTime >= disconnectTimeout {
-			call.conn.DisconnectIfSilent(0)
+			call.DisconnectIfStalled(disconnectTimeout)
+			wakeTime = now.Add(recheckInterval)
 		}
 		waitWithGrace(context.Background(), runtime, signal, wakeTime, wakeTime.Add(maxGrace))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -24,6 +25,12 @@ const (
 	// mapSampleSize is the number of servers that ClusterMap asks.
 	mapSampleSize = 16
 )
+
+// computeSurveyTimeout lengthens surveyTimeout for a slow link or name server. The last poll may have
+// needed one round trip, whereas a request on a new connection needs three.
+func (c *Client) computeSurveyTimeout() time.Duration {
+	return max(surveyTimeout, min(4*c.topology.mapPoller.getAnswerDuration(), platform.MaxLinkDelay))
+}
 
 // surveyResult is the outcome of a survey at one server.
 type surveyResult[T any] struct {
@@ -44,7 +51,7 @@ func surveyServers[T any](o *operation, addresses []string, requestType protocol
 		isExpired := o.checkExpiry(now) != nil
 		for len(calls) < len(addresses) && (isExpired || countRecentCalls(calls, now) < surveyConcurrency) {
 			calls = append(calls, c.pool.start(addresses[len(calls)], requestType, body, nil, o.signal))
-			deadline = now.Add(surveyTimeout)
+			deadline = now.Add(c.computeSurveyTimeout())
 		}
 		isOver := isExpired || len(calls) == len(addresses) && !now.Before(deadline)
 		if len(calls) < len(addresses) {
@@ -180,7 +187,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 		return nil, nil, err
 	}
 	followUp := *o
-	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(surveyTimeout/2))
+	followUp.deadline = earlierTime(o.deadline, o.client.runtime.Now().Add(o.client.computeSurveyTimeout()/2))
 	o = &followUp
 	// Just after a change only one server has the new map, so that one is asked.
 	if latestVersion > o.client.topology.clusterMap.Load().Version {

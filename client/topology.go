@@ -276,6 +276,7 @@ func (o *operation) waitForMap(minimumVersion uint64) (*cluster.Map, error) {
 		case m != nil && m.Version >= minimumVersion:
 			if isFirstDiscovery {
 				o.client.router.recordDiscovery(now.Sub(start))
+				o.extendDeadline(o.deadline, min(t.mapPoller.getAnswerDuration(), now.Sub(start)))
 			}
 			return m, nil
 		case cause != nil:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/logqueue"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/registry/embedded"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
@@ -81,5 +82,11 @@ func (c *registryCommand) Run(env *environment) (err error) {
 	if config.Credentials, err = c.loadCredentials(); err != nil {
 		return err
 	}
+	addresses := []string{c.Listen, c.PeerListen}
+	for _, peer := range c.Peers {
+		addresses = append(addresses, peer.Address)
+	}
+	// etcd resolves a peer's name for each connection, within a timeout of 1.5 s.
+	platform.InstallHostCache(env.ctx, addresses)
 	return embedded.Run(env.ctx, config)
 }

@@ -19,10 +19,7 @@ func LimitBacklog(conn Conn, sizeBytes int) {
 
 // controlSocket calls control unless conn is closed or is no socket.
 func controlSocket(conn Conn, control func(descriptor uintptr)) {
-	switch socket := conn.(type) {
-	case *tcpConn:
+	if socket := findSocket(conn); socket != nil {
 		_ = socket.raw.Control(control)
-	case *tlsConn:
-		_ = socket.records.raw.Control(control)
 	}
 }

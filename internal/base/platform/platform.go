@@ -46,7 +46,7 @@ type Signal interface {
 type Network interface {
 	Listen(address string) (Listener, error)
 	// Dial returns an error that wraps syscall.ECONNREFUSED if the host is
-	// reachable and no process listens on address.
+	// reachable and no process listens on address. timeout excludes the first lookup of a host name.
 	Dial(address string, timeout time.Duration) (Conn, error)
 }
 

@@ -1,6 +1,7 @@
 package platform
 
 import (
+	"context"
 	"net"
 	"time"
 )
@@ -14,12 +15,16 @@ func (TCP) Listen(address string) (Listener, error) {
 }
 
 // Dial implements Network.
-func (TCP) Dial(address string, timeout time.Duration) (Conn, error) {
-	conn, err := net.DialTimeout("tcp", address, timeout)
+func (t TCP) Dial(address string, timeout time.Duration) (Conn, error) {
+	return t.connect(context.Background(), newDialer(timeout, timeout), address)
+}
+
+func (TCP) connect(ctx context.Context, d dialer, address string) (Conn, error) {
+	socket, err := d.openSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return newTCPConn(conn), nil
+	return socket, nil
 }
 
 type tcpListener struct {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ const (
 type tcpConn struct {
 	net.Conn
 	raw syscall.RawConn
+	// connectDuration is zero for an accepted connection.
+	connectDuration time.Duration
 
 	// The callbacks are allocated once, and exchange their values through the fields.
 	readCallback, writeCallback, tryWriteCallback func(descriptor uintptr) bool
@@ -44,6 +47,17 @@ func newTCPConn(conn net.Conn) *tcpConn {
 		return true
 	}
 	return c
+}
+
+// measureRoundTrip returns the kernel's smoothed estimate.
+func (c *tcpConn) measureRoundTrip() time.Duration {
+	roundTrip := c.connectDuration
+	controlSocket(c, func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTrip = time.Duration(info.Rtt) * time.Microsecond
+		}
+	})
+	return roundTrip
 }
 
 func (c *tcpConn) Read(buffer []byte) (int, error) {

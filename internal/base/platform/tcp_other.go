@@ -2,12 +2,21 @@
 
 package platform
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // tcpConn uses only portable calls, because only clients run on these systems.
-type tcpConn struct{ net.Conn }
+type tcpConn struct {
+	net.Conn
+	// connectDuration is zero for an accepted connection.
+	connectDuration time.Duration
+}
 
-func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{conn} }
+func newTCPConn(conn net.Conn) *tcpConn { return &tcpConn{Conn: conn} }
+
+func (c *tcpConn) measureRoundTrip() time.Duration { return c.connectDuration }
 
 func (c *tcpConn) WriteBuffers(buffers [][]byte) error {
 	_, err := (*net.Buffers)(&buffers).WriteTo(c.Conn)

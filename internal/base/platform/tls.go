@@ -22,20 +22,24 @@ func (t TLS) Listen(address string) (Listener, error) {
 	return listenTCP(address, func(conn *tcpConn) Conn { return newTLSConn(conn, tls.Server, config) })
 }
 
-// Dial implements Network. The timeout includes the handshake.
+// Dial implements Network. The handshake has a timeout of its own, which a slow link extends.
 func (t TLS) Dial(address string, timeout time.Duration) (Conn, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	socket, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	return t.connect(context.Background(), newDialer(timeout, timeout), address)
+}
+
+func (t TLS) connect(ctx context.Context, d dialer, address string) (Conn, error) {
+	socket, err := d.openSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, d.timeout+EstimateLinkDelay(socket))
+	defer cancel()
 	config := t.Client()
 	if config.ServerName == "" {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // The dialer has parsed it.
 	}
-	conn := newTLSConn(newTCPConn(socket), tls.Client, config)
+	conn := newTLSConn(socket, tls.Client, config)
 	if err := conn.completeHandshake(ctx); err != nil {
 		_ = conn.Close()
 		return nil, err

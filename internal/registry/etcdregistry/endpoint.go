@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 )
 
 // endpoint is the connection to one etcd node. It is safe for concurrent use.
@@ -94,7 +96,7 @@ func dialWithCallback(address string, tlsConfig *tls.Config, onConnect func()) (
 		// Only the TCP connection has a short timeout. A node that a whole fleet dials at
 		// once needs seconds for the TLS handshakes, and would never finish repeated ones.
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := (&net.Dialer{Timeout: 3 * time.Second}).DialContext(ctx, "tcp", address)
+			conn, err := platform.DialSocket(ctx, address, 3*time.Second)
 			if err == nil {
 				onConnect()
 			}

@@ -44,7 +44,7 @@ func (c *serverConn) receiveBody(request *Request, isUrgent bool) (receivedBytes
 // peekBody waits until a body that fits in the read buffer is there, and does not consume it.
 func (c *serverConn) peekBody(sizeBytes int) ([]byte, error) {
 	if c.reader.Buffered() < sizeBytes {
-		c.setReadTimeout(bodyStallTimeout)
+		c.setStallTimeout()
 		defer c.setReadTimeout(platform.NoTimeout)
 	}
 	data, err := c.reader.Peek(sizeBytes)
@@ -61,7 +61,7 @@ func (c *serverConn) discardBody(remainingBytes int) error {
 	for remainingBytes > 0 {
 		stepBytes := min(remainingBytes, discardStepBytes)
 		if c.reader.Buffered() < stepBytes {
-			c.setReadTimeout(bodyStallTimeout)
+			c.setStallTimeout()
 		}
 		if _, err := c.reader.Discard(stepBytes); err != nil {
 			return fmt.Errorf("discard the last %d bytes of a body: %w", remainingBytes, err)
@@ -71,10 +71,21 @@ func (c *serverConn) discardBody(remainingBytes int) error {
 	return nil
 }
 
+func (c *serverConn) setStallTimeout() {
+	c.setReadTimeout(bodyStallTimeout + platform.EstimateLinkDelay(c.stream))
+}
+
 // bodySource implements admission.Source.
 type bodySource struct{ conn *serverConn }
 
-func (s bodySource) SetReadTimeout(timeout time.Duration) { s.conn.setReadTimeout(timeout) }
+// SetReadTimeout extends only the timeout that closes the connection, and not those that pace a body.
+func (s bodySource) SetReadTimeout(timeout time.Duration) {
+	if timeout == bodyStallTimeout {
+		s.conn.setStallTimeout()
+	} else {
+		s.conn.setReadTimeout(timeout)
+	}
+}
 
 func (s bodySource) Read(destination []byte) (int, error) {
 	count, err := s.conn.reader.Read(destination)

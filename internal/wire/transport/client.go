@@ -18,7 +18,7 @@ import (
 )
 
 // dialTimeout is short because the kernel's SYN retransmission backs off beyond
-// the recovery budget.
+// the recovery budget. See platform.DialWithRetries for a link that needs longer.
 const dialTimeout = 2 * time.Second
 
 // ErrTimeout reports that no response arrived in time. The request may still take effect.
@@ -50,6 +50,12 @@ type session struct {
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
 	nextNotice                 time.Time
+	cancelDial                 context.CancelFunc
+	connectTime                time.Time
+	// transferStart is the first progress after the last answered call, or zero. The transfer
+	// before it took previousTransfer, and ended at previousTransferEnd.
+	transferStart, previousTransferEnd time.Time
+	previousTransfer                   time.Duration
 }
 
 // Activity says when a connection last showed that its server is running and reachable.
@@ -75,6 +81,36 @@ func (s *session) measureActivity() Activity {
 		activity.LastSign = activity.LastProgress
 	}
 	return activity
+}
+
+func (s *session) recordProgress(now time.Time) {
+	s.lastProgress = now
+	if s.transferStart.IsZero() {
+		s.transferStart = now
+	}
+}
+
+func (s *session) finishTransfer() {
+	if !s.transferStart.IsZero() {
+		s.previousTransfer, s.previousTransferEnd = s.lastProgress.Sub(s.transferStart), s.lastProgress
+		s.transferStart = time.Time{}
+	}
+}
+
+// measureStall returns the time without a sign of the server that the link does not explain. It may be negative.
+//
+// After a packet loss, nothing arrives in order until the retransmission has passed the link's queue. The
+// round trip shows that queue to a sender. A receiver knows only that a transfer builds no queue longer than itself.
+func (s *session) measureStall(now time.Time) time.Duration {
+	if s.conn == nil {
+		return 0 // The dial has its own retries and timeout.
+	}
+	lastSign := s.measureActivity().LastSign
+	linkDelay := max(platform.EstimateLinkDelay(s.conn.stream), s.previousTransfer-lastSign.Sub(s.previousTransferEnd).Abs())
+	if !s.transferStart.IsZero() {
+		linkDelay = max(linkDelay, s.lastProgress.Sub(s.transferStart))
+	}
+	return min(now.Sub(lastSign).Abs(), now.Sub(s.connectTime).Abs()) - min(linkDelay, platform.MaxLinkDelay)
 }
 
 // Call is one request in flight.
@@ -109,9 +145,10 @@ func (c *Client) StartTagged(tag admission.Tag, requestType protocol.Type, prefi
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session == nil {
-		s := &session{calls: map[uint64]*Call{}, lastResponse: c.runtime.Now()}
+		ctx, cancel := context.WithCancel(context.Background())
+		s := &session{calls: map[uint64]*Call{}, lastResponse: c.runtime.Now(), cancelDial: cancel}
 		c.session = s
-		c.runtime.Go(func() { c.endSession(s, c.runSession(s)) })
+		c.runtime.Go(func() { c.endSession(s, c.runSession(ctx, s)) })
 	}
 	call := &Call{client: c, session: c.session, id: c.assignCallID(tag), done: done, requestType: requestType}
 	c.session.calls[call.id] = call
@@ -258,6 +295,23 @@ func (c *Client) DisconnectIfSilent(duration time.Duration) {
 	}
 }
 
+// MeasureStall returns how long the connection of call has been silent, beyond the delay of a slow link.
+// It is zero while the connection is being opened, and may be negative.
+func (call *Call) MeasureStall() time.Duration {
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	return call.session.measureStall(call.client.runtime.Now())
+}
+
+// DisconnectIfStalled fails every call on the connection of call if MeasureStall has reached duration.
+func (call *Call) DisconnectIfStalled(duration time.Duration) (isStalled bool) {
+	isStalled = call.MeasureStall() >= duration
+	if isStalled {
+		call.client.endSession(call.session, ErrTimeout)
+	}
+	return isStalled
+}
+
 // Disconnect fails every call in flight. A later call connects again.
 func (c *Client) Disconnect() {
 	c.mutex.Lock()
@@ -268,8 +322,8 @@ func (c *Client) Disconnect() {
 	}
 }
 
-func (c *Client) runSession(s *session) error {
-	stream, err := c.network.Dial(c.address, dialTimeout)
+func (c *Client) runSession(ctx context.Context, s *session) error {
+	stream, err := platform.DialWithRetries(ctx, c.network, c.address, dialTimeout)
 	if err != nil {
 		return err
 	}
@@ -293,8 +347,10 @@ func (c *Client) runSession(s *session) error {
 		c.mutex.Lock()
 		s.lastResponse = c.runtime.Now()
 		if header.CallID == 0 {
-			s.lastProgress = s.lastResponse
+			s.recordProgress(s.lastResponse)
 			s.nextNotice = s.lastResponse.Add(decodeNoticeInterval(body.Bytes))
+		} else {
+			s.finishTransfer()
 		}
 		if call := s.calls[header.CallID]; call != nil {
 			call.complete(body, err)
@@ -321,7 +377,7 @@ func (c *Client) readResponse(s *session, conn *Conn) (Header, *buffer.Buffer, e
 		}
 		if len(remaining) > 0 && header.BodyBytes > readBufferBytes {
 			c.mutex.Lock()
-			s.lastProgress = c.runtime.Now()
+			s.recordProgress(c.runtime.Now())
 			c.mutex.Unlock()
 		}
 	}
@@ -342,6 +398,7 @@ func (c *Client) attachConn(s *session, conn *Conn, hasTLS bool) bool {
 		conn.Send(frame)
 	}
 	s.conn = conn
+	s.connectTime = c.runtime.Now()
 	s.unsent = nil
 	return true
 }
@@ -379,6 +436,7 @@ func (c *Client) endSessionLocked(s *session, cause error) {
 		return
 	}
 	c.session = nil
+	s.cancelDial()
 	if s.conn != nil {
 		s.conn.Close()
 	}

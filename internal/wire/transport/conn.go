@@ -345,7 +345,7 @@ func (c *Conn) getLastPartialWrite() time.Time {
 // extendWriteDeadline moves the deadline at most once a second, since that modifies a timer.
 func (c *Conn) extendWriteDeadline() {
 	if now := c.runtime.Now(); c.writeDeadline.Sub(now) < c.writeTimeout-time.Second {
-		c.writeDeadline = now.Add(c.writeTimeout)
+		c.writeDeadline = now.Add(c.writeTimeout + platform.EstimateLinkDelay(c.stream))
 		_ = c.stream.SetWriteDeadline(c.writeDeadline) // Fails only if the next write does.
 	}
 }
