@@ -29,8 +29,9 @@ const (
 
 	minFollowInterval = 20 * time.Millisecond
 	maxFollowInterval = 500 * time.Millisecond
-	// followIdleRatio bounds the share of time that an idle Follow spends scanning.
+	// followIdleRatio bounds the share of time that an idle Follow spends scanning, with pauses of up to maxFollowPause.
 	followIdleRatio = 4
+	maxFollowPause  = 5 * time.Second
 )
 
 // Blob is the data of one Append or Write.
@@ -68,9 +69,9 @@ func AppendedBetween(since, until time.Time) CatOption {
 }
 
 // ResumeFrom omits the blobs that position has now, and their duplicates. Cat lists
-// those blobs again, but does not read them.
+// those blobs again, but does not read them. A nil position is the start.
 func ResumeFrom(position *Position) CatOption {
-	processed := position.copyRanges()
+	processed := cmp.Or(position, &Position{}).copyRanges()
 	return func(o *catOptions) { o.processed = processed }
 }
 
@@ -104,7 +105,7 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 	for _, option := range options {
 		option(&settings)
 	}
-	return iterate(func(emit func(Blob) error) error {
+	return iterate(ctx, c, func(emit func(Blob) error) error {
 		if err := cmp.Or(protocol.ValidateName(prefix), settings.validate()); err != nil {
 			return err
 		}
@@ -120,6 +121,7 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 		if err := scanner.restorePosition(ctx, merger, settings.processed); err != nil {
 			return err
 		}
+		var previousScanTime time.Duration
 		for scanCount, interval := 1, minFollowInterval; ; scanCount++ {
 			start := c.runtime.Now()
 			if err := scanner.scan(ctx, merger); err != nil {
@@ -136,12 +138,14 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 			case isComplete && !settings.isFollowing:
 				return nil
 			case !merger.HasPending():
-				delay = max(interval, followIdleRatio*scanTime)
+				// A single slow scan has waited for an outage, and says nothing about the cost of a scan.
+				delay = max(interval, min(followIdleRatio*min(scanTime, previousScanTime), maxFollowPause))
 				interval = min(2*interval, maxFollowInterval)
 			case scanCount > 1:
 				delay = minFollowInterval
 				interval = minFollowInterval
 			}
+			previousScanTime = scanTime
 			if err := c.sleep(ctx, delay); err != nil {
 				return err
 			}
@@ -152,8 +156,9 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 // sleep waits for duration, which Config.Timeout does not limit.
 func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
 	o := c.startOperation(ctx)
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		o.deadline = o.deadline.Add(duration)
+	if !o.isDeadlineFixed {
+		// The process may be suspended for any time.
+		o.deadline = o.deadline.AddDate(100, 0, 0)
 	}
 	if cause := o.pause(duration); cause != nil {
 		return newExpiryError(cause, protocol.Errorf(ErrUnavailable, "stopped waiting for blobs"))
@@ -212,7 +217,7 @@ func (c *Client) readBlobs(ctx context.Context, settings *catOptions, merger *or
 	}
 	err := merger.Advance(ctx, func(r ordering.Record) (err error) {
 		if !settings.times.Contains(time.Unix(0, r.UnixNanos)) {
-			return nil
+			return c.checkDelivery(ctx)
 		}
 		if len(batch) == catBatchBlobs || len(batch) > 0 && sizeBytes+r.Length > limitBytes {
 			isSpread = true

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func newExpiryError(cause error, lastError *Error) error {
 	expiry := protocol.Errorf(ErrUnavailable, "no response")
 	if lastError != nil {
 		expiry.Message = lastError.Message
-		if lastError.Code == ErrOverloaded {
+		if lastError.Code == ErrOverloaded && !errors.Is(cause, errClientClosed) {
 			expiry.Code = ErrOverloaded
 		} else if lastError.Code != ErrUnavailable {
 			expiry.Message = lastError.Error()
@@ -121,7 +122,13 @@ func reportAmbiguity(err error, isAmbiguous bool) error {
 	}
 	switch protocol.AsError(err).Code {
 	case ErrNoSpace, ErrOverloaded, ErrUnauthenticated, ErrPermissionDenied, ErrDataLost:
-		return protocol.Errorf(ErrUnavailable, "an earlier attempt may have been stored, and the last one failed with %v", err)
+		ambiguity := protocol.Errorf(ErrUnavailable, "an earlier attempt may have been stored, and the last one failed with %v", classifyError(err))
+		for _, cause := range []error{context.Canceled, context.DeadlineExceeded} {
+			if errors.Is(err, cause) {
+				return newExpiryError(cause, ambiguity)
+			}
+		}
+		return ambiguity
 	}
 	return err
 }

@@ -387,7 +387,7 @@ func (o *operation) callDirect(r request) error {
 	}
 	body, err := o.callServer(o.client.direct.address, requestType, r.encode(o.client.direct.epoch, false), payload, o.deadline)
 	if err != nil {
-		return classifyError(err)
+		return o.classifyFailure(err)
 	}
 	return r.accept(body)
 }

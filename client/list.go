@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -99,15 +100,21 @@ func newNameQuery(kind protocol.QueryKind, namePrefix string, settings listOptio
 }
 
 // iterate adapts a function that emits values to an iterator that ends with its error.
-func iterate[T any](produce func(emit func(T) error) error) iter.Seq2[T, error] {
+func iterate[T any](ctx context.Context, c *Client, produce func(emit func(T) error) error) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		err := produce(func(value T) error {
+			if err := c.checkDelivery(ctx); err != nil {
+				return err
+			}
 			if !yield(value, nil) {
 				return errStopped
 			}
 			return nil
 		})
 		if err != nil && !errors.Is(err, errStopped) {
+			if _, hasCode := errors.AsType[*Error](err); !hasCode {
+				err = fmt.Errorf("%w: %w", protocol.Errorf(ErrUnavailable, "the client failed locally"), err)
+			}
 			var zero T
 			yield(zero, err)
 		}
@@ -118,7 +125,7 @@ func iterate[T any](produce func(emit func(T) error) error) iter.Seq2[T, error] 
 // it, or every file if prefix is empty. It omits the files that hold only objects' blobs,
 // unless prefix is NAME/.object-blobs. It fails if any chain is unreadable.
 func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOption) iter.Seq2[File, error] {
-	return iterate(func(emit func(File) error) error {
+	return iterate(ctx, c, func(emit func(File) error) error {
 		namePrefix := ""
 		if prefix != "" {
 			if err := protocol.ValidateName(prefix); err != nil {
@@ -167,7 +174,7 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 
 // ListChunks returns the written ranges of file in offset order.
 func (c *Client) ListChunks(ctx context.Context, file string) iter.Seq2[Chunk, error] {
-	return iterate(func(emit func(Chunk) error) error {
+	return iterate(ctx, c, func(emit func(Chunk) error) error {
 		whole, err := parseFileRange(file, 0, record.MaxOffset)
 		if err != nil {
 			return err

@@ -88,7 +88,7 @@ func (c *Client) StatObject(ctx context.Context, name string) (Object, error) {
 // It fails if a chain that could hold one is unreadable. It omits SystemDirectory unless
 // namePrefix starts with it.
 func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...ListOption) iter.Seq2[Object, error] {
-	return iterate(func(emit func(Object) error) error {
+	return iterate(ctx, c, func(emit func(Object) error) error {
 		settings := collectListOptions(options)
 		query, err := newNameQuery(protocol.QueryObjects, namePrefix, settings)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -51,15 +52,36 @@ func (o *operation) extendDeadline(baseDeadline time.Time, progressTime time.Dur
 
 // checkExpiry returns the reason why o must stop, if there is one.
 func (o *operation) checkExpiry(now time.Time) error {
-	switch {
-	case o.client.pool.isClosed.Load():
-		return errClientClosed
-	case o.ctx.Err() != nil:
-		return o.ctx.Err()
-	case !now.Before(o.deadline):
+	cause := o.client.findStopCause(o.ctx)
+	if cause == nil && !now.Before(o.deadline) {
 		return context.DeadlineExceeded
 	}
+	return cause
+}
+
+// findStopCause returns nil until c is closed or ctx has ended.
+func (c *Client) findStopCause(ctx context.Context) error {
+	if c.pool.isClosed.Load() {
+		return errClientClosed
+	}
+	return ctx.Err()
+}
+
+// checkDelivery fails once a call must stop passing results that it has read ahead to its caller.
+func (c *Client) checkDelivery(ctx context.Context) error {
+	if cause := c.findStopCause(ctx); cause != nil {
+		return newExpiryError(cause, protocol.Errorf(ErrUnavailable, "stopped before the last result"))
+	}
 	return nil
+}
+
+// classifyFailure gives err a code, and adds the reason why o must stop if there is one.
+func (o *operation) classifyFailure(err error) error {
+	failure := classifyError(err)
+	if cause := o.checkExpiry(o.client.runtime.Now()); cause != nil && failure.Code == ErrUnavailable {
+		return newExpiryError(cause, failure)
+	}
+	return failure
 }
 
 // wait blocks until a notification, wakeTime, the deadline or the next check of o.ctx.

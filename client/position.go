@@ -98,7 +98,7 @@ func (s *prefixScanner) restorePosition(ctx context.Context, merger *ordering.Me
 	if err != nil {
 		return err
 	}
-	discard := func(ordering.Record) error { return nil }
+	discard := func(ordering.Record) error { return s.client.checkDelivery(ctx) }
 	if err := merger.Advance(ctx, discard); err != nil {
 		return classifySortError(ctx, err)
 	}

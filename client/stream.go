@@ -63,6 +63,9 @@ func (c *Client) newReadStreamOfPieces(ctx context.Context, totalBytes uint64, b
 	}
 	s.pipeline = newPipeline(ctx, c.runtime, s.depthLimit, func(piece *buffer.Buffer) error {
 		defer piece.Release()
+		if err := c.checkDelivery(ctx); err != nil {
+			return err
+		}
 		s.depthLimit = min(s.depthLimit+1, maxDepth)
 		return deliver(piece)
 	})

@@ -94,7 +94,7 @@ func countRecentCalls(calls []pooledCall, now time.Time) (count int) {
 }
 
 // findSurveyFailure returns nil if any server responded, or else the most informative failure.
-func findSurveyFailure[T any](results []surveyResult[T]) error {
+func findSurveyFailure[T any](o *operation, results []surveyResult[T]) error {
 	var failure *Error
 	for _, result := range results {
 		if result.err == nil {
@@ -104,7 +104,7 @@ func findSurveyFailure[T any](results []surveyResult[T]) error {
 			failure = classifyError(result.err)
 		}
 	}
-	return protocol.Errorf(failure.Code, "none of %d servers answered: %s", len(results), failure.Message)
+	return o.classifyFailure(protocol.Errorf(failure.Code, "none of %d servers answered: %s", len(results), failure.Message))
 }
 
 // Status reports on every chain, server and registry node. Once the client has a
@@ -183,7 +183,7 @@ func (o *operation) collectReports(m *cluster.Map, onResponse func(address strin
 		return results
 	}
 	asked := listAddresses(listServers(m))
-	if err := findSurveyFailure(survey(asked)); err != nil {
+	if err := findSurveyFailure(o, survey(asked)); err != nil {
 		return nil, nil, err
 	}
 	followUp := *o
@@ -228,7 +228,7 @@ func (o *operation) sampleMap() (m *cluster.Map, isConfirmed bool, err error) {
 	c := o.client
 	for addresses := range slices.Chunk(c.topology.listAllAddresses(), mapSampleSize) {
 		results := o.surveyTopology(addresses)
-		if err = findSurveyFailure(results); err == nil {
+		if err = findSurveyFailure(o, results); err == nil {
 			responses := slices.DeleteFunc(results, func(result surveyResult[protocol.TopologyResponse]) bool { return result.err != nil })
 			return c.topology.clusterMap.Load(), 2*len(responses) > len(addresses), nil
 		}
@@ -260,7 +260,7 @@ func (c *Client) EpochsFrom(ctx context.Context, chain int, firstEpoch uint64) (
 	for {
 		request := transport.EncodeJSON(protocol.HistoryRequest{FromEpoch: max(firstEpoch, 1) + uint64(len(history))})
 		results := surveyServers[protocol.HistoryResponse](o, addresses, protocol.TypeHistory, request, nil)
-		if err := findSurveyFailure(results); err != nil {
+		if err := findSurveyFailure(o, results); err != nil {
 			return nil, err
 		}
 		var longest []*Projection

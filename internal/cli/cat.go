@@ -2,12 +2,15 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,11 +38,12 @@ func (c *catCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
-	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
-	output := &blobOutput{env: env, buffered: bufio.NewWriterSize(env.stdout, catBufferBytes), isJSON: c.JSON, isUnbuffered: c.Follow}
-	if output.positionPath, err = readOptionalFlag("--position-file", c.PositionFile); err != nil {
+	positionPath, err := readOptionalFlag("--position-file", c.PositionFile)
+	if err != nil {
 		return err
 	}
+	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
+	output := newBlobOutput(env.stdout, c.JSON, c.Follow, positionPath)
 	if err := output.loadPosition(); err != nil {
 		return err
 	}
@@ -66,25 +70,47 @@ func (c *catCommand) Run(env *environment) error {
 	if c.Follow && env.ctx.Err() != nil {
 		err = nil // A signal is the normal end of --follow.
 	}
-	return cmp.Or(err, output.commitBlobs())
+	return cmp.Or(err, output.close())
 }
 
 // blobOutput writes blobs to stdout.
 //
-// Invariant: the position file has only blobs that have left the buffer.
+// Invariant: position has only blobs that stdout has accepted completely.
 type blobOutput struct {
-	env                  *environment
+	stdout io.Writer
+	// storedFile is stdout if that is a regular file, or else nil.
+	storedFile           *os.File
 	isJSON, isUnbuffered bool
 	// positionPath is empty without a position file.
 	positionPath string
 
-	mutex    sync.Mutex
+	// buffered writes to the blobOutput itself, which counts writtenBytes.
 	buffered *bufio.Writer
+	// unwritten has the blobs that end after writtenBytes, and completeBytes is the end of the last other one.
+	unwritten                   []unwrittenBlob
+	writtenBytes, completeBytes int64
+
+	// mutex guards the other fields. It is not held during a write, which a consumer can block.
+	mutex    sync.Mutex
 	position client.Position
 	// saveTimer is nil unless position has unsaved blobs.
 	saveTimer *time.Timer
 	// saveError is the first failure to save the position.
 	saveError error
+}
+
+type unwrittenBlob struct {
+	blob     client.Blob
+	endBytes int64
+}
+
+func newBlobOutput(stdout io.Writer, isJSON, isUnbuffered bool, positionPath string) *blobOutput {
+	o := &blobOutput{stdout: stdout, isJSON: isJSON, isUnbuffered: isUnbuffered, positionPath: positionPath}
+	if file, isFile := stdout.(*os.File); isFile && transfer.IsStoredFile(file) {
+		o.storedFile = file
+	}
+	o.buffered = bufio.NewWriterSize(o, catBufferBytes)
+	return o
 }
 
 // loadPosition also saves it, so that an unwritable path fails before any output.
@@ -105,7 +131,32 @@ func (o *blobOutput) loadPosition() error {
 			return protocol.Errorf(protocol.InvalidArgument, "--position-file %q is not a position: %s", o.positionPath, protocol.AsError(err).Message)
 		}
 	}
+	if o.isJSON && o.hasTornLine() {
+		if _, err := io.WriteString(o.stdout, "\n"); err != nil {
+			return err
+		}
+	}
 	return o.savePosition()
+}
+
+// hasTornLine reports whether stdout is a readable file that a killed run has left in mid-line.
+func (o *blobOutput) hasTornLine() bool {
+	if o.storedFile == nil {
+		return false
+	}
+	// A shell opens stdout for writing only.
+	file, err := os.Open(fmt.Sprintf("/dev/fd/%d", o.storedFile.Fd()))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return false
+	}
+	var last [1]byte
+	_, err = file.ReadAt(last[:], info.Size()-1)
+	return err == nil && last[0] != '\n'
 }
 
 func (o *blobOutput) savePosition() error {
@@ -119,45 +170,80 @@ func (o *blobOutput) savePosition() error {
 	return nil
 }
 
-func (o *blobOutput) writeBlob(blob client.Blob) (err error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	switch {
-	case o.saveError != nil:
-		return o.saveError
-	case o.isJSON:
-		err = (&environment{stdout: o.buffered}).printJSON(blob)
-	default:
-		_, err = o.buffered.Write(blob.Data)
+func (o *blobOutput) writeBlob(blob client.Blob) error {
+	data := blob.Data
+	if o.isJSON {
+		var line bytes.Buffer
+		if err := (&environment{stdout: &line}).printJSON(blob); err != nil {
+			return err
+		}
+		data = line.Bytes()
 	}
-	if err == nil && o.isUnbuffered {
-		err = o.buffered.Flush()
+	if o.positionPath != "" {
+		o.unwritten = append(o.unwritten, unwrittenBlob{blob, o.writtenBytes + int64(o.buffered.Buffered()+len(data))})
 	}
-	if err != nil || o.positionPath == "" {
+	if _, err := o.buffered.Write(data); err != nil || !o.isUnbuffered {
 		return err
 	}
-	o.position.Add(blob)
-	if o.saveTimer == nil {
-		o.saveTimer = time.AfterFunc(positionSaveDelay, func() { _ = o.commitBlobs() }) // The next call repeats its error.
-	}
-	return nil
+	return o.buffered.Flush()
 }
 
-// commitBlobs flushes the output, and then saves the position.
+// Write passes data to stdout, and adds the blobs that this completes to the position.
+func (o *blobOutput) Write(data []byte) (int, error) {
+	count, err := o.stdout.Write(data)
+	o.writtenBytes += int64(count)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	completeCount := 0
+	for ; completeCount < len(o.unwritten) && o.unwritten[completeCount].endBytes <= o.writtenBytes; completeCount++ {
+		o.position.Add(o.unwritten[completeCount].blob)
+		o.completeBytes = o.unwritten[completeCount].endBytes
+	}
+	o.unwritten = slices.Delete(o.unwritten, 0, completeCount)
+	if completeCount > 0 && o.saveTimer == nil {
+		o.saveTimer = time.AfterFunc(positionSaveDelay, func() { _ = o.commitBlobs() }) // The next call repeats its error.
+	}
+	return count, cmp.Or(err, o.saveError)
+}
+
+// commitBlobs syncs the output, and then saves the position.
 func (o *blobOutput) commitBlobs() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	// A bufio.Writer repeats its first error, so no position follows a failed write.
-	if err := cmp.Or(o.buffered.Flush(), o.saveError); err != nil || o.saveTimer == nil {
-		return err
+	if o.saveError != nil || o.saveTimer == nil {
+		return o.saveError
 	}
 	o.saveTimer.Stop()
 	o.saveTimer = nil
-	if file, isFile := o.env.stdout.(*os.File); isFile && transfer.IsStoredFile(file) {
-		o.saveError = file.Sync()
+	if o.storedFile != nil {
+		o.saveError = o.storedFile.Sync()
 	}
 	if o.saveError == nil {
 		o.saveError = o.savePosition()
 	}
 	return o.saveError
+}
+
+// close flushes the output and saves the position, also after a failed write.
+func (o *blobOutput) close() error {
+	return cmp.Or(o.buffered.Flush(), o.truncateTornBlob(), o.commitBlobs())
+}
+
+// truncateTornBlob removes a partly written blob from the end of a file, since the next run writes all of it.
+func (o *blobOutput) truncateTornBlob() error {
+	tornBytes := o.writtenBytes - o.completeBytes
+	if o.storedFile == nil || o.positionPath == "" || tornBytes == 0 {
+		return nil
+	}
+	offset, seekError := o.storedFile.Seek(0, io.SeekCurrent)
+	info, err := o.storedFile.Stat()
+	if err := cmp.Or(seekError, err); err != nil || info.Size() != offset {
+		return err
+	}
+	if err := o.storedFile.Truncate(offset - tornBytes); err != nil {
+		return err
+	}
+	// The next run may inherit the same descriptor.
+	_, err = o.storedFile.Seek(0, io.SeekEnd)
+	return err
 }

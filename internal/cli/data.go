@@ -70,7 +70,12 @@ func (e *environment) printReceipt(receipt client.Receipt, err error) error {
 	if err != nil {
 		return err
 	}
-	return e.printJSON(receipt)
+	if err := e.printJSON(receipt); err != nil {
+		// Any other code would say that nothing was stored.
+		return protocol.Errorf(protocol.Unavailable, "the request succeeded with file %q, offset %d and length %d, but its receipt could not be printed: %v",
+			receipt.File, receipt.Offset, receipt.Length, err)
+	}
+	return nil
 }
 
 type appendCommand struct {

@@ -40,9 +40,10 @@ type Merger struct {
 	// a key. evicted holds each writer's highest sequence that has left them.
 	recent, older map[identity]bool
 	evicted       *spill.Map
-	// undecided holds the blobs of the current scan that may have been evicted. The
-	// value is true once an earlier scan is known to have a copy.
-	undecided map[identity]bool
+	// undecided holds the blobs of the current scan that may have been evicted, with the
+	// value copyUnknown or copyFound. It is empty unless hasUndecided.
+	undecided    *spill.Map
+	hasUndecided bool
 	// keyed is never evicted, because a key has no order that could rule out a copy.
 	// The value is the time of the earliest copy found, or keyTaken.
 	keyed       *spill.Map
@@ -52,6 +53,12 @@ type Merger struct {
 	deferredUnixNanos int64
 }
 
+// These say whether an earlier scan has a copy of an undecided blob.
+const (
+	copyUnknown = iota + 1
+	copyFound
+)
+
 // keyTaken marks a key of which one copy is pending or released. It is below every encoded time.
 const keyTaken = 1
 
@@ -60,7 +67,7 @@ func encodeKeyTime(r *Record) uint64 { return uint64(max(r.UnixNanos, 0)) + keyT
 // NewMerger returns a merger that keeps up to memoryLimit entries of each collection in memory.
 func NewMerger(memoryLimit int) *Merger {
 	m := &Merger{
-		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: map[identity]bool{},
+		memoryLimit: memoryLimit, format: newRecordFormat(), recent: map[identity]bool{}, undecided: spill.NewMap(memoryLimit),
 		evicted: spill.NewMap(memoryLimit), keyed: spill.NewMap(memoryLimit), deferredUnixNanos: math.MinInt64,
 		firstCopies: keyLocations{locations: spill.NewMap(memoryLimit), fileIndexes: map[string]int{}},
 	}
@@ -78,6 +85,7 @@ func (m *Merger) Close() {
 	m.found.Close()
 	m.pending.Close()
 	m.evicted.Close()
+	m.undecided.Close()
 	m.keyed.Close()
 	m.firstCopies.locations.Close()
 }
@@ -96,22 +104,23 @@ func (m *Merger) Add(r Record) error {
 			return nil
 		}
 		if r.Request.Sequence <= m.evicted.Get(r.Request.Writer) {
-			m.undecided[r.identity()] = false
+			m.undecided.Set(r.hashIdentity(), copyUnknown)
+			m.hasUndecided = true
 		}
 	}
 	r.SortUnixNanos = r.UnixNanos
 	m.found.Add(r)
-	return cmp.Or(m.found.Err(), m.evicted.Err(), m.keyed.Err())
+	return cmp.Or(m.found.Err(), m.evicted.Err(), m.undecided.Err(), m.keyed.Err())
 }
 
 // NeedsEarlierScans reports whether the current scan may have a copy of an evicted
 // blob. The caller must then pass every record of the earlier scans to MarkEarlier.
-func (m *Merger) NeedsEarlierScans() bool { return len(m.undecided) > 0 }
+func (m *Merger) NeedsEarlierScans() bool { return m.hasUndecided }
 
 // MarkEarlier drops the copies of r from the current scan.
 func (m *Merger) MarkEarlier(r Record) {
-	if _, isUndecided := m.undecided[r.identity()]; isUndecided {
-		m.undecided[r.identity()] = true
+	if key := r.hashIdentity(); m.undecided.Get(key) == copyUnknown {
+		m.undecided.Set(key, copyFound)
 	}
 }
 
@@ -190,14 +199,17 @@ func (m *Merger) releaseRecords(ctx context.Context, released *spill.Sorter[Reco
 			earliestPending = min(earliestPending, r.SortUnixNanos)
 		}
 	}
-	clear(m.undecided)
-	return earliestPending, cmp.Or(ctx.Err(), found.Err(), pending.Err(), m.keyed.Err())
+	err = cmp.Or(ctx.Err(), found.Err(), pending.Err(), m.undecided.Err(), m.keyed.Err())
+	m.undecided.Close()
+	m.undecided = spill.NewMap(m.memoryLimit)
+	m.hasUndecided = false
+	return earliestPending, err
 }
 
 // checkCopy reports whether r is a copy that the window has not dropped, and records its key.
 func (m *Merger) checkCopy(r *Record) bool {
 	if !r.hasKey() {
-		return m.undecided[r.identity()]
+		return m.hasUndecided && m.undecided.Get(r.hashIdentity()) == copyFound
 	}
 	key := r.computeKeyedIdentity()
 	if m.keyed.Get(key) != encodeKeyTime(r) {

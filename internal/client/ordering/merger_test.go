@@ -203,3 +203,32 @@ func TestMemoryIsIndependentOfBacklog(t *testing.T) {
 		t.Errorf("released %d blobs, expected %d", releasedCount, blobCount)
 	}
 }
+
+func TestUndecidedRecordsLeaveMemory(t *testing.T) {
+	const memoryLimit, oldCount, maxGrowthBytes = 1024, 100_000, 2 << 20
+	merger := NewMerger(memoryLimit)
+	defer merger.Close()
+	addSequences := func(start, end uint64) {
+		for sequence := start; sequence < end; sequence++ {
+			if err := merger.Add(Record{File: "file", Offset: sequence, Length: 1, Request: record.RequestID{Sequence: sequence}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	addSequences(oldCount, oldCount+3*memoryLimit)
+	advanceMerger(t, merger)
+	advanceMerger(t, merger)
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	addSequences(1, oldCount)
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if after.HeapAlloc > before.HeapAlloc+maxGrowthBytes {
+		t.Errorf("the heap grew from %d to %d bytes, expected at most %d more", before.HeapAlloc, after.HeapAlloc, maxGrowthBytes)
+	}
+	merger.MarkEarlier(Record{Length: 1, Request: record.RequestID{Sequence: oldCount - 1}})
+	if actual := len(advanceMerger(t, merger)) + len(advanceMerger(t, merger)); actual != oldCount-2 {
+		t.Errorf("%d records were released, expected %d", actual, oldCount-2)
+	}
+}

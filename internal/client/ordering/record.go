@@ -40,6 +40,12 @@ type identity struct {
 
 func (r *Record) identity() identity { return identity{r.Request, r.Length, r.Checksum} }
 
+// hashIdentity returns identity as a key of a spill.Map.
+func (r *Record) hashIdentity() spill.Key {
+	fields := codec.AppendUint64(codec.AppendUint64(codec.AppendUint64(nil, r.Request.Sequence), r.Length), uint64(r.Checksum))
+	return record.ComputeKey(string(r.Request.Writer[:]), string(fields))
+}
+
 // computeKeyedIdentity returns what a record with a key shares with its copies.
 func (r *Record) computeKeyedIdentity() spill.Key {
 	content := codec.AppendUint64(codec.AppendUint64(nil, r.Length), uint64(r.Checksum))
