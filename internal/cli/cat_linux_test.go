@@ -51,7 +51,9 @@ func TestPositionIsSavedWhileTheConsumerStalls(t *testing.T) {
 	}()
 	defer func() {
 		reader.Close()
-		<-done
+		if err := <-done; !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("close = %v, expected io.ErrClosedPipe", err)
+		}
 	}()
 	_, err := io.CopyN(io.Discard, reader, catBufferBytes)
 	testutil.RequireNoError(t, err)
