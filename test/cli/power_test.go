@@ -1,19 +1,25 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/rivenmoor/chainstore/internal/ops/ingest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
 func TestPowerLossOfTheClient(t *testing.T) {
 	t.Parallel()
-	runSubtests(t, startCluster(t, 1), map[string]func(*shell){"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives})
+	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
+		"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives,
+		"marker during an upload": testMarkerDuringUpload,
+	})
 }
 
 // mountDisk mounts a new ext4 at "disk". cutPower drops what is not synced, and mounts it again.
@@ -62,4 +68,43 @@ func testMarkedRunSurvives(s *shell) {
 	testutil.RequireNoError(s, writer.Close())
 	cutPower()
 	s.checkFiles("disk/run", map[string]string{"summary": "small", "log": "", "done": ""})
+}
+
+// testMarkerDuringUpload blocks an upload's task until the content of a later file has reached the disk image.
+func testMarkerDuringUpload(s *shell) {
+	s.mountDisk()
+	s.writeFiles(map[string]string{"disk/run/reads": generateContent(1, 1<<20)})
+	ctx, cancel := context.WithCancel(s.Context())
+	staged, finished := make(chan struct{}, 1), make(chan struct{})
+	config := s.newIngestConfig("backlog", func(result ingest.FileResult) {
+		if result.Path == "reads" {
+			staged <- struct{}{}
+			<-ctx.Done()
+		}
+	})
+	config.Directory = s.resolvePath("disk/run")
+	var syncError error
+	go func() {
+		defer close(finished)
+		_, syncError = ingest.Sync(ctx, ingest.SyncConfig{Config: config, Marker: "done*"})
+	}()
+	defer func() {
+		cancel()
+		<-finished
+	}()
+	select {
+	case <-staged:
+	case <-finished:
+		s.Fatalf("Sync returned before it staged a file: %v", syncError)
+	}
+	summary := generateContent(2, 500)
+	s.writeFiles(map[string]string{"disk/run/summary": summary, "disk/run/done-1": ""})
+	testutil.WaitUntil(s, "the summary is durable", func() error {
+		image, err := os.ReadFile(s.resolvePath("image"))
+		// With commit=600, only a sync writes the directory entry.
+		if text := string(image); err == nil && (!strings.Contains(text, summary) || !strings.Contains(text, "done-1")) {
+			return errors.New("the disk image lacks the summary or the marker")
+		}
+		return err
+	})
 }

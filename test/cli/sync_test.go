@@ -393,4 +393,12 @@ func testMarkerOfAnotherRun(s *shell) {
 	s.writeFiles(map[string]string{"first/done": "", "second/a": "1"})
 	s.run("sync", "first", "reused", "--marker", "done", "--settle", "0s")
 	s.newCommand("sync", "second", "reused", "--marker", "done", "--watch").requireFailure("written", "choose another NAME")
+
+	for range 2 {
+		s.run("sync", "first", "reused", "--marker", "do*", "--settle", "0s")
+	}
+	for _, path := range []string{"second/b", "second/done-2"} {
+		s.writeFiles(map[string]string{path: ""})
+		s.newCommand("sync", "second", "reused", "--marker", "do*", "--settle", "0s").requireFailure("written", "choose another NAME")
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
@@ -23,6 +24,8 @@ const (
 	// A settling file is probed for writers every probeInterval, or less often if that would exceed maxProbesPerSecond.
 	probeInterval      = time.Second
 	maxProbesPerSecond = 1000
+	// Up to maxQueuedCount settled files wait for the upload budget without delaying the probes of the others.
+	maxQueuedCount = 1 << 16
 )
 
 // pendingFile is a file whose present version is not stored. Its times are of the local clock,
@@ -53,13 +56,22 @@ type follower struct {
 	*syncer
 	ctx   context.Context
 	group *transfer.Group
+	// uploadQueue passes files from the task of follow to startUploads.
+	uploadQueue chan *settledFile
+}
+
+type settledFile struct {
+	entry transfer.Entry
+	file  *pendingFile
 }
 
 // follow handles files as they settle. While watching, it returns when the marker's gate opens.
 // Otherwise it gives each file its settle time once.
 func (s *syncer) follow(ctx context.Context) error {
 	group, ctx := transfer.NewGroup(ctx)
-	f := &follower{syncer: s, ctx: ctx, group: group}
+	f := &follower{syncer: s, ctx: ctx, group: group, uploadQueue: make(chan *settledFile, maxQueuedCount)}
+	var dispatcher sync.WaitGroup
+	dispatcher.Go(f.startUploads)
 	var watcher *treeWatcher
 	if s.config.IsWatching {
 		watcher = f.newTreeWatcher()
@@ -79,7 +91,18 @@ func (s *syncer) follow(ctx context.Context) error {
 			break
 		}
 	}
+	close(f.uploadQueue)
+	dispatcher.Wait()
 	return group.Wait()
+}
+
+// startUploads returns once uploadQueue is closed and empty.
+func (f *follower) startUploads() {
+	for settled := range f.uploadQueue {
+		if !f.group.Go(settled.entry.Version.SizeBytes, func() { f.upload(settled.entry, settled.file) }) {
+			f.finish(settled.entry, settled.file, context.Cause(f.ctx))
+		}
+	}
 }
 
 // observe records that entry exists. A new version is first probed after probeDelay, which spares
@@ -168,10 +191,9 @@ func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) (isSe
 			return true
 		}
 	}
-	if err == nil && !f.group.Go(entry.Version.SizeBytes, func() { f.upload(entry, file) }) {
-		err = context.Cause(f.ctx)
-	}
-	if err != nil {
+	if err == nil {
+		f.uploadQueue <- &settledFile{entry, file}
+	} else {
 		f.finish(entry, file, err)
 	}
 	return false

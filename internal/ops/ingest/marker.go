@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 )
 
 // markerGate opens once the marker exists, and the whole tree has had no writer and no change
-// for the settle time. Only observe and checkComplete are safe for concurrent use.
+// for the settle time. Only observe, hasMarker and checkComplete are safe for concurrent use.
 type markerGate struct {
 	*syncer
 	pattern string
@@ -130,6 +131,55 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 func (g *markerGate) flush() {
 	g.tree.Flush()
 	g.flushTime = time.Now()
+}
+
+// startFlushing flushes the tree while a marker exists, also while uploads or an outage delay check.
+func (g *markerGate) startFlushing(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var task sync.WaitGroup
+	task.Go(func() {
+		for interval := probeInterval; sleep(ctx, interval) == nil; {
+			start := time.Now()
+			matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
+			interval = max(probeInterval, scanPauseFactor/4*time.Since(start))
+			if g.hasMarker() || slices.ContainsFunc(matches, func(match string) bool { return g.isMarkerFile(g.tree.Stat(match)) }) {
+				g.tree.Flush()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		task.Wait()
+	}
+}
+
+// findForeignMarker returns the name of a stored marker if the tree has none of the stored ones, and else "".
+func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err error) {
+	switch _, err := g.Copier.Client.StatObject(ctx, g.formatName(g.pattern)); {
+	case err == nil && !g.hasMarker():
+		return g.formatName(g.pattern), nil
+	case !errors.Is(err, client.ErrNotFound):
+		return "", err
+	}
+	wildcardIndex := strings.IndexAny(g.pattern, `*?[\`)
+	if wildcardIndex < 0 {
+		return "", nil
+	}
+	for object, err := range g.Copier.Client.ListObjects(ctx, g.formatName(g.pattern[:wildcardIndex])) {
+		if errors.Is(err, protocol.PermissionDenied) {
+			return "", nil // An append token cannot list.
+		}
+		if err != nil {
+			return "", err
+		}
+		if markerPath := strings.TrimPrefix(object.Name, g.formatName("")); g.isMarker(markerPath) {
+			if g.isMarkerFile(g.tree.Stat(markerPath)) {
+				return "", nil
+			}
+			name = object.Name
+		}
+	}
+	return name, nil
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.

@@ -76,6 +76,10 @@ func Sync(ctx context.Context, config SyncConfig) (Summary, error) {
 			s.index.file.Close()
 		}
 	}()
+	if s.gate != nil {
+		stopFlushing := s.gate.startFlushing(ctx)
+		defer stopFlushing()
+	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		start := time.Now()
 		err := s.synchronize(ctx)
@@ -140,17 +144,12 @@ func (s *syncer) connect(ctx context.Context) error {
 	if s.index != nil {
 		return nil
 	}
-	probed := s.formatName("probe")
+	if err := s.checkName(ctx); err != nil {
+		return err
+	}
 	kind := "stored"
 	if s.gate != nil {
-		probed = s.formatName(s.gate.pattern)
 		kind = "staged"
-	}
-	switch _, err := s.Copier.Client.StatObject(ctx, probed); {
-	case err == nil && s.gate != nil && !s.gate.hasMarker():
-		return protocol.Errorf(protocol.Written, "object %q marks a finished run, but %q has no marker; choose another NAME", probed, s.Directory)
-	case err != nil && !errors.Is(err, client.ErrNotFound):
-		return err
 	}
 	path, err := s.Copier.FormatStatePath(ctx, kind, s.Name)
 	if err != nil {
@@ -160,6 +159,21 @@ func (s *syncer) connect(ctx context.Context) error {
 		return fmt.Errorf("%w; give --state-dir a writable directory", err)
 	}
 	return nil
+}
+
+// checkName fails if the token does not cover Name, or Name holds another finished run.
+func (s *syncer) checkName(ctx context.Context) error {
+	if s.gate == nil {
+		if _, err := s.Copier.Client.StatObject(ctx, s.formatName("probe")); !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+		return nil
+	}
+	marker, err := s.gate.findForeignMarker(ctx)
+	if marker != "" {
+		return protocol.Errorf(protocol.Written, "object %q marks a finished run, but %q has no marker of that name; choose another NAME", marker, s.Directory)
+	}
+	return err
 }
 
 func (s *syncer) isTemporary(entry transfer.Entry) bool {

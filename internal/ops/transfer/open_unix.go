@@ -68,3 +68,9 @@ func (p *partialFile) setModificationTime(modificationTime time.Time) error {
 	}
 	return p.root.Chtimes(p.path, time.Time{}, modificationTime)
 }
+
+// copyGroup gives file the group of original, and reports whether that has succeeded.
+func copyGroup(file *os.File, original os.FileInfo) bool {
+	status, hasStatus := original.Sys().(*syscall.Stat_t)
+	return hasStatus && file.Chown(-1, int(status.Gid)) == nil
+}

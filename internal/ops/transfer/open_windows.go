@@ -88,3 +88,6 @@ func (p *partialFile) setModificationTime(modificationTime time.Time) error {
 	writeTime := windows.NsecToFiletime(modificationTime.UnixNano())
 	return windows.SetFileTime(windows.Handle(p.Fd()), nil, nil, &writeTime)
 }
+
+// copyGroup succeeds, because a mode grants nothing to a group on Windows.
+func copyGroup(*os.File, os.FileInfo) bool { return true }

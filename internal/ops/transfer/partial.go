@@ -149,7 +149,13 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *destinatio
 	if replaced != nil {
 		// The content must not become readable by more users. Not every filesystem has modes.
 		if info, err := partial.Stat(); err == nil {
-			_ = partial.Chmod(info.Mode() & (replaced.Mode() | 0o700))
+			mode := info.Mode() & (replaced.Mode() | 0o700)
+			if !copyGroup(partial.File, replaced) {
+				// Users move between the group and the others, so each gets only what both had.
+				commonBits := mode & (mode >> 3) & 0o007
+				mode = mode&^0o077 | commonBits<<3 | commonBits
+			}
+			_ = partial.Chmod(mode)
 		}
 	}
 	if err := c.completePartialFile(ctx, reader, partial); err != nil {
