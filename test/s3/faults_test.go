@@ -63,6 +63,7 @@ func TestUploadSurvivesItsServerAndOutageIsNotAbsence(t *testing.T) {
 	for _, target := range []string{findName("lab/absent", 1), "lab?list-type=2&prefix=absent", "absent", ""} {
 		requests.Go(func() { c.send(t, "GET", target, nil).expect(t, "503 ServiceUnavailable") })
 	}
+	requests.Go(func() { c.send(t, "GET", "lab?location", nil).expect(t, "200") })
 	requests.Go(func() { c.send(t, "HEAD", "absent", nil).expect(t, "503") })
 	requests.Go(func() {
 		// The response has begun with white space when the copy fails.

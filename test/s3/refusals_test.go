@@ -81,6 +81,15 @@ func testContradictoryBodies(t *testing.T, c caller, bucket string) {
 		}
 	}
 	c.expectAbsent(t, name)
+
+	for key, rest := range map[string]string{
+		"numbers": "Content-Length: 14\r\n\r\n48211\r\n48190\r\n",
+		"digest":  "Content-Length: 6\r\nContent-MD5: gc3uTqCFDz1OXuon5L5Jbg==\r\n\r\n1\r\n2\r\n",
+	} {
+		if actual := c.sendRaw(t, "PUT /"+bucket+"/"+key+" HTTP/1.0\r\nHost: localhost\r\n"+rest); actual != http.StatusOK {
+			t.Errorf("%q: status = %d, expected 200", rest, actual)
+		}
+	}
 }
 
 // testDenseDocument expects a refusal before the decoding, after which the answer is NoSuchUpload.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http/httputil"
+	"strconv"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -25,13 +26,15 @@ func (x *Exchange) OpenPlainBody() io.Reader {
 type framingDetector struct {
 	exchange *Exchange
 	// sample is the start of the body.
-	sample []byte
+	sample    []byte
+	sizeBytes uint64
 }
 
 func (d *framingDetector) Read(destination []byte) (int, error) {
 	count, err := d.exchange.Read(destination)
 	d.sample = append(d.sample, destination[:min(count, framingSampleBytes-len(d.sample))]...)
-	if errors.Is(err, io.EOF) && hasChunkedFraming(d.sample) {
+	d.sizeBytes += uint64(count)
+	if errors.Is(err, io.EOF) && hasChunkedFraming(d.sample, d.sizeBytes) {
 		d.exchange.CloseAfterResponse()
 		return count, protocol.Errorf(protocol.InvalidArgument, "the %s body starts like the chunked transfer coding; send it with HTTP/1.1", d.exchange.Request.Proto)
 	}
@@ -39,9 +42,11 @@ func (d *framingDetector) Read(destination []byte) (int, error) {
 }
 
 // hasChunkedFraming reports whether sample starts with a chunk size and is valid in
-// the chunked coding as far as it goes.
-func hasChunkedFraming(sample []byte) bool {
-	if !bytes.Contains(sample, []byte("\r\n")) {
+// the chunked coding as far as it goes. A chunk cannot exceed bodyBytes, whether or not that counts the framing.
+func hasChunkedFraming(sample []byte, bodyBytes uint64) bool {
+	line, _, hasLine := bytes.Cut(sample, []byte("\r\n"))
+	sizeText, _, _ := bytes.Cut(line, []byte(";"))
+	if chunkBytes, err := strconv.ParseUint(string(bytes.TrimSpace(sizeText)), 16, 64); !hasLine || err != nil || chunkBytes > bodyBytes {
 		return false
 	}
 	_, err := io.Copy(io.Discard, httputil.NewChunkedReader(bytes.NewReader(sample)))

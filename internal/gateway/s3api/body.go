@@ -106,7 +106,13 @@ func (x *exchange) openBody(stated objectChecksum) (*content, error) {
 	if err := x.refuseHTTPTrailer(); err != nil {
 		return nil, err
 	}
-	c := newContent(x.OpenPlainBody(), x.Request.ContentLength, stated)
+	var source io.Reader = x
+	// A digest proves that the received bytes are the content, whatever they resemble.
+	hasDigest := stated.Value != "" || frontend.HasHeader(x.Request, "Content-Md5") || len(x.options[payloadOption]) == hex.EncodedLen(sha256.Size)
+	if !hasDigest {
+		source = x.OpenPlainBody()
+	}
+	c := newContent(source, x.Request.ContentLength, stated)
 	// A trailer that was not announced appears only at the end of the body.
 	c.checks = append(c.checks, x.refuseHTTPTrailer)
 	if err := cmp.Or(x.addMD5Check(c), x.applyDecodedLength(c)); err != nil {

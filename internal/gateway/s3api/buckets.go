@@ -4,7 +4,9 @@ package s3api
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -16,12 +18,17 @@ import (
 
 const maxBucketPageEntries = 10_000
 
+// locationTimeout bounds the search for the bucket in getLocation.
+const locationTimeout = 10 * time.Second
+
 // checkBucket fails with noSuchBucket if x.bucket is proven absent.
-func (h *handler) checkBucket(x *exchange) error {
+func (h *handler) checkBucket(x *exchange) error { return h.checkBucketContext(x.Context, x) }
+
+func (h *handler) checkBucketContext(ctx context.Context, x *exchange) error {
 	if x.hasScopeInBucket() {
 		return nil
 	}
-	page, _, err := h.listPage(x.Context, keyQuery{prefix: x.bucket + "/", limit: 1})
+	page, _, err := h.listPage(ctx, keyQuery{prefix: x.bucket + "/", limit: 1})
 	if err == nil && len(page) == 0 {
 		return protocol.Errorf(noSuchBucket, "The specified bucket does not exist")
 	}
@@ -50,8 +57,11 @@ func (h *handler) createBucket(x *exchange) error {
 }
 
 // getLocation answers with the empty location, which is us-east-1. s3fs takes any answer for the bucket's existence.
+// minio-go asks before any other request, so an outage of the listing, which needs every chain, must not fail it.
 func (h *handler) getLocation(x *exchange) error {
-	if err := h.checkBucket(x); err != nil {
+	ctx, cancel := context.WithTimeout(x.Context, locationTimeout)
+	defer cancel()
+	if err := h.checkBucketContext(ctx, x); err != nil && !errors.Is(err, protocol.Unavailable) && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return sendXML(x.Exchange, struct{ XMLName xml.Name }{formatRootName("LocationConstraint")})
