@@ -12,6 +12,9 @@ import aiohttp, yarl
 from fsspec.asyn import sync_wrapper
 from fsspec.implementations.http import HTTPFileSystem, has_magic
 
+# aiohttp's default limits a whole request to 300 s, even while it makes progress.
+STALL_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=30, sock_read=300)
+
 
 class ChainstoreFileSystem(HTTPFileSystem):
     def __init__(self, **options: Any) -> None:
@@ -21,7 +24,21 @@ class ChainstoreFileSystem(HTTPFileSystem):
             options["ssl"] = ssl.create_default_context(cafile=os.environ["CA_FILE"])
         # The server redirects a directory's name to its index, and aiohttp would decode the path on the way.
         options["allow_redirects"] = False
+        # Open files send their own requests, so only a callback sees every response.
+        options["raise_for_status"] = check_response
+        options["client_kwargs"] = {"timeout": STALL_TIMEOUT, **(options.get("client_kwargs") or {})}
         super().__init__(**options)
+
+    # HTTPFileSystem omits the request options in these two methods.
+    async def open_async(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
+        file = await super().open_async(name, mode, size)
+        file.kwargs = {**self.kwargs, **options}
+        return file
+
+    async def _pipe_file(self, name: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        options = {**self.kwargs, **options}
+        options["headers"] = dict(options.get("headers", {}))  # The inherited method modifies it.
+        await super()._pipe_file(name, value, mode, **options)
 
     def encode_url(self, name: str) -> yarl.URL:
         return yarl.URL(os.environ["URL"] + "/v1/objects/" + urllib.parse.quote(name), encoded=True)
@@ -111,10 +128,25 @@ def check_status(response: aiohttp.ClientResponse, name: str) -> None:
     if response.status == HTTPStatus.NOT_FOUND:
         raise FileNotFoundError(name)
     response.raise_for_status()
+
+
+async def check_response(response: aiohttp.ClientResponse) -> None:
+    """Raise an error for a status below 400 whose body is not the requested content."""
+    if not response.ok:
+        return
+    name = response.url.path.partition("/v1/objects/")[2]
     # The server's own redirect is relative and adds a slash. Any other is a proxy's.
     location = response.headers.get("Location", "")
-    if response.status >= HTTPStatus.MULTIPLE_CHOICES and not re.fullmatch("[^/]+/", location):
+    if response.status == HTTPStatus.TEMPORARY_REDIRECT and re.fullmatch("[^/]+/", location):
+        if response.method != "HEAD":
+            response.close()
+            raise IsADirectoryError(name)
+    elif response.status >= HTTPStatus.MULTIPLE_CHOICES:
+        response.close()
         raise aiohttp.ClientError(f"the request for {name!r} got status {response.status} with Location {location!r}; correct the variable URL")
+    elif "Range" in response.request_info.headers and response.status != HTTPStatus.PARTIAL_CONTENT and response.content_length != 0:
+        response.close()
+        raise aiohttp.ClientError(f"the request for a range of {name!r} got status {response.status}, expected 206")
 
 
 @contextlib.contextmanager

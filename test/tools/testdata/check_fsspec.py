@@ -1,6 +1,6 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import socket
+import http.server, socket, threading
 from pathlib import Path
 
 import aiohttp
@@ -36,7 +36,7 @@ def expect_error(error_type, function, *arguments, **options):
         result = function(*arguments, **options)
     except error_type:
         return
-    raise AssertionError(f"{function.__name__}{arguments} returned {result!r:.200}, expected {error_type.__name__}")
+    raise AssertionError(f"{function.__name__}{arguments} returned {result!r:.200}, expected {error_type}")
 
 
 expect_error(FileNotFoundError, filesystem.ls, "lab1/run-7/absent")
@@ -67,3 +67,24 @@ expect_error(aiohttp.ClientError, failing.find, "lab1/run-7")
 expect_error(aiohttp.ClientError, failing.glob, "lab1/run-7/**/*.txt")
 expect_error(aiohttp.ClientError, list, failing.walk("lab1/run-7"))
 expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "failing"), recursive=True)
+
+
+class MaintenanceHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response_only(proxy_status)
+        self.send_header("Location", "maintenance/")
+        self.send_header("Content-Length", "1")
+        self.end_headers()
+        self.wfile.write(b"?")
+
+
+proxy = http.server.HTTPServer(("127.0.0.1", 0), MaintenanceHandler)
+threading.Thread(target=proxy.serve_forever, daemon=True).start()
+for proxy_status, length in (302, 16), (302, -1), (307, 16), (307, -1), (200, 16):
+    proxied = ChainstoreFileSystem(skip_instance_cache=True)
+    with proxied.open("lab1/run-7/reads.bam", block_size=1024) as remote:
+        proxied.encode_url = lambda name: f"http://127.0.0.1:{proxy.server_port}/v1/objects/{name}"
+        expect_error((aiohttp.ClientError, IsADirectoryError), remote.read, length)
+
+timeout = filesystem._session.timeout
+assert timeout.total is None and timeout.sock_read, timeout
