@@ -40,6 +40,8 @@ type Heartbeat struct {
 	Padding         string   `json:"padding,omitempty"`
 	UnverifiedLinks []string `json:"unverified_links,omitempty"`
 	FailedLinks     []string `json:"failed_links,omitempty"`
+	// AcceptIdleTime is how long the server has run since it last accepted a connection. Older releases omit it.
+	AcceptIdleTime time.Duration `json:"accept_idle_time,omitempty"`
 	// ChangeReason is why this member needs a successor to Epoch, whether or not it can propose one.
 	ChangeReason string `json:"change_reason,omitempty"`
 	// CommitStall is how long batches of Epoch have waited for Watermark to move.
@@ -161,6 +163,8 @@ type LogRange struct {
 // peers. DataLost means that no peer supplied them.
 type FillRequest struct {
 	LogRange
+	// IsForReceipt is true if a client waits for the fill, and no epoch change does. Older releases ignore it.
+	IsForReceipt bool `json:"is_for_receipt,omitempty"`
 	// Payload, unless zero, is the log range of the payload of the only record that must be held. A
 	// server that has that record in a pack need not read the rest of its batch.
 	Payload rangeset.Range `json:"payload,omitzero"`
