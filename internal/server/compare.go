@@ -29,7 +29,7 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 	}
 	mayRead := !compare.IsReadForbidden && session.principal.Authorize(access.Read, nil) == nil
 	s.config.Runtime.Go(func() {
-		receipt, err := s.head.Compare(compare, payload, mayRead)
+		receipt, err := s.head.Compare(request, compare, payload, mayRead)
 		if err != nil {
 			request.Fail(err)
 			return

@@ -112,7 +112,7 @@ func New(config Config) (*Server, error) {
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
-		Handovers: s.handovers,
+		Handovers: s.handovers, LastAcceptTime: s.transport.LastAcceptTime,
 	})
 	s.head = head.New(head.Config{
 		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,

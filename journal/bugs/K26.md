@@ -16,9 +16,14 @@ result, which restarted that period. Only the write timeout of 20 s ended the co
 
 **Cost.** None measured.
 
-## Seed 46155212: open
+## Seed 46155212: fixed
 
 Retried appends got their receipts 16.1 to 16.5 s after the faults stopped. A retry's receipt needs every member to hold the original batch
 (R4). One member lacked those batches, and its fetches from a server with a seek-limited archive disk repeatedly timed out after 3 s.
-The receipts came when background repair had copied the packs. No fix was tried. The likely one is in `Repairer.Fill`, which uses the short
-timeout even if its source has to reproduce the range from a pack.
+The receipts came when background repair had copied the packs.
+
+**Fix.** A fill for a receipt waits up to 30 s for the last source that has the batch. Fills for an epoch change keep the short timeout.
+
+**Test.** `TestP5RetryWaitsForTheOnlySlowSourceOfItsBatch`. The seed was not run again on 785233b.
+
+**Cost.** If the only source hangs, a retry waits 30 s instead of 3 s before it gets `unavailable`.

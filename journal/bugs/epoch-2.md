@@ -8,8 +8,11 @@ Found by a model acting as a tester, as a regression of the fix for [record-12](
 
 **Test.** `TestP5SlowLinksPassTheirTests`. The script's append succeeded 5.0 s after the crash.
 
-**Cost.** Above a round trip of 0.33 s, a faulty link is found later, after at most 7 s. A link with fast heartbeats that needs over 3 s for
-32 KiB, as with heavy packet loss, still counts as failed (not measured).
+**Cost.** Above a round trip of 0.33 s, a faulty link is found later, after at most 7 s.
+
+**Second fix.** A link with fast heartbeats that needed over 3 s for 32 KiB counted as failed during most of each test. The timeout is now
+at least 1.5 times the duration of the last passed test, up to 15 s (`TestLinkWhoseTestsPassSlowlyStaysLinked`; not run on a real link).
+A round trip above about 0.65 s between servers remains open.
 
 **Rejected, not tried.** A fallback to a pair that only exchanges heartbeats. If that pair cannot replicate, the commit timeout would replace
 its epoch every 10 s, as in record-12.

@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R4", "An ID is accepted with other bytes", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
 		{"server/head/conflicts.go", " || original.Checksum != w.Checksum", ""},
-		{"server/head/conflicts.go", "h.confirmStored(w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
+		{"server/head/conflicts.go", "h.confirmStored(w.Request, w.view, original, payload, false)", "h.confirmHeld(w.view, original, payload)"},
 	}},
 	{"R4", "An ID is not scoped to its prefix", nameScript("TestR4RequestIDIsBoundToItsBytesAndScopedToItsPrefix"), []edit{
 		{"server/lookup/search.go", "entryPrefix == prefix", "true || entryPrefix == prefix"},

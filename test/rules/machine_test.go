@@ -50,6 +50,10 @@ type machine struct {
 	isRegistryUnreachable bool
 	// isDialBlocked makes new outgoing connections time out. Established ones keep working.
 	isDialBlocked bool
+	// isAcceptBlocked leaves new incoming connections in the listener's backlog.
+	isAcceptBlocked bool
+	// registryDelay is how long the registry stays unreachable after the next request, as with a hung node.
+	registryDelay time.Duration
 	// dialDelay is the duration of the handshakes of a new outgoing connection.
 	dialDelay time.Duration
 	// isSyncBlocked makes every sync of a log file wait.
@@ -235,6 +239,9 @@ type filteredListener struct {
 
 func (l filteredListener) Accept() (platform.Conn, error) {
 	conn, err := l.Listener.Accept()
+	for l.machine.isAcceptBlocked {
+		l.machine.script.sleep(100 * time.Millisecond)
+	}
 	return &filteredConn{Conn: conn, machine: l.machine}, err
 }
 

@@ -34,6 +34,7 @@ type registryClient struct {
 }
 
 func (c registryClient) waitForQuorum() error {
+	c.machine.startRegistryDelay()
 	c.busyDuration += time.Millisecond + c.latency
 	c.machine.script.sleep(time.Millisecond + c.latency)
 	if c.machine.isRegistryUnreachable {

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
-	"github.com/rivenmoor/chainstore/internal/base/admission"
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
@@ -18,7 +18,7 @@ import (
 )
 
 // Compare answers an authorized comparison. mayRead is whether the caller may read data. It blocks.
-func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead bool) (protocol.Receipt, error) {
+func (h *Head) Compare(origin lookup.Request, request *protocol.CompareRequest, payload []byte, mayRead bool) (protocol.Receipt, error) {
 	view, err := h.Epochs.Admit(request.Epoch)
 	if err != nil {
 		return protocol.Receipt{}, err
@@ -35,11 +35,11 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 	var entry *record.Entry
 	switch request.Target {
 	case protocol.CompareInline:
-		entry, err = h.compareInline(view, request.Name, payload)
+		entry, err = h.compareInline(origin, view, request.Name, payload)
 	case protocol.CompareOutcome:
-		entry, err = h.findOutcome(view, request)
+		entry, err = h.findOutcome(origin, view, request)
 	default:
-		entry, err = h.compareBlob(view, request, payload, mayRead)
+		entry, err = h.compareBlob(origin, view, request, payload, mayRead)
 	}
 	if errors.Is(err, lookup.ErrOtherBytes) {
 		err = protocol.Errorf(protocol.Written, "%q holds other bytes at offset %d", request.Name, request.Offset)
@@ -54,7 +54,7 @@ func (h *Head) Compare(request *protocol.CompareRequest, payload []byte, mayRead
 
 // findOutcome answers as a pinned retry would, but stores nothing. It takes only the blobs
 // of objects, since a checksum would let a caller find a short record by guessing.
-func (h *Head) findOutcome(view *epoch.View, request *protocol.CompareRequest) (*record.Entry, error) {
+func (h *Head) findOutcome(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest) (*record.Entry, error) {
 	if !manifest.IsBlobPrefix(request.Name) {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "prefix %q is not that of an object's blobs", request.Name)
 	}
@@ -71,7 +71,7 @@ func (h *Head) findOutcome(view *epoch.View, request *protocol.CompareRequest) (
 	if err := h.Epochs.Confirm(view); err != nil {
 		return nil, err
 	}
-	if err := h.Finder.CheckPayload(blob); err != nil {
+	if err := h.Finder.CheckPayload(origin, blob); err != nil {
 		return nil, err
 	}
 	return blob, h.confirmHeld(view, blob, nil)
@@ -79,17 +79,17 @@ func (h *Head) findOutcome(view *epoch.View, request *protocol.CompareRequest) (
 
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
-func (h *Head) compareBlob(view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
-	blob, err := h.Finder.FindBlob(diskqueue.Requester{Class: diskqueue.SmallRead}, view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
+func (h *Head) compareBlob(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
+	blob, err := h.Finder.FindBlob(diskqueue.Requester{Class: diskqueue.SmallRead, Caller: origin.Caller()}, view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
 		return nil, err
 	case request.Target == protocol.CompareReadability:
-		return blob, h.Finder.CheckPayload(blob)
+		return blob, h.Finder.CheckPayload(origin, blob)
 	case !mayRead && !isRepeatable(blob, request.Key):
 		return nil, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
 	}
-	return blob, h.confirmStored(view, blob, payload, request.IsDigestVerified)
+	return blob, h.confirmStored(origin, view, blob, payload, request.IsDigestVerified)
 }
 
 // isRepeatable reports whether blob is one that a writer can repeat: that of key, or an
@@ -103,7 +103,7 @@ func isRepeatable(blob *record.Entry, key record.Digest) bool {
 	return manifest.IsBlobPrefix(prefix) || blob.Length >= record.BlockBytes
 }
 
-func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*record.Entry, error) {
+func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name string, content []byte) (*record.Entry, error) {
 	object, err := h.findObject(view, name)
 	if err != nil {
 		return nil, err
@@ -119,11 +119,19 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 	if summary.Size != uint64(len(content)) || summary.Checksum != checksum.Compute(content) || hasDigest && summary.SHA256 != sha256.Sum256(content) {
 		return nil, lookup.ErrOtherBytes
 	}
-	stored := make([]byte, object.Length)
-	readError := h.Finder.ReadPayload(diskqueue.NewReader(admission.Caller{}, object.Length), object, 0, stored)
+	// The decoded manifest may be as large as the stored one.
+	reservation, err := origin.ReserveMemory(2 * int(object.Length))
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
+	data := buffer.Get(int(object.Length))
+	defer data.Release()
+	stored := data.Bytes
+	readError := h.Finder.ReadPayload(diskqueue.NewReader(origin.Caller(), object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest that has no metadata.
-		err := h.confirmStored(view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
+		err := h.confirmStored(origin, view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
 		if !errors.Is(err, lookup.ErrOtherBytes) {
 			return object, err
 		}
@@ -144,8 +152,8 @@ func (h *Head) compareInline(view *epoch.View, name string, content []byte) (*re
 // confirmStored returns once every member of view holds original, and its payload is
 // readable and equal to payload, from which it restores lost blocks. It returns
 // lookup.ErrOtherBytes if the payloads differ.
-func (h *Head) confirmStored(view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) error {
-	hasLostBlock, err := h.Finder.ComparePayload(original, payload, isAuthentic)
+func (h *Head) confirmStored(origin lookup.Request, view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) error {
+	hasLostBlock, err := h.Finder.ComparePayload(origin, original, payload, isAuthentic)
 	if err != nil {
 		return err
 	}
@@ -176,7 +184,7 @@ func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []b
 
 func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) error {
 	location := original.Location
-	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}, NeedsOnlyIndex: !original.Kind.HasPayload()}
+	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}, NeedsOnlyIndex: !original.Kind.HasPayload(), IsForReceipt: true}
 	// In a segment, one read of the batch serves the retries of all its records.
 	if location.PackPosition != 0 {
 		request.Payload = storage.LocatePayload(&location, rangeset.Range{End: original.PayloadBytes()}).Range

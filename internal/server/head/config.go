@@ -49,6 +49,6 @@ type Finder interface {
 	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
-	CheckPayload(entry *record.Entry) error
-	ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error)
+	CheckPayload(request lookup.Request, entry *record.Entry) error
+	ComparePayload(request lookup.Request, entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error)
 }

@@ -67,7 +67,7 @@ func (h *Head) confirmOriginal(w *Write, original *record.Entry) error {
 	case original.Kind.HasPayload():
 		payload = w.Payload
 	}
-	err := h.confirmStored(w.view, original, payload, false)
+	err := h.confirmStored(w.Request, w.view, original, payload, false)
 	if errors.Is(err, lookup.ErrOtherBytes) {
 		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes with the same length=%d and checksum=%v", w.Length, w.Checksum)
 	}

@@ -41,7 +41,7 @@ func (f *fakeFinder) Find(_ *epoch.View, search lookup.Search) ([]record.Entry, 
 	return f.entries[search.Kind], f.findError
 }
 
-func (f *fakeFinder) ComparePayload(*record.Entry, []byte, bool) (bool, error) {
+func (f *fakeFinder) ComparePayload(lookup.Request, *record.Entry, []byte, bool) (bool, error) {
 	return false, f.compareError
 }
 
@@ -188,7 +188,7 @@ func TestOutcomeIsAbsentOnlyWithProof(t *testing.T) {
 		servertest.RunCase(t, expected.Error(), func(t *testing.T) {
 			f := newFixture(t)
 			f.findError = findError
-			_, err := f.head.Compare(&protocol.CompareRequest{Target: protocol.CompareOutcome, Name: manifest.FormatBlobPrefix("object")}, nil, true)
+			_, err := f.head.Compare(new(transport.Request), &protocol.CompareRequest{Target: protocol.CompareOutcome, Name: manifest.FormatBlobPrefix("object")}, nil, true)
 			servertest.ExpectError(t, err, expected)
 		})
 	}

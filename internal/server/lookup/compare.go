@@ -55,16 +55,42 @@ func (f *Finder) FindBlob(requester diskqueue.Requester, view *epoch.View, name 
 	return &chunks[0], nil
 }
 
+// Request is the request for which a payload is read. See transport.Request.
+type Request interface {
+	Caller() admission.Caller
+	ReserveMemory(sizeBytes int) (admission.Reservation, error)
+}
+
+type payloadVisitor func(part rangeset.Range, stored []byte, lost *lostBlockError) error
+
+// scanForRequest is scanPayload with a reservation for its buffer.
+func (f *Finder) scanForRequest(request Request, entry *record.Entry, visit payloadVisitor) error {
+	reservation, err := request.ReserveMemory(int(min(entry.PayloadBytes(), scanBytes)))
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	return f.scanForCaller(request.Caller(), entry, visit)
+}
+
 // scanPayload visits consecutive parts of entry's payload: verified bytes, or one block
 // that is lost on every server. It stops at the first other failure.
-func (f *Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range, stored []byte, lost *lostBlockError) error) error {
+func (f *Finder) scanPayload(entry *record.Entry, visit payloadVisitor) error {
+	return f.scanForCaller(admission.Caller{}, entry, visit)
+}
+
+// scanForCaller is scanPayload with caller's share of the disks, until caller is canceled.
+func (f *Finder) scanForCaller(caller admission.Caller, entry *record.Entry, visit payloadVisitor) error {
 	length := entry.PayloadBytes()
 	data := buffer.Get(int(min(length, scanBytes)))
 	defer data.Release()
 	for offset, stepBytes := uint64(0), uint64(scanBytes); offset < length; {
+		if caller.IsCanceled() {
+			return protocol.Errorf(protocol.Overloaded, "the request was canceled at offset %d of the payload", offset)
+		}
 		part := rangeset.Range{Start: offset, End: min(offset+stepBytes, length)}
 		stored := data.Bytes[:part.Length()]
-		err := f.ReadPayload(diskqueue.NewReader(admission.Caller{}, length), entry, offset, stored)
+		err := f.ReadPayload(diskqueue.NewReader(caller, length), entry, offset, stored)
 		lost, isLost := errors.AsType[*lostBlockError](err)
 		if isLost && part.Length() > record.BlockBytes {
 			stepBytes = record.BlockBytes
@@ -82,8 +108,8 @@ func (f *Finder) scanPayload(entry *record.Entry, visit func(part rangeset.Range
 }
 
 // CheckPayload succeeds if every block of entry's payload can be read.
-func (f *Finder) CheckPayload(entry *record.Entry) error {
-	return f.scanPayload(entry, func(_ rangeset.Range, _ []byte, lost *lostBlockError) error {
+func (f *Finder) CheckPayload(request Request, entry *record.Entry) error {
+	return f.scanForRequest(request, entry, func(_ rangeset.Range, _ []byte, lost *lostBlockError) error {
 		if lost != nil {
 			return lost
 		}
@@ -95,12 +121,12 @@ func (f *Finder) CheckPayload(entry *record.Entry) error {
 // that is lost. A checksum proves only a difference, since a caller can choose bytes for
 // any CRC. A lost block therefore counts as equal only if its damaged copies attest it, or
 // if isAuthentic states that a cryptographic digest does. Otherwise the error is DataLost.
-func (f *Finder) ComparePayload(entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
+func (f *Finder) ComparePayload(request Request, entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error) {
 	if uint64(len(payload)) != entry.PayloadBytes() || len(findInvalidBlocks(entry, 0, payload)) > 0 {
 		return false, ErrOtherBytes
 	}
 	var unproven error
-	err = f.scanPayload(entry, func(part rangeset.Range, stored []byte, lost *lostBlockError) error {
+	err = f.scanForRequest(request, entry, func(part rangeset.Range, stored []byte, lost *lostBlockError) error {
 		offered := payload[part.Start:part.End]
 		switch {
 		case lost == nil && !bytes.Equal(stored, offered):

@@ -36,6 +36,8 @@ type Config struct {
 	Handovers Handovers
 	// LogWrites has the timing of the replicas' writes.
 	LogWrites *stats.DiskTimer
+	// LastAcceptTime returns when the server last accepted a connection.
+	LastAcceptTime func() time.Time
 }
 
 // Registry commits a proposed epoch.

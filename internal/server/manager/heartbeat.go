@@ -65,6 +65,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
+	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
 	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))
 	heartbeat.IngestLimit = health.IngestLimit
 	m.ownIngestLimit.Store(health.IngestLimit)

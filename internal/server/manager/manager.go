@@ -44,7 +44,8 @@ type Manager struct {
 	heartbeatSignals map[*topology.Peer]platform.Signal
 	peaks            stats.PeakMeter
 	// usageChangeTime is since when the map's UsedPercent has been out of date, or zero.
-	usageChangeTime time.Time
+	usageChangeTime    time.Time
+	wasRemovalImminent bool
 }
 
 // New returns a manager that answers peers. Run makes it act.
@@ -127,6 +128,12 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	if plan := m.monitor.Decide(state); plan != nil {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
+	// A registry node that hangs is thus found while the fault is being detected, and not by the proposal.
+	isRemovalImminent := m.monitor.IsRemovalImminent()
+	if isRemovalImminent && !m.wasRemovalImminent {
+		m.Epochs.RequestCatchUp()
+	}
+	m.wasRemovalImminent = isRemovalImminent
 	for _, peer := range snapshot.Peers {
 		if m.monitor.StartLinkTest(peer.Name) {
 			timeout := m.monitor.ComputeLinkTestTimeout(peer.Name)

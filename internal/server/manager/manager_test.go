@@ -104,7 +104,8 @@ func newFixture(t *testing.T, memberNames []string, peers ...*topology.Peer) *fi
 	f.epochs.view = &epoch.View{History: servertest.NewHistory(t, projection), Projection: projection}
 	f.topology.snapshot.Store(servertest.NewSnapshot(peers...))
 	f.manager = New(Config{
-		ClusterID: servertest.ClusterID, Name: "a", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
+		LastAcceptTime: time.Now,
+		ClusterID:      servertest.ClusterID, Name: "a", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
 		Store: &f.store, Topology: &f.topology, Epochs: &f.epochs, Repairer: fakeRepairer{}, LogWrites: &stats.DiskTimer{},
 		Handovers: handover.NewCoordinator(handover.Config{Runtime: platform.System{}, Topology: &f.topology}),
 	})

@@ -17,6 +17,10 @@ const (
 	linkTestRoundTripCount = 6
 	// linkTestInterval separates the tests of one link. A commit stall of that length starts them.
 	linkTestInterval = time.Second
+	// A member that has accepted no connection for acceptTestDelay is tested, since it may be unable to.
+	acceptTestDelay = 3 * time.Second
+	// maximumLinkTestTimeout bounds the timeout that follows from the duration of a passed test.
+	maximumLinkTestTimeout = 15 * time.Second
 )
 
 // linkState holds the results of this server's tests of the link to one process.
@@ -29,6 +33,8 @@ type linkState struct {
 	pendingSince time.Time
 	// hasFailed stays true until a test succeeds.
 	hasFailed bool
+	// passedDuration is the duration of the last successful test. One whose bytes advance may outlast its timeout.
+	passedDuration time.Duration
 }
 
 // RecordRoundTrip records the duration of a heartbeat that the peer called name answered.
@@ -39,18 +45,19 @@ func (m *Monitor) RecordRoundTrip(name string, duration time.Duration) {
 // ComputeLinkTestTimeout returns the bound of one test of the link to the peer called name.
 // The link has failed once the peer has answered heartbeats, but no test, for that long.
 func (m *Monitor) ComputeLinkTestTimeout(name string) time.Duration {
-	return max(minimumLinkTestTimeout, AnswerTimeout+linkTestRoundTripCount*m.findObservation(name).roundTrip)
+	o := m.findObservation(name)
+	return max(minimumLinkTestTimeout, AnswerTimeout+linkTestRoundTripCount*o.roundTrip, min(o.link.passedDuration*3/2, maximumLinkTestTimeout))
 }
 
 // StartLinkTest reports whether a test of the link to a peer is due. If so, the caller runs
 // it and calls FinishLinkTest. It follows Decide.
 func (m *Monitor) StartLinkTest(name string) bool {
 	link := &m.findObservation(name).link
-	_, isAnswering := m.FindHeartbeat(name)
+	peer, isAnswering := m.FindHeartbeat(name)
 	if !isAnswering || link.isTesting {
 		return false
 	}
-	isInDoubt := link.verifiedAt.IsZero() || !m.isMember(m.name) || !m.isMember(name) ||
+	isInDoubt := link.verifiedAt.IsZero() || !m.isMember(m.name) || !m.isMember(name) || peer.AcceptIdleTime >= acceptTestDelay ||
 		slices.ContainsFunc(m.listMemberHeartbeats(), func(heartbeat protocol.Heartbeat) bool {
 			return heartbeat.Epoch != m.projection.ID() || heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
 		})
@@ -68,7 +75,7 @@ func (m *Monitor) FinishLinkTest(name string, isPassed bool) {
 	link := &m.findObservation(name).link
 	link.isTesting, link.verifiedAt = false, time.Time{}
 	if isPassed {
-		*link = linkState{startedAt: link.startedAt, verifiedAt: link.startedAt}
+		*link = linkState{startedAt: link.startedAt, verifiedAt: link.startedAt, passedDuration: m.MeasureSince(link.startedAt)}
 	}
 }
 
@@ -83,6 +90,14 @@ func (m *Monitor) AddLinkState(heartbeat *protocol.Heartbeat, name string) {
 	} else if !m.isLinkVerified(name) {
 		heartbeat.UnverifiedLinks = append(heartbeat.UnverifiedLinks, name)
 	}
+}
+
+// isRefusingConnections reports whether a peer has accepted no connection although this server has tested it for
+// removalTimeout. One that fails the tests because thousands of clients connect at once does accept connections.
+func (m *Monitor) isRefusingConnections(name string) bool {
+	heartbeat, isAnswering := m.FindHeartbeat(name)
+	link := &m.findObservation(name).link
+	return isAnswering && link.hasFailed && min(heartbeat.AcceptIdleTime, m.MeasureSince(link.pendingSince)) >= removalTimeout
 }
 
 // areLinked reports whether two servers reach each other in both directions.

@@ -16,6 +16,8 @@ const (
 	AnswerTimeout = time.Second
 	// removalTimeout is how long a member may be silent or have a hung disk.
 	removalTimeout = 5 * time.Second
+	// suspicionTimeout leaves the 3 s of removalTimeout in which a registry client gives up on a hung node.
+	suspicionTimeout = 2 * time.Second
 
 	// A disk is slow while its latency exceeds slowLatency and slowFactor times
 	// that of every other member. After slowTimeout the member is removed.
@@ -96,6 +98,15 @@ func (m *Monitor) IsStable() bool {
 		heartbeat, isAnswering := m.FindHeartbeat(member.Name)
 		return !isAnswering || !heartbeat.IsServing || heartbeat.DiskLatency > slowLatency ||
 			heartbeat.ChangeReason != "" || heartbeat.CommitStall >= linkTestInterval
+	})
+}
+
+// IsRemovalImminent reports whether a member's fault has lasted for suspicionTimeout, but not yet for removalTimeout.
+func (m *Monitor) IsRemovalImminent() bool {
+	return slices.ContainsFunc(m.listMembers(), func(member cluster.Member) bool {
+		o := m.findObservation(member.Name)
+		duration := max(m.MeasureSince(o.lastReply), m.MeasureSince(o.link.pendingSince), o.heartbeat.DiskLatency, o.heartbeat.CommitStall)
+		return duration >= suspicionTimeout && duration < removalTimeout
 	})
 }
 

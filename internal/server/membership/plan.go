@@ -284,6 +284,15 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			}
 		}
 	}
+	for _, member := range m.projection.Members {
+		// The second server shows that this one can open connections, and can form the next epoch with it.
+		isSecondWitness := func(name string) bool {
+			return name != m.name && m.areLinked(m.name, name) && !m.canReach(name, member.Name)
+		}
+		if m.isRefusingConnections(member.Name) && slices.ContainsFunc(plan.Reporters, isSecondWitness) {
+			return fmt.Sprintf("%s accepted no connection for %v", member.Name, removalTimeout)
+		}
+	}
 	switch {
 	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
 		return m.name + " was sealed and no epoch followed"

@@ -38,12 +38,15 @@ type fillMode struct {
 	// readsPacks is true if a source has the range in a pack. avoidsPacks makes a source
 	// refuse a range that it has archived meanwhile, which is better copied as a file.
 	readsPacks, avoidsPacks bool
+	// waitsForLastSource gives packTimeout to a source after which no other has the missing bytes, which
+	// isLastSource marks. Asking that one again would only lengthen the queue of its disk.
+	waitsForLastSource, isLastSource bool
 	// onFetchError, unless nil, receives each failure to fetch an unverified copy.
 	onFetchError func(peer *topology.Peer, request protocol.FetchRequest, err error)
 }
 
 func (m fillMode) selectTimeout() time.Duration {
-	if m.readsPacks {
+	if m.readsPacks || m.isLastSource {
 		return packTimeout
 	}
 	return fetchTimeout
@@ -65,14 +68,18 @@ func (m fillMode) newFetchRequest(log cluster.EpochID, r rangeset.Range) protoco
 // Fill makes this server hold a range of whole batches, without pacing. It moves
 // no watermark and is allowed while sealed or full. DataLost means that the
 // peers did not supply the range; any other error is local. It reads an existing copy back.
-func (r *Repairer) Fill(target protocol.LogRange) (err error) {
+func (r *Repairer) Fill(target protocol.LogRange) error {
+	return r.fillTarget(target, fillMode{class: diskqueue.Live})
+}
+
+func (r *Repairer) fillTarget(target protocol.LogRange, mode fillMode) (err error) {
 	// The index can list a copy that is damaged, or that a restored disk no longer has.
 	for unverified := target.Range; !unverified.IsEmpty(); {
 		if unverified.Start, err = r.Store.Verify(diskqueue.Live, target.Log, unverified); err != nil {
 			return err
 		}
 	}
-	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, fillMode{class: diskqueue.Live}); err != nil {
+	if err := r.fillRanges(target.Log, rangeset.Set{target.Range}, mode); err != nil {
 		return err
 	}
 	if gaps := r.Held(target.Log).Gaps(target.Range); len(gaps) > 0 {
@@ -90,7 +97,7 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
 	if request.NeedsOnlyIndex && r.hasRecords(request.LogRange) {
 		return nil
 	}
-	return r.Fill(request.LogRange)
+	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: request.IsForReceipt})
 }
 
 // hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.
@@ -118,7 +125,19 @@ func (r *Repairer) RequestFill(name string, request protocol.FillRequest) error 
 	if peer == nil {
 		return fmt.Errorf("server %q is not in the cluster map", name)
 	}
-	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, request, nil, fillTimeout)
+	timeout := fillTimeout
+	if request.IsForReceipt {
+		timeout += packTimeout
+	}
+	return peer.Control.CallJSON(context.Background(), protocol.TypeFill, request, nil, timeout)
+}
+
+// fetchHoldings returns the ranges of log that peer has, or none if it does not answer.
+func fetchHoldings(peer *topology.Peer, log cluster.EpochID) (available rangeset.Set) {
+	if peer.Control.CallJSON(context.Background(), protocol.TypeHoldings, log, &available, holdingsTimeout) != nil {
+		return nil
+	}
+	return available
 }
 
 // fillRanges copies what it can of ranges, and returns only local failures.
@@ -130,13 +149,16 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 	if peers == nil {
 		peers = r.listSources()
 	}
-	for _, peer := range peers {
+	for index, peer := range peers {
 		missing := ranges.Subtract(r.Store.State(log).Indexed)
-		var available rangeset.Set
-		if len(missing) == 0 || peer.Control.CallJSON(context.Background(), protocol.TypeHoldings, log, &available, holdingsTimeout) != nil {
+		if len(missing) == 0 {
 			continue
 		}
-		for _, part := range missing.Intersect(available) {
+		parts := missing.Intersect(fetchHoldings(peer, log))
+		mode.isLastSource = mode.waitsForLastSource && len(parts) > 0 && !slices.ContainsFunc(peers[index+1:], func(later *topology.Peer) bool {
+			return len(parts.Subtract(fetchHoldings(later, log))) == 0
+		})
+		for _, part := range parts {
 			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, mode)
 			if errors.Is(err, errSourceFailed) {
 				r.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)

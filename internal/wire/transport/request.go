@@ -43,12 +43,19 @@ func (r *Request) ExpectResponse(sizeBytes int) { r.conn.outstanding.charge(r, s
 // ReserveResponse waits for the memory of a response of sizeBytes, or returns
 // Overloaded. It may be called once.
 func (r *Request) ReserveResponse(sizeBytes int) (err error) {
-	if r.cancellation.IsCanceled() {
-		return newCanceledError()
-	}
 	r.ExpectResponse(sizeBytes)
-	r.responseMemory, err = r.selectPool(r.conn.server.Admission.Responses, sizeBytes).Acquire(r.Caller(), sizeBytes, nil)
-	return convertOverloadError(err)
+	r.responseMemory, err = r.ReserveMemory(sizeBytes)
+	return err
+}
+
+// ReserveMemory waits for sizeBytes of the responses' pools, or returns Overloaded. It is for stored
+// bytes that a request reads, whether or not it sends them. The caller releases the reservation.
+func (r *Request) ReserveMemory(sizeBytes int) (admission.Reservation, error) {
+	if r.cancellation.IsCanceled() {
+		return admission.Reservation{}, newCanceledError()
+	}
+	reservation, err := r.selectPool(r.conn.server.Admission.Responses, sizeBytes).Acquire(r.Caller(), sizeBytes, nil)
+	return reservation, convertOverloadError(err)
 }
 
 // selectPool returns the pool of classes for a client, and that of the peers for a peer.

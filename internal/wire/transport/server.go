@@ -60,19 +60,27 @@ type Server struct {
 
 	mutex sync.Mutex
 	// conns holds each connection that is open or has unanswered requests.
-	conns         map[*serverConn]struct{}
-	acceptedCount uint64
-	connRemoved   platform.Condition
-	isClosed      bool
+	conns          map[*serverConn]struct{}
+	acceptedCount  uint64
+	lastAcceptTime time.Time
+	connRemoved    platform.Condition
+	isClosed       bool
 }
 
 // NewServer returns a server with unused memory pools.
 func NewServer(runtime platform.Runtime, logger *slog.Logger) *Server {
-	return &Server{Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}}
+	return &Server{Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}, lastAcceptTime: runtime.Now()}
 }
 
 // ConnectionCount returns the number of open connections.
 func (s *Server) ConnectionCount() int { return int(s.connectionCount.Load()) }
+
+// LastAcceptTime returns when the server last accepted a connection, or else when it was created.
+func (s *Server) LastAcceptTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastAcceptTime
+}
 
 // OverloadCount returns the number of requests and connections refused for lack of memory or descriptors.
 func (s *Server) OverloadCount() uint64 {
@@ -124,6 +132,7 @@ func (s *Server) addConn(c *serverConn) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.acceptedCount++
+	s.lastAcceptTime = c.acceptTime
 	s.conns[c] = struct{}{}
 	c.id = admission.NewConnectionID(s.acceptedCount)
 	return !s.isClosed
