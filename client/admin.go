@@ -80,7 +80,7 @@ type VerifyResult struct {
 	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
 	// LostEpochs are those whose members were all declared lost, so that an unknown part of their appends is lost.
 	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
-	// Done is true once the whole replica was examined.
+	// Done is true once the whole replica was examined, and found to have every epoch of its chain.
 	Done bool `json:"done"`
 	// Error says why the verification of this server ended early.
 	Error string `json:"error,omitempty"`
@@ -96,11 +96,11 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 		return nil, err
 	}
 	var results []VerifyResult
-	var addresses []string
+	var servers []cluster.Server
 	for _, chain := range m.Chains {
 		for _, server := range chain.UsableServers() {
 			results = append(results, VerifyResult{Server: server.Name, Chain: int(chain.ID)})
-			addresses = append(addresses, server.Address)
+			servers = append(servers, server)
 		}
 	}
 	var progressLock platform.Lock
@@ -109,7 +109,11 @@ func (c *Client) Verify(ctx context.Context, progress func(VerifyResult)) ([]Ver
 		result := &results[index]
 		request := protocol.VerifyRequest{Disks: map[string]protocol.DiskCursor{}}
 		for !result.Done && result.Error == "" {
-			step, failure := c.verifyStep(ctx, addresses[index], request)
+			step, failure := c.verifyStep(ctx, servers[index].Address, request)
+			if step.IsDone {
+				failure = c.waitForCurrentCopy(ctx, m, servers[index], result.UnrepairedBytes+step.UnrepairedBytes > 0)
+				step.IsDone = failure == nil
+			}
 			if failure != nil {
 				result.Error = failure.Error()
 				failures[index] = protocol.Errorf(failure.Code, "verify server %s: %s", result.Server, failure.Message)

@@ -31,6 +31,8 @@ type topology struct {
 	endpoints  []string
 	clusterMap atomic.Pointer[cluster.Map]
 	mapPoller  poller
+	// isUnencrypted is true for plain TCP, on which any cluster's server is accepted.
+	isUnencrypted bool
 	// runningPollers counts the tasks of mapPoller and of the chains' pollers.
 	runningPollers atomic.Int32
 
@@ -89,6 +91,7 @@ func (t *topology) locateServer(chain *chainView, serverRole role) string {
 
 func newTopology(runtime platform.Runtime, pool *connectionPool, endpoints []string) *topology {
 	t := &topology{runtime: runtime, pool: pool, endpoints: endpoints, chains: map[uint32]*chainView{}}
+	_, t.isUnencrypted = pool.network.(platform.TCP)
 	t.mapPoller = poller{topology: t, listAddresses: t.listAllAddresses}
 	return t
 }
@@ -168,11 +171,16 @@ func (t *topology) encodeRequest(knownEpoch uint64) []byte {
 	return append(transport.EncodeJSON(request), '\n')
 }
 
-// acceptResponse is observeResponse for an encoded response, which it releases.
+// acceptResponse is observeResponse for an encoded response, which it releases. It may block for the first map.
 func (t *topology) acceptResponse(address string, body *buffer.Buffer) error {
 	var response protocol.TopologyResponse
 	if err := decodeJSON(body, &response); err != nil {
 		return err
+	}
+	if t.isUnencrypted && t.clusterMap.Load() == nil && response.Map != nil {
+		if err := t.checkFirstCluster(address, response.Map); err != nil {
+			return err
+		}
 	}
 	return t.observeResponse(address, &response)
 }

@@ -47,7 +47,7 @@ But a site-wide power failure gives exactly that combination: no registry and un
 The check is deferred instead. Formatting an empty mount point destroys nothing; the loss happens when the server tells
 its chain that it has all of its disks. So the format leaves a marker, and the server runs the same check before it
 listens. It polls instead of exiting, since the check fails briefly while the other two servers form their first epoch.
-One gap remains: a registry that was emptied for a rebuild looks like a new one.
+A registry that was emptied for a rebuild looks like a new one, so an empty one defers the format too.
 
 ## Certificate and key in one file
 

@@ -47,7 +47,15 @@ func (c *initRegistryCommand) Run(env *environment) error {
 		case env.ctx.Err() != nil || time.Now().After(deadline):
 			return protocol.Errorf(protocol.Unavailable, "registry %q after %s: %v", config.Endpoints, c.Timeout, err)
 		case isEmpty:
-			_, _ = store.Initialize(firstMap, requestTimeout) // The next read shows the outcome.
+			wasInitialized, err := probeInitialization(env.ctx, c.directory(), firstMap)
+			switch {
+			case err != nil:
+				return err
+			case wasInitialized:
+				firstMap = nil
+			default:
+				_, _ = store.Initialize(firstMap, requestTimeout) // The next read shows the outcome.
+			}
 		}
 	}
 }

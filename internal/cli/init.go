@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -21,7 +22,9 @@ func (c *initCommand) Run(env *environment) error {
 	if err != nil {
 		return protocol.Errorf(protocol.InvalidArgument, "%v", err)
 	}
-	result, err := c.directory().Generate(file)
+	result, err := c.directory().Generate(file, func(firstMap *cluster.Map) (bool, error) {
+		return probeInitialization(env.ctx, c.directory(), firstMap)
+	})
 	if err != nil {
 		return err
 	}

@@ -23,11 +23,11 @@ const (
 	formatCheckInterval   = 500 * time.Millisecond
 )
 
-var errRegistryUnavailable = errors.New("the registry does not answer")
+var errRegistryUnavailable = errors.New("the registry does not answer, or is empty")
 
 // formatDisks implements `server --format-only`. The disks that are present reveal an
 // unmounted one to daemon.Format. Without a log disk the server cannot run to declare that one lost,
-// so the cluster decides instead. Without the registry that check and the format are deferred to waitForFormatCheck.
+// so the cluster decides instead. Without the registry's map that check and the format are deferred to waitForFormatCheck.
 func formatDisks(ctx context.Context, config daemon.Config) error {
 	if config.FormatEmpty {
 		return replaceDisks(config)
@@ -48,7 +48,7 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 	defer store.Close()
 	err = checkServerIsReplaceable(ctx, config, store)
 	if errors.Is(err, errRegistryUnavailable) {
-		config.Logger.Info("the registry does not answer, so the server formats the empty data directories at its start, after the last-copy check")
+		config.Logger.Info("the registry does not answer or is empty, so the server formats the empty data directories at its start, after the last-copy check")
 		return daemon.DeferFormat(config)
 	} else if err != nil {
 		return err
@@ -97,7 +97,7 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 		}
 		if err.Error() != loggedMessage {
 			loggedMessage = err.Error()
-			config.Logger.Warn("--format-only ran without the registry, so the server formats its directories and starts once the last-copy check passes", "error", err)
+			config.Logger.Warn("--format-only ran without a cluster map, so the server formats its directories and starts once the last-copy check passes", "error", err)
 		}
 		if platform.SleepContext(ctx, formatCheckInterval) != nil {
 			return nil
@@ -110,9 +110,8 @@ func hasContent(directory string) bool { return readDirectoryState(directory).ha
 // checkServerIsReplaceable fails if the server's previous disks may hold the last copy of something.
 func checkServerIsReplaceable(ctx context.Context, config daemon.Config, store *etcdregistry.Client) error {
 	clusterMap, err := store.ReadClusterMap(formatRegistryTimeout)
-	if errors.Is(err, etcdregistry.ErrNotInitialized) {
-		return nil
-	} else if err != nil {
+	// A registry that was emptied for a rebuild looks like that of a new cluster.
+	if err != nil {
 		return fmt.Errorf("%w: %w", errRegistryUnavailable, err)
 	}
 	chain := clusterMap.FindChain(config.Name)

@@ -75,7 +75,8 @@ func (s directoryStates) isFormatDeferred(config daemon.Config) bool {
 	case isAny(config.Directories, directoryState{hasContent: true, hasMarker: true}):
 		return true
 	}
-	return isAny(config.Directories, directoryState{hasMarker: true}) && !isAny(config.ArchiveDirectories, unmarked)
+	lacksMarker := func(directory string) bool { return !s[directory].hasMarker }
+	return isAny(config.Directories, directoryState{hasMarker: true}) && !slices.ContainsFunc(config.ArchiveDirectories, lacksMarker)
 }
 
 func (s directoryStates) removeMarkers() (err error) {

@@ -24,7 +24,16 @@ func (s *Server) listLosses(request protocol.LossRequest) (protocol.LossResponse
 
 // verifyReplica is one step of a verification. It blocks.
 func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyResponse, error) {
+	var metadataBytes uint64
+	var err error
+	if isFirstStep := len(request.Disks) == 0 && request.Cursor == (protocol.LogPosition{}); isFirstStep {
+		if metadataBytes, err = s.repairMetadata(); err != nil {
+			return protocol.VerifyResponse{}, err
+		}
+	}
 	response, err := s.repairer.Verify(request)
+	response.CheckedBytes += metadataBytes
+	response.DamagedBytes += metadataBytes
 	if err != nil || !response.IsDone {
 		return response, err
 	}

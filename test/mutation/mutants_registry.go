@@ -30,7 +30,7 @@ var _ = registerMutants([]mutant{
 		{"server/manager/report.go", "m.Epochs.SealThrough(view.History.Length())", "_ = view"},
 	}},
 	{"R16", "A rebuild does not seal the servers", testID{"test/admin", "TestRebuildSealsEveryServerBeforeItStoresAnEpoch"}, []edit{
-		{"ops/admin/rebuild.go", "s.freezeServers(ctx, plan.Next)", "nil"},
+		{"ops/admin/rebuild.go", "s.freezeServers(ctx, plan.buildSurvivorMap())", "nil"},
 	}},
 	{"R16", "A rebuild does not hear every server", testID{"test/admin", "TestRegistryIsRebuilt"}, []edit{
 		{"ops/admin/rebuild.go", "return listUsableServers(m)[len(m.Spares):] }", "return listUsableServers(m)[len(m.Spares):][:1] }"},

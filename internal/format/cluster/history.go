@@ -39,6 +39,9 @@ type History struct {
 	handovers []Handover
 }
 
+// Bundles returns the bundles of h in epoch order. The caller must not modify the slice.
+func (h *History) Bundles() []*Bundle { return h.bundles }
+
 // RestoreHistory returns the history that has bundles, which start at epoch 1, and then projections.
 func RestoreHistory(bundles []*Bundle, projections []*Projection) (*History, error) {
 	if last := len(bundles) - 1; last >= 0 && len(projections) == 0 {

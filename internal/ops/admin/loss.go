@@ -49,6 +49,9 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 	var lostNames []string
 	for _, name := range names {
 		if index := findSpare(plan.Next, name); index >= 0 {
+			if err := s.checkStopped(plan.Next.Spares[index]); err != nil {
+				return nil, err
+			}
 			plan.Next.Spares = slices.Delete(plan.Next.Spares, index, index+1)
 			plan.addEffect("spare %s leaves the cluster map; no chain's copies change", name)
 			continue
@@ -59,9 +62,10 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 			return nil, err
 		case server.State == cluster.ServerLost:
 			plan.addEffect("%s is already lost", name)
-		case s.Statuses[name] != nil:
-			return nil, refusef("server %s still answers at %s: power it off first, or use `chainstore admin replace`", name, server.Address)
 		default:
+			if err := s.checkStopped(*server); err != nil {
+				return nil, fmt.Errorf("%w, or use `chainstore admin replace`", err)
+			}
 			plan.Next.FindChain(name).FindServer(name).State = cluster.ServerLost
 			lostNames = append(lostNames, name)
 		}
@@ -79,6 +83,17 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 		}
 	}
 	return plan.finish(s.Map)
+}
+
+// checkStopped refuses a server whose process is known to run.
+func (s Snapshot) checkStopped(server cluster.Server) error {
+	if err := s.runningErrors[server.Name]; err != nil {
+		return refusef("server %s still answers at %s, with an error (%s): correct that, or power it off first", server.Name, server.Address, err.Error())
+	}
+	if s.Statuses[server.Name] != nil {
+		return refusef("server %s still answers at %s: power it off first", server.Name, server.Address)
+	}
+	return nil
 }
 
 // predictReplacement says how the chain of the lost server called name gets its next

@@ -142,7 +142,8 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"lose servers beside failed disk", []fault{failDisk("c", false), stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
 		{"lose pending server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
 		{"lose whole chain", []fault{stopServer("a"), stopServer("b"), stopServer("c")}, loseServers(true, "a", "b", "c"), "", "no server left"},
-		{"lose spare", nil, loseServers(false, "s"), "spare s leaves", ""},
+		{"lose spare", []fault{stopServer("s")}, loseServers(false, "s"), "spare s leaves", ""},
+		{"lose running spare", nil, loseServers(true, "s"), "", "still answers"},
 
 		{"lose disk by mount point", []fault{unmountDisk("a"), damageRange("a", 0, 1)}, loseDisk("/disk/"), "2 complete copies (b, c)", ""},
 		{"lose healthy disk", nil, loseDisk("1"), "", "is healthy"},

@@ -22,7 +22,7 @@ const restoreConcurrency = 32
 type Rebuild struct {
 	// Registry must be the one that the servers use. The previous one must be destroyed.
 	Registry registry.Registry
-	// LostServers are permanently powered off. They become lost in the restored map.
+	// LostServers are permanently powered off. They become lost in the restored map, unless they are a whole chain.
 	LostServers     []string
 	AcceptsDataLoss bool
 	// IsDryRun checks and describes the rebuild, but freezes and stores nothing.
@@ -53,7 +53,7 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 	}
 	for frozenVersion := uint64(0); frozenVersion != plan.Next.Version; {
 		frozenVersion = plan.Next.Version
-		if err = s.freezeServers(ctx, plan.Next); err == nil {
+		if err = s.freezeServers(ctx, plan.buildSurvivorMap()); err == nil {
 			plan, restorations, err = s.collectState(ctx, m, rebuild)
 		}
 		if err != nil {
@@ -66,10 +66,10 @@ func (s *Session) RebuildRegistry(ctx context.Context, m *cluster.Map, rebuild R
 		group.Go(func() error { return restoreChain(ctx, rebuild, uint32(chainID), listProjections(restoration.history)) })
 	}
 	if err = group.Wait(); err == nil {
-		err = s.resolveConflicts(ctx, plan.Next, restorations)
+		err = s.resolveConflicts(ctx, plan.buildSurvivorMap(), restorations)
 	}
 	if err == nil {
-		err = s.restoreRevocationLists(ctx, plan.Next, rebuild)
+		err = s.restoreRevocationLists(ctx, plan.buildSurvivorMap(), rebuild)
 	}
 	if err == nil {
 		err = appendEntry(rebuild, registry.MapStream, registry.Entry{Number: plan.Next.Version, Value: plan.Next.Encode()})
@@ -112,7 +112,8 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	if err := s.checkSpares(ctx, plan.Next); err != nil {
 		return nil, nil, err
 	}
-	servers := listChainServers(plan.Next)
+	survivorMap := plan.buildSurvivorMap()
+	servers := listChainServers(survivorMap)
 	branches := make([]branch, len(servers))
 	err = callInParallel(servers, func(index int) (err error) {
 		branches[index], err = s.fetchBranch(ctx, plan.Next, servers[index])
@@ -123,7 +124,7 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	}
 	restorations := make([]chainRestoration, len(plan.Next.Chains))
 	projectionCount := uint64(0)
-	for chainID, chain := range plan.Next.Chains {
+	for chainID, chain := range survivorMap.Chains {
 		// The servers are in the order of their chains.
 		chainBranches := branches[:len(chain.UsableServers())]
 		branches = branches[len(chainBranches):]
@@ -193,12 +194,18 @@ func listChainServers(m *cluster.Map) []cluster.Server { return listUsableServer
 // could know a newer epoch is heard or lost.
 func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, error) {
 	s.isRebuild = true
+	destroyedChains, lostNames := splitDestroyedChains(s.Map, lostNames)
 	plan, err := PlanDeclareServersLost(s, lostNames, acceptsDataLoss)
 	if err != nil {
 		return nil, err
 	}
 	if plan.Next == nil {
 		plan.Next = s.Map
+	}
+	for _, chainID := range destroyedChains {
+		if err := s.abandonChain(plan, &s.Map.Chains[chainID], acceptsDataLoss); err != nil {
+			return nil, err
+		}
 	}
 	// A spare may have joined any chain under a map that only the lost servers had.
 	lostSpareCount := len(s.Map.Spares) - len(plan.Next.Spares)
@@ -210,23 +217,61 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 			}
 		}
 	}
-	for _, server := range listUsableServers(plan.Next) {
+	for _, server := range listUsableServers(plan.buildSurvivorMap()) {
+		if err := s.runningErrors[server.Name]; err != nil {
+			return nil, refusef("server %s answers with an error (%s): correct that, or power it off and pass --lost %[1]s", server.Name, err.Error())
+		}
 		if s.Statuses[server.Name] == nil {
 			return nil, refusef("server %s at %s does not answer: start it, or power it off and pass --lost %s", server.Name, server.Address, server.Name)
 		}
 		if disk := findAbsentDisk(s.Statuses[server.Name]); disk != nil {
-			return nil, refusef("disk %s (%q) of server %s is %s: restore it, or replace it and restart the server with --format-empty", disk.ID, disk.Path, server.Name, disk.State)
+			return nil, refusef("disk %s (%q) of server %s is %s: mount it and restart the server, or power the server off and pass --lost %[3]s", disk.ID, disk.Path, server.Name, disk.State)
 		}
 	}
 	plan.describePending = func(s Snapshot) string {
 		for index := range s.Map.Chains {
-			if pending := s.describeUnadopted(&s.Map.Chains[index]); pending != "" {
+			if pending := s.describeUnadopted(&s.Map.Chains[index]); pending != "" && !slices.Contains(destroyedChains, uint32(index)) {
 				return pending
 			}
 		}
 		return ""
 	}
 	return plan, nil
+}
+
+// splitDestroyedChains returns the chains all of whose servers are in lostNames, and the other names.
+func splitDestroyedChains(m *cluster.Map, lostNames []string) (chainIDs []uint32, otherNames []string) {
+	otherNames = slices.Clone(lostNames)
+	for _, chain := range m.Chains {
+		names := listNames(chain.UsableServers())
+		if !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(lostNames, name) }) {
+			chainIDs = append(chainIDs, chain.ID)
+			otherNames = slices.DeleteFunc(otherNames, func(name string) bool { return slices.Contains(names, name) })
+		}
+	}
+	return chainIDs, otherNames
+}
+
+// abandonChain leaves chain out of the rebuild. A chain must have servers, so they stay in the map.
+func (s Snapshot) abandonChain(plan *Plan, chain *cluster.Chain, acceptsDataLoss bool) error {
+	for _, server := range chain.UsableServers() {
+		if err := s.checkStopped(server); err != nil {
+			return err
+		}
+	}
+	plan.destroyedChains = append(plan.destroyedChains, chain.ID)
+	plan.addEffect("chain %d stays unavailable, and its servers stay in the map; if they are reinstalled it starts empty, and its names can be written with other bytes", chain.ID)
+	return acceptRisk(plan, fmt.Sprintf("a server of chain %d", chain.ID), "the chain has no other server", acceptsDataLoss)
+}
+
+// buildSurvivorMap returns a copy of p.Next in which the destroyed chains have no servers. It is never stored.
+func (p *Plan) buildSurvivorMap() *cluster.Map {
+	survivorMap := *p.Next
+	survivorMap.Chains = slices.Clone(survivorMap.Chains)
+	for _, chainID := range p.destroyedChains {
+		survivorMap.Chains[chainID].Servers = nil
+	}
+	return &survivorMap
 }
 
 func (s *Session) freezeServers(ctx context.Context, m *cluster.Map) error {

@@ -95,8 +95,10 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 	for {
 		servers := selectServers(m)
 		statuses := make([]*protocol.ServerStatus, len(servers))
+		failures := make([]error, len(servers))
 		err := callInParallel(servers, func(index int) error {
 			status, err := s.FetchStatus(ctx, servers[index].Address)
+			failures[index] = err
 			// A server that refuses the caller is running, and must not count as down.
 			if errors.Is(err, protocol.Unauthenticated) || errors.Is(err, protocol.PermissionDenied) {
 				return err
@@ -109,9 +111,12 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 		if err != nil {
 			return Snapshot{}, err
 		}
-		snapshot := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{}}
+		snapshot := Snapshot{Map: m, Statuses: map[string]*protocol.ServerStatus{}, runningErrors: map[string]error{}}
 		newest := m
 		for index, status := range statuses {
+			if isFromRunningServer(failures[index], m.ClusterID, servers[index].Name) {
+				snapshot.runningErrors[servers[index].Name] = failures[index]
+			}
 			if status == nil {
 				continue
 			}
@@ -127,6 +132,27 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 		}
 		m = newest
 	}
+}
+
+// isFromRunningServer reports whether err shows that the server called name runs: it has presented
+// its certificate, which may have expired, or has answered that it cannot serve the request.
+func isFromRunningServer(err error, clusterID, name string) bool {
+	if refusal, isRefusal := errors.AsType[*tls.CertificateVerificationError](err); isRefusal && len(refusal.UnverifiedCertificates) > 0 {
+		subject := refusal.UnverifiedCertificates[0].Subject
+		return subject.CommonName == name && slices.Contains(subject.Organization, clusterID)
+	}
+	return errors.Is(err, protocol.Overloaded) || errors.Is(err, protocol.Unavailable)
+}
+
+// HasServerWithMap reports whether a server of m answers that it has any version of the cluster map.
+func (s *Session) HasServerWithMap(ctx context.Context, m *cluster.Map) (bool, error) {
+	snapshot, err := s.takeSnapshot(ctx, m, listUsableServers)
+	for _, status := range snapshot.Statuses {
+		if status.MapVersion > 0 {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // fetchNewerMap returns the map of server, unless that is not newer than known.

@@ -21,6 +21,8 @@ type Snapshot struct {
 	// Statuses is indexed by server name, and lacks the servers that did not answer.
 	Statuses map[string]*protocol.ServerStatus
 
+	// runningErrors holds, by server name, the failures of a status request that show that its process runs.
+	runningErrors map[string]error
 	// isRebuild is true if the registry is empty, and every server either answers or is being declared lost.
 	isRebuild bool
 }
@@ -32,6 +34,8 @@ type Plan struct {
 	// Effects describe the change, one sentence each.
 	Effects []string
 
+	// destroyedChains have no server that takes part in a rebuild.
+	destroyedChains []uint32
 	// watchedChains are the chains whose servers describePending examines. If it
 	// is empty, it examines every server.
 	watchedChains []uint32

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -123,10 +124,18 @@ func (d Directory) LoadRegistryConfig() (etcdregistry.Config, error) {
 	switch registry := inventory.Registry; {
 	case registry.CAFile != "":
 		config.TLS, err = security.LoadMutualTLS(registry.CAFile, registry.CertFile, registry.KeyFile)
-	case len(registry.Nodes) > 0 && !inventory.IsInsecure:
-		operator := d.OperatorDirectory()
-		keyPairFile := filepath.Join(operator, security.NodeFileName)
-		config.TLS, err = security.LoadMutualTLS(filepath.Join(operator, security.CAFileName), keyPairFile, keyPairFile)
+	case len(registry.Nodes) > 0:
+		config.TLS, err = d.LoadOperatorTLS()
 	}
 	return config, err
+}
+
+// LoadOperatorTLS returns the operator's configuration for connections to nodes, or nil for an insecure cluster.
+func (d Directory) LoadOperatorTLS() (*tls.Config, error) {
+	inventory, err := d.ReadInventory()
+	if err != nil || inventory.IsInsecure {
+		return nil, err
+	}
+	keyPairFile := filepath.Join(d.OperatorDirectory(), security.NodeFileName)
+	return security.LoadMutualTLS(filepath.Join(d.OperatorDirectory(), security.CAFileName), keyPairFile, keyPairFile)
 }

@@ -34,7 +34,10 @@ type Result struct {
 // Generate creates the deployment directory, or brings it up to date with file.
 // It never replaces an authority or a credential, never moves a disk to another
 // server, and can be repeated after an interruption.
-func (d Directory) Generate(file *File) (*Result, error) {
+//
+// Before it changes the first map, it calls probeInitialization, unless that is nil, with the previous
+// one. That reports whether the cluster has a map, which a restored backup may not show.
+func (d Directory) Generate(file *File, probeInitialization func(*cluster.Map) (bool, error)) (*Result, error) {
 	previous, err := d.readOrCreateInventory(file)
 	if err != nil {
 		return nil, err
@@ -45,7 +48,18 @@ func (d Directory) Generate(file *File) (*Result, error) {
 	}
 	inventory := &Inventory{Format: inventoryFormat, ClusterID: previous.ClusterID, IsInsecure: file.isInsecure, Registry: file.registry}
 	for _, host := range file.hosts {
-		inventory.Servers = append(inventory.Servers, assignDisks(host, previous.Servers)...)
+		inventory.Servers = append(inventory.Servers, assignDisks(host, slices.Concat(previous.Servers, previous.FormerServers))...)
+	}
+	inventory.FormerServers = listFormerServers(file, previous, inventory)
+	if firstMap != nil && probeInitialization != nil && !slices.Equal(firstMap.Encode(), buildFirstMap(inventory, file.spareCount).Encode()) {
+		isInitialized, err := probeInitialization(firstMap)
+		if isInitialized {
+			firstMap = nil
+			err = d.RemoveFirstMap()
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	isInUse := len(previous.Servers) > 0 && firstMap == nil
 	if err := checkChange(previous, inventory, isInUse); err != nil {
@@ -107,8 +121,14 @@ func assignDisks(host host, previous []Node) []Node {
 		node := findNode(previous, host.formatServerName(index))
 		previousDisks[index] = slices.Concat(node.Disks, node.ArchiveDisks)
 	}
-	logDisks := divideDisks(host.disks, previousDisks)
-	archiveDisks := divideDisks(host.archiveDisks, previousDisks)
+	var usedDisks []string
+	for _, node := range previous {
+		if node.Host == host.name {
+			usedDisks = slices.Concat(usedDisks, node.Disks, node.ArchiveDisks)
+		}
+	}
+	logDisks := divideDisks(host.disks, previousDisks, usedDisks)
+	archiveDisks := divideDisks(host.archiveDisks, previousDisks, usedDisks)
 	servers := make([]Node, host.serverCount)
 	for index := range servers {
 		servers[index] = Node{
@@ -120,10 +140,30 @@ func assignDisks(host host, previous []Node) []Node {
 	return servers
 }
 
+// listFormerServers returns the servers of previous that next lacks, with the disks that their host
+// still lists. They keep all disks while their host is not in file.
+func listFormerServers(file *File, previous, next *Inventory) (formerServers []Node) {
+	for _, node := range slices.Concat(previous.Servers, previous.FormerServers) {
+		if findNode(next.Servers, node.Name).Name != "" {
+			continue
+		}
+		if index := slices.IndexFunc(file.hosts, func(host host) bool { return host.name == node.Host }); index >= 0 {
+			listedDisks := slices.Concat(file.hosts[index].disks, file.hosts[index].archiveDisks)
+			isUnlisted := func(disk string) bool { return !slices.Contains(listedDisks, disk) }
+			node.Disks = slices.DeleteFunc(slices.Clone(node.Disks), isUnlisted)
+			node.ArchiveDisks = slices.DeleteFunc(slices.Clone(node.ArchiveDisks), isUnlisted)
+		}
+		if len(node.Disks)+len(node.ArchiveDisks) > 0 {
+			formerServers = append(formerServers, node)
+		}
+	}
+	return formerServers
+}
+
 // divideDisks returns each server's part of disks. A server keeps those in its element of previous,
-// an unused disk goes to the server with the fewest, and a server that is left without one shares
+// a disk that is not in usedDisks goes to the server with the fewest, and a server that is left without one shares
 // the least used disk.
-func divideDisks(disks []string, previous [][]string) [][]string {
+func divideDisks(disks []string, previous [][]string, usedDisks []string) [][]string {
 	assigned := make([][]string, len(previous))
 	userCounts := map[string]int{}
 	addDisk := func(serverIndex int, disk string) {
@@ -138,7 +178,7 @@ func divideDisks(disks []string, previous [][]string) [][]string {
 		}
 	}
 	for _, disk := range disks {
-		if userCounts[disk] == 0 {
+		if !slices.Contains(usedDisks, disk) {
 			fewest := slices.MinFunc(assigned, func(a, b []string) int { return cmp.Compare(len(a), len(b)) })
 			addDisk(slices.IndexFunc(assigned, func(part []string) bool { return len(part) == len(fewest) }), disk)
 		}

@@ -19,7 +19,7 @@ func generate(t *testing.T, directory Directory, content string) (*Result, error
 	if err != nil {
 		t.Fatal(err)
 	}
-	return directory.Generate(file)
+	return directory.Generate(file, nil)
 }
 
 // generateRunningCluster returns a deployment of sampleFile whose registry was initialized.
@@ -60,6 +60,31 @@ func TestGenerateAddsHostsAndKeepsEveryOtherFile(t *testing.T) {
 	for path, expected := range before {
 		if path != directory.inventoryFile() && path != directory.EnvironmentFile() && after[path] != expected {
 			t.Errorf("%s has changed", path)
+		}
+	}
+}
+
+func TestGenerateKeepsTheDisksOfARemovedServer(t *testing.T) {
+	directory := generateRunningCluster(t)
+	for _, step := range []struct {
+		hostKeys string
+		expected [][]string
+	}{
+		{"servers = 2\ndisks = ['/x', '/y']", [][]string{{"/x"}, {"/y"}}},
+		{"servers = 1\ndisks = ['/x', '/y']", [][]string{{"/x"}, nil}},
+		{"servers = 1\ndisks = ['/x', '/y']", [][]string{{"/x"}, nil}},
+		{"servers = 2\ndisks = ['/x', '/y']", [][]string{{"/x"}, {"/y"}}},
+		{"servers = 1\ndisks = ['/x']", [][]string{{"/x"}, nil}},
+		{"servers = 1\ndisks = ['/x', '/y']", [][]string{{"/x", "/y"}, nil}},
+	} {
+		_, generateError := generate(t, directory, sampleFile+"[[host]]\nname = 'c'\n"+step.hostKeys)
+		inventory, err := directory.ReadInventory()
+		if err := errors.Join(generateError, err); err != nil {
+			t.Fatal(err)
+		}
+		actual := [][]string{findNode(inventory.Servers, "c-s0").Disks, findNode(inventory.Servers, "c-s1").Disks}
+		if !reflect.DeepEqual(actual, step.expected) {
+			t.Fatalf("%q: disks = %q, expected %q", step.hostKeys, actual, step.expected)
 		}
 	}
 }
@@ -137,7 +162,7 @@ func TestExampleFileGivesFleet(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := Directory(t.TempDir()).Generate(file)
+	result, err := Directory(t.TempDir()).Generate(file, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

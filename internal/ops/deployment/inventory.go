@@ -58,6 +58,8 @@ type Inventory struct {
 	IsInsecure bool     `json:"insecure,omitempty"`
 	Registry   Registry `json:"registry"`
 	Servers    []Node   `json:"servers"`
+	// FormerServers have left the cluster file. No other server gets their disks while the file lists those.
+	FormerServers []Node `json:"former_servers,omitempty"`
 }
 
 func (i *Inventory) listNodes() []Node { return slices.Concat(i.Registry.Nodes, i.Servers) }

@@ -74,6 +74,16 @@ func (c *Config) storeHistory(history *cluster.History, storedLength uint64) (*c
 	return history, nil
 }
 
+// RewriteEpoch calls write, which stores epoch again, unless that was discarded. No adoption runs meanwhile.
+func (t *Tracker) RewriteEpoch(epoch cluster.EpochID, write func() error) error {
+	t.adoption.Acquire(t.Runtime)
+	defer t.adoption.Release()
+	if !t.View().History.Contains(epoch) {
+		return nil
+	}
+	return write()
+}
+
 // storeBundles returns an equal history, all of whose bundles are stored. If it cannot store one, it
 // returns history, whose entries need less space and show a conflict too.
 func (c *Config) storeBundles(history *cluster.History, storedLength uint64) *cluster.History {

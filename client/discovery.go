@@ -1,0 +1,62 @@
+package client
+
+// This file selects the cluster of a client without TLS, where no authority
+// refuses another cluster's server that has taken over an endpoint.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+const (
+	// clusterSampleSize bounds the other endpoints that are asked for their cluster.
+	clusterSampleSize = 8
+	// clusterSampleTimeout bounds the wait for them, beyond twice the duration of the first answer.
+	clusterSampleTimeout = time.Second
+)
+
+// checkFirstCluster fails unless more endpoints belong to the cluster of first, which is the map of
+// the endpoint at address, than to other clusters. It blocks until a majority agrees or all have answered.
+func (t *topology) checkFirstCluster(address string, first *cluster.Map) error {
+	others := slices.DeleteFunc(t.listAllAddresses(), func(other string) bool { return other == address })
+	others = others[:min(len(others), clusterSampleSize)]
+	signal := t.runtime.NewSignal()
+	request := append(transport.EncodeJSON(protocol.TopologyRequest{MapFormat: cluster.LatestFormat, KnownMapVersion: first.Version}), '\n')
+	var calls []pooledCall
+	for _, other := range others {
+		calls = append(calls, t.pool.start(other, protocol.TypeTopology, request, nil, signal))
+	}
+	sameCount, foreignCount := 1, 0
+	finishCall := func(call pooledCall) {
+		var response protocol.TopologyResponse
+		switch body, err := t.pool.finish(call, discoveryIdleTimeout); {
+		case err != nil || decodeJSON(body, &response) != nil:
+		case response.ClusterID == first.ClusterID:
+			sameCount++
+		default:
+			foreignCount++
+		}
+	}
+	deadline := t.runtime.Now().Add(clusterSampleTimeout + 2*t.mapPoller.getAnswerDuration())
+	for len(calls) > 0 && sameCount <= foreignCount+len(calls) {
+		if index := slices.IndexFunc(calls, func(call pooledCall) bool { return call.IsDone() }); index >= 0 {
+			finishCall(calls[index])
+			calls = slices.Delete(calls, index, index+1)
+		} else if !waitWithGrace(context.Background(), t.runtime, signal, deadline, deadline.Add(maxGrace)) {
+			break
+		}
+	}
+	for _, call := range calls {
+		finishCall(call)
+	}
+	if sameCount <= foreignCount {
+		return protocol.Errorf(ErrUnavailable, "the endpoints belong to different clusters: %d, including %s, to cluster %q, and %d to others",
+			sameCount, address, first.ClusterID, foreignCount)
+	}
+	return nil
+}

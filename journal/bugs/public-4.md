@@ -1,0 +1,9 @@
+# public-4: commands used another cluster that had taken over one endpoint
+
+- **Found by:** a model acting as a tester, on 785233b.
+- **How it showed:** Without TLS, a third of `get`s said "not found", and a third of `put`s stored in the other cluster.
+- **Cause:** A client adopted the first map that arrived.
+- **Fix:** Without TLS, a client first asks up to 8 other endpoints. It adopts a map only if more of those that answer belong to its cluster than to others. A tie is `unavailable`. If only the other cluster's servers answer, nothing distinguishes them from the intended ones.
+- **Test:** `TestEndpointOfAnotherClusterIsNotAdopted`.
+- **Cost:** Without TLS, one more round trip at a client's start, or 1 s if half of the endpoints are silent.
+- **Failed attempts:** None.
