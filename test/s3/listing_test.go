@@ -171,6 +171,7 @@ func testBuckets(t *testing.T, c caller, bucket string) {
 	}
 	c.send(t, "HEAD", bucket, nil).expect(t, "200")
 	c.send(t, "GET", bucket+"?location", nil).expect(t, "200")
+	c.send(t, "HEAD", bucket+"/"+strings.Repeat("k", 1020-len(bucket))+"/", nil).expect(t, "404")
 	if actual, _ := c.listKeys(t, bucket, listQuery{}); len(actual) > 0 {
 		t.Errorf("a new bucket lists %q", actual)
 	}

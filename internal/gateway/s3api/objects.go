@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -34,6 +35,9 @@ func formatStoredName(name string) string {
 }
 
 func (h *handler) openObject(x *exchange, name string) (*client.ObjectReader, error) {
+	if len(formatStoredName(name)) > record.MaxNameBytes {
+		return nil, errNoSuchKey // No object can hold this marker.
+	}
 	reader, err := h.Client.OpenObject(x.Context, formatStoredName(name))
 	if errors.Is(err, protocol.NotFound) {
 		return nil, errNoSuchKey
