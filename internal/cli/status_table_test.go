@@ -34,7 +34,7 @@ func TestPrintStatusListsProblemsAfterChains(t *testing.T) {
 
 Problems:
   no response from e
-  no registry quorum is known: appends and reads continue, but no chain can replace a failed member
+  no registry quorum is known: a chain works until a member fails or restarts, and then waits for the registry
       Start the registry nodes that are down, and read their logs.
   chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 90 s left
   chain 1: one member remains, and appends need 2

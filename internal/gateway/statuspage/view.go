@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/monitoring/health"
 )
 
@@ -86,7 +87,8 @@ func newChainView(status client.ChainStatus, reports map[string]*client.ServerSt
 	for _, member := range status.Members {
 		chain.Missing.add(newByteTotal(member.MissingBytes))
 	}
-	if len(status.Members) == 0 || chain.Missing.UnknownCount > 0 {
+	// A server outside the epoch lacks an unknown number of bytes.
+	if len(status.Members) < cluster.ReplicaCount || chain.Missing.UnknownCount > 0 {
 		chain.Missing.UnknownCount = 1
 	}
 	return chain

@@ -136,14 +136,15 @@ func describeIf(hasOccurred bool, format string, arguments ...any) []string {
 }
 
 func describeUnavailable(c *Chain) []string {
-	if !c.IsAnswering() && !c.IsEarlierOwner {
-		return []string{"no server answers, so its data cannot be read now"}
+	const handoverConsequence = "; new objects and keyed appends in the slots that it handed over need one server"
+	if !c.IsAnswering() {
+		return []string{"no server answers, so its data cannot be read now" + strings.Join(describeIf(c.IsEarlierOwner, handoverConsequence), "")}
 	}
 	if c.Epoch == 0 {
 		return []string{"no epoch is known"}
 	}
 	if c.IsEarlierOwner && !slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return member.Reachable }) {
-		return []string{fmt.Sprintf("no member of epoch %d answers; new objects and keyed appends in the slots that it handed over need one server", c.Epoch)}
+		return []string{fmt.Sprintf("no member of epoch %d answers", c.Epoch) + handoverConsequence}
 	}
 	hasSilentMember := slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return !member.Reachable })
 	return describeIf(!c.Writable && (hasSilentMember || !c.Full && len(c.Members) > 1), "not every member serves epoch %d", c.Epoch)

@@ -13,7 +13,7 @@ const nearQuotaFraction = 0.8
 
 // findRegistryProblems returns the most severe problem first.
 func findRegistryProblems(nodes []client.RegistryNode) (problems []Problem) {
-	const consequence = "appends and reads continue, but no chain can replace a failed member"
+	const consequence = "a chain works until a member fails or restarts, and then waits for the registry"
 	const startAdvice, quotaAdvice = "\nStart the registry nodes that are down, and read their logs.", "\nRebuild the registry as the runbook says, which drops old maps."
 	var nonVoters, nearQuota []string
 	isFull := false

@@ -54,6 +54,8 @@ func (d Directory) RotateAuthority(ctx context.Context, step string, keepsTokens
 		}
 	} else if step != lastStep {
 		return RotationResult{}, fmt.Errorf("refused: the step is %q, but the next one is %q", step, nextStep)
+	} else if authority.RotationPhase() == security.RotationStarted && keepsTokens != authority.KeepsTokens() {
+		return RotationResult{}, fmt.Errorf("refused: this rotation was started with --keep-tokens=%t, which cannot change; repeat step %q with that value", !keepsTokens, step)
 	}
 	if err := d.updateCredentials(authority, nodes); err != nil {
 		return RotationResult{}, err

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -70,11 +71,19 @@ func (d Directory) issueTokens(outputPath string, role access.Role, scopesPerTok
 		}
 		issued[index] = IssuedToken{claims, token}
 	}
-	record, err := os.OpenFile(d.tokenRecordFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	record, err := os.OpenFile(d.tokenRecordFile(), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	_, err = record.Write(encodeLines(issued, func(token IssuedToken) any { return token.Claims }))
+	lines := encodeLines(issued, func(token IssuedToken) any { return token.Claims })
+	earlier, err := io.ReadAll(record)
+	if len(earlier) > 0 && earlier[len(earlier)-1] != '\n' {
+		// An earlier write failed in mid-record.
+		lines = slices.Insert(lines, 0, '\n')
+	}
+	if err == nil {
+		_, err = record.Write(lines)
+	}
 	return issued, errors.Join(err, record.Sync(), record.Close())
 }
 
@@ -85,12 +94,19 @@ func (d Directory) ListTokens() ([]security.Claims, error) {
 		return nil, err
 	}
 	var tokens []security.Claims
-	for decoder := json.NewDecoder(bytes.NewReader(content)); decoder.More(); {
+	for index, line := range bytes.Split(content, []byte("\n")) {
+		// Claims contain no nested object, so the last record of a line starts at its last `{"id":`.
+		// Release 785233b continued a torn line, and a power loss can leave zeros.
+		line = bytes.Trim(line[max(bytes.LastIndex(line, []byte(`{"id":`)), 0):], "\x00")
 		var claims security.Claims
-		if err := decoder.Decode(&claims); err != nil {
-			return nil, fmt.Errorf("parse record %d of %s: %w", len(tokens)+1, d.tokenRecordFile(), err)
+		switch err := json.NewDecoder(bytes.NewReader(line)).Decode(&claims); {
+		case err == nil:
+			tokens = append(tokens, claims)
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+			// The line is empty or torn. A torn record's token was never written out.
+		default:
+			return nil, fmt.Errorf("parse line %d of %s: %w", index+1, d.tokenRecordFile(), err)
 		}
-		tokens = append(tokens, claims)
 	}
 	return tokens, nil
 }

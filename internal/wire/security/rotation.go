@@ -39,6 +39,11 @@ func (a *Authority) RotationPhase() RotationPhase {
 	return RotationSwitched
 }
 
+// KeepsTokens reports whether the oldest and the newest trusted key set share their token key.
+func (a *Authority) KeepsTokens() bool {
+	return a.trusted[0].tokenKey.Equal(a.trusted[len(a.trusted)-1].tokenKey)
+}
+
 // AdvanceRotation moves the authority's directory to the next phase; the one after
 // RotationSwitched is RotationIdle. If keepsTokens is set, a new key set shares the
 // token key of the old one. No other call may be in progress.
