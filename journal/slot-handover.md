@@ -79,4 +79,4 @@ One of the first 500 completed seeds of `TestHandoverSeeds` after the last optim
 
 ## Not covered
 
-If a rollback forks a map version and only one branch has a handover, its slots stay unavailable until the map next changes. The simulation rolls back epochs, not maps.
+If a rollback forks a map version and only one branch has a handover, a server on the other branch commits a new version (journal/bugs/K9.md). The simulation rolls back epochs, not maps.

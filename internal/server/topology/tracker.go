@@ -50,11 +50,13 @@ type Tracker struct {
 	openPeers []*Peer
 	// remotes holds the results of FindRemote by address.
 	remotes map[string]*Peer
+	// lastComparison is when the content of the map was last compared with the registry's.
+	lastComparison time.Time
 }
 
 // NewTracker returns a tracker without a map.
 func NewTracker(config Config) *Tracker {
-	t := &Tracker{Config: config, remotes: map[string]*Peer{}}
+	t := &Tracker{Config: config, remotes: map[string]*Peer{}, lastComparison: config.Runtime.Now()}
 	t.snapshot.Store(&Snapshot{})
 	return t
 }
@@ -150,6 +152,7 @@ func (t *Tracker) RefreshMap() error {
 	case version == 0:
 		return fmt.Errorf("the registry has no cluster map for cluster %q", t.ClusterID)
 	case version == known.MapVersion():
+		t.startComparisonIfDue()
 		return nil
 	case version < known.MapVersion():
 		if err := t.restoreRevocationLists(known.Map); err != nil {
