@@ -35,6 +35,8 @@ type CommittedLength struct {
 	IsFinal bool
 	// Lost holds the ranges that an operator has declared lost, so that no repair supplies them.
 	Lost rangeset.Set
+	// Waived holds those of Lost whose unknown records count as absent.
+	Waived rangeset.Set
 }
 
 // excludes reports whether the byte at offset will never be visible.

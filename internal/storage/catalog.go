@@ -28,7 +28,7 @@ func encodeExtentKey(e *extent) []byte {
 
 // encodeExtentRow returns the catalog row that records the coverage of e.
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack)
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
 	}
@@ -50,7 +50,7 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
 	var isInPack bool
-	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack)
+	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial)
 	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
 	e.segment.Start = decoder.ReadVarint()
 	e.segment.ID = decoder.ReadVarint()
@@ -95,17 +95,29 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 		watermark = summary.Watermark
 	}
 	s.withMutex(func() {
-		key, value = encodeExtentRow(e, max(watermark, s.logs[e.segment.Log].RecordedWatermark))
+		// e proves no more absence until the catalog has the rows.
+		recorded := *e
+		if summary != nil {
+			recorded.isPartial = summary.IsPartial
+		}
+		key, value = encodeExtentRow(&recorded, max(watermark, s.logs[e.segment.Log].RecordedWatermark))
 	})
 	err := handle.Insert(func(yield func(key, value []byte) bool) {
 		if yield(key, value) && summary != nil {
 			summary.Rows()(yield)
 		}
 	})
-	if err == nil {
-		s.withMutex(func() { e.catalogGeneration = handle.Generation })
+	if err != nil {
+		return err
 	}
-	return err
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e.catalogGeneration = handle.Generation
+	if table := s.logs[e.segment.Log]; summary != nil && e.isPack && table.findExtent(e.Start) == e {
+		e.isPartial, e.hasCurrentRows = summary.IsPartial, true
+		table.updatePartial(e)
+	}
+	return nil
 }
 
 // fillCatalog fills a new catalog from the index files and the packs while the store runs.
@@ -166,8 +178,9 @@ func (s *Store) recatalogExtent(handle *catalog.Handle, e *extent) error {
 	if isCataloged {
 		return nil
 	}
-	summary, err := readSummary(view)
+	summary, damaged, err := readSummary(view)
 	if err == nil {
+		s.markRangesDamaged(view, damaged)
 		s.withMutex(func() { s.setIndexLost(e, false) })
 		return s.insertExtentRows(handle, e, summary)
 	}

@@ -42,7 +42,7 @@ func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r
 			return nil
 		}
 		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) {
-			return nil, s.files.ReadLog(requester, g, data, r.Start)
+			return nil, s.readStoredLog(requester, g, data, r.Start)
 		})
 		if err == nil {
 			copies = append(copies, data...)

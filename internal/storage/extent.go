@@ -31,10 +31,12 @@ type extent struct {
 	// isTrimmed is true if this process knows that the file has no content of an earlier segment.
 	isTrimmed bool
 	// isPack is true if segment is a pack, Range is all of it and the rows are those of its summary. It never
-	// changes. A pack whose summary is damaged, or of which only a part is needed, is indexed like a segment.
+	// changes. A pack of which only the summary is damaged, or only a part is needed, is indexed like a segment.
 	isPack   bool
 	isOpen   bool
 	isLocked bool
+	// isPartial is index.Summary.IsPartial for the rows in the catalog. hasCurrentRows is false if the file may yield more by now.
+	isPartial, hasCurrentRows bool
 	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
 	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
@@ -65,6 +67,8 @@ type LogState struct {
 	Indexed rangeset.Set
 	// Damaged is the subset of Indexed that needs Restore.
 	Damaged rangeset.Set
+	// Partial is the subset of Indexed that had records which Lookup does not find, so it proves no absence.
+	Partial rangeset.Set
 	// RecordedWatermark is the highest commit watermark seen in a batch header.
 	RecordedWatermark uint64
 }
@@ -133,10 +137,21 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 	if e.isPack {
 		t.packed = t.packed.Add(e.Range)
 		s.hasPacks.Store(true)
+		t.updatePartial(e)
 	}
 	t.extents = slices.Insert(t.extents, len(t.extents)-len(t.listExtentsFrom(e.Start)), e)
 	t.addCoverage(e, watermark)
 	s.notifyArchiver(e)
+}
+
+// updatePartial follows the insertion of e, or a change of e.isPartial.
+func (t *logTable) updatePartial(e *extent) {
+	if !e.isPartial {
+		t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
+		return
+	}
+	t.Partial = t.Partial.Add(e.Range)
+	t.noteRegression()
 }
 
 // addCoverage follows the insertion or the growth of e.
@@ -150,6 +165,7 @@ func (t *logTable) removeExtent(e *extent) {
 	t.extents = slices.DeleteFunc(t.extents, func(other *extent) bool { return other == e })
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
 	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
+	t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
 	t.noteRegression()
 }
 

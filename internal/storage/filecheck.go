@@ -85,6 +85,12 @@ func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 		if disk.IsAbsent(err) {
 			s.markIndexLost(view)
 		}
+		// An earlier process may have repaired blocks without adding their rows.
+		s.withMutex(func() {
+			if e.isPartial {
+				s.scheduleMaintenance(e)
+			}
+		})
 		return nil
 	}
 	file, err := d.Bind(diskqueue.Repair).Open(view.Segment.IndexPath(view.Range), 0)

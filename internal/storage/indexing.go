@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -182,14 +183,22 @@ func (s *Store) insertIntoCatalog(e *extent, encodedIndex []byte, needsSync bool
 		return err
 	}
 	defer handle.Release()
-	var isCataloged bool
-	s.withMutex(func() { isCataloged = e.builder == nil && e.catalogGeneration == handle.Generation })
+	var isCataloged, mayHaveMoreRows bool
+	s.withMutex(func() {
+		isCataloged = e.builder == nil && e.catalogGeneration == handle.Generation
+		mayHaveMoreRows = e.isPartial && !e.hasCurrentRows && !e.needsRestoredIndex && e.segment.Disk.IsUsable()
+	})
 	if encodedIndex == nil && !isCataloged {
 		// The rebuild that is in progress inserts the row together with the index.
 		return nil
 	}
 	if !isCataloged {
 		if summary, err = index.DecodeSummary(encodedIndex, e.segment.Log, e.Range); err != nil {
+			return err
+		}
+	}
+	if mayHaveMoreRows {
+		if summary, err = readPackSummary(diskqueue.Repair, e.segment); ignoreCorruption(err) != nil {
 			return err
 		}
 	}

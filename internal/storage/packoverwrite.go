@@ -90,6 +90,9 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 		}
 	}
 	s.files.Invalidate(segment.FileKey{Segment: o.view.Segment})
+	if err := o.addRecoveredRows(); err != nil {
+		return err
+	}
 	if repaired := damage.Subtract(remaining); len(repaired) > 0 {
 		s.logger.Info("repaired a pack in place", "path", o.view.Segment.Path(), "range", repaired[0], "repaired_bytes", repaired.Length())
 		s.clearDamage(e, repaired)
@@ -98,6 +101,15 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 		return newNoValidBlockError(o.reader.ID, invalid)
 	}
 	return nil
+}
+
+// addRecoveredRows gives the catalog the records of a partial pack that repaired blocks have made known.
+func (o *packOverwriter) addRecoveredRows() error {
+	e := o.view.extent
+	if !o.store.waitUntil(0, func() bool { return e.isPartial && !e.hasCurrentRows }) {
+		return nil
+	}
+	return o.store.publishExtent(e, nil)
 }
 
 // listSuspectBlocks returns the blocks of the batches in damage, or the whole file if that is read sooner.
@@ -164,6 +176,10 @@ func (o *packOverwriter) findInvalidBlocks(suspects rangeset.Set) (invalid range
 
 // writeBlocks writes the selected file ranges of data, which starts at fileOffset.
 func (o *packOverwriter) writeBlocks(data *buffer.Buffer, fileOffset uint64, selected rangeset.Set) error {
+	if len(selected) > 0 {
+		o.store.withMutex(func() { o.view.extent.hasCurrentRows = false })
+		defer o.store.latestDamagedPack.Store(nil)
+	}
 	return overwriteRanges(o.view.Segment.Disk, diskqueue.Repair, o.file, data, fileOffset, selected)
 }
 

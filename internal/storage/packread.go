@@ -226,23 +226,55 @@ func (s *Store) HasArchivedRecord(log cluster.EpochID, batchRange, payload range
 	return refusal == nil && isValid
 }
 
-// readSummary returns the verified catalog rows of an extent, from its pack or its index file.
-func readSummary(view extentView) (summary *index.Summary, err error) {
+// readSummary returns the verified catalog rows of an extent, from its pack or its index file, and the damage
+// that it noticed. It fails for a pack with a damaged summary if a scan finds every batch, since that yields an intact pack.
+func readSummary(view extentView) (summary *index.Summary, damaged rangeset.Set, err error) {
 	if !view.isPack {
 		_, summary, err = readIndex(view.Slice)
-		return summary, err
+		return summary, nil, err
 	}
 	if !view.IsReadable {
-		return nil, view.NewUnreadableError()
+		return nil, nil, view.NewUnreadableError()
 	}
-	return readPackSummary(view.Requester.Class, view.Segment)
+	summary, err = readPackSummaryWith(view.Requester.Class, view.Segment, pack.Reader.ReadSummary)
+	if !errors.Is(err, pack.ErrCorrupt) || hasAllMetadata(view.Slice) {
+		return summary, nil, err
+	}
+	summary, err = readPackSummaryWith(view.Requester.Class, view.Segment, pack.Reader.RecoverSummary)
+	return summary, rangeset.Set{view.Range}, err
 }
 
-func readPackSummary(class diskqueue.Class, file segment.Segment) (summary *index.Summary, err error) {
+func hasAllMetadata(view segment.Slice) bool {
+	scanner := segment.NewScanner(view)
+	defer scanner.Close()
+	for offset := view.Start; offset < view.End; {
+		found := scanner.Scan(offset, offset)
+		if found.Batch == nil {
+			return false
+		}
+		offset = found.End
+	}
+	return true
+}
+
+// readPackSummary derives a damaged summary from the runs.
+func readPackSummary(class diskqueue.Class, file segment.Segment) (*index.Summary, error) {
+	return readPackSummaryWith(class, file, readOrRecoverSummary)
+}
+
+func readOrRecoverSummary(reader pack.Reader, header pack.Header) (*index.Summary, error) {
+	summary, err := reader.ReadSummary(header)
+	if errors.Is(err, pack.ErrCorrupt) {
+		return reader.RecoverSummary(header)
+	}
+	return summary, err
+}
+
+func readPackSummaryWith(class diskqueue.Class, file segment.Segment, read func(pack.Reader, pack.Header) (*index.Summary, error)) (summary *index.Summary, err error) {
 	err = file.WithPackReader(class, func(reader pack.Reader) error {
 		header, err := reader.RecoverHeader()
 		if err == nil {
-			summary, err = reader.ReadSummary(header)
+			summary, err = read(reader, header)
 		}
 		return err
 	})

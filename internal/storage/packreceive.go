@@ -230,11 +230,7 @@ func (s *Store) prepareReception(id pack.ID, fetch FetchPack) (writer *packWrite
 	for _, e := range extents {
 		generation = max(generation, e.segment.Generation()+1)
 	}
-	switch {
-	case len(extents) == 0:
-		// The catalog's rows come from the summary.
-		writer.dispensable = rangeset.Range{End: header.LocateSummary().Start}
-	case extents[0].isPack:
+	if len(extents) == 0 || extents[0].isPack {
 		writer.dispensable = selectWholeFile(header.FileBytes())
 	}
 	for _, leftover := range leftovers {

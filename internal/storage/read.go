@@ -52,7 +52,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
-	readRun := func(run index.Run) ([]byte, error) { return s.readRun(requester, run) }
+	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, query.Kind, run) }
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
@@ -148,6 +148,9 @@ func (s *Store) readExtent(requester diskqueue.Requester, log cluster.EpochID, o
 // ReadAt reads unverified bytes of one batch through the page cache, for a peer that asks by log offset.
 func (s *Store) ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error {
 	_, err := s.readExtent(requester, log, position, func(view extentView) error {
+		if view.isPack {
+			return s.readStoredLog(requester, view.Segment, destination, position)
+		}
 		return s.newReader(view).ReadCached(destination, position)
 	})
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 
 // ListRecords returns, in log order, the records of a non-empty prefix of r, which starts
 // at a batch boundary, and the end of that prefix. It reads the batch's metadata, or the
-// index if that is damaged. isKnown is false if it has neither.
+// index if that is damaged. isKnown is false if the prefix may have had other records.
 func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []record.Entry, end uint64, isKnown bool) {
 	view, err := s.viewExtent(log, r.Start)
 	if err != nil {
@@ -25,14 +25,29 @@ func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []re
 	view.Requester.Class = diskqueue.Scrub
 	scanner := segment.NewScanner(view.Slice)
 	defer scanner.Close()
+	if view.isPack {
+		r.End = min(r.End, r.Start+transferBytes)
+	}
 	found := scanner.Scan(r.Start, min(r.End, view.End))
 	if found.Batch != nil {
 		return found.Batch.Entries, found.End, true
 	}
+	entries, isKnown = s.listIndexedRecords(view, found.Range)
+	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
+	if len(entries) > 0 {
+		found.End = max(found.End, entries[len(entries)-1].Location.Batch.End)
+	}
+	return entries, found.End, isKnown
+}
+
+func (s *Store) listIndexedRecords(view extentView, r rangeset.Range) (entries []record.Entry, isKnown bool) {
+	if view.isPack && view.IsReadable {
+		found, err := s.readPackedRecords(view.Requester, view.Segment, r)
+		return found.entries, err == nil && !found.summary.IsPartial && len(found.lostRuns) == 0
+	}
 	encoded, summary, err := readIndex(view.Slice)
 	if err == nil {
-		entries, err = summary.ListEntries(encoded, found.Range)
+		entries, err = summary.ListEntries(encoded, r)
 	}
-	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
-	return entries, found.End, err == nil
+	return entries, err == nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
-	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -127,13 +126,13 @@ func (s *Store) appendAdoptablePacks(packs []segment.Segment, log cluster.EpochI
 	return packs
 }
 
-// adoptPack adds the extent of file. If its summary is damaged, the scan that follows adopts its batches.
+// adoptPack adds the extent of file. If only its summary is damaged, the scan that follows adopts its batches.
 func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
 	// A killed process may have left blocks of a transfer or a repair unsynced.
 	if _, err := file.MeasureForRecovery(true); err != nil {
 		return
 	}
-	summary, err := readPackSummary(diskqueue.Live, file)
+	summary, damaged, err := readSummary(extentView{Slice: segment.Slice{Range: file.PackID().Range, Segment: file, IsReadable: true}, isPack: true})
 	if err != nil {
 		s.checksumErrors.Add(1)
 		s.logger.Warn("indexing a pack whose summary is damaged", "path", file.Path(), "error", err)
@@ -141,7 +140,9 @@ func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
 	}
 	table := s.lockLog(file.Log)
 	defer table.writeLock.Release()
-	if e := newPackExtent(file); s.isUnindexed(e) {
+	e := newPackExtent(file)
+	e.damaged, e.isPartial = damaged, summary.IsPartial
+	if s.isUnindexed(e) {
 		s.adoptExtent(handle, e, summary)
 	}
 }

@@ -54,7 +54,7 @@ func (s *Store) lockSegmentExtents(log cluster.EpochID, r rangeset.Range) (locke
 		}
 		view.Requester.Class = diskqueue.Archive
 		var summary *index.Summary
-		summary, err = readSummary(view)
+		_, summary, err = readIndex(view.Slice)
 		if isDamage(err) {
 			s.suspectIndex(view)
 		}
@@ -281,7 +281,7 @@ func (s *Store) replaceWithPack(file segment.Segment, damaged rangeset.Set) (add
 		}
 	}
 	added = newPackExtent(file)
-	added.damaged = damaged
+	added.damaged, added.isPartial = damaged, summary.IsPartial
 	return added, removed, s.replaceExtents(removed, []summarizedExtent{{added, summary}})
 }
 
@@ -293,7 +293,7 @@ func (s *Store) requestReclamationOf(extents []summarizedExtent) {
 }
 
 func newPackExtent(file segment.Segment) *extent {
-	return &extent{Range: file.PackID().Range, segment: file, isPack: true, isWholeFile: true}
+	return &extent{Range: file.PackID().Range, segment: file, isPack: true, isWholeFile: true, hasCurrentRows: true}
 }
 
 // removeFile deletes a segment, pack or index file. One that stays is left to reclamation.

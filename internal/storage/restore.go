@@ -67,6 +67,7 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 	}
 	if view.isPack {
 		r.fetch, r.fetchLocal = fetch, s.addUnusedSegments(fetchNothing, view.Segment)
+		r.fetchRecords = nil // No pack can be built from a batch without metadata.
 	}
 	if disk.IsAbsent(r.scanner.Err) && view.isPack {
 		s.markIndexLost(view)
@@ -383,6 +384,7 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 		e.restoreNumber = s.restoreCount
 		e.segment = replacement
 		e.damaged = remaining
+		e.hasCurrentRows = false
 		s.setIndexLost(e, encodedIndex == nil && !e.isPack)
 		s.logs[old.Log].noteRegression()
 		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.

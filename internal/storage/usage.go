@@ -72,29 +72,32 @@ func visitNonEmpty(writes []usage.Write, visit func(usage.Write)) {
 }
 
 // readPackWrites reads the summary and the batch table. The runs are spread over the
-// whole file, so it reads only those that cross a bound of r.
+// whole file, so it reads only those that cross a bound of r, unless the table is damaged.
 func (s *Store) readPackWrites(view extentView, r rangeset.Range) (WriteSource, error) {
-	var summary *index.Summary
 	var batchTimes map[uint64]int64
-	err := view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
-		header, err := reader.RecoverHeader()
-		if err == nil {
-			summary, err = reader.ReadSummary(header)
-		}
+	summary, err := readPackSummaryWith(view.Requester.Class, view.Segment, func(reader pack.Reader, header pack.Header) (*index.Summary, error) {
+		summary, err := readOrRecoverSummary(reader, header)
 		if err == nil {
 			batchTimes, err = reader.ReadBatchTimes(header)
 		}
-		return err
+		return summary, ignoreCorruption(err)
 	})
 	if err != nil {
 		return nil, err
 	}
+	if summary.IsPartial && !s.findCommitted(view.Segment.Log).Lost.Contains(r) {
+		return nil, fmt.Errorf("%w: damage hides records of %s", pack.ErrCorrupt, view.Segment.Path())
+	}
 	var partialWrites []usage.Write
-	err = summary.VisitPayloadRuns(r, func(run *index.Run, _ usage.Write) error {
-		if run.IsWithin(r) {
+	err = summary.VisitPayloadRuns(r, func(run *index.Run, whole usage.Write) error {
+		if run.IsWithin(r) && batchTimes != nil {
 			return nil
 		}
 		data, err := s.readRun(view.Requester, *run)
+		if run.IsWithin(r) && errors.Is(err, pack.ErrCorrupt) {
+			partialWrites = append(partialWrites, whole)
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -106,39 +109,11 @@ func (s *Store) readPackWrites(view extentView, r rangeset.Range) (WriteSource, 
 		visitNonEmpty(partialWrites, visit)
 		// The first pass has decoded every row.
 		_ = summary.VisitPayloadRuns(r, func(run *index.Run, write usage.Write) error {
-			if run.IsWithin(r) {
+			if run.IsWithin(r) && batchTimes != nil {
 				write.LastUnixNanos = batchTimes[run.LastBatchEnd]
 				visit(write)
 			}
 			return nil
 		})
 	}, err
-}
-
-// LoadUsageCheckpoint returns the valid checkpoint with the highest number, or nil.
-func (s *Store) LoadUsageCheckpoint() (checkpoint []byte) {
-	var highestNumber uint64
-	for _, d := range s.disks.ListUsable() {
-		if number, payload := d.LoadUsageCheckpoint(); payload != nil && number >= highestNumber {
-			highestNumber, checkpoint = number, payload
-		}
-	}
-	return checkpoint
-}
-
-// SaveUsageCheckpoint stores checkpoint on the first 2 disks that take it, so that the loss of one causes no recount.
-func (s *Store) SaveUsageCheckpoint(number uint64, checkpoint []byte) (err error) {
-	const copyCount = 2
-	savedCount := 0
-	for _, d := range s.disks.ListUsable() {
-		if failure := d.SaveUsageCheckpoint(number, checkpoint); failure != nil {
-			err = errors.Join(err, failure)
-			continue
-		}
-		savedCount++
-		if savedCount == copyCount {
-			return nil
-		}
-	}
-	return err
 }

@@ -39,7 +39,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", " || !response.HasAllDisks", ""},
 	}},
 	{"R14", "Declaring a range lost also waives its proof", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"server/lookup/finder.go", " && lost.WaiveProof", ""},
+		{"format/cluster/waiver.go", " && lost.WaiveProof", ""},
 	}},
 	{"R14", "Verify counts damage beyond the seal", nameScript("TestVerifyIgnoresDamageBeyondTheSeal"), []edit{
 		{"storage/scrub.go", "End: min(next, request.Length)}", "End: next}"},

@@ -140,6 +140,15 @@ func destroyPayloadSector(m *machine) {
 	m.disks.Overwrite(path, offset+sharedBlobBytes/2, make([]byte, batch.SectorBytes))
 }
 
+// destroyPackEnd returns a function that zeroes the last blockCount blocks of the shared batch's pack.
+func destroyPackEnd(blockCount int) func(*machine) {
+	return func(m *machine) {
+		path, _ := m.findPayload(formatMarker(damagedNumber))
+		zeros := make([]byte, blockCount*pack.BlockBytes)
+		m.disks.Overwrite(path, int64(len(m.disks.Content(path))-len(zeros)), zeros)
+	}
+}
+
 func TestBlockThatIsLostEverywhereCostsNothingElse(t *testing.T) {
 	t.Parallel()
 	destroyHeader := func(m *machine) {
@@ -165,8 +174,9 @@ func TestBlockThatIsLostEverywhereCostsNothingElse(t *testing.T) {
 		{"payload in a segment", false, destroyPayloadSector, []int{damagedNumber}, protocol.DataLost},
 		{"header in a segment", false, destroyHeader, nil, ""},
 		{"payload in a pack", true, destroyPayloadSector, []int{damagedNumber}, protocol.DataLost},
-		{"index in a pack", true, destroyRunIndex, []int{damagedNumber}, protocol.Unavailable},
-		{"first block of a pack", true, destroyFirstBlock, []int{0}, protocol.Unavailable},
+		{"index in a pack", true, destroyRunIndex, []int{damagedNumber}, protocol.DataLost},
+		{"first block of a pack", true, destroyFirstBlock, []int{0}, protocol.DataLost},
+		{"last blocks of a pack", true, destroyPackEnd(2), []int{sharedBlobCount + 1}, protocol.DataLost},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

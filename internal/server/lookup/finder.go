@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -90,7 +92,12 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return !search.coversEpoch(seal.Epoch) })
 	var responses []protocol.LookupResponse
 	local, localError := f.Answer(search.Requester, view.History, request)
-	for response := range f.queryServers(local, localError, request) {
+	var losses []*protocol.Error
+	for response, err := range f.queryServers(local, localError, request) {
+		if err != nil {
+			losses = append(losses, protocol.AsError(err))
+			continue
+		}
 		// A request search has no next page, so a full one may have displaced the record.
 		isTruncated := search.Kind == protocol.QueryRequest && len(response.Entries) >= search.Limit
 		search.restrictResponse(&response)
@@ -105,10 +112,21 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 	if len(provisional) > 0 {
 		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
 	}
+	if f.isRunLost(losses, responses) {
+		return nil, protocol.Errorf(protocol.DataLost, "%s on every server of chain %d that has it", losses[0].Message, view.Projection.Chain)
+	}
 	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
 		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)
 	}
 	return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
+}
+
+// isRunLost reports whether every server has answered, with the loss of the same run or with an
+// index that lacks the record, although its disks are accounted for.
+func (f *Finder) isRunLost(losses []*protocol.Error, responses []protocol.LookupResponse) bool {
+	return len(losses) > 0 && len(losses)+len(responses) == len(f.Topology.Snapshot().Peers)+1 &&
+		!slices.ContainsFunc(losses, func(loss *protocol.Error) bool { return loss.Message != losses[0].Message }) &&
+		!slices.ContainsFunc(responses, func(response protocol.LookupResponse) bool { return !response.HasAllDisks || len(response.Entries) > 0 })
 }
 
 // findCommonGap returns log ranges that every response lacks, if all of them
@@ -134,9 +152,10 @@ func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
 }
 
 // queryServers yields local unless it failed with localError, then the responses of the peers as they arrive.
-func (f *Finder) queryServers(local protocol.LookupResponse, localError error, request protocol.LookupRequest) func(yield func(protocol.LookupResponse) bool) {
-	return func(yield func(protocol.LookupResponse) bool) {
-		if localError == nil && !yield(local) {
+// Of the failures it yields only DataLost, by which a server reports that its copy of a run is lost.
+func (f *Finder) queryServers(local protocol.LookupResponse, localError error, request protocol.LookupRequest) iter.Seq2[protocol.LookupResponse, error] {
+	return func(yield func(protocol.LookupResponse, error) bool) {
+		if (localError == nil || errors.Is(localError, protocol.DataLost)) && !yield(local, localError) {
 			return
 		}
 		var calls []*transport.Call
@@ -154,8 +173,10 @@ func (f *Finder) queryServers(local protocol.LookupResponse, localError error, r
 			body, err := calls[index].Finish()
 			calls = slices.Delete(calls, index, index+1)
 			var response protocol.LookupResponse
-			if isNeeded && err == nil && json.Unmarshal(body.Bytes, &response) == nil {
-				isNeeded = yield(response)
+			if isNeeded && errors.Is(err, protocol.DataLost) {
+				isNeeded = yield(response, err)
+			} else if isNeeded && err == nil && json.Unmarshal(body.Bytes, &response) == nil {
+				isNeeded = yield(response, nil)
 				if !isNeeded {
 					f.Logger.Debug("lookup answered by a peer", "kind", request.Query.Kind, "entry_count", len(response.Entries))
 				}
@@ -183,6 +204,9 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 	if len(response.Gaps) == 0 {
 		response.Gaps = f.findGaps(history, request)
 	}
+	if lost, isLost := errors.AsType[*storage.LostRunError](err); isLost {
+		return response, protocol.Errorf(protocol.DataLost, "%v", lost)
+	}
 	return response, err
 }
 
@@ -194,17 +218,21 @@ func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.Hist
 // and whose proof no operator has waived. A waiver applies only once no peer can have a record of its range.
 func (f *Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
 	var gaps []protocol.LogRanges
-	findIndexed := func(log cluster.EpochID) rangeset.Set { return f.Store.State(log).Indexed }
+	findIndexed := func(log cluster.EpochID) rangeset.Set {
+		state := f.Store.State(log)
+		if len(state.Partial) == 0 {
+			return state.Indexed
+		}
+		return state.Indexed.Subtract(state.Partial)
+	}
 	for _, number := range f.coverage.ListUnsettled(history, f.Store.RegressionCount(), findIndexed) {
 		if number < request.FromEpoch {
 			continue
 		}
 		log := history.FindID(number)
 		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
-		for _, lost := range f.Topology.Snapshot().Chain.LostRanges {
-			if lost.Epoch == number && lost.WaiveProof {
-				missing = missing.Subtract(f.ListSalvaged(log).Intersect(rangeset.Set{lost.Range}))
-			}
+		if waived := f.Topology.Snapshot().Chain.ListWaivedRanges(number); len(waived) > 0 {
+			missing = missing.Subtract(f.ListSalvaged(log).Intersect(waived))
 		}
 		if len(missing) > 0 {
 			gaps = append(gaps, protocol.LogRanges{Epoch: number, Ranges: missing})

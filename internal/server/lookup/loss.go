@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -30,6 +31,13 @@ func (f *Finder) ListLosses(history *cluster.History, watermark uint64, cursor p
 			return protocol.LossResponse{}, protocol.Errorf(protocol.Unavailable, "range %v of the log of epoch %d may be intact: %v", gaps[0], cursor.Epoch, err)
 		}
 		if !isKnown {
+			records, isComplete, err := f.listLostRuns(history, watermark, protocol.LogRange{Log: log, Range: rangeset.Range{Start: gaps[0].Start, End: end}})
+			if err != nil {
+				return protocol.LossResponse{}, protocol.Errorf(protocol.Unavailable, "range %v of the log of epoch %d may be intact: %v", gaps[0], cursor.Epoch, err)
+			}
+			response.Records, isKnown = append(response.Records, records...), isComplete
+		}
+		if !isKnown {
 			response.Unidentified = append(response.Unidentified, protocol.LogRanges{Epoch: cursor.Epoch, Ranges: rangeset.Set{{Start: gaps[0].Start, End: end}}})
 		}
 		for index := range entries {
@@ -51,6 +59,31 @@ func (f *Finder) ListLosses(history *cluster.History, watermark uint64, cursor p
 	}
 	response.Next, response.IsDone = cursor, cursor.Epoch > history.Length()
 	return response, nil
+}
+
+// listLostRuns is Store.ListLostRuns without the runs that a peer can read.
+func (f *Finder) listLostRuns(history *cluster.History, watermark uint64, target protocol.LogRange) (lost []protocol.LostRecord, isComplete bool, err error) {
+	records, isComplete, err := f.Store.ListLostRuns(target.Log, target.Range)
+	for _, candidate := range records {
+		query := protocol.Query{Kind: protocol.QueryChunks, Name: candidate.Name, Range: candidate.Ranges[0], Limit: 1}
+		if candidate.IsManifest {
+			query = NewObjectSearch(candidate.Name).Query
+		}
+		request := protocol.LookupRequest{Epoch: history.Latest().ID(), FromEpoch: target.Log.Number, Watermark: watermark, Query: query}
+		answerCount, isFound := 0, false
+		for response, lossErr := range f.queryServers(protocol.LookupResponse{}, nil, request) {
+			answerCount++
+			isFound = isFound || lossErr == nil && len(response.Entries) > 0
+		}
+		if isFound {
+			continue
+		}
+		if answerCount <= len(f.Topology.Snapshot().Peers) {
+			return nil, false, fmt.Errorf("a peer did not answer the lookup of %q", candidate.Name)
+		}
+		lost = append(lost, candidate)
+	}
+	return lost, isComplete, err
 }
 
 // listLostRanges returns the file ranges of entry's blocks that are lost on every server.

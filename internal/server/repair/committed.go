@@ -13,10 +13,20 @@ func (r *Repairer) FindCommittedLength(log cluster.EpochID) storage.CommittedLen
 	case !view.History.Contains(log):
 		return storage.CommittedLength{}
 	case log.Number == view.History.Length():
-		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number)}
+		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log)}
 	}
 	seal := view.History.FindSeal(log.Number)
-	return storage.CommittedLength{Bytes: seal.Bytes, IsFinal: seal.IsFinal, Lost: r.listLostRanges(log.Number)}
+	return storage.CommittedLength{Bytes: seal.Bytes, IsFinal: seal.IsFinal, Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log)}
+}
+
+// listWaived returns the ranges of log whose waiver applies on this server.
+func (r *Repairer) listWaived(log cluster.EpochID) rangeset.Set {
+	salvaged := r.ListSalvaged(log)
+	chain := r.Topology.Snapshot().Chain
+	if len(salvaged) == 0 || chain == nil {
+		return nil
+	}
+	return salvaged.Intersect(chain.ListWaivedRanges(log.Number))
 }
 
 // listLostRanges returns what an operator has declared lost of the log of epochNumber.

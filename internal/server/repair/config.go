@@ -34,6 +34,8 @@ type Store interface {
 	LogWriter
 	PackStore
 	DiskScrubber
+	LoadSalvageCheckpoint() (number uint64, checkpoint []byte)
+	SaveSalvageCheckpoint(number uint64, checkpoint []byte) error
 }
 
 // PackStore is the part of Store that serves and receives the files of packs.

@@ -35,6 +35,8 @@ type Repairer struct {
 	passStartTimes sync.Map
 	// salvageResults maps a cluster.EpochID to its *salvageResult. Only Run stores one.
 	salvageResults sync.Map
+	// checkpoint belongs to Run.
+	checkpoint salvageCheckpoint
 }
 
 // Deficit is what a server lacks of the visible logs, apart from the declared losses that it has salvaged.

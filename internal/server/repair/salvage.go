@@ -112,6 +112,7 @@ func (r *Repairer) ListRecords(target protocol.LogRange) (list protocol.RecordLi
 
 // salvageLogs follows a pass. It examines each log that is still not held or not indexed.
 func (r *Repairer) salvageLogs() {
+	r.loadSalvageResults()
 	view := r.Epochs.View()
 	for _, log := range r.FindDeficit(view).incompleteLogs {
 		if r.Runtime.IsStopped() {
@@ -120,6 +121,7 @@ func (r *Repairer) salvageLogs() {
 		r.salvageLog(view, log)
 		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
 	}
+	r.saveSalvageResults()
 }
 
 func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
@@ -154,11 +156,13 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	interim := *previous
 	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
 	r.salvageResults.Store(log, &interim)
+	r.saveSalvageResults()
 
 	result := a.run(view)
 	if input.local.Version == previous.version {
 		result.salvaged = result.salvaged.Union(r.ListSalvaged(log))
 	}
+	result.salvaged = result.salvaged.Subtract(r.Held(log))
 	result.retryDelay = retryDelay
 	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 {
 		result.retryDelay = salvageLifetime

@@ -31,6 +31,8 @@ type Summary struct {
 	Range rangeset.Range
 	// Watermark is the highest commit watermark in the batch headers.
 	Watermark uint64
+	// IsPartial is true if damage to a pack has destroyed records that the rows do not show.
+	IsPartial bool
 
 	rows []byte
 }
@@ -63,8 +65,7 @@ func (b *Builder) EncodeRows(emit func(row []byte)) {
 	var key, value, row []byte
 	appendRow := func(run *memoryRun) {
 		key, value = appendRunID(key, &run.Run), run.appendDescriptor(value[:0])
-		row = append(codec.AppendVarint(row[:0], uint64(len(key))), key...)
-		row = append(codec.AppendVarint(row, uint64(len(value))), value...)
+		row = appendEncodedRow(row[:0], key, value)
 		emit(row)
 	}
 	for number := range namedTableCount {
@@ -91,6 +92,11 @@ func (b *Builder) EncodeRows(emit func(row []byte)) {
 			}
 		}
 	}
+}
+
+func appendEncodedRow(data, key, value []byte) []byte {
+	data = append(codec.AppendVarint(data, uint64(len(key))), key...)
+	return append(codec.AppendVarint(data, uint64(len(value))), value...)
 }
 
 // encodeRuns returns the header and the runs, and records where each run is.

@@ -32,7 +32,7 @@ var everyOffset = rangeset.Range{End: math.MaxUint64}
 type Search struct {
 	Query         protocol.Query
 	VisibleLength func(cluster.EpochID) uint64
-	// ReadRun returns the verified bytes of a run that the catalog lists.
+	// ReadRun returns the verified bytes of a run that the catalog lists, or nil to skip the run.
 	ReadRun func(Run) ([]byte, error)
 
 	entries []record.Entry
@@ -157,7 +157,7 @@ func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset
 		return entries
 	}
 	if data == nil {
-		if data, s.err = s.ReadRun(*run); s.err != nil {
+		if data, s.err = s.ReadRun(*run); s.err != nil || data == nil {
 			return entries
 		}
 	}

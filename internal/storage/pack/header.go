@@ -25,11 +25,6 @@ type Header struct {
 // FileBytes returns the size of the pack's file.
 func (h Header) FileBytes() uint64 { return LocateBlocks(rangeset.Range{End: h.contentEnd}).End }
 
-// LocateSummary returns the file range of the blocks that hold the summary.
-func (h Header) LocateSummary() rangeset.Range {
-	return LocateBlocks(rangeset.Range{Start: h.summaryStart, End: h.contentEnd})
-}
-
 func (h Header) encode(id ID) []byte {
 	data := id.appendTo([]byte(magicAndVersion))
 	for _, field := range [...]uint64{h.Watermark, h.tableStart, h.directoryStart, h.summaryStart, h.contentEnd} {

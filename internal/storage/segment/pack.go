@@ -49,6 +49,8 @@ type logReader struct {
 	pack pack.Reader
 	// header is zero until it has been read.
 	header pack.Header
+	// isTableDamaged is true once a read has needed an invalid block of the batch table.
+	isTableDamaged bool
 }
 
 func (r *logReader) ReadAt(destination []byte, offset int64) (count int, err error) {
@@ -65,6 +67,7 @@ func (r *logReader) ReadAt(destination []byte, offset int64) (count int, err err
 		clear(destination[:count])
 	} else if err == nil {
 		err = r.pack.ReadLog(r.header, destination[:count], stored.Start)
+		r.isTableDamaged = r.isTableDamaged || errors.Is(err, pack.ErrCorrupt)
 	}
 	switch {
 	case err != nil && !errors.Is(err, pack.ErrCorrupt):
@@ -101,12 +104,18 @@ func (p cachedPack) ReadAt(destination []byte, offset int64) (count int, err err
 
 // ReadLog fills destination from a log offset of the segment or pack g, through the page cache.
 func (c *FileCache) ReadLog(requester diskqueue.Requester, g Segment, destination []byte, offset uint64) error {
+	_, err := c.ReadLogAndCheckTable(requester, g, destination, offset)
+	return err
+}
+
+// ReadLogAndCheckTable is ReadLog that also reports whether damage to a pack's batch table may have hidden intact bytes.
+func (c *FileCache) ReadLogAndCheckTable(requester diskqueue.Requester, g Segment, destination []byte, offset uint64) (isTableDamaged bool, err error) {
 	if !g.IsPack() {
-		return c.ReadAt(requester, FileKey{Segment: g}, destination, offset-g.Start)
+		return false, c.ReadAt(requester, FileKey{Segment: g}, destination, offset-g.Start)
 	}
 	reader := logReader{pack: c.NewPackReader(requester, g, 0)}
-	_, err := reader.ReadAt(destination, int64(offset-g.Start))
-	return err
+	_, err = reader.ReadAt(destination, int64(offset-g.Start))
+	return reader.isTableDamaged, err
 }
 
 // sequentialReadAheadBytes take a hard disk less time than the seek before them, and cover 80 blobs of the mixed profile.

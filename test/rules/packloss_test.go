@@ -1,0 +1,169 @@
+package rules
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	lastNumber = sharedBlobCount + 1
+	// The last lastRunBlockCount blocks of the shared batch's pack have the index of the last run, and the end of the blob before it.
+	lastRunBlockCount = 4
+)
+
+func (s *script) rebuildCatalogs() {
+	s.killAll()
+	for _, m := range s.machines {
+		for _, path := range m.disks.ListFiles("/") {
+			if strings.Contains(path, "/catalog") {
+				m.disks.Delete(path)
+			}
+		}
+		m.start()
+	}
+	s.waitForMembers(s.machines...)
+	s.waitForFinalSeals()
+}
+
+func (s *script) waiveAllProofs() {
+	s.changeMap(func(next *cluster.Map) {
+		for index := range next.Chains[0].LostRanges {
+			next.Chains[0].LostRanges[index].WaiveProof = true
+		}
+	})
+	for _, m := range s.machines {
+		s.waitUntil(m.name+" has the waiver", func() bool { return m.getStatus().MapVersion == s.readMap().Version })
+	}
+}
+
+// archiveAndDestroy calls destroy for every server's copy of the shared batch's pack, and declares the loss.
+func (s *script) archiveAndDestroy(destroy func(*machine), waivesProof bool) sharedBatch {
+	s.addArchiveDisks(testPackBytes, s.machines...)
+	shared := s.appendSharedBatch()
+	for _, m := range s.machines {
+		destroy(m)
+	}
+	s.declareCommonLosses(shared.epoch, waivesProof)
+	return shared
+}
+
+func (s *script) listLostNames(m *machine) (names []string) {
+	var response protocol.LossResponse
+	s.requireNoError(json.Unmarshal(s.sendJSON(m, protocol.TypeLosses, protocol.LossRequest{}).expectReply(), &response))
+	expectEqual(s, "is_done", response.IsDone, true)
+	for _, lost := range response.Records {
+		names = append(names, lost.Name)
+	}
+	return names
+}
+
+func TestCatalogRebuildKeepsTheBlobsOfAPackWithALostEnd(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		shared := s.archiveAndDestroy(destroyPackEnd(2), true)
+		s.rebuildCatalogs()
+		s.expectReadableExcept(shared, lastNumber)
+		s.sendRead(shared.receipts[lastNumber]).expectError(protocol.DataLost)
+		expectEqual(s, "lost files", fmt.Sprint(s.listLostNames(s.a)), fmt.Sprint([]string{shared.receipts[lastNumber].File}))
+	})
+}
+
+func TestPackWithUnknownRecordsProvesNoAbsenceUntilItIsWaived(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		shared := s.archiveAndDestroy(destroyPackEnd(lastRunBlockCount), false)
+		for _, restart := range []func(){s.rebuildCatalogs, s.restartAll} {
+			restart()
+			s.waitForFinalSeals()
+			s.expectReadableExcept(shared, lastNumber-1, lastNumber)
+			s.sendRead(shared.receipts[lastNumber]).expectError(protocol.DataLost)
+			s.sendListing().expectError(protocol.DataLost)
+		}
+		s.waiveAllProofs()
+		s.sendListing().expectReply()
+		s.expectReadableExcept(shared, lastNumber-1, lastNumber)
+	})
+}
+
+func TestPackThatTurnsUpAddsTheUnknownRecords(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		var path string
+		var backup []byte
+		shared := s.archiveAndDestroy(func(m *machine) {
+			if m == s.a {
+				path, _ = m.findPayload(formatMarker(0))
+				backup = slices.Clone(m.disks.Content(path))
+			}
+			destroyPackEnd(lastRunBlockCount)(m)
+		}, true)
+		s.rebuildCatalogs()
+		s.a.kill()
+		s.a.disks.Overwrite(path, 0, backup)
+		s.a.start()
+		s.waitUntil("b and c have the blob", func() bool {
+			return s.b.holdsPayload(formatMarker(lastNumber)) && s.c.holdsPayload(formatMarker(lastNumber))
+		})
+		s.waitForMembers(s.machines...)
+		s.sleep(time.Second)
+		s.expectReadableExcept(shared)
+	})
+}
+
+func TestBlobThatIsLostWithItsIndexIsNamed(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		shared := s.archiveAndDestroy(func(m *machine) {
+			path, _ := m.findPayload(formatMarker(0))
+			m.disks.Overwrite(path, 0, make([]byte, pack.BlockBytes))
+		}, true)
+		expectEqual(s, "lost files", fmt.Sprint(s.listLostNames(s.a)), fmt.Sprint([]string{shared.receipts[0].File}))
+	})
+}
+
+func TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			path, offset := m.findPayload("the manifest")
+			m.disks.Overwrite(path, offset-32, make([]byte, 32))
+		}
+		s.declareCommonLosses(shared.epoch, false)
+		s.sendObjectRead("object").expectError(protocol.DataLost)
+		s.waiveAllProofs()
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+		expectEqual(s, "lost objects", fmt.Sprint(s.listLostNames(s.a)), "[object]")
+	})
+}
+
+func TestWaiverOutlastsARestartWhileAServerIsDown(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveAndDestroy(func(m *machine) {
+			path, _ := m.findPayload(formatMarker(0))
+			m.disks.Delete(path)
+		}, true)
+		s.sleep(5 * time.Second)
+		s.sendListing().expectReply()
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.a.kill()
+		s.b.kill()
+		s.startMembers(s.a, s.b)
+		s.waitForFinalSeals()
+		s.sleep(5 * time.Second)
+		s.sendListing().expectReply()
+	})
+}
