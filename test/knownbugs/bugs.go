@@ -39,40 +39,29 @@ var openBugs = []bug{
 	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
 
 	// Verification and declared losses
-	{id: "repair-3", script: "repair_catalog_rebuild_drops_pack", isDeterministic: true, isSlow: true},
-	{id: "repair-1", script: "repair_waiver_lapses_after_restart", isDeterministic: true, isSlow: true},
-	{id: "repair-2", script: "repair_pack_end_blocks_repair", isDeterministic: true, isSlow: true},
-	{id: "repair-4", script: "repair_lost_block_reads_unavailable", isDeterministic: true, isSlow: true},
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 
 	// Registry, servers and upgrades
-	{id: "admin-10", script: "admin_repeated_add_chain_fails", isDeterministic: true},
-	{id: "runbook-6", script: "runbook_spare_by_address_shares_host", isDeterministic: true},
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
 	{id: "upgrade-13", script: "upgrade_add_chain_of_old_servers", needs: "40110fd"},
 	{id: "K8", unreproduced: "no script has been written"},
-	{id: "K9", unreproduced: "no script has been written"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
 	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
-	{id: "K26", unreproduced: "simulation seed 46155212 showed it, and no longer does"},
 	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
-	{id: "core-2", script: "core_head_accepts_no_connection"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_handover_stalls_without_registry"},
 	{id: "names-5", script: "names_repeated_key_needs_space_on_every_member", isDeterministic: true, isSlow: true, needs: "tmpfs"},
 	{id: "names-8", script: "names_keyed_appends_ignore_weight", isDeterministic: true},
-	{id: "input-6", script: "input_compare_memory_outside_pools", isSlow: true},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
 	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
 	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
-	{id: "K23", unreproduced: "it is a computed bound, which no trial has reached"},
 	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
 
 	// Clients and tools
