@@ -26,3 +26,17 @@ func TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack(t *testing.T) {
 		})
 	}
 }
+
+func TestR4RetryInTheSameEpochCountsOnlyCopiesThatAreReadBack(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		original := s.newKeyedAppend("key", "original")
+		s.sendWrite(original).expectReceipt()
+		s.sleep(settleDuration)
+		member.corruptPayload("original")
+
+		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 3)
+		expectEqual(s, member.name+" holds the record", member.holdsPayload("original"), true)
+		s.sendRead(s.appendBlob("later")).expectData("later")
+	})
+}

@@ -169,14 +169,15 @@ func (h *Head) confirmStored(origin lookup.Request, view *epoch.View, original *
 }
 
 // confirmHeld returns once every member of view holds original. payload is empty or original's.
+// A commit in view's epoch is no proof, since damage and the failure of a disk change no epoch.
 func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []byte) error {
+	if err := h.fillOriginal(view, original, payload); err != nil {
+		return err
+	}
 	log := original.Location.Log
 	if log == view.Projection.ID() {
 		h.Logger.Debug("retry deduplicated", "epoch", log.Number)
 		return nil
-	}
-	if err := h.fillOriginal(view, original, payload); err != nil {
-		return err
 	}
 	h.Logger.Debug("retry deduplicated across epochs", "epoch", log.Number)
 	return nil
