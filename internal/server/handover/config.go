@@ -38,6 +38,7 @@ type Topology interface {
 	Snapshot() *topology.Snapshot
 	FindRemote(server cluster.Server) *topology.Peer
 	RefreshMap() error
+	FetchMapFrom(servers []cluster.Server) error
 	CommitMap(next *cluster.Map) (bool, error)
 }
 

@@ -24,6 +24,7 @@ type fixture struct {
 
 	mutex      sync.Mutex
 	clusterMap *cluster.Map
+	mapSources []cluster.Server
 	remotes    map[string]*topology.Peer
 }
 
@@ -68,4 +69,11 @@ func (f *fixture) FindRemote(server cluster.Server) *topology.Peer {
 		f.remotes[server.Name] = servertest.NewPeer(f.t, server.Name, f.handlers[server.Name])
 	}
 	return f.remotes[server.Name]
+}
+
+func (f *fixture) FetchMapFrom(servers []cluster.Server) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.mapSources = append(f.mapSources, servers...)
+	return nil
 }

@@ -17,6 +17,8 @@ const (
 	consultTimeout = 3 * time.Second
 	// maxSenderCount bounds the batches in flight to one tenure. The queries that arrive meanwhile form the next.
 	maxSenderCount = 2
+	// mapFetchInterval separates the requests for the cluster map of one chain.
+	mapFetchInterval = 500 * time.Millisecond
 )
 
 // Slots tells a head or a tail what its chain is to a slot, and what the slot's earlier owners hold.
@@ -30,6 +32,9 @@ type Slots interface {
 // Resolver implements Slots, and answers the resolvers of other chains. It is safe for concurrent use.
 type Resolver struct {
 	Config
+
+	// mapFetches has the ID of each chain whose map is being fetched, or was within mapFetchInterval.
+	mapFetches sync.Map
 
 	// mutex guards links, and every link and consultation.
 	mutex sync.Mutex
@@ -57,7 +62,27 @@ func (r *Resolver) ReferTo(chain uint32) error {
 // ReferToOwner is ReferTo for a chain that does not own the slot. It may only lack the latest map.
 func (r *Resolver) ReferToOwner(role cluster.SlotRole) error {
 	r.Epochs.RequestCatchUp()
+	r.startMapFetch(role.Owner)
 	return r.ReferTo(role.Owner)
+}
+
+// startMapFetch asks the servers of chain for a newer cluster map. A recipient thus learns of
+// a handover from the previous owner, also without the registry.
+func (r *Resolver) startMapFetch(chain uint32) {
+	m := r.Topology.Snapshot().Map
+	if m == nil || int(chain) >= len(m.Chains) {
+		return
+	}
+	if _, isRecent := r.mapFetches.LoadOrStore(chain, struct{}{}); isRecent {
+		return
+	}
+	r.Runtime.Go(func() {
+		defer r.mapFetches.Delete(chain)
+		if err := r.Topology.FetchMapFrom(m.Chains[chain].UsableServers()); err != nil {
+			r.Logger.Debug("no newer cluster map was fetched", "chain", chain, "error", err)
+		}
+		platform.Sleep(r.Runtime, mapFetchInterval)
+	})
 }
 
 // Finding is the answer of the tenure that decides a query.

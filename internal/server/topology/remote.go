@@ -24,12 +24,12 @@ func (t *Tracker) FindRemote(server cluster.Server) *Peer {
 }
 
 // FetchMapFrom installs the newest map that one of servers has, with its revocation lists. It
-// serves a server whose stored map is damaged, and which therefore knows no peer. It blocks.
+// fails if none has a newer map than this server's. servers need not be peers. It blocks.
 func (t *Tracker) FetchMapFrom(servers []cluster.Server) error {
 	responses := make([]protocol.TopologyResponse, len(servers))
 	failures := make([]error, len(servers))
 	platform.RunParallel(t.Runtime, len(servers), len(servers), func(index int) {
-		request := protocol.TopologyRequest{MapFormat: cluster.LatestFormat}
+		request := protocol.TopologyRequest{KnownMapVersion: t.Snapshot().MapVersion(), MapFormat: cluster.LatestFormat}
 		failures[index] = t.FindRemote(servers[index]).Control.CallJSON(context.Background(), protocol.TypeTopology, request, &responses[index], peerTimeout)
 	})
 	var newest *cluster.Map

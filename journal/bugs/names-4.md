@@ -1,0 +1,9 @@
+# names-4: a recipient learned of a handover only from the registry
+
+- **Found by** a model acting as a tester. The registry was killed just after a handover, and 13 of 19 commands failed.
+- **Cause.** Nothing passed the map between chains, so the two chains referred clients to each other.
+- **Fix.** A server that refers a client to a slot's owner also asks that chain for a newer map.
+- **Test.** `TestReferralsShareOneFetchOfTheOwnersMap`.
+- **Cost.** While it refers clients, a server sends each server of that chain up to two small requests per second.
+
+What remains, from the code: if the registry fails between a freeze and its publication, the frozen slots wait for the registry.
