@@ -27,6 +27,9 @@ type Usage struct {
 	Instruments []UsageEntry `json:"instruments"`
 	// IsTruncated is true if there were too many top-level prefixes, so that Prefixes lacks small ones.
 	IsTruncated bool `json:"truncated,omitempty"`
+	// TruncatedPrefixes have too many instruments, so that Instruments lacks small ones.
+	// They need not be in Prefixes.
+	TruncatedPrefixes []string `json:"truncated_prefixes,omitempty"`
 	// IncompleteChains did not report all their writes. If there are any, names may be missing.
 	IncompleteChains []IncompleteChain `json:"incomplete_chains,omitempty"`
 }
@@ -36,7 +39,7 @@ type UsageEntry struct {
 	Name string `json:"name"`
 	// Bytes counts one copy of the blobs and manifests.
 	Bytes uint64 `json:"bytes"`
-	// LastWrite is by the clock of the head that stored it.
+	// LastWrite is the highest time of a write, by the clock of the head that stored it. A clock error can put it in the future.
 	LastWrite time.Time `json:"last_write"`
 	// IsLowerBound is true if Bytes may be higher, and LastWrite later.
 	IsLowerBound bool `json:"lower_bound,omitempty"`
@@ -142,6 +145,9 @@ func newUsage(table *usage.Table, incomplete []IncompleteChain) Usage {
 	for _, prefix := range slices.Sorted(maps.Keys(table.Root.Children)) {
 		node := table.Root.Children[prefix]
 		result.Prefixes = appendEntry(result.Prefixes, prefix, node)
+		if node.IsTruncated {
+			result.TruncatedPrefixes = append(result.TruncatedPrefixes, prefix)
+		}
 		for _, instrument := range slices.Sorted(maps.Keys(node.Children)) {
 			result.Instruments = appendEntry(result.Instruments, prefix+"/"+instrument, node.Children[instrument])
 		}

@@ -45,8 +45,13 @@ func (s *Server) replyWithUsage(request *transport.Request, chain uint32, scopes
 	if !view.IsServing() || view.Projection.Chain != chain {
 		return protocol.Errorf(protocol.Unavailable, "%s is not a serving member of chain %d", s.config.Name, chain)
 	}
+	// The head can acknowledge a write before another member than the tail has its watermark.
+	durable := view.Replica.Progress().Durable
 	if err := s.epochs.Confirm(view); err != nil {
 		return err
+	}
+	if !view.Replica.IsHead() && !view.Replica.IsTail() && view.Replica.Watermark() < durable {
+		return protocol.Errorf(protocol.Unavailable, "%s does not know whether the log of chain %d is committed up to offset %d", s.config.Name, chain, durable)
 	}
 	if err := request.ReserveResponse(usage.MaxTableBytes); err != nil {
 		return err

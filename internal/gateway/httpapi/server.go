@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
@@ -37,7 +36,7 @@ type handler struct {
 	routes         []route
 	metricsHandler http.Handler
 	statusPage     *statuspage.Page
-	usageSurveys   singleflight.Group
+	usageSurveys   usageSurveyGroup
 }
 
 // NewHandler returns the handler for a server of config.Gateway.

@@ -3,7 +3,10 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/gateway/statuspage"
@@ -60,7 +63,7 @@ func parseUsageQuery(x *exchange) (query usagequery.Query, err error) {
 
 // fetchUsage returns what query selects in the caller's scopes. Concurrent callers share one survey of the chains.
 func (h *handler) fetchUsage(x *exchange, query usagequery.Query) (client.Usage, error) {
-	shared, err, _ := h.usageSurveys.Do("", func() (any, error) {
+	all, err := h.usageSurveys.shareSurvey(func() (client.Usage, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), usageTimeout)
 		defer cancel()
 		return h.BulkClient.Usage(ctx)
@@ -71,6 +74,26 @@ func (h *handler) fetchUsage(x *exchange, query usagequery.Query) (client.Usage,
 	if err != nil {
 		return client.Usage{}, err
 	}
-	all, _ := shared.(client.Usage)
 	return query.Apply(all, x.Principal.Scopes, time.Now()), nil
+}
+
+// usageSurveyGroup runs one survey at a time. It is safe for concurrent use.
+type usageSurveyGroup struct {
+	// pending holds the callers of the survey that has not started.
+	pending singleflight.Group
+	// mutex is held during a survey.
+	mutex sync.Mutex
+}
+
+// shareSurvey returns the result of a survey that started after this call. One that
+// is in progress may lack a write that was acknowledged before the call.
+func (g *usageSurveyGroup) shareSurvey(survey func() (client.Usage, error)) (client.Usage, error) {
+	shared, err, _ := g.pending.Do("", func() (any, error) {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.pending.Forget("")
+		return survey()
+	})
+	result, _ := shared.(client.Usage)
+	return result, err
 }

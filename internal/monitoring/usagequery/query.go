@@ -24,11 +24,14 @@ const (
 	SortLastWrite = "last-write"
 )
 
+// maxClockSkew is how far a head's clock may be ahead of the caller's before its times count as wrong.
+const maxClockSkew = 5 * time.Second
+
 // Query selects entries. The zero value selects all, sorted by bytes.
 type Query struct {
 	// Prefix is a top-level prefix or an instrument.
 	Prefix string
-	// SilentFor selects the names without a write in that time.
+	// SilentFor selects the names without a write in that time, and those whose silence is unknown.
 	SilentFor time.Duration
 	Sort      string
 }
@@ -58,7 +61,7 @@ func (q Query) Apply(all client.Usage, scopes []string, now time.Time) client.Us
 		selected := []client.UsageEntry{}
 		for _, entry := range entries {
 			hasPrefix := prefix == "" || entry.Name == prefix || strings.HasPrefix(entry.Name, prefix+"/")
-			isSilent := q.SilentFor == 0 || now.Sub(entry.LastWrite) >= q.SilentFor
+			isSilent := q.SilentFor == 0 || now.Sub(entry.LastWrite) >= q.SilentFor || hasFutureWrite(entry, now)
 			if hasPrefix && isSilent && caller.CoversName(entry.Name) {
 				selected = append(selected, entry)
 			}
@@ -68,7 +71,16 @@ func (q Query) Apply(all client.Usage, scopes []string, now time.Time) client.Us
 	}
 	all.Prefixes = selectEntries(all.Prefixes)
 	all.Instruments = selectEntries(all.Instruments)
+	all.TruncatedPrefixes = slices.DeleteFunc(slices.Clone(all.TruncatedPrefixes), func(truncated string) bool {
+		containsName := func(name string) bool { return strings.HasPrefix(name+"/", truncated+"/") }
+		return prefix != "" && !containsName(prefix) || len(scopes) > 0 && !slices.ContainsFunc(scopes, containsName)
+	})
 	return all
+}
+
+// hasFutureWrite reports whether entry.LastWrite is from a wrong clock. It then hides the times of later writes.
+func hasFutureWrite(entry client.UsageEntry, now time.Time) bool {
+	return entry.LastWrite.Sub(now) > maxClockSkew
 }
 
 func (q Query) compareEntries(a, b client.UsageEntry) int {
@@ -92,6 +104,9 @@ func FormatBytes(entry client.UsageEntry) string {
 
 // FormatSilence returns the time since the last write of entry, marked if there may be a later one.
 func FormatSilence(entry client.UsageEntry, now time.Time) string {
+	if hasFutureWrite(entry, now) {
+		return "unknown (time in the future)"
+	}
 	silence := health.FormatSeconds(now.Sub(entry.LastWrite).Seconds())
 	if entry.IsLowerBound {
 		return "at most " + silence
@@ -107,10 +122,8 @@ func ListCaveats(result client.Usage) (caveats []string) {
 	if result.IsTruncated {
 		caveats = append(caveats, "there are too many top-level prefixes, so small ones are not listed")
 	}
-	for _, prefix := range result.Prefixes {
-		if prefix.IsTruncated {
-			caveats = append(caveats, fmt.Sprintf("%q has too many instruments, so small ones are not listed", prefix.Name))
-		}
+	for _, prefix := range result.TruncatedPrefixes {
+		caveats = append(caveats, fmt.Sprintf("%q has too many instruments, so small ones are not listed", prefix))
 	}
 	return caveats
 }

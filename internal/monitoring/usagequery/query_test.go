@@ -42,3 +42,33 @@ func TestInvalidQueryIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFilteredResultReportsTruncation(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	all := client.Usage{Prefixes: []client.UsageEntry{{Name: "lab1", LastWrite: now, IsTruncated: true}}, TruncatedPrefixes: []string{"lab1"}}
+	for _, testCase := range []struct {
+		query         Query
+		scopes        []string
+		expectedCount int
+	}{
+		{Query{}, nil, 1},
+		{Query{Prefix: "lab10"}, nil, 0},
+		{Query{Prefix: "lab1/a"}, nil, 1},
+		{Query{SilentFor: time.Hour}, nil, 1},
+		{Query{}, []string{"lab1/a"}, 1},
+		{Query{}, []string{"lab10"}, 0},
+	} {
+		if actual := ListCaveats(testCase.query.Apply(all, testCase.scopes, now)); len(actual) != testCase.expectedCount {
+			t.Errorf("%+v: caveats = %q", testCase, actual)
+		}
+	}
+}
+
+func TestWriteInTheFutureDoesNotHideSilence(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	entry := client.UsageEntry{Name: "lab1/a", LastWrite: now.AddDate(1, 0, 0)}
+	result := Query{SilentFor: time.Hour}.Apply(client.Usage{Instruments: []client.UsageEntry{entry}}, nil, now)
+	if silence := FormatSilence(entry, now); len(result.Instruments) != 1 || !strings.HasPrefix(silence, "unknown") {
+		t.Errorf("instruments = %v with silence %q, expected %q with an unknown silence", result.Instruments, silence, entry.Name)
+	}
+}

@@ -1,0 +1,18 @@
+package rules
+
+import (
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestUsageIsRefusedByAMemberThatLacksTheWatermark(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.bypassChain()
+		s.c.dropFrames(protocol.TypeWatermark, s.b)
+		s.appendBlob("acknowledged")
+		s.sendJSON(s.b, protocol.TypeUsage, protocol.UsageRequest{}).expectError(protocol.Unavailable)
+		s.sendJSON(s.c, protocol.TypeUsage, protocol.UsageRequest{}).expectReply()
+	})
+}
