@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
 	}},
 	{"R4", "A repeated put does not check that the blobs are readable", restoreTest, []edit{
-		{"server/head/compare.go", "return blob, h.Finder.CheckPayload(origin, blob)", "return blob, nil"},
+		{"server/head/compare.go", "return blob, 0, h.Finder.CheckPayload(origin, blob)", "return blob, 0, nil"},
 	}},
 	{"R4", "A repeated put vouches for bytes with another digest", restoreTest, []edit{
 		{"../client/recheck.go", "case difference != nil || !isEqual:", "case difference != nil:"},

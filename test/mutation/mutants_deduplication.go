@@ -80,7 +80,7 @@ var _ = registerMutants([]mutant{
 		{"server/head/conflicts.go", "h.Epochs.Confirm(w.view)", "error(nil)"},
 	}},
 	{"R4", "A duplicate is answered without filling the members", nameScript("TestR4RetryIsAnsweredOnlyOnceEveryMemberHoldsTheOriginal"), []edit{
-		{"server/head/compare.go", "err := h.fillOriginal(view, original, payload); err != nil", "err := error(nil); err != nil"},
+		{"server/head/compare.go", "missingCount, err = h.fillOriginal(view, original, payload); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"R4", "A member's index counts as its copy of the original", nameScript("TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack"), []edit{
 		{"server/repair/fill.go", "!unverified.IsEmpty()", "false && !unverified.IsEmpty()"},

@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasLostDisk() bool { return len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
-		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return nil }; if false {"},
+		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return 0, nil }; if false {"},
 	}},
 	{"R5", "The simulation notices a repeated sync", simulationSeeds, []edit{
 		{"base/filesystem/durable.go", "return file.Sync()", "err := file.Sync(); if err != nil { _ = file.Sync() }; return err"},

@@ -1,6 +1,9 @@
 package rules
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestR4RetryAcrossEpochsCountsOnlyCopiesThatAreReadBack(t *testing.T) {
 	t.Parallel()
@@ -38,5 +41,17 @@ func TestR4RetryInTheSameEpochCountsOnlyCopiesThatAreReadBack(t *testing.T) {
 		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 3)
 		expectEqual(s, member.name+" holds the record", member.holdsPayload("original"), true)
 		s.sendRead(s.appendBlob("later")).expectData("later")
+	})
+}
+
+func TestR4RetryOmitsTheCopyOfAFullMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		original := s.newKeyedAppend("key", strings.Repeat("x", 4*reserveBytes))
+		resumeRepair := s.runWithoutC(func() { s.sendWrite(original).expectReceipt() })
+		s.leaveOnlyMargin(s.a, s.b, s.c)
+		resumeRepair()
+		expectEqual(s, "member count", len(s.readLatestProjection().Members), 3)
+		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 2)
 	})
 }

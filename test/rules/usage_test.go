@@ -10,8 +10,10 @@ func TestUsageIsRefusedByAMemberThatLacksTheWatermark(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.bypassChain()
-		s.c.dropFrames(protocol.TypeWatermark, s.b)
-		s.appendBlob("acknowledged")
+		s.c.dropFrames(protocol.TypeWatermark)
+		// b cannot tell whether the head has the watermark.
+		s.sendWrite(s.newAppend("committed"))
+		s.sleep(settleDuration)
 		s.sendJSON(s.b, protocol.TypeUsage, protocol.UsageRequest{}).expectError(protocol.Unavailable)
 		s.sendJSON(s.c, protocol.TypeUsage, protocol.UsageRequest{}).expectReply()
 	})

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -33,13 +35,14 @@ func (h *Head) Compare(origin lookup.Request, request *protocol.CompareRequest, 
 		return protocol.Receipt{}, err
 	}
 	var entry *record.Entry
+	var missingCount int
 	switch request.Target {
 	case protocol.CompareInline:
 		entry, err = h.compareInline(origin, view, request.Name, payload)
 	case protocol.CompareOutcome:
-		entry, err = h.findOutcome(origin, view, request)
+		entry, missingCount, err = h.findOutcome(origin, view, request)
 	default:
-		entry, err = h.compareBlob(origin, view, request, payload, mayRead)
+		entry, missingCount, err = h.compareBlob(origin, view, request, payload, mayRead)
 	}
 	if errors.Is(err, lookup.ErrOtherBytes) {
 		err = protocol.Errorf(protocol.Written, "%q holds other bytes at offset %d", request.Name, request.Offset)
@@ -47,49 +50,51 @@ func (h *Head) Compare(origin lookup.Request, request *protocol.CompareRequest, 
 	if err != nil {
 		return protocol.Receipt{}, err
 	}
-	receipt := newReceipt(view, entry)
+	receipt := newReceipt(view, entry, missingCount)
 	receipt.Checksum = 0
 	return receipt, nil
 }
 
 // findOutcome answers as a pinned retry would, but stores nothing. It takes only the blobs
 // of objects, since a checksum would let a caller find a short record by guessing.
-func (h *Head) findOutcome(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest) (*record.Entry, error) {
+func (h *Head) findOutcome(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest) (_ *record.Entry, missingCount int, err error) {
 	if !manifest.IsBlobPrefix(request.Name) {
-		return nil, protocol.Errorf(protocol.InvalidArgument, "prefix %q is not that of an object's blobs", request.Name)
+		return nil, 0, protocol.Errorf(protocol.InvalidArgument, "prefix %q is not that of an object's blobs", request.Name)
 	}
 	w := &Write{view: view}
 	w.IsPinned = true
 	w.Record = record.Record{Kind: record.KindAppend, Name: request.Name, Request: request.Request}
 	blob, err := h.fenceAndFindAppend(w)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if blob == nil || blob.Length != request.Length || blob.Checksum != request.Checksum {
-		return nil, protocol.Errorf(protocol.NotFound, "sequence %d has stored no such blob under %q", request.Request.Sequence, request.Name)
+		return nil, 0, protocol.Errorf(protocol.NotFound, "sequence %d has stored no such blob under %q", request.Request.Sequence, request.Name)
 	}
 	if err := h.Epochs.Confirm(view); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := h.Finder.CheckPayload(origin, blob); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return blob, h.confirmHeld(view, blob, nil)
+	missingCount, err = h.confirmHeld(view, blob, nil)
+	return blob, missingCount, err
 }
 
 // compareBlob takes only a whole blob: answers about its parts would let a caller
 // without read permission guess the blob byte by byte.
-func (h *Head) compareBlob(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (*record.Entry, error) {
+func (h *Head) compareBlob(origin lookup.Request, view *epoch.View, request *protocol.CompareRequest, payload []byte, mayRead bool) (_ *record.Entry, missingCount int, err error) {
 	blob, err := h.Finder.FindBlob(diskqueue.Requester{Class: diskqueue.SmallRead, Caller: origin.Caller()}, view, request.Name, rangeset.Range{Start: request.Offset, End: request.Offset + request.Length})
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case request.Target == protocol.CompareReadability:
-		return blob, h.Finder.CheckPayload(origin, blob)
+		return blob, 0, h.Finder.CheckPayload(origin, blob)
 	case !mayRead && !isRepeatable(blob, request.Key):
-		return nil, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
+		return nil, 0, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
 	}
-	return blob, h.confirmStored(origin, view, blob, payload, request.IsDigestVerified)
+	missingCount, err = h.confirmStored(origin, view, blob, payload, request.IsDigestVerified)
+	return blob, missingCount, err
 }
 
 // isRepeatable reports whether blob is one that a writer can repeat: that of key, or an
@@ -131,7 +136,7 @@ func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name strin
 	readError := h.Finder.ReadPayload(diskqueue.NewReader(origin.Caller(), object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest that has no metadata.
-		err := h.confirmStored(origin, view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
+		_, err := h.confirmStored(origin, view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
 		if !errors.Is(err, lookup.ErrOtherBytes) {
 			return object, err
 		}
@@ -149,13 +154,13 @@ func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name strin
 	return object, nil
 }
 
-// confirmStored returns once every member of view holds original, and its payload is
+// confirmStored returns once all but missingCount members of view hold original, and its payload is
 // readable and equal to payload, from which it restores lost blocks. It returns
 // lookup.ErrOtherBytes if the payloads differ.
-func (h *Head) confirmStored(origin lookup.Request, view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) error {
+func (h *Head) confirmStored(origin lookup.Request, view *epoch.View, original *record.Entry, payload []byte, isAuthentic bool) (missingCount int, err error) {
 	hasLostBlock, err := h.Finder.ComparePayload(origin, original, payload, isAuthentic)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if !hasLostBlock {
 		return h.confirmHeld(view, original, payload)
@@ -165,38 +170,58 @@ func (h *Head) confirmStored(origin lookup.Request, view *epoch.View, original *
 		// A member that lacks the whole batch can copy it from the patched ones.
 		return h.fillOriginal(view, original, payload)
 	}
-	return nil
+	return 0, nil
 }
 
-// confirmHeld returns once every member of view holds original. payload is empty or original's.
+// confirmHeld returns once all but missingCount members of view hold original. payload is empty or original's.
 // A commit in view's epoch is no proof, since damage and the failure of a disk change no epoch.
-func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []byte) error {
-	if err := h.fillOriginal(view, original, payload); err != nil {
-		return err
+func (h *Head) confirmHeld(view *epoch.View, original *record.Entry, payload []byte) (missingCount int, err error) {
+	if missingCount, err = h.fillOriginal(view, original, payload); err != nil {
+		return 0, err
 	}
 	log := original.Location.Log
 	if log == view.Projection.ID() {
 		h.Logger.Debug("retry deduplicated", "epoch", log.Number)
-		return nil
+		return missingCount, nil
 	}
 	h.Logger.Debug("retry deduplicated across epochs", "epoch", log.Number)
-	return nil
+	return missingCount, nil
 }
 
-func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) error {
+func (h *Head) fillOriginal(view *epoch.View, original *record.Entry, payload []byte) (missingCount int, err error) {
 	location := original.Location
 	request := protocol.FillRequest{LogRange: protocol.LogRange{Log: location.Log, Range: location.Batch}, NeedsOnlyIndex: !original.Kind.HasPayload(), IsForReceipt: true}
 	// In a segment, one read of the batch serves the retries of all its records.
 	if location.PackPosition != 0 {
 		request.Payload = storage.LocatePayload(&location, rangeset.Range{End: original.PayloadBytes()}).Range
 	}
-	err := h.FillMembers(view, request)
+	err = h.FillMembers(view, request)
+	missingCount = countDispensableFailures(view, location.Log, err)
 	// A batch cannot be filled while another of its records is lost, but this record can be held.
 	if errors.Is(err, protocol.DataLost) && len(payload) > 0 {
 		err = h.PatchMembers(view, location, payload)
 	}
-	if err != nil {
-		return protocol.Errorf(protocol.Unavailable, "the original record is not on every member: %v", err)
+	switch {
+	case err == nil:
+		return 0, nil
+	case missingCount == 0:
+		return 0, protocol.Errorf(protocol.Unavailable, "the original record is not on every member: %v", err)
 	}
-	return nil
+	return missingCount, nil
+}
+
+// countDispensableFailures returns the number of members that failed a fill of log, or 0 if a receipt
+// must wait for them. It need not wait for a member that is full, or whose disk has failed or hung
+// since it committed the record in this epoch, as long as minimumCopies others hold the record.
+func countDispensableFailures(view *epoch.View, log cluster.EpochID, fillError error) int {
+	var joined interface{ Unwrap() []error }
+	if !errors.As(fillError, &joined) {
+		return 0
+	}
+	failures := joined.Unwrap()
+	mayHaveSpace := func(failure error) bool { return !errors.Is(failure, protocol.NoSpace) }
+	if len(view.Projection.Members)-len(failures) < minimumCopies || log != view.Projection.ID() && slices.ContainsFunc(failures, mayHaveSpace) {
+		return 0
+	}
+	return len(failures)
 }

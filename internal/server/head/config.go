@@ -30,7 +30,7 @@ type Config struct {
 	SpaceLevel func() protocol.SpaceLevel
 	// IsHandoverImminent reports whether the slots are likely to get another owner within seconds.
 	IsHandoverImminent func() bool
-	// FillMembers returns once every member of view holds what request names.
+	// FillMembers returns once every member of view holds what request names. Otherwise it joins one error per failed member.
 	FillMembers func(view *epoch.View, request protocol.FillRequest) error
 	// PatchMembers returns once every member of view holds payload at location.
 	PatchMembers func(view *epoch.View, location record.Location, payload []byte) error

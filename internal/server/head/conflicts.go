@@ -42,7 +42,7 @@ func (h *Head) admitAfterLookup(w *Write) error {
 	if err != nil {
 		return err
 	}
-	if err := h.confirmOriginal(w, original); err != nil {
+	if w.missingCopyCount, err = h.confirmOriginal(w, original); err != nil {
 		return err
 	}
 	w.Complete(original, nil)
@@ -51,27 +51,27 @@ func (h *Head) admitAfterLookup(w *Write) error {
 
 // confirmOriginal succeeds if original may answer w. A request with a payload gets a
 // receipt only from the chain that stores the bytes, after a comparison of them.
-func (h *Head) confirmOriginal(w *Write, original *record.Entry) error {
+func (h *Head) confirmOriginal(w *Write, original *record.Entry) (missingCount int, err error) {
 	var payload []byte
 	switch {
 	case w.isForwardedBy(original):
 	case original.Length != w.Length || original.Checksum != w.Checksum:
-		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
+		return 0, protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes: length=%d checksum=%v, now length=%d checksum=%v",
 			original.Length, original.Checksum, w.Length, w.Checksum)
 	case w.IsForward:
 		// Every client answers this refusal by sending the blob again.
-		return protocol.Errorf(protocol.InvalidArgument, "the idempotency key has a blob, which a forward has no bytes to compare with")
+		return 0, protocol.Errorf(protocol.InvalidArgument, "the idempotency key has a blob, which a forward has no bytes to compare with")
 	case w.Kind == record.KindRedirect:
 		// If original is another blob than w's, the client compares with it.
 		return h.confirmHeld(w.view, original, nil)
 	case original.Kind.HasPayload():
 		payload = w.Payload
 	}
-	err := h.confirmStored(w.Request, w.view, original, payload, false)
+	missingCount, err = h.confirmStored(w.Request, w.view, original, payload, false)
 	if errors.Is(err, lookup.ErrOtherBytes) {
-		return protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes with the same length=%d and checksum=%v", w.Length, w.Checksum)
+		return 0, protocol.Errorf(protocol.InvalidArgument, "the request ID or idempotency key was used for other bytes with the same length=%d and checksum=%v", w.Length, w.Checksum)
 	}
-	return err
+	return missingCount, err
 }
 
 // findOriginalAppend returns the visible record of an earlier attempt of an

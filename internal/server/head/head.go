@@ -52,6 +52,8 @@ type Write struct {
 	arrival time.Time
 	view    *epoch.View
 	claim   *claim
+	// missingCopyCount members of view have not confirmed their copy of the original.
+	missingCopyCount int
 }
 
 // Handle verifies an authorized write and replies to it asynchronously. It does not block.
@@ -177,7 +179,7 @@ func (w *Write) ReleasePayload() {
 	w.Request.ReleaseBody()
 }
 
-// Complete implements replication.Waiter. entry is held by every member of w.view.
+// Complete implements replication.Waiter. entry is held by all but w.missingCopyCount members of w.view.
 func (w *Write) Complete(entry *record.Entry, err error) {
 	w.head.claims.release(w.claim)
 	switch {
@@ -192,17 +194,17 @@ func (w *Write) Complete(entry *record.Entry, err error) {
 	case w.isForwardedBy(entry):
 		w.Request.Fail(newForwardError(w.view.Projection.Chain, uint32(entry.Offset)))
 	case entry.Kind == record.KindRedirect && w.Kind == record.KindAppend:
-		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry)))
+		w.Request.Fail(newBoundKeyError(newReceipt(w.view, entry, w.missingCopyCount)))
 	default:
-		receipt := newReceipt(w.view, entry)
+		receipt := newReceipt(w.view, entry, w.missingCopyCount)
 		w.head.Appends.Record(entry.PayloadBytes(), w.head.Runtime.Now().Sub(w.arrival))
 		var storage [256]byte
 		w.Request.Reply(receipt.Append(storage[:0]), nil)
 	}
 }
 
-func newReceipt(view *epoch.View, entry *record.Entry) protocol.Receipt {
-	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(view.Projection.Members)}
+func newReceipt(view *epoch.View, entry *record.Entry, missingCount int) protocol.Receipt {
+	receipt := protocol.Receipt{File: entry.Name, Offset: entry.Offset, Length: entry.Length, Checksum: entry.Checksum, Copies: len(view.Projection.Members) - missingCount}
 	if entry.Kind == record.KindRedirect {
 		receipt.Copies = minimumCopies // Only the blob's chain knows the number.
 	}

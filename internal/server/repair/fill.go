@@ -89,7 +89,12 @@ func (r *Repairer) fillTarget(target protocol.LogRange, mode fillMode) (err erro
 }
 
 // AnswerFill is Fill, unless a pack or the metadata of the batch has the one record that request needs.
-func (r *Repairer) AnswerFill(request protocol.FillRequest) error {
+func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
+	defer func() {
+		if errors.Is(err, storage.ErrNoSpace) {
+			err = protocol.Errorf(protocol.NoSpace, "%s: %v", r.Name, err)
+		}
+	}()
 	if request.Payload != (rangeset.Range{}) && r.Store.HasArchivedRecord(request.Log, request.Range, request.Payload) {
 		return nil
 	}
