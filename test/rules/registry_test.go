@@ -11,7 +11,7 @@ import (
 // memoryRegistry is the state of the registry's quorum. Entry number n is at index n-1.
 type memoryRegistry struct {
 	streams map[string][]registry.Entry
-	// beforeAppend, unless nil, runs once, before a server's next compare-and-swap.
+	// beforeAppend, unless nil, runs once, before a server's next compare-and-swap of a new entry.
 	beforeAppend func(entry registry.Entry)
 	// latency is added to each call. busyDuration is the sum of all calls' durations.
 	latency, busyDuration time.Duration
@@ -70,7 +70,7 @@ func (c registryClient) Append(stream string, entry registry.Entry, _ time.Durat
 	if c.isFull {
 		return false, errors.New("database space exceeded")
 	}
-	if hook := c.beforeAppend; hook != nil {
+	if hook := c.beforeAppend; hook != nil && entry.Number > uint64(len(c.streams[stream])) {
 		c.beforeAppend = nil
 		hook(entry)
 	}

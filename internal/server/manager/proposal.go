@@ -114,16 +114,26 @@ func (p *proposal) appendProjection(projection *cluster.Projection) (isStored bo
 	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, topology.RegistryTimeout)
 }
 
-// checkRegistryWrite keeps a working epoch unsealed while the registry answers reads but refuses writes,
+// checkRegistryWrite keeps the epoch unsealed while the registry answers reads but refuses writes,
 // as at its quota. Appending the current epoch again changes nothing, and is refused like a commit.
+// A required change is checked too, because its reason may be transient and a seal is permanent.
 func (p *proposal) checkRegistryWrite() error {
-	if !p.plan.IsOptional {
+	// Seal leaves a one-member epoch serving, and an epoch whose members have all restarted cannot resume.
+	if p.base.Projection == nil || !p.base.Projection.IsWritable() || !slices.ContainsFunc(p.plan.Reporters, p.isMemberProcess) {
 		return nil
 	}
 	if _, err := p.appendProjection(p.base.Projection); err != nil {
 		return fmt.Errorf("the registry takes no writes: %w", err)
 	}
 	return nil
+}
+
+// isMemberProcess reports whether base names the last known process of the server called name.
+func (p *proposal) isMemberProcess(name string) bool {
+	if peer := p.Topology.Snapshot().FindPeer(name); peer != nil {
+		return p.base.Projection.HasProcess(name, peer.LastHeartbeat().Incarnation)
+	}
+	return p.base.Projection.HasProcess(name, p.Incarnation)
 }
 
 // restrictGrants freezes slots only behind final seals, so that what the chain holds of them never changes.

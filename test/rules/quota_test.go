@@ -1,0 +1,23 @@
+package rules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestP5RequiredChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		first := s.appendBlob("first")
+		s.registry.isFull = true
+		member.filterFrame = func(protocol.Type, string, []byte) bool { return false }
+		s.sleep(8 * time.Second)
+		member.filterFrame = nil
+		s.sleep(observationDuration)
+		s.sendRead(first).expectData("first")
+		s.sendRead(s.appendBlob("at the quota")).expectData("at the quota")
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+	})
+}
