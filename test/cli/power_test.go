@@ -38,7 +38,9 @@ func (s *shell) mountDisk() (cutPower func()) {
 		testutil.RequireNoError(s, errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, withoutLogFlush), root.Close()))
 		// A process that another test is starting may hold a descriptor for a moment.
 		testutil.WaitUntil(s, "the disk is unmounted", func() error { return unix.Unmount(directory, 0) })
-		testutil.RequireNoError(s, mount())
+		// Another mount namespace may keep the shut-down filesystem, which a mount of the same file would share.
+		content, err := os.ReadFile(image)
+		testutil.RequireNoError(s, errors.Join(err, os.Remove(image), os.WriteFile(image, content, 0o600), mount()))
 	}
 }
 

@@ -19,9 +19,9 @@ import (
 )
 
 // waitUntilLoaded repeats a step of the rotation until every node has loaded its files.
-func waitUntilLoaded(c *deploymenttest.Cluster, step string) {
+func waitUntilLoaded(c *deploymenttest.Cluster, arguments ...string) {
 	c.WaitUntil(func() error {
-		if output := c.Run("admin", "rotate-authority", step); !strings.Contains(output, "every node has loaded") {
+		if output := c.Run(append([]string{"admin", "rotate-authority"}, arguments...)...); !strings.Contains(output, "every node has loaded") {
 			return errors.New(output)
 		}
 		return nil
@@ -64,7 +64,7 @@ func TestRotationRevokesCertificateUnderLoad(t *testing.T) {
 	load := c.StartLoad()
 	c.ExpectFailure("have not loaded", "admin", "rotate-authority", "switch")
 	c.RestartHosts(load)
-	waitUntilLoaded(c, "start")
+	waitUntilLoaded(c, "start", "--keep-tokens")
 	waitUntilLoaded(c, "switch")
 	expectCertificateAccepted(t, c, oldCertificate, true)
 	c.Run("admin", "rotate-authority", "finish")
