@@ -37,6 +37,7 @@ var openBugs = []bug{
 	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
 	{id: "storage-13", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
 	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
+	{id: "storage-15", unreproduced: "seed 18 of TestArchiveSeedsUntilAViolation showed it at commit 328eceb, and no longer does"},
 
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
@@ -44,20 +45,23 @@ var openBugs = []bug{
 
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
+	{id: "guard-1", script: "guard_absent_archive_disk_cancels_format"},
+	{id: "guard-2", script: "guard_reinstalled_chain_blocks_former_slots"},
+	{id: "guard-3", script: "guard_destroyed_chain_blocks_add_chain"},
+	{id: "guard-5", script: "guard_init_omits_listed_disks"},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
-	{id: "upgrade-13", script: "upgrade_add_chain_of_old_servers", needs: "40110fd"},
 	{id: "K8", unreproduced: "no script has been written"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
 	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
+	{id: "ledger-1", script: "ledger_slow_link_seal_extension", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
-	{id: "core-1", script: "core_handover_to_chain_without_registry", isDeterministic: true},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
-	{id: "names-4", script: "names_handover_stalls_without_registry"},
-	{id: "names-5", script: "names_repeated_key_needs_space_on_every_member", isDeterministic: true, isSlow: true, needs: "tmpfs"},
+	{id: "names-4", unreproduced: "this remainder was found by reading the code"},
+	{id: "names-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "names-8", script: "names_keyed_appends_ignore_weight", isDeterministic: true},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
 	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
@@ -69,6 +73,7 @@ var openBugs = []bug{
 	{id: "reply-5", script: "reply_upgrade_fails_repeated_put", isDeterministic: true, isSlow: true, needs: "b6cd9d4 modules"},
 	{id: "gateway-10", unreproduced: "this remainder was inferred from the source of the AWS CLI"},
 	{id: "connector-3", unreproduced: "this remainder was found by reading the code"},
+	{id: "block-1", script: "block_full_disk_repeats_blobs", needs: "tmpfs"},
 	{id: "transfer-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "connector-10", script: "connector_s3_long_directory_marker_refused", isDeterministic: true},
 	{id: "connector-11", script: "connector_s3fs_outage_reads_as_absence", isSlow: true, needs: "s3fs"},
@@ -77,14 +82,11 @@ var openBugs = []bug{
 
 	// Tokens
 	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
+	{id: "guard-4", script: "guard_superseded_fork_restores_revoked_token"},
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
 	{id: "K21", unreproduced: "it was seen once, and did not repeat"},
 
 	// Status and usage
-	{id: "names-6", script: "names_http_usage_misses_acknowledged_write"},
-	{id: "names-9", script: "names_usage_from_lagging_member", needs: "iptables"},
-	{id: "names-12", script: "names_filtered_usage_hides_truncation", isDeterministic: true},
-	{id: "public-6", script: "public_clock_step", argument: "usage", isDeterministic: true, needs: "vdso"},
 	{id: "status-3", script: "status_two_copies_on_stopped_chain", isDeterministic: true},
 	{id: "status-4", script: "status_free_space_counted_twice", isDeterministic: true, needs: "tmpfs"},
 	{id: "status-5", script: "status_padding_counts_as_stored", isDeterministic: true},

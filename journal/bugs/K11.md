@@ -1,0 +1,18 @@
+# K11: After a pause of all servers at 90% load, appends are late (open)
+
+Found by `scenario pause-all`. On a dedicated machine, with two or three cases at once, `disks-2s` broke P5 in 13 of 33 runs.
+The slowest appends often still took 2 s when the median had fallen to 0.5 s.
+
+**One cause.** A queued append should join a second chain's queue after 0.4 s. If no receipt precedes its first look at the queue, or its
+client's backlog is still small, `addDueStandbys` lets it sleep for 1 s instead.
+
+**Failed attempts.** None is in the product.
+
+| Change | Runs of 9 that broke P5 | Without it | `TestBacklogDoesNotPollDuringAPause` |
+| --- | --- | --- | --- |
+| Join delays of 0.2 and 0.3 s | 2 | 4 | Not run |
+| Wake when the second queue is due, then every 0.2 s for a second | 0 | 3 | 8,236 waits, the limit is 6,000 |
+| The same, but repeat only while the queue advances | 1 | 3 | 6,243 waits |
+
+**Not tried.** The window could wake its due waiters when a receipt arrives, which costs nothing during a pause. Serving the oldest
+append first at the head needs its age in the request. `cpu-2s` has no new result: six runs were stopped unfinished after 110 s.
