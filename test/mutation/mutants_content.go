@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/compare.go", "return hasLostBlock, unproven", "_ = unproven; return hasLostBlock, nil"},
 	}},
 	{"R4", "A lost block gets a receipt without being restored", nameScript("TestR4RepeatedKeyRestoresALostBlock"), []edit{
-		{"server/head/compare.go", "if !hasLostBlock {", "if true || !hasLostBlock {"},
+		{"server/head/compare.go", "if !hasLostBlock {", "if hasLostBlock {\nreturn 0, nil\n}\nif !hasLostBlock {"},
 	}},
 	{"R4", "A lost record blocks the other keys of its batch", nameScript("TestR4BlobsOfOneBatchAreRestoredOneAtATime"), []edit{
 		{"server/head/compare.go", "errors.Is(err, protocol.DataLost) && len(payload) > 0", "false"},
