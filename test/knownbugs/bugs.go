@@ -41,6 +41,9 @@ var openBugs = []bug{
 
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
+	{id: "block-3", script: "block_waiver_hides_intact_object", isSlow: true},
+	{id: "repair-3", unreproduced: "no script has been written for this remainder"},
+	{id: "block-2", script: "block_repeat_in_damaged_pack_unavailable", isSlow: true},
 	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 
 	// Registry, servers and upgrades
