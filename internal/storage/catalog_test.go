@@ -1,6 +1,9 @@
 package storage_test
 
 import (
+	"errors"
+	"math"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -102,6 +105,46 @@ func TestLackOfDescriptorsFailsNoDiskAndMarksNoDamage(t *testing.T) {
 		waitForBackgroundTasks()
 		if actual := m.findFiles("catalog-"); !slices.Equal(actual, original) || len(m.State(log.id).Damaged) > 0 {
 			m.t.Errorf("catalog files = %q, damaged = %v; expected %q and no damage", actual, m.State(log.id).Damaged, original)
+		}
+	})
+}
+
+func TestResourceShortageDuringAScanMarksNoDamage(t *testing.T) {
+	for cause, operation := range map[error]memoryfilesystem.Operation{syscall.EMFILE: memoryfilesystem.OperationOpen, syscall.ENOMEM: memoryfilesystem.OperationRead} {
+		for _, isIndexDamaged := range []bool{false, true} {
+			runMachine(t, 1, func(m *machine) {
+				expected, log := m.startWithLog()
+				if isIndexDamaged {
+					m.disks.Delete(m.findFiles(`\.idx$`)[0])
+				}
+				m.setFault(failMatching(`\.log$`, cause, math.MaxInt, operation))
+				if _, err := m.Verify(diskqueue.Scrub, log.id, log.batches[0].Range()); !errors.Is(err, cause) {
+					m.t.Errorf("Verify = %v, expected %v", err, cause)
+				}
+				waitForBackgroundTasks()
+				m.clearFault()
+				waitForBackgroundTasks()
+				if actual := m.State(log.id).Damaged; len(actual) > 0 {
+					m.t.Fatalf("after %v with is_index_damaged=%t: damaged = %v, expected nothing", cause, isIndexDamaged, actual)
+				}
+				m.check(expected.compare(m.Store))
+			})
+		}
+	}
+}
+
+func TestResourceShortageDuringRecoveryCountsNoChecksumError(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		expected, _ := m.startWithLog()
+		m.kill()
+		m.disks.Delete(filepath.Dir(m.findFiles("catalog-")[0]))
+		m.setFault(failMatching(`\.idx$`, syscall.EMFILE, math.MaxInt, memoryfilesystem.OperationOpen))
+		m.start()
+		m.clearFault()
+		waitForBackgroundTasks()
+		m.checkComplete(expected)
+		if actual := m.Health().ChecksumErrors; actual != 0 {
+			m.t.Errorf("checksum_errors = %d, expected 0", actual)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
@@ -82,7 +83,10 @@ func (s *Store) maintainExtent(e *extent) error {
 		}
 		encoded = e.builder.Encode()
 	case isIndexSuspect && isUsable:
-		encoded = s.rebuildIndexIfDamaged(view)
+		var err error
+		if encoded, err = s.rebuildIndexIfDamaged(view); err != nil {
+			return err
+		}
 	}
 	if encoded != nil {
 		if err := s.writeIndex(view.Segment, view.Range, encoded); err != nil {
@@ -125,39 +129,52 @@ func readIndex(view segment.Slice) (encoded []byte, summary *index.Summary, err 
 }
 
 // rebuildIndexIfDamaged returns a new index file. It returns nil if the present one is
-// valid, or if the log is damaged too, in which case Restore writes the index.
-func (s *Store) rebuildIndexIfDamaged(view extentView) []byte {
+// valid, or if the log is damaged too, in which case Restore writes the index. It fails only if a read was inconclusive.
+func (s *Store) rebuildIndexIfDamaged(view extentView) ([]byte, error) {
 	_, _, err := readIndex(view.Slice)
 	if err == nil {
 		// A cached descriptor may belong to a file that was replaced.
 		s.files.Invalidate(segment.FileKey{Segment: view.Segment, Index: view.Range})
 		s.withMutex(func() { s.setIndexLost(view.extent, false) })
-		return nil
+		return nil, nil
 	}
-	if filesystem.IsResourceShortage(err) {
-		return nil // The next read that fails repeats the check.
+	if disk.IsInconclusive(err) {
+		return nil, err
 	}
 	var isKnownDamaged bool
 	s.withMutex(func() { isKnownDamaged = view.extent.needsRestoredIndex && len(view.extent.damaged) > 0 })
 	if isKnownDamaged {
-		return nil
+		return nil, nil
 	}
-	s.checksumErrors.Add(1)
-	s.logger.Warn("rebuilding a damaged index", "path", view.Segment.IndexPath(view.Range), "error", err)
 	builder := index.NewBuilder(view.Segment.Log, view.Start)
 	scanner := segment.NewScanner(view.Slice)
 	defer scanner.Close()
+	if disk.IsInconclusive(scanner.Err) {
+		return nil, scanner.Err
+	}
+	s.reportIndexDamage("rebuilding a damaged index", view.Segment.IndexPath(view.Range), err)
 	for found := range scanner.ScanRange(view.Range) {
+		if disk.IsInconclusive(scanner.Err) {
+			return nil, scanner.Err
+		}
 		if !found.IsIntact {
 			s.markDamaged(view, found.Range)
 		}
 		if found.Batch == nil {
 			s.markIndexLost(view)
-			return nil
+			return nil, nil
 		}
 		builder.Add(found.Batch)
 	}
-	return builder.Encode()
+	return builder.Encode(), nil
+}
+
+// reportIndexDamage counts and logs the index at path, whose read failed with cause, if that shows damage.
+func (s *Store) reportIndexDamage(message, path string, cause error) {
+	if isDamage(cause) {
+		s.checksumErrors.Add(1)
+		s.logger.Warn(message, "path", path, "error", cause)
+	}
 }
 
 // suspectIndex has the index file of an extent checked, and rebuilt if it is damaged.

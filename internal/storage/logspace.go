@@ -165,7 +165,7 @@ func (a *archiver) moveExtent(e *extent, job *archiveJob) error {
 	_, err := r.replaceSegment(job.disk)
 	r.scanner.Close()
 	a.unlockExtent(e)
-	if r.scanner.HasUnreadBytes {
+	if r.scanner.HasUnreadBytes && isDamage(r.scanner.Err) {
 		a.markRangesDamaged(view, r.remaining)
 	}
 	a.reclaimLog(view.Segment.Disk, view.Segment.Log, verifiedCopies{})

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -104,7 +103,7 @@ func (s *Store) readPackContent(requester diskqueue.Requester, run index.Run, de
 
 // isDamage reports whether err, the result of a read, says something about the stored bytes.
 func isDamage(err error) bool {
-	return err != nil && !filesystem.IsResourceShortage(err) && !diskqueue.IsRefusal(err)
+	return err != nil && !disk.IsInconclusive(err)
 }
 
 // suspectBlocks verifies a range of a pack's file in the background, unless the pack is being examined.

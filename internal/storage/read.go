@@ -6,12 +6,12 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
-	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
@@ -186,7 +186,7 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 			clear(result.Bytes[offset-r.Start : view.End-r.Start])
 		case !view.IsReadable:
 			clear(result.Bytes[offset-r.Start : min(end, view.End)-r.Start])
-		case filesystem.IsResourceShortage(err):
+		case disk.IsInconclusive(err):
 			result.Release()
 			return nil, err
 		case err != nil:

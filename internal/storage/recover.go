@@ -134,8 +134,7 @@ func (s *Store) adoptPack(handle *catalog.Handle, file segment.Segment) {
 	}
 	summary, damaged, err := readSummary(extentView{Slice: segment.Slice{Range: file.PackID().Range, Segment: file, IsReadable: true}, isPack: true})
 	if err != nil {
-		s.checksumErrors.Add(1)
-		s.logger.Warn("indexing a pack whose summary is damaged", "path", file.Path(), "error", err)
+		s.reportIndexDamage("indexing a pack whose summary is damaged", file.Path(), err)
 		return
 	}
 	table := s.lockLog(file.Log)
@@ -208,8 +207,7 @@ func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) 
 	}
 	_, summary, err := readIndex(view.Slice)
 	if err != nil {
-		s.checksumErrors.Add(1)
-		s.logger.Warn("rebuilding a damaged index", "path", e.segment.IndexPath(e.Range), "error", err)
+		s.reportIndexDamage("rebuilding a damaged index", e.segment.IndexPath(e.Range), err)
 		return
 	}
 	if s.adoptExtent(handle, e, summary) && storedEnd < e.End {

@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 		{"storage/disk/monitor.go", "max(d.stalledTickCount, d.hungQueueTickCount)", "d.stalledTickCount"},
 	}},
 	{"R18", "A refused read marks its batch as damaged", nameScript("TestR18ReadsOfAHungDiskGoToAPeer"), []edit{
-		{"server/lookup/payload.go", "!diskqueue.IsRefusal(readError) && ", ""},
+		{"server/lookup/payload.go", "!disk.IsInconclusive(readError)", "!disk.IsInconclusive(nil)"},
 	}},
 	{"R18", "A request cannot leave a hung archive disk", nameScript("TestR18HungArchiveDiskFailsNoReadAndNoAppend"), []edit{
 		{"storage/diskqueue/detach.go", "q.isArchive.Store(true)", "q.isArchive.Store(false)"},

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -61,7 +62,7 @@ func (f *Finder) completeBlocks(requester diskqueue.Requester, read storage.Payl
 	if refusal := convertRefusal(readError); refusal != nil {
 		return refusal
 	}
-	if !diskqueue.IsRefusal(readError) && f.Store.State(location.Log).Indexed.Contains(location.Batch) {
+	if !disk.IsInconclusive(readError) && f.Store.State(location.Log).Indexed.Contains(location.Batch) {
 		f.Store.ReportDamage(location.Log, location.Batch)
 	}
 

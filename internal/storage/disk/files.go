@@ -26,6 +26,11 @@ func RetryTransient[Result any](operation func() (Result, error)) (result Result
 // IsAbsent reports whether err says that a file, or a range of it, does not exist.
 func IsAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) }
 
+// IsInconclusive reports whether err, the error of a read, says nothing about the stored bytes.
+func IsInconclusive(err error) bool {
+	return filesystem.IsResourceShortage(err) || diskqueue.IsRefusal(err)
+}
+
 // Bind returns the disk's filesystem for the server's own work of class, which waits for its
 // turn and is never refused.
 func (d *Disk) Bind(class diskqueue.Class) filesystem.FileSystem {

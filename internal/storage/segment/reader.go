@@ -60,9 +60,6 @@ func (r *Reader) ReadDevice(destination []byte, offset uint64) error {
 func (r *Reader) Verify(starts rangeset.Range, onDamage func(rangeset.Range)) (next uint64, err error) {
 	scanner := NewScanner(r.Slice)
 	defer scanner.Close()
-	if filesystem.IsResourceShortage(scanner.Err) {
-		return starts.Start, scanner.Err
-	}
 	for found := range scanner.ScanRange(starts) {
 		if found.Start == starts.Start && found.Batch == nil {
 			// A cursor from a client or from another history may be inside a batch.
@@ -70,12 +67,21 @@ func (r *Reader) Verify(starts rangeset.Range, onDamage func(rangeset.Range)) (n
 				return r.Verify(rangeset.Range{Start: start, End: starts.End}, onDamage)
 			}
 		}
+		if disk.IsInconclusive(scanner.Err) {
+			return starts.Start, scanner.Err
+		}
 		next = found.End
 		if !found.IsIntact {
 			onDamage(found.Range)
 		}
 	}
-	if scanner.file != nil && r.syncFileSize(scanner.file) != nil {
+	if scanner.file != nil {
+		err = r.syncFileSize(scanner.file)
+	}
+	if disk.IsInconclusive(err) {
+		return starts.Start, err
+	}
+	if err != nil {
 		onDamage(rangeset.Range{Start: starts.Start, End: next})
 	}
 	return next, nil

@@ -35,7 +35,7 @@ type Scanner struct {
 	view Slice
 	// file is nil if it could not be opened.
 	file filesystem.File
-	// Err is the latest lasting error. The bytes that it affects read as zeros.
+	// Err is the first error for which disk.IsInconclusive holds, or else the latest lasting one. The bytes that it affects read as zeros.
 	Err error
 	// HasUnreadBytes is true if bytes that may exist could not be read.
 	HasUnreadBytes bool
@@ -100,7 +100,9 @@ func (c *Scanner) Read(destination []byte, offset uint64) {
 	switch {
 	case err == nil:
 	case disk.IsAbsent(err) || len(destination) <= isolationBytes:
-		c.Err = err
+		if !disk.IsInconclusive(c.Err) {
+			c.Err = err
+		}
 		c.HasUnreadBytes = c.HasUnreadBytes || !disk.IsAbsent(err)
 		clear(destination[count:])
 		if disk.IsAbsent(err) {
