@@ -23,7 +23,6 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "local-4", script: "local_foreign_segment_truncated", needs: "tmpfs"},
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
-	{id: "storage-5", script: "storage_descriptor_shortage_counts_as_damage"},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
 	{id: "public-7", script: "public_read_only_disk", isDeterministic: true, needs: "loop"},
