@@ -2,9 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
@@ -42,11 +45,64 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 	defer r.scanner.Close()
 	r.scanner.Patch = segment.Patch{Range: rangeset.Range{Start: position, End: position + uint64(len(data))}, Data: data}
 	remaining, err := r.replaceFile()
+	if errors.Is(err, ErrNoSpace) && !view.Segment.IsPack() && view.Segment.Disk.IsUsable() {
+		err = r.patchInPlace(batchRange)
+	}
 	if err == nil && view.isPack && len(remaining) > 0 {
 		err = fmt.Errorf("a pack is replaced only as a whole, and no valid copy of %v is here", remaining)
 	}
 	if err != nil {
 		return fmt.Errorf("patch range %v of log %v: %w", r.scanner.Patch.Range, log, err)
+	}
+	return nil
+}
+
+// patchInPlace overwrites the blocks of the batch at batchRange that the scanner's patch changes. A torn write can
+// destroy a whole block, so it first stores the batch in the margin of a disk, as an unused segment that restores search.
+func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
+	s := r.store
+	target, class := r.view.Segment, r.view.Requester.Class
+	stored, err := target.Read(batchRange)
+	if err != nil {
+		return err
+	}
+	defer stored.Release()
+	patched := buffer.Copy(stored.Bytes)
+	defer patched.Release()
+	copy(patched.Bytes[r.scanner.Patch.Start-batchRange.Start:], r.scanner.Patch.Data)
+	selected := s.disks.Select(batchRange.Length())
+	if selected == nil {
+		return ErrNoSpace
+	}
+	backup := segment.New(s.runtime, selected, target.Log, batchRange.Start, target.Generation()+1)
+	if err := writeSegmentFile(class, backup, func(file filesystem.File) error {
+		return overwriteRanges(selected, class, file, patched, 0, rangeset.Set{{End: batchRange.Length()}})
+	}); err != nil {
+		return err
+	}
+	// Unsynced blocks read as intact after a restart, so the catalog records the damage first.
+	s.markDamaged(r.view, batchRange)
+	if err := s.publishExtent(r.view.extent, nil); err != nil {
+		return err
+	}
+	file, err := target.OpenForUpdate(class, target.Path())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	fileOffset := batchRange.Start - target.Start
+	if err := overwriteRanges(target.Disk, class, file, patched, fileOffset, findDifferentBlocks(stored.Bytes, patched.Bytes, fileOffset)); err != nil {
+		return err
+	}
+	if err := target.Disk.TrackWrite(class, 0, file.Sync); err != nil {
+		return err
+	}
+	if !s.holdsBytes(r.view, batchRange, batchRange.Start, patched.Bytes) {
+		return errNeedsNewFile
+	}
+	s.removeFile(segment.FileKey{Segment: backup})
+	if repaired := (rangeset.Set{batchRange}); r.readsBackIntact(repaired) {
+		s.clearDamage(r.view.extent, repaired)
 	}
 	return nil
 }
