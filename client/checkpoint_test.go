@@ -153,8 +153,15 @@ func TestResumedUploadFindsBlobsWithoutReceipts(t *testing.T) {
 				}
 				lines = checkpoint.copyLines()
 			}
-			// These appends make the servers forget every acknowledged request ID.
-			stageContent(t, c, prefix+"/later/"+name, client.GenerateBytes(200*smallBlobBytes))
+			// These appends make the servers forget every acknowledged request ID. Writer IDs differ by name, so they use the same one.
+			laterLines := stageContent(t, c, prefix+"/"+name, client.GenerateBytes(200*smallBlobBytes))
+			for line := range bytes.FieldsSeq(lines) {
+				// In hexadecimal, the writer follows the kind, the offset 0, the key and the tag.
+				const writerStart, writerDigits = 2 * (1 + 1 + 16 + 16), 2 * 16
+				if writer := line[writerStart:][:writerDigits]; bytes.Contains(laterLines, writer) {
+					t.Errorf("later appends use writer %s, and so acknowledge its request without a recorded receipt", writer)
+				}
+			}
 			if actual := resumeUpload(t, c, prefix+"/"+name, testCase.content, lines); actual != testCase.expected {
 				t.Errorf("sent bytes = %d, expected %d", actual, testCase.expected)
 			}
