@@ -220,7 +220,8 @@ func listLossCommands(chain *cluster.Chain, pending []string, reports map[string
 			continue
 		}
 		for _, disk := range report.Disks {
-			if (disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed) && !slices.Contains(server.LostDisks, disk.ID) {
+			// A directory without an identity has no ID to declare.
+			if disk.ID != "" && (disk.State == protocol.DiskMissing || disk.State == protocol.DiskFailed) && !slices.Contains(server.LostDisks, disk.ID) {
 				commands = append(commands, fmt.Sprintf("chainstore admin declare-lost disk %s %s --accept-data-loss", name, disk.ID))
 			}
 		}

@@ -93,6 +93,8 @@ type blobOutput struct {
 	// mutex guards the other fields. It is not held during a write, which a consumer can block.
 	mutex    sync.Mutex
 	position client.Position
+	// savedBytes is the end of the last blob in the position file.
+	savedBytes int64
 	// saveTimer is nil unless position has unsaved blobs.
 	saveTimer *time.Timer
 	// saveError is the first failure to save the position.
@@ -221,18 +223,23 @@ func (o *blobOutput) commitBlobs() error {
 	if o.saveError == nil {
 		o.saveError = o.savePosition()
 	}
+	if o.saveError == nil {
+		o.savedBytes = o.completeBytes
+	}
 	return o.saveError
 }
 
 // close flushes the output and saves the position, also after a failed write.
 func (o *blobOutput) close() error {
-	return cmp.Or(o.buffered.Flush(), o.truncateTornBlob(), o.commitBlobs())
+	// On a full disk, the torn blob's space may be what the position file needs.
+	err := cmp.Or(o.buffered.Flush(), o.truncateOutput(o.completeBytes), o.commitBlobs())
+	return cmp.Or(err, o.truncateOutput(o.savedBytes))
 }
 
-// truncateTornBlob removes a partly written blob from the end of a file, since the next run writes all of it.
-func (o *blobOutput) truncateTornBlob() error {
-	tornBytes := o.writtenBytes - o.completeBytes
-	if o.storedFile == nil || o.positionPath == "" || tornBytes == 0 {
+// truncateOutput removes from the end of a file what this run wrote after its first keptBytes, since the next run writes that again.
+func (o *blobOutput) truncateOutput(keptBytes int64) error {
+	removedBytes := o.writtenBytes - keptBytes
+	if o.storedFile == nil || o.positionPath == "" || removedBytes == 0 {
 		return nil
 	}
 	offset, seekError := o.storedFile.Seek(0, io.SeekCurrent)
@@ -240,9 +247,10 @@ func (o *blobOutput) truncateTornBlob() error {
 	if err := cmp.Or(seekError, err); err != nil || info.Size() != offset {
 		return err
 	}
-	if err := o.storedFile.Truncate(offset - tornBytes); err != nil {
+	if err := o.storedFile.Truncate(offset - removedBytes); err != nil {
 		return err
 	}
+	o.writtenBytes = keptBytes
 	// The next run may inherit the same descriptor.
 	_, err = o.storedFile.Seek(0, io.SeekEnd)
 	return err

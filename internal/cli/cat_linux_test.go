@@ -100,6 +100,28 @@ func TestFullOutputEndsWithTheSavedPosition(t *testing.T) {
 	}
 }
 
+func TestOutputEndsWithTheSavedPositionIfSavingFails(t *testing.T) {
+	const savedCount = 3
+	file, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	output := openTestOutput(t, file, false)
+	for index := range savedCount {
+		testutil.RequireNoError(t, output.writeBlob(newOutputBlob(index)))
+	}
+	testutil.RequireNoError(t, errors.Join(output.buffered.Flush(), output.commitBlobs()))
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(output.positionPath)))
+	testutil.RequireNoError(t, output.writeBlob(newOutputBlob(savedCount)))
+	if err := output.close(); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("close = %v, expected the failure to save the position", err)
+	}
+	info, err := file.Stat()
+	testutil.RequireNoError(t, err)
+	if info.Size() != savedCount*outputBlobBytes {
+		t.Errorf("the output has %d bytes, expected %d", info.Size(), savedCount*outputBlobBytes)
+	}
+}
+
 func TestResumedJSONStartsOnANewLine(t *testing.T) {
 	for _, earlier := range []string{`{"file":"came`, "{}\n"} {
 		path := filepath.Join(t.TempDir(), "output")

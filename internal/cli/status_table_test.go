@@ -39,6 +39,8 @@ Problems:
   chain 0: c is repairing, 2.0 GB of 9.0 GB missing, about 90 s left
   chain 1: one member remains, and appends need 2
       Start e on host h5. If that is already done, check the network and the log.
+      Unless a running spare is on a host that this chain does not use, add one:
+      chainstore admin add-spare HOST
   chain 1: d: histories conflict
   chain 1: the seal of epoch 11 is provisional, so listings and new objects may fail; it waits for e
       Start e on host h5, with all disks. That is enough, and loses nothing.

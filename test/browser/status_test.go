@@ -89,11 +89,28 @@ func TestPageOfFrozenServerMarksItselfOutOfDate(t *testing.T) {
 	f.waitForText("body", `^chainstore cluster`)
 }
 
+func TestBackButtonShowsNoOutdatedPage(t *testing.T) {
+	f := startFixture(t, localcluster.Config{Chains: 2})
+	f.openPage(f.URL)
+	f.waitForText(problems, `^✓ healthy`)
+	// This keeps the page out of the back-forward cache, as an eviction would.
+	f.evaluateScript(`navigator.locks.request("page", () => new Promise(() => {})), addEventListener("unload", () => {}), ""`)
+	f.openPage(f.URL + "/?chain=0")
+	f.killNodes("server-3", "server-4", "server-5")
+	f.waitForText(problems, `no response from`)
+
+	// Without a refresh, only the navigation can bring the current state.
+	runAction(f.tab, chromedp.NavigateBack())
+	if actual := f.evaluateScript(`document.querySelector(` + quoteString(problems) + `).innerText`); !strings.Contains(actual, "no response from") {
+		t.Errorf("problems after Back = %q, expected the stopped servers", actual)
+	}
+}
+
 func TestValuesOfSilentChainAreUnknown(t *testing.T) {
 	f := startFixture(t, localcluster.Config{Chains: 2})
 	f.appendBlobs("lab/instrument-%d", 20, 10_000)
 	f.openPage(f.URL)
-	f.waitForText(`.totals`, `Stored 2\.\d MB one copy Free [\d.]+ [MGT]B fullest server \d+% used`)
+	f.waitForText(`.totals`, `Log size 2\.\d MB with headers and padding Free [\d.]+ [MGT]B fullest server \d+% used`)
 	f.saveScreenshot("healthy")
 
 	// The chain shrinks to one member first, which the page must not count once it is gone too.
@@ -101,7 +118,7 @@ func TestValuesOfSilentChainAreUnknown(t *testing.T) {
 	f.waitForText(problems, `one member remains`)
 	f.killNodes("server-3")
 	f.waitForText(problems, `Chain 1 no server answers.* Start server-3 `+host+` and server-4 `+host+` and server-5 `+host)
-	f.waitForText(`.totals`, `Stored unknown at least [\d.]+ [kM]B 1 chain unknown Free unknown .* Repair backlog unknown`)
+	f.waitForText(`.totals`, `Log size unknown at least [\d.]+ [kM]B 1 chain unknown Free unknown .* Repair backlog unknown`)
 	f.waitForText(`tr[data-key="1"]`, `^1 ✕ unavailable unknown .* unknown unknown unknown unknown$`)
 	f.expectNoText("one member remains", "declare-lost")
 	f.saveScreenshot("overview")
@@ -127,7 +144,7 @@ func TestSafeActionComesFirstAndIsEnough(t *testing.T) {
 		return err
 	})
 	f.waitForText(problems, `Start server-1 `+host+` and server-2 `+host+`.*Start server-1 `+host+` and server-2 `+host+`, with all disks\. That is enough.* Only if .*declare-lost server server-1 --accept-data-loss`)
-	f.waitForText(".totals", "Stored unknown")
+	f.waitForText(".totals", "Log size unknown")
 	f.saveScreenshot("advice")
 
 	status := f.runCommand("status")

@@ -41,6 +41,8 @@ type Space struct {
 	TotalBytes, AvailableBytes uint64
 	// IsInMemory is true for a filesystem without a device, whose syncs cost nothing.
 	IsInMemory bool
+	// Filesystem identifies a mounted filesystem among those of all machines. It is empty if unknown.
+	Filesystem string
 }
 
 // FileSystem is safe for concurrent use. A change to a directory is durable only

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -139,7 +140,18 @@ func (OS) MeasureSpace(directory string) (Space, error) {
 		status.Bavail = 0
 	}
 	blockBytes := uint64(status.Bsize)
-	return Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC}, err
+	return Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC, Filesystem: identifyFilesystem(status.Fsid)}, err
+}
+
+var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
+
+// identifyFilesystem qualifies id with the kernel's boot ID, because XFS uses the device number, and cloned disks have equal IDs.
+func identifyFilesystem(id unix.Fsid) string {
+	bootID, err := readBootID()
+	if err != nil || id == (unix.Fsid{}) {
+		return ""
+	}
+	return fmt.Sprintf("%.8s-%08x%08x", bootID, uint32(id.Val[0]), uint32(id.Val[1]))
 }
 
 type osFile struct {

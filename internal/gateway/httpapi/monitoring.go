@@ -38,6 +38,8 @@ func (h *handler) serveStatusPage(x *exchange) error {
 
 func (x *exchange) sendPage(page []byte) error {
 	x.Header.Set("Content-Security-Policy", statuspage.Policy)
+	// The Back button shows a stored page without revalidation, and its script would take it for current.
+	x.Header.Set("Cache-Control", "no-store")
 	return x.SendBody(htmlContentType, page)
 }
 

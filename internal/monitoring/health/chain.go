@@ -161,7 +161,7 @@ func describeFull(c *Chain) []string {
 
 // describeFullWithoutSlots needs no operator. The chains that own the slots report when space runs out everywhere.
 func describeFullWithoutSlots(c *Chain) []string {
-	return describeIf(c.Full && c.SlotCount == 0, "no space for blobs; other chains take its share of new data")
+	return describeIf(c.Full && c.SlotCount == 0, "no space for blobs; if they have space, other chains take its share of new data")
 }
 
 func describeHandoverObstacle(c *Chain) []string {
@@ -195,6 +195,8 @@ func describeSeals(c *Chain) (texts []string) {
 			text += fmt.Sprintf("its members %s were declared lost, and with them every append after log offset %d", joinNames(seal.PendingMembers), seal.Length)
 			text = appendAdvice(text, "Find out from the clients' records what is lost. This lets it read as absent, and its names take other bytes:")
 			text = appendAdvice(text, seal.Commands...)
+		case len(seal.Commands) == 0 && c.hasUnformattedDisk():
+			text = appendAdvice(text+"it waits for "+joinNames(seal.PendingMembers), c.formatSealAdvice(seal))
 		case len(seal.Commands) == 0:
 			text += "every server is heard or declared lost, so a later epoch makes it final"
 		default:
@@ -207,17 +209,17 @@ func describeSeals(c *Chain) (texts []string) {
 	return texts
 }
 
-func (c *Chain) hasTwoMembers() bool {
-	return len(c.Members) > 1 && len(c.Members) < cluster.ReplicaCount
+func (c *Chain) isWritingTwoCopies() bool {
+	return c.Writable && len(c.Members) > 1 && len(c.Members) < cluster.ReplicaCount
 }
 
 func describeMissingMembers(c *Chain) []string {
-	return describeIf(c.hasTwoMembers() && c.IsAnswering(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
+	return describeIf(c.isWritingTwoCopies(), "new appends get %d of %d copies; %s", len(c.Members), cluster.ReplicaCount, formatAbsences(c))
 }
 
 func describeOtherAbsences(c *Chain) []string {
 	absences := formatAbsences(c)
-	return describeIf(!c.hasTwoMembers() && c.IsAnswering() && absences != "", "%s", absences)
+	return describeIf(!c.isWritingTwoCopies() && c.IsAnswering() && absences != "", "%s", absences)
 }
 
 func formatAbsences(c *Chain) string {

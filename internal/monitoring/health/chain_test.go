@@ -64,11 +64,11 @@ func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
 	for expected, modify := range map[string]func(*client.ChainStatus, map[string]*report){
 		"Check that /srv/1 is mounted on host h2, and restart b.": func(c *client.ChainStatus, reports map[string]*report) {
 			c.Alarms = []string{"b: disk is missing"}
-			reports["b"].Disks = []protocol.DiskStatus{{Path: "/srv/1", State: protocol.DiskMissing}}
+			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskMissing}}
 		},
 		"Mount /srv/1 on host h2, and restart b. That is enough": func(c *client.ChainStatus, reports map[string]*report) {
 			c.ProvisionalSeals = []client.ProvisionalSeal{{PendingMembers: []string{"b"}, Commands: []string{"chainstore admin declare-lost"}}}
-			reports["b"].Disks = []protocol.DiskStatus{{Path: "/srv/1", State: protocol.DiskFailed}}
+			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskFailed}}
 		},
 		"Add disks to b on host h2": func(_ *client.ChainStatus, reports map[string]*report) {
 			reports["b"].Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 5}}

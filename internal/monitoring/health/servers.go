@@ -35,24 +35,28 @@ type Server struct {
 	// Role is a member's role, or "absent".
 	Role      string
 	Condition string
-	// MissingBytes and FreeBytes are nil if unknown. Of a server with archive disks, only those count as free.
+	// MissingBytes and FreeBytes are nil if unknown. FreeBytes is the result of sumFreeBytes.
 	MissingBytes, FreeBytes *uint64
 	// Report is nil if the server did not respond.
 	Report *client.ServerStatus
+
+	// hasReplacement is true for a retiring server, even if it is down.
+	hasReplacement bool
 }
 
 // assessServers returns the members in chain order, and then the absent servers.
 func assessServers(status client.ChainStatus, reports map[string]*client.ServerStatus) (servers []Server) {
+	sharerCounts := countDisksByFilesystem(reports)
 	addServer := func(name, role string, missingBytes *uint64, isReachable bool) {
 		var entry client.MapServer
 		if index := slices.IndexFunc(status.MapServers, func(server client.MapServer) bool { return server.Name == name }); index >= 0 {
 			entry = status.MapServers[index]
 		}
 		server := Server{Name: name, Host: cmp.Or(entry.Host, "unknown"), Role: role, MissingBytes: missingBytes, Report: reports[name]}
+		server.hasReplacement = cluster.ServerState(entry.State) == cluster.ServerRetiring
 		server.Condition = server.selectCondition(cluster.ServerState(entry.State), isReachable || server.Report != nil)
 		if server.Report != nil {
-			_, availableBytes := sumClassSpace(server.Report, server.Report.UnarchivedBytes != nil)
-			server.FreeBytes = &availableBytes
+			server.FreeBytes = new(sumFreeBytes(server.Report, sharerCounts))
 		}
 		servers = append(servers, server)
 	}
@@ -99,6 +103,34 @@ func sumClassSpace(report *client.ServerStatus, isArchive bool) (totalBytes, ava
 	return totalBytes, availableBytes
 }
 
+// keepsData reports whether data stays on disk, which is one of report's.
+func keepsData(report *client.ServerStatus, disk *protocol.DiskStatus) bool {
+	return disk.IsArchive == (report.UnarchivedBytes != nil)
+}
+
+// countDisksByFilesystem counts the disks that keep a chain's data.
+func countDisksByFilesystem(reports map[string]*client.ServerStatus) map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, report := range reports {
+		for index := range report.Disks {
+			if disk := &report.Disks[index]; disk.Filesystem != "" && report.Projection != nil && keepsData(report, disk) {
+				counts[disk.Filesystem]++
+			}
+		}
+	}
+	return counts
+}
+
+// sumFreeBytes returns the space for more data on a server. Disks on one filesystem have equal shares of it.
+func sumFreeBytes(report *client.ServerStatus, sharerCounts map[string]uint64) (freeBytes uint64) {
+	for index := range report.Disks {
+		if disk := &report.Disks[index]; keepsData(report, disk) && disk.State != protocol.DiskFull && disk.State != protocol.DiskFailed {
+			freeBytes += disk.AvailableBytes / max(sharerCounts[disk.Filesystem], 1)
+		}
+	}
+	return freeBytes
+}
+
 func (s *Server) formatLocation() string { return s.Name + " on host " + s.Host }
 
 // IsAnswering reports whether any server of the chain responded.
@@ -119,15 +151,21 @@ func (c *Chain) FindStoredBytes() *uint64 {
 // listAdvice returns the safe actions that bring back the chain's servers, the most useful first.
 func (c *Chain) listAdvice() []string {
 	var stopped, drained, others []string
+	hasRunningMember := slices.ContainsFunc(c.Members, func(member client.MemberStatus) bool { return member.Reachable })
 	for _, server := range c.Servers {
-		// A chain that cannot write needs its drained servers too.
-		if server.Condition == ServerDown || server.Condition == ServerDrained && server.Report == nil && !c.Writable && !c.Full {
+		isReplaced := server.Condition == ServerDown && server.hasReplacement
+		// A chain that cannot write needs its drained and replaced servers too.
+		if server.Condition == ServerDown && !isReplaced || (isReplaced || server.Condition == ServerDrained && server.Report == nil) && !c.Writable && !c.Full {
 			stopped = append(stopped, server.formatLocation())
+		} else if isReplaced {
+			others = append(others, server.Name+" has a replacement, and is removed once that has a complete copy.")
 		}
-		switch server.Condition {
-		case ServerDrained:
+		switch {
+		case server.Condition == ServerDrained:
 			drained = append(drained, server.Name)
-		case ServerReturning:
+		case server.Condition == ServerReturning && len(c.Members) > 0 && !hasRunningMember:
+			others = append(others, fmt.Sprintf("%s answers, but needs a member of epoch %d to rejoin.", server.Name, c.Epoch))
+		case server.Condition == ServerReturning:
 			others = append(others, fmt.Sprintf("%s answers, and rejoins by itself. If it stays out for over a minute, read its log on host %s.", server.Name, server.Host))
 		}
 	}
@@ -135,27 +173,44 @@ func (c *Chain) listAdvice() []string {
 		describeIf(len(stopped) > 0, "Start %s. If that is already done, check the network and the log.", strings.Join(stopped, " and ")),
 		others,
 		describeIf(len(drained) > 0, "When the maintenance has ended, run:\nchainstore admin undrain %s", strings.Join(drained, " ")),
+		describeIf(len(c.MapServers) > 0 && len(c.MapServers) < cluster.ReplicaCount, "Unless a running spare is on a host that this chain does not use, add one:\nchainstore admin add-spare HOST"),
 	)
 }
 
-// listUnusableDisks returns the paths of the failed and the missing disks.
-func (s *Server) listUnusableDisks() (paths []string) {
+// listUnusableDisks returns the paths of the failed and the missing disks. Those without an identity are in unformatted.
+func (s *Server) listUnusableDisks() (paths, unformatted []string) {
 	if s.Report == nil {
-		return nil
+		return nil, nil
 	}
 	for _, disk := range s.Report.Disks {
-		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {
-			paths = append(paths, disk.Path)
+		if disk.State != protocol.DiskFailed && disk.State != protocol.DiskMissing {
+			continue
+		}
+		paths = append(paths, disk.Path)
+		if disk.ID == "" {
+			unformatted = append(unformatted, disk.Path)
 		}
 	}
-	return paths
+	return paths, unformatted
+}
+
+func (c *Chain) hasUnformattedDisk() bool {
+	return slices.ContainsFunc(c.Servers, func(server Server) bool {
+		_, unformatted := server.listUnusableDisks()
+		return len(unformatted) > 0
+	})
+}
+
+// formatUnformattedAdvice returns the action for disks without an identity, or else nothing.
+func (s *Server) formatUnformattedAdvice(unformatted []string) string {
+	return strings.Join(describeIf(len(unformatted) > 0, " If %s is a new disk, run `chainstore server --config FILE --format-only` while %s is stopped.", joinNames(unformatted), s.Name), "")
 }
 
 // listDiskAdvice returns the safe action for each server that lacks a disk.
 func (c *Chain) listDiskAdvice() (advice []string) {
 	for _, server := range c.Servers {
-		if paths := server.listUnusableDisks(); len(paths) > 0 {
-			advice = append(advice, fmt.Sprintf("Check that %s is mounted on host %s, and restart %s. If the disk is broken, replace it as the runbook says.", joinNames(paths), server.Host, server.Name))
+		if paths, unformatted := server.listUnusableDisks(); len(paths) > 0 {
+			advice = append(advice, fmt.Sprintf("Check that %s is mounted on host %s, and restart %s. If the disk is broken, replace it as the runbook says.", joinNames(paths), server.Host, server.Name)+server.formatUnformattedAdvice(unformatted))
 		}
 	}
 	return advice
@@ -165,12 +220,12 @@ func (c *Chain) listDiskAdvice() (advice []string) {
 func (c *Chain) formatSealAdvice(seal client.ProvisionalSeal) string {
 	var stopped, actions []string
 	for _, server := range c.Servers {
-		switch paths := server.listUnusableDisks(); {
+		switch paths, unformatted := server.listUnusableDisks(); {
 		case !slices.Contains(seal.PendingMembers, server.Name):
 		case server.Report == nil:
 			stopped = append(stopped, server.formatLocation())
 		case len(paths) > 0:
-			actions = append(actions, fmt.Sprintf("Mount %s on host %s, and restart %s.", joinNames(paths), server.Host, server.Name))
+			actions = append(actions, fmt.Sprintf("Mount %s on host %s, and restart %s.", joinNames(paths), server.Host, server.Name)+server.formatUnformattedAdvice(unformatted))
 		}
 	}
 	if len(stopped)+len(actions) == 0 {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestStoppedEarlierOwnerIsCalledUnreadable(t *testing.T) {
@@ -17,5 +19,57 @@ func TestStoppedEarlierOwnerIsCalledUnreadable(t *testing.T) {
 func TestLostQuorumPromisesNoAppends(t *testing.T) {
 	if actual := findRegistryProblems(nil)[0].Text; !strings.Contains(actual, "until a member fails or restarts") {
 		t.Errorf("problem = %q, expected it to say when a chain stops", actual)
+	}
+}
+
+// joinProblems returns the text of all problems of status.
+func joinProblems(status client.ChainStatus, reports ...client.ServerStatus) (text string) {
+	for _, problem := range AssessChain(status, IndexReports(client.Status{Servers: reports})).Problems {
+		text += problem.Text + "\n"
+	}
+	return text
+}
+
+func TestStatementsHoldInTheChainsState(t *testing.T) {
+	running := []client.MemberStatus{{Name: "a", Reachable: true}, {Name: "b", Reachable: true}}
+	unformatted := client.ServerStatus{Name: "a", Disks: []protocol.DiskStatus{{Path: "/srv/new", State: protocol.DiskMissing}}}
+	for name, testCase := range map[string]struct{ actual, expected, unexpected string }{
+		"stopped members": {
+			joinProblems(client.ChainStatus{Epoch: 2, Members: []client.MemberStatus{{Name: "a"}, {Name: "b"}}, Absent: []string{"c"}}, client.ServerStatus{Name: "c"}),
+			"c answers, but needs a member of epoch 2", "new appends get",
+		},
+		"full with two members": {
+			joinProblems(client.ChainStatus{Epoch: 2, Full: true, Members: running, Absent: []string{"c"}}),
+			"if they have space, other chains", "new appends get",
+		},
+		"replaced server": {
+			joinProblems(client.ChainStatus{Epoch: 2, Writable: true, Members: running, Absent: []string{"c"}, MapServers: []client.MapServer{{}, {}, {Name: "c", State: "retiring"}}}),
+			"c has a replacement", "Start c",
+		},
+		"lost server": {
+			joinProblems(client.ChainStatus{Epoch: 2, Writable: true, Members: running, MapServers: []client.MapServer{{Name: "a"}, {Name: "b"}}}),
+			"chainstore admin add-spare", "Start",
+		},
+		"unformatted disk": {
+			joinProblems(client.ChainStatus{Epoch: 2, Writable: true, Members: running, ProvisionalSeals: []client.ProvisionalSeal{{PendingMembers: []string{"a"}}}}, unformatted),
+			"If /srv/new is a new disk, run `chainstore server --config FILE --format-only`", "a later epoch makes it final",
+		},
+	} {
+		if !strings.Contains(testCase.actual, testCase.expected) || strings.Contains(testCase.actual, testCase.unexpected) {
+			t.Errorf("%s: problems = %q, expected %q and not %q", name, testCase.actual, testCase.expected, testCase.unexpected)
+		}
+	}
+}
+
+func TestFreeSpaceCountsEachFilesystemOnce(t *testing.T) {
+	projection := cluster.NewProjection(cluster.Configuration{})
+	shared := protocol.DiskStatus{State: protocol.DiskHealthy, AvailableBytes: 900, Filesystem: "shared"}
+	reports := IndexReports(client.Status{Servers: []client.ServerStatus{
+		{Name: "a", Projection: projection, Disks: []protocol.DiskStatus{shared, shared, {State: protocol.DiskFull, AvailableBytes: 50}, {State: protocol.DiskHealthy, AvailableBytes: 7}}},
+		{Name: "other chain", Projection: projection, Disks: []protocol.DiskStatus{shared}},
+		{Name: "spare", Disks: []protocol.DiskStatus{shared}},
+	}})
+	if actual := *AssessChain(client.ChainStatus{Members: []client.MemberStatus{{Name: "a"}}}, reports).FreeBytes; actual != 607 {
+		t.Errorf("FreeBytes = %d, expected 607", actual)
 	}
 }

@@ -138,7 +138,7 @@ func (s *Set) Health() Health {
 			state = protocol.DiskFull
 		}
 		health.IsFull = health.IsFull && (!d.isUsableLogDisk() || d.isFull())
-		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, IsArchive: d.IsArchive, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes})
+		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, IsArchive: d.IsArchive, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes, Filesystem: d.space.Filesystem})
 	}
 	return health
 }

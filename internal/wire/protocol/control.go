@@ -172,6 +172,8 @@ type DiskStatus struct {
 	State          DiskState `json:"state"`
 	TotalBytes     uint64    `json:"total_bytes"`
 	AvailableBytes uint64    `json:"available_bytes"`
+	// Filesystem is equal for disks that share their space, also across servers. It is empty if unknown.
+	Filesystem string `json:"filesystem,omitempty"`
 	// IsArchive is true for an archive disk, and false for a log disk.
 	IsArchive bool `json:"is_archive,omitempty"`
 	// ScrubAgeSeconds is the time since the last complete scrub of the disk ended, or since
