@@ -42,7 +42,6 @@ var openBugs = []bug{
 	{id: "block-3", script: "block_waiver_hides_intact_object", isSlow: true},
 	{id: "repair-3", unreproduced: "no script has been written for this remainder"},
 	{id: "block-2", script: "block_repeat_in_damaged_pack_unavailable", isSlow: true},
-	{id: "runbook-13", script: "runbook_unformatted_disk_remedy", isDeterministic: true},
 
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
@@ -75,7 +74,6 @@ var openBugs = []bug{
 	{id: "reply-5", script: "reply_upgrade_fails_repeated_put", isDeterministic: true, isSlow: true, needs: "b6cd9d4 modules"},
 	{id: "gateway-10", unreproduced: "this remainder was inferred from the source of the AWS CLI"},
 	{id: "connector-3", unreproduced: "this remainder was found by reading the code"},
-	{id: "block-1", script: "block_full_disk_repeats_blobs", needs: "tmpfs"},
 	{id: "transfer-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "connector-10", script: "connector_s3_long_directory_marker_refused", isDeterministic: true},
 	{id: "connector-11", script: "connector_s3fs_outage_reads_as_absence", isSlow: true, needs: "s3fs"},
@@ -89,10 +87,5 @@ var openBugs = []bug{
 	{id: "K21", unreproduced: "it was seen once, and did not repeat"},
 
 	// Status and usage
-	{id: "status-3", script: "status_two_copies_on_stopped_chain", isDeterministic: true},
-	{id: "status-4", script: "status_free_space_counted_twice", isDeterministic: true, needs: "tmpfs"},
-	{id: "status-5", script: "status_padding_counts_as_stored", isDeterministic: true},
 	{id: "status-7", unreproduced: "no script has been written"},
-	{id: "status-9", script: "status_no_advice_without_spare", isDeterministic: true},
-	{id: "status-10", unreproduced: "it needs a browser's back-forward cache"},
 }
