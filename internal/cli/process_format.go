@@ -78,8 +78,10 @@ func completeDeferredFormat(config daemon.Config, states directoryStates) error 
 // waitForFormatCheck returns once no format is deferred, or ctx ends.
 // Until the server answers, its chain cannot count its previous disks as lost.
 func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
-	if states := inspectDirectories(config); config.FormatEmpty || !states.isFormatDeferred(config) {
+	if states := inspectDirectories(config); config.FormatEmpty {
 		return states.removeMarkers()
+	} else if !states.isFormatDeferred(config) {
+		return states.removeCanceledMarkers()
 	}
 	store, err := config.OpenRegistry()
 	if err != nil {
@@ -90,7 +92,7 @@ func waitForFormatCheck(ctx context.Context, config daemon.Config) error {
 		err := checkServerIsReplaceable(ctx, config, store)
 		states := inspectDirectories(config)
 		if !states.isFormatDeferred(config) {
-			return states.removeMarkers()
+			return states.removeCanceledMarkers()
 		}
 		if err == nil {
 			return completeDeferredFormat(config, states)

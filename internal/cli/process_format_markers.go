@@ -6,6 +6,7 @@ package cli
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,6 +78,15 @@ func (s directoryStates) isFormatDeferred(config daemon.Config) bool {
 	}
 	lacksMarker := func(directory string) bool { return !s[directory].hasMarker }
 	return isAny(config.Directories, directoryState{hasMarker: true}) && !slices.ContainsFunc(config.ArchiveDirectories, lacksMarker)
+}
+
+// removeCanceledMarkers removes the markers if a disk has content and none. An empty directory may
+// only lack its mount, so it postpones the format to a later start.
+func (s directoryStates) removeCanceledMarkers() error {
+	if !slices.Contains(slices.Collect(maps.Values(s)), directoryState{hasContent: true}) {
+		return nil
+	}
+	return s.removeMarkers()
 }
 
 func (s directoryStates) removeMarkers() (err error) {

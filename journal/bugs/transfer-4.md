@@ -5,5 +5,5 @@
 - **Cause:** An archive directory that was empty, unreadable or hung did not contradict the log's marker.
 - **Fix:** An empty log directory's marker counts only if every archive directory has one too.
 - **Test:** `TestMarkerOfAnEmptyLogDiskNeedsThoseOfAllArchiveDisks`.
-- **Cost:** If an archive disk is absent at the start after a deferred format, `--format-only` must be repeated.
+- **Cost:** If an archive disk is absent at the start after a deferred format, `--format-only` had to be repeated, until the fix of [guard-1](guard-1.md).
 - **Failed attempts:** None.
