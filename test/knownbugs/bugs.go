@@ -45,7 +45,6 @@ var openBugs = []bug{
 
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
-	{id: "guard-1", script: "guard_absent_archive_disk_cancels_format"},
 	{id: "guard-2", script: "guard_reinstalled_chain_blocks_former_slots"},
 	{id: "guard-3", script: "guard_destroyed_chain_blocks_add_chain"},
 	{id: "guard-5", script: "guard_init_omits_listed_disks"},
