@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
 	}},
 	{"R16", "The map is not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
-		{"server/topology/tracker.go", "version < known.MapVersion()", "false && version < known.MapVersion()"},
+		{"server/topology/tracker.go", "committed.Version < known.MapVersion()", "false && committed.Version < known.MapVersion()"},
 	}},
 	{"R16", "A conflict with the registry does not halt the chain", nameScript("TestR16ConflictWithTheRegistryHaltsTheChain"), []edit{
 		{"server/epoch/tracker.go", "t.Halt(err)", ""},

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -23,4 +24,54 @@ func TestR16ForkedMapVersionIsSuperseded(t *testing.T) {
 		waitForMapVersion(forkedVersion + 1)
 		expectEqual(s, "spare delay", s.readMap().SpareDelaySeconds, 2000)
 	})
+}
+
+// revokeToken commits changeCount versions of the map, which revoke tokenID.
+func (s *script) revokeToken(tokenID string, changeCount int, isCompacted bool) {
+	next := s.readMap().Next()
+	next.RevokedTokens = append(next.RevokedTokens, tokenID)
+	if isCompacted {
+		compacted, lists := next.CompactRevocations()
+		s.registry.appendEntry(registry.RevocationStream(lists[0].Name), registry.Entry{Number: 1, Value: lists[0].Encode()})
+		next.RevokedTokens, next.RevocationLists = nil, compacted.RevocationLists
+	}
+	s.changeMap(func(m *cluster.Map) { *m = *next })
+	for range changeCount - 1 {
+		s.changeMap(func(m *cluster.Map) { m.SpareDelaySeconds++ })
+	}
+}
+
+func TestR16ForkedMapKeepsTheRevocationsOfBothBranches(t *testing.T) {
+	t.Parallel()
+	const serverTokenID, registryTokenID = "0000000000000001", "0000000000000002"
+	const serverChangeCount = 2
+	for _, registryChangeCount := range []int{1, 2, 3} {
+		for _, isCompacted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("registry_change_count=%d is_compacted=%t", registryChangeCount, isCompacted), func(t *testing.T) {
+				t.Parallel()
+				runScript(t, func(s *script) {
+					common := s.registry.streams[registry.MapStream]
+					s.revokeToken(serverTokenID, serverChangeCount, isCompacted)
+					for _, m := range s.machines {
+						s.waitUntil("the server refuses the first token", func() bool { return m.server.ClusterMap().IsRevoked(serverTokenID) })
+					}
+					s.registry.streams = map[string][]registry.Entry{
+						registry.MapStream: common, registry.ChainStream(0): s.registry.streams[registry.ChainStream(0)],
+					}
+					s.revokeToken(registryTokenID, registryChangeCount, isCompacted)
+					for _, m := range s.machines {
+						s.waitUntil("the server refuses the second token", func() bool {
+							expectEqual(s, "the first token is revoked", m.server.ClusterMap().IsRevoked(serverTokenID), true)
+							return m.server.ClusterMap().IsRevoked(registryTokenID)
+						})
+					}
+					added := s.addMachine("d")
+					s.sleep(settleDuration)
+					for _, tokenID := range []string{serverTokenID, registryTokenID} {
+						expectEqual(s, "a new server refuses token "+tokenID, added.server.ClusterMap().IsRevoked(tokenID), true)
+					}
+				})
+			})
+		}
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// memoryRegistry is the state of the registry's quorum. Entry number n is at index n-1.
+// memoryRegistry is the state of the registry's quorum. Entry number n is at index n-1, unless a restored map has left a gap.
 type memoryRegistry struct {
 	streams map[string][]registry.Entry
 	// beforeAppend, unless nil, runs once, before a server's next compare-and-swap of a new entry.
@@ -19,8 +19,16 @@ type memoryRegistry struct {
 	isFull bool
 }
 
+func (r *memoryRegistry) findLatestNumber(stream string) uint64 {
+	entries := r.streams[stream]
+	if len(entries) == 0 {
+		return 0
+	}
+	return entries[len(entries)-1].Number
+}
+
 func (r *memoryRegistry) appendEntry(stream string, entry registry.Entry) (isStored bool) {
-	isStored = entry.Number > uint64(len(r.streams[stream]))
+	isStored = entry.Number > r.findLatestNumber(stream)
 	if isStored {
 		r.streams[stream] = append(r.streams[stream], entry)
 	}
@@ -47,7 +55,7 @@ func (c registryClient) LatestNumber(stream string, _ time.Duration) (uint64, er
 	if err := c.waitForQuorum(); err != nil {
 		return 0, err
 	}
-	return uint64(len(c.streams[stream])), nil
+	return c.findLatestNumber(stream), nil
 }
 
 func (c registryClient) Read(stream string, from uint64, limit int, _ time.Duration) ([]registry.Entry, error) {
@@ -70,7 +78,7 @@ func (c registryClient) Append(stream string, entry registry.Entry, _ time.Durat
 	if c.isFull {
 		return false, errors.New("database space exceeded")
 	}
-	if hook := c.beforeAppend; hook != nil && entry.Number > uint64(len(c.streams[stream])) {
+	if hook := c.beforeAppend; hook != nil && entry.Number > c.findLatestNumber(stream) {
 		c.beforeAppend = nil
 		hook(entry)
 	}

@@ -140,6 +140,40 @@ func (m *Map) CompactRevocations() (next *Map, added []*RevocationList) {
 	return next, added
 }
 
+// FindMissingRevocations returns the token IDs and list names of other that m lacks. There are none
+// if m descends from other. The lists of m must be attached, and other may be nil.
+func (m *Map) FindMissingRevocations(other *Map) (tokenIDs, listNames []string) {
+	if other == nil {
+		return nil, nil
+	}
+	isRecent := make(map[string]bool, len(m.RevokedTokens))
+	for _, tokenID := range m.RevokedTokens {
+		isRecent[tokenID] = true
+	}
+	tokenIDs = slices.DeleteFunc(slices.Clone(other.RevokedTokens), func(tokenID string) bool {
+		return isRecent[tokenID] || m.isInList(parseHex(tokenID, tokenIDBytes))
+	})
+	listNames = slices.DeleteFunc(slices.Clone(other.RevocationLists), func(name string) bool { return slices.Contains(m.RevocationLists, name) })
+	return tokenIDs, listNames
+}
+
+// HasRevocationsOf reports whether FindMissingRevocations finds nothing.
+func (m *Map) HasRevocationsOf(other *Map) bool {
+	tokenIDs, listNames := m.FindMissingRevocations(other)
+	return len(tokenIDs) == 0 && len(listNames) == 0
+}
+
+// MergeRevocations returns the successor of m that also has the revocations and the
+// MinimumFormat of other, a map of another branch. The lists of m must be attached.
+func (m *Map) MergeRevocations(other *Map) *Map {
+	tokenIDs, listNames := m.FindMissingRevocations(other)
+	next := m.Next()
+	next.RevokedTokens = append(next.RevokedTokens, tokenIDs...)
+	next.RevocationLists = append(next.RevocationLists, listNames...)
+	next.MinimumFormat = max(next.MinimumFormat, other.MinimumFormat)
+	return next
+}
+
 // OmitRevocations returns what a client needs of m.
 func (m *Map) OmitRevocations() *Map {
 	reduced := *m

@@ -2,14 +2,17 @@ package topology
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/registry"
 )
 
 // comparisonInterval separates the reads of a map whose version is already known.
 const comparisonInterval = 10 * time.Second
+
+var errRevocationsMissing = errors.New("it lacks revocations of this server's map")
 
 // startComparisonIfDue runs resolveMapFork in the background, so that it delays no proposal.
 func (t *Tracker) startComparisonIfDue() {
@@ -28,15 +31,29 @@ func (t *Tracker) startComparisonIfDue() {
 // A head publishes a handover again that only the abandoned map had.
 func (t *Tracker) resolveMapFork() error {
 	known := t.Snapshot().Map
-	entries, err := t.Registry.Read(registry.MapStream, known.Version, 1, RegistryTimeout)
-	if err != nil || len(entries) == 0 || entries[0].Number != known.Version {
+	committed, err := t.readMap(known.Version)
+	if err != nil || committed.Version != known.Version || bytes.Equal(committed.Encode(), known.Encode()) {
 		return err
 	}
-	committed, err := cluster.DecodeMap(entries[0].Value)
-	if err != nil || bytes.Equal(committed.Encode(), known.Encode()) {
+	return t.commitMergedMap(committed, known)
+}
+
+// commitMergedMap commits the successor of base that also has the revocations of other. One of the
+// two is this server's map, and the other one the registry's. It fails if another change takes that version.
+func (t *Tracker) commitMergedMap(base, other *cluster.Map) error {
+	base, _, err := t.attachRevocationLists(base, t.listAllSources())
+	if err != nil {
 		return err
 	}
-	t.Logger.Warn("the registry has another cluster map with this version, which replaces this server's", "version", known.Version)
-	_, err = t.CommitMap(committed.Next())
-	return err
+	if err := t.restoreRevocationLists(t.Snapshot().Map); err != nil {
+		return err
+	}
+	merged := base.MergeRevocations(other)
+	isCommitted, err := t.appendMap(merged)
+	if err != nil || !isCommitted {
+		return errors.Join(fmt.Errorf("cluster map version %d, which merges two branches, was not committed", merged.Version), err)
+	}
+	t.Logger.Warn("a rollback of the registry has forked the cluster map; of the abandoned branch only the revocations remain",
+		"version", merged.Version, "abandoned_version", other.Version)
+	return t.installMap(merged, t.listAllSources()...)
 }

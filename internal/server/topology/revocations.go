@@ -19,6 +19,10 @@ var errListUnavailable = errors.New("no valid copy is available")
 // listSource returns an unverified revocation list, or nil.
 type listSource func(name string) []byte
 
+func (t *Tracker) listAllSources() []listSource {
+	return []listSource{t.loadRevocationList, t.readRevocationList, t.fetchRevocationList}
+}
+
 func (t *Tracker) loadRevocationList(name string) []byte { return t.Store.LoadRevocationList(name) }
 
 func (t *Tracker) readRevocationList(name string) []byte {

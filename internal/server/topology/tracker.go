@@ -75,8 +75,13 @@ func (t *Tracker) Close() {
 
 // InstallMap makes a committed map current and stores it, unless it is not newer. It
 // first obtains the map's revocation lists, so no request is checked against a part of them.
+// A map that lacks a revocation of the current one is never installed: the registry gets a merged one.
 func (t *Tracker) InstallMap(next *cluster.Map) error {
-	return t.installMap(next, t.loadRevocationList, t.readRevocationList, t.fetchRevocationList)
+	err := t.installMap(next, t.listAllSources()...)
+	if errors.Is(err, errRevocationsMissing) {
+		return t.RefreshMap()
+	}
+	return err
 }
 
 // InstallStoredMap is InstallMap at start-up. It uses no network, and leaves the server
@@ -98,9 +103,9 @@ func (t *Tracker) installMap(next *cluster.Map, sources ...listSource) error {
 	if err != nil {
 		return err
 	}
-	isNewer := t.replaceSnapshot(next)
+	isNewer, err := t.replaceSnapshot(next)
 	if !isNewer {
-		return nil
+		return err
 	}
 	// Storing waits for the disks, which must not delay the caller.
 	t.Runtime.Go(func() {
@@ -115,12 +120,17 @@ func (t *Tracker) installMap(next *cluster.Map, sources ...listSource) error {
 	return nil
 }
 
-func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool) {
+func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previous := t.Snapshot()
-	if next.Version <= previous.MapVersion() || previous.Map != nil && len(next.Chains) < len(previous.Map.Chains) {
-		return false
+	switch {
+	case next.Version <= previous.MapVersion():
+		return false, nil
+	case !next.HasRevocationsOf(previous.Map):
+		return false, fmt.Errorf("cluster map version %d: %w", next.Version, errRevocationsMissing)
+	case previous.Map != nil && len(next.Chains) < len(previous.Map.Chains):
+		return false, nil
 	}
 	t.openPeers = slices.DeleteFunc(t.openPeers, func(peer *Peer) bool { return peer.isClosed.Load() })
 	snapshot := &Snapshot{Map: next, Chain: next.FindChain(t.Name)}
@@ -138,7 +148,7 @@ func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool) {
 		}
 	}
 	t.snapshot.Store(snapshot)
-	return true
+	return true, nil
 }
 
 // RefreshMap installs the registry's latest map, or restores this server's to a
@@ -154,31 +164,53 @@ func (t *Tracker) RefreshMap() error {
 	case version == known.MapVersion():
 		t.startComparisonIfDue()
 		return nil
-	case version < known.MapVersion():
-		if err := t.restoreRevocationLists(known.Map); err != nil {
-			return err
-		}
-		isStored, err := t.Registry.Append(registry.MapStream, registry.Entry{Number: known.Map.Version, Value: known.Map.Encode()}, RegistryTimeout)
-		if isStored {
-			t.Logger.Warn("restored a cluster map that the registry had lost", "version", known.Map.Version)
-		}
-		return err
 	}
-	entries, err := t.Registry.Read(registry.MapStream, version, 1, RegistryTimeout)
-	if err != nil || len(entries) == 0 {
-		return errors.Join(fmt.Errorf("cluster map version %d is unreadable", version), err)
-	}
-	next, err := cluster.DecodeMap(entries[0].Value)
+	committed, err := t.readMap(version)
 	if err != nil {
 		return err
 	}
-	return t.InstallMap(next)
+	if committed.Version < known.MapVersion() {
+		return t.restoreMap(known.Map, committed)
+	}
+	err = t.installMap(committed, t.listAllSources()...)
+	if errors.Is(err, errRevocationsMissing) {
+		return t.commitMergedMap(committed, t.Snapshot().Map)
+	}
+	return err
+}
+
+// readMap returns the registry's first map from version on.
+func (t *Tracker) readMap(version uint64) (*cluster.Map, error) {
+	entries, err := t.Registry.Read(registry.MapStream, version, 1, RegistryTimeout)
+	if err != nil || len(entries) == 0 {
+		return nil, errors.Join(fmt.Errorf("cluster map version %d is unreadable", version), err)
+	}
+	return cluster.DecodeMap(entries[0].Value)
+}
+
+// restoreMap stores known in a registry that was rolled back, and whose latest map is committed.
+func (t *Tracker) restoreMap(known, committed *cluster.Map) error {
+	if !known.HasRevocationsOf(committed) {
+		return t.commitMergedMap(known, committed)
+	}
+	if err := t.restoreRevocationLists(known); err != nil {
+		return err
+	}
+	isStored, err := t.appendMap(known)
+	if isStored {
+		t.Logger.Warn("restored a cluster map that the registry had lost", "version", known.Version)
+	}
+	return err
+}
+
+func (t *Tracker) appendMap(m *cluster.Map) (isStored bool, err error) {
+	return t.Registry.Append(registry.MapStream, registry.Entry{Number: m.Version, Value: m.Encode()}, RegistryTimeout)
 }
 
 // CommitMap makes next the successor of the registry's latest map, and reports
 // whether it won against concurrent changes.
 func (t *Tracker) CommitMap(next *cluster.Map) (bool, error) {
-	isCommitted, err := t.Registry.Append(registry.MapStream, registry.Entry{Number: next.Version, Value: next.Encode()}, RegistryTimeout)
+	isCommitted, err := t.appendMap(next)
 	if err != nil || !isCommitted {
 		return false, err
 	}
