@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/admission.go", " || view.History.Length() > id.Number", ""},
 	}},
 	{"R16", "Servers use an emptied registry", nameScript("TestR16EmptyRegistryIsNotUsed"), []edit{
-		{"server/topology/tracker.go", "version == 0", "false && version == 0"},
+		{"server/topology/tracker.go", "case version == 0:", "case version == 0 && known.Map != nil: return t.restoreMap(known.Map, known.Map); case version == 0:"},
 	}},
 	{"R16", "Epochs are not restored after a rollback", nameScript("TestR16ServersRestoreWhatTheRegistryLost"), []edit{
 		{"server/epoch/catchup.go", "len(projections) == 0 && history.Length() > 0", "false && len(projections) == 0 && history.Length() > 0"},
