@@ -81,7 +81,6 @@ var openBugs = []bug{
 
 	// Tokens
 	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
-	{id: "guard-4", script: "guard_superseded_fork_restores_revoked_token"},
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
 	{id: "K21", unreproduced: "it was seen once, and did not repeat"},
 
