@@ -25,6 +25,8 @@ type Health struct {
 	// IsExhausted is true from a write that failed for lack of space, or a measurement that
 	// shows that every write would, until some disk has had space for some seconds.
 	IsExhausted bool
+	// HasForwardSpace is true if Write takes a forward, which it may do despite IsExhausted.
+	HasForwardSpace bool
 	// HasAllDisks is true if each disk was read completely and works, or was declared lost.
 	HasAllDisks    bool
 	IsCatalogReady bool
@@ -44,7 +46,7 @@ func (s *Store) Health() Health {
 	disks := s.disks.Health()
 	health := Health{
 		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks,
-		IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
+		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 	}
 	s.receivedPacks = slices.DeleteFunc(s.receivedPacks, func(file segment.Segment) bool {

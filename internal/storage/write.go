@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
@@ -43,9 +44,17 @@ func (w *segmentWriter) fits(b *batch.Batch) bool {
 
 // Write stores verified, consecutive batches of one log, whose Bytes are aligned and
 // are not retained. When it succeeds they are held and Lookup finds them. Batches
-// that are already held are skipped.
+// that are already held are skipped. Batches of only redirects and forwards may use most of the margin.
 func (s *Store) Write(batches []*batch.Batch) error {
-	return s.write(diskqueue.Live, batches, s.disks.MarginBytes())
+	marginBytes := s.disks.ForwardMarginBytes()
+	if slices.ContainsFunc(batches, hasDataRecord) {
+		marginBytes = s.disks.MarginBytes()
+	}
+	return s.write(diskqueue.Live, batches, marginBytes)
+}
+
+func hasDataRecord(b *batch.Batch) bool {
+	return slices.ContainsFunc(b.Entries, func(entry record.Entry) bool { return entry.Kind != record.KindRedirect })
 }
 
 // WriteInBackground is Write for repair, which takes turns with reads.
@@ -75,7 +84,7 @@ func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 	}
 	if errors.Is(err, ErrNoSpace) && marginBytes > 0 {
-		s.disks.MarkExhausted()
+		s.disks.MarkExhausted(filesystem.IsNoSpace(err))
 	}
 	if err != nil {
 		return fmt.Errorf("write range %v of log %v: %w", written, log, err)

@@ -48,6 +48,37 @@ func TestR11FullMembersTakeTheExtensionOfASeal(t *testing.T) {
 	})
 }
 
+func TestR4ForwardedKeyLeavesAnExhaustedChain(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.appendBlob("first")
+		for _, directory := range diskDirectories {
+			member.disks.SetCapacity(directory, member.disks.UsedBytes(directory)+reserveBytes*3/8)
+		}
+		s.sleep(3 * time.Second)
+		keyed := s.newKeyedAppend("key", "blob")
+		s.sendWrite(keyed.asForward(7)).expectRefusalForSpace()
+		keyed.Hop = 1
+		s.sendWrite(keyed).expectRefusalForSpace()
+		s.sendWrite(keyed.asForward(7)).expectNextChain(7)
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+
+		for _, directory := range diskDirectories {
+			member.disks.SetCapacity(directory, 0)
+		}
+		s.sleep(observationDuration)
+		s.appendBlob("after space has returned")
+		s.sendWrite(keyed).expectNextChain(7)
+	})
+}
+
+// expectRefusalForSpace expects NoSpace without a forward.
+func (c *call) expectRefusalForSpace() {
+	c.script.Helper()
+	expectEqual(c.script, "next chain", c.expectError(protocol.NoSpace).NextChain, nil)
+}
+
 // fillDisks takes all free space of m, as another program does whenever the server frees some.
 func (m *machine) fillDisks() {
 	for _, directory := range diskDirectories {
@@ -77,6 +108,9 @@ func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
 							fill(m)
 						}
 						s.sendWrite(s.newWrite(record.KindObject, fmt.Sprint("name-", number), 0, "manifest"))
+						forward := s.newKeyedAppend(fmt.Sprint("key-", number), "blob").asForward(7)
+						forward.Hop = 1
+						s.sendWrite(forward)
 						s.sleep(time.Second)
 					}
 					if changeCount := s.readLatestProjection().Epoch - 1; changeCount > maxEpochChangeCount {

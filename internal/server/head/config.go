@@ -28,6 +28,8 @@ type Config struct {
 	Appends *stats.Operations
 	// SpaceLevel returns the level of the member with the least space.
 	SpaceLevel func() protocol.SpaceLevel
+	// HasForwardSpace reports whether every member stores a forward, even at protocol.SpaceExhausted.
+	HasForwardSpace func() bool
 	// IsHandoverImminent reports whether the slots are likely to get another owner within seconds.
 	IsHandoverImminent func() bool
 	// FillMembers returns once every member of view holds what request names. Otherwise it joins one error per failed member.

@@ -128,7 +128,9 @@ func (h *Head) checkRole(view *epoch.View) error {
 
 func (h *Head) submitWrite(w *Write) error {
 	isSmallMetadata := w.Kind == record.KindRedirect || w.Kind == record.KindObject && w.Length <= fullChainManifestBytes
-	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil {
+	// A key leaves an exhausted owner with its slot, but it leaves the target of a forward only by another forward.
+	mayUseMargin := w.IsForward && w.Hop > 0 && h.HasForwardSpace()
+	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil && !mayUseMargin {
 		// Clients retry this refusal, and so reach the slot's next owner.
 		if w.isForSlotOwner() && h.SpaceLevel() == protocol.SpaceExhausted && h.IsHandoverImminent() {
 			return protocol.Errorf(protocol.Overloaded, "chain %d has no disk space, and is handing its slots over", w.view.Projection.Chain)

@@ -73,6 +73,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.IsSpaceLow = handover.IsSpaceLow(health.Disks)
 	if health.IsExhausted {
 		heartbeat.Space = protocol.SpaceExhausted
+		heartbeat.HasForwardSpace = health.HasForwardSpace
 	} else if health.IsFull {
 		heartbeat.Space = protocol.SpaceFull
 	}

@@ -5,6 +5,7 @@ package manager
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,10 +30,11 @@ const (
 type Manager struct {
 	Config
 	// tickSignal makes Run decide at once.
-	tickSignal     platform.Signal
-	probes         stats.DiskTimer
-	ownSpaceLevel  atomic.Uint32
-	ownIngestLimit atomic.Pointer[uint64]
+	tickSignal         platform.Signal
+	probes             stats.DiskTimer
+	ownSpaceLevel      atomic.Uint32
+	isRefusingForwards atomic.Bool
+	ownIngestLimit     atomic.Pointer[uint64]
 	// certificate is nil without TLS.
 	certificate atomic.Pointer[certificateState]
 	// At most one task of each kind runs.
@@ -66,6 +68,18 @@ func (m *Manager) SpaceLevel() protocol.SpaceLevel {
 		}
 	}
 	return level
+}
+
+// HasForwardSpace reports whether every member stores a forward, whatever SpaceLevel returns.
+func (m *Manager) HasForwardSpace() bool {
+	projection := m.Epochs.View().Projection
+	return !m.isRefusingForwards.Load() && !slices.ContainsFunc(m.Topology.Snapshot().Peers, func(peer *topology.Peer) bool {
+		return projection.FindMember(peer.Name) >= 0 && refusesForwards(peer.LastHeartbeat())
+	})
+}
+
+func refusesForwards(heartbeat *protocol.Heartbeat) bool {
+	return heartbeat.Space == protocol.SpaceExhausted && !heartbeat.HasForwardSpace
 }
 
 // IngestLimit returns the lowest limit of a member in bytes per second, or nil if none has one.
@@ -111,6 +125,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	own := m.buildHeartbeat(view)
 	m.monitor.RecordReply(own)
 	m.ownSpaceLevel.Store(uint32(own.Space))
+	m.isRefusingForwards.Store(refusesForwards(&own))
 	for _, peer := range snapshot.Peers {
 		if m.heartbeatSignals[peer] == nil {
 			signal := m.Epochs.Subscribe()

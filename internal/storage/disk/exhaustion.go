@@ -28,10 +28,23 @@ func (d *Disk) markExhausted() {
 	d.spaceSince = time.Time{}
 }
 
-// MarkExhausted follows a write that no disk could take.
-func (s *Set) MarkExhausted() {
+// ForwardMarginBytes returns the free space that a batch of redirects and forwards leaves on a disk.
+func (s *Set) ForwardMarginBytes() uint64 { return s.MarginBytes() / 8 }
+
+// HasForwardSpace reports whether a disk, even an exhausted one, takes a forward and those in flight before it.
+func (s *Set) HasForwardSpace() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return !s.isMarginUnusable && slices.ContainsFunc(s.disks, func(d *Disk) bool {
+		return d.isUsableLogDisk() && d.space.AvailableBytes >= 2*s.ForwardMarginBytes()
+	})
+}
+
+// MarkExhausted follows a write that no disk could take. isRefused is true if the filesystem refused it.
+func (s *Set) MarkExhausted(isRefused bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isMarginUnusable = s.isMarginUnusable || isRefused
 	for _, d := range s.filterDisks(func(d *Disk) bool { return !d.IsArchive }) {
 		d.markExhausted()
 		d.wakeup.Notify()
@@ -65,6 +78,7 @@ func (d *Disk) testSpace() {
 	_ = d.FileSystem.Remove(filepath.Join(d.Path, spaceTestName)) // The next test replaces it.
 	d.set.withMutex(func() {
 		d.isExhausted = filesystem.IsNoSpace(err)
+		d.set.isMarginUnusable = d.set.isMarginUnusable && d.isExhausted
 		d.spaceSince = time.Time{}
 	})
 }

@@ -67,6 +67,8 @@ type Set struct {
 	// callbacks are the calls to the owner that the current changeState has yet to make.
 	callbacks []func()
 	isStopped bool
+	// isMarginUnusable is true from a write that the filesystem refused despite the measured space until a space test passes.
+	isMarginUnusable bool
 	// formatVersion is what the identity files should have. It never decreases.
 	formatVersion uint32
 }

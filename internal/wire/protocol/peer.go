@@ -17,7 +17,7 @@ const (
 	SpaceAvailable SpaceLevel = iota
 	// SpaceFull admits only small manifests and redirects.
 	SpaceFull
-	// SpaceExhausted admits no write: one recently failed for lack of space.
+	// SpaceExhausted admits no write, except as Heartbeat.HasForwardSpace allows: one recently failed for lack of space.
 	SpaceExhausted
 )
 
@@ -58,6 +58,8 @@ type Heartbeat struct {
 	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
 	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
 	Space        SpaceLevel `json:"space,omitempty"`
+	// HasForwardSpace is true if Space is SpaceExhausted, but the server still stores a forward. Older releases omit it.
+	HasForwardSpace bool `json:"has_forward_space,omitempty"`
 	// AvailableBytes is the free space of the disks that keep blobs. Older releases omit it.
 	AvailableBytes *uint64 `json:"available_bytes,omitempty"`
 	// IsSpaceLow is true if the chain should hand its slots over before it is full.
