@@ -164,3 +164,33 @@ func TestP5FailedLinkDoesNotBlockTheDrainOfItsServer(t *testing.T) {
 		s.expectRecovery(s.a, s.b)
 	})
 }
+
+func TestHeadWithoutTheRegistryBlocksNoHandover(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		recipients := []*machine{s.addMachine("d"), s.addMachine("e"), s.addMachine("f")}
+		s.changeMap(func(next *cluster.Map) { next.AddChain(describeServers(recipients...)) })
+		s.waitUntil("the added chain serves", func() bool {
+			return !slices.ContainsFunc(recipients, func(m *machine) bool { return !m.getStatus().IsServing })
+		})
+		s.a.isRegistryUnreachable = true
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].Weight = cluster.ZeroWeight })
+		s.waitUntil("the map has the handover", func() bool { return len(s.readMap().Handovers) == 1 })
+		s.expectRecovery(s.a, s.b, s.c)
+	})
+}
+
+func TestHeadWithoutTheRegistryBlocksNoReplacement(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.a.isRegistryUnreachable = true
+		spare := s.addMachine("d")
+		s.changeMap(func(next *cluster.Map) {
+			next.Spares, next.SpareDelaySeconds = describeServers(spare), 1
+			next.Spares[0].State = cluster.ServerActive
+		})
+		s.c.kill()
+		s.waitForMembers(s.a, s.b, spare)
+		s.waitUntil("c has left the map", func() bool { return s.readMap().Chains[0].FindServer("c") == nil })
+	})
+}

@@ -1,7 +1,7 @@
 // Package handover passes the slots of object names and idempotency keys from a chain
 // without space to others, and consults a slot's earlier owners. No data moves.
 //
-// A handover has three steps, each of which any later head of the chain resumes:
+// A handover has three steps, each of which any member of the chain resumes:
 //
 //  1. The cluster map gets a format that older servers refuse, so that none of them changes an epoch again.
 //  2. An epoch of the old owner freezes the slots and names their recipients.

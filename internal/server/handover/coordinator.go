@@ -29,6 +29,9 @@ const (
 	maxMapAttempts = 32
 )
 
+// MemberStagger is how long each member leaves a change of the cluster map to its predecessor, which may be unable to reach the registry.
+const MemberStagger = 3 * time.Second
+
 // need is how much a chain has to give its slots away.
 type need uint8
 
@@ -38,7 +41,7 @@ const (
 	needUrgent
 )
 
-// Coordinator decides, on the head, when its chain hands its slots over. It affects
+// Coordinator decides, on each member, when its chain hands its slots over. It affects
 // safety only by when it publishes a handover. It is safe for concurrent use.
 type Coordinator struct {
 	Config
@@ -51,6 +54,8 @@ type Coordinator struct {
 	need      need
 	// needSince is when the chain began to need a handover, and changeTime when the need or the map last changed.
 	needSince, changeTime time.Time
+	// unpublishedSince is since when the map has lacked a handover of the chain, or zero.
+	unpublishedSince time.Time
 	// ownsSlots is what checkedMap says of the chain.
 	checkedMap *cluster.Map
 	ownsSlots  bool
@@ -75,25 +80,31 @@ func (c *Coordinator) Advance(view *epoch.View, own *protocol.Heartbeat) Progres
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	snapshot, now := c.Topology.Snapshot(), c.Runtime.Now()
-	// A sealed head keeps its timers, since it usually is the next head too.
-	if view.Replica == nil || !view.Replica.IsHead() {
+	// A sealed member keeps its timers, since it usually is in the next epoch too.
+	if view.Replica == nil {
 		c.need = needNone
 		return Progress{}
 	}
 	members := listMemberHeartbeats(view, snapshot, own)
 	c.observeNeed(snapshot, members, now)
 	mayStart := !c.isRunning && !now.Before(c.nextTime)
+	stagger := time.Duration(view.Replica.Index) * MemberStagger
+	if snapshot.Map.FindUnpublishedHandover(view.History) == nil {
+		c.unpublishedSince = time.Time{}
+	} else if c.unpublishedSince.IsZero() {
+		c.unpublishedSince = now
+	}
 	switch {
 	case !view.IsServing() || !view.Projection.IsWritable():
-	case snapshot.Map.FindUnpublishedHandover(view.History) != nil:
-		if mayStart && isStoredByAll(view.Projection, members) {
+	case !c.unpublishedSince.IsZero():
+		if now.Sub(c.unpublishedSince).Abs() >= stagger && mayStart && isStoredByAll(view.Projection, members) {
 			c.startStep(func() { c.publishHandover(view.History) })
 		}
 		return Progress{IsBusy: true}
 	case c.need == needNone:
 	case len(view.History.ProvisionalSeals()) > 0:
 		c.result, c.surveyTime = surveyResult{obstacle: "a seal is provisional"}, now
-	case now.Sub(c.needSince) < computeDelay(view.History):
+	case now.Sub(c.needSince) < computeDelay(view.History)+stagger:
 	case len(c.listRecipients()) > 0:
 		return Progress{IsDue: len(c.planGrants(view)) > 0}
 	case mayStart:
@@ -266,7 +277,7 @@ func (c *Coordinator) IsImminent() bool {
 	return isPossible && now.Sub(c.changeTime) < imminenceTimeout
 }
 
-// DescribeObstacle returns why a handover that this head needs does not happen, or "".
+// DescribeObstacle returns why a handover that this member needs does not happen, or "".
 func (c *Coordinator) DescribeObstacle() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

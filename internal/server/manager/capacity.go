@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// Every client downloads each version of the map. So a head publishes its chain's use only when that
+// Every client downloads each version of the map. So a member publishes its chain's use only when that
 // has differed by usageStepPercent for usageDelay, which is about 33 times in the chain's life.
 const (
 	usageStepPercent = 3
@@ -33,9 +33,9 @@ func computeUsedPercent(storedBytes, availableBytes uint64) int {
 	return int(100 * float64(storedBytes) / float64(max(storedBytes+availableBytes, 1)))
 }
 
-// planUsageChange returns the next map if the head should publish its chain's use, and nil otherwise.
+// planUsageChange returns the next map if the map has misstated the chain's use for delay, and nil otherwise.
 // The member with the least space decides. The caller holds mutex.
-func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat) *cluster.Map {
+func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat, delay time.Duration) *cluster.Map {
 	availableBytes := *own.AvailableBytes
 	for _, peer := range snapshot.Peers {
 		if peerBytes := peer.LastHeartbeat().AvailableBytes; peerBytes != nil && view.Projection.FindMember(peer.Name) >= 0 {
@@ -49,7 +49,7 @@ func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View,
 		m.usageChangeTime = time.Time{}
 	case m.usageChangeTime.IsZero():
 		m.usageChangeTime = now
-	case now.Sub(m.usageChangeTime).Abs() >= usageDelay:
+	case now.Sub(m.usageChangeTime).Abs() >= delay:
 		m.usageChangeTime = now
 		next := snapshot.Map.Next()
 		next.Chains[snapshot.Chain.ID].UsedPercent = usedPercent

@@ -12,6 +12,8 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/handover"
 	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
@@ -46,7 +48,9 @@ type Manager struct {
 	heartbeatSignals map[*topology.Peer]platform.Signal
 	peaks            stats.PeakMeter
 	// usageChangeTime is since when the map's UsedPercent has been out of date, or zero.
-	usageChangeTime    time.Time
+	usageChangeTime time.Time
+	// serverChangeTime is since when a change of the chain's servers has been due, or zero.
+	serverChangeTime   time.Time
 	wasRemovalImminent bool
 }
 
@@ -156,15 +160,29 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 		}
 	}
 	m.peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark)
-	if view.IsServing() && view.Replica.IsHead() {
-		if next := m.planUsageChange(snapshot, view, own); next != nil {
-			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
-		}
-		if next := m.monitor.PlanMapChange(snapshot.Map, view.History); next != nil {
-			m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
-		}
+	if view.IsServing() {
+		m.startMapChanges(snapshot, view, own)
 	}
 	return m.monitor.IsStable() && !progress.IsBusy
+}
+
+// startMapChanges commits the changes of the map that are due on a serving member. The caller holds mutex.
+func (m *Manager) startMapChanges(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat) {
+	stagger := time.Duration(view.Replica.Index) * handover.MemberStagger
+	if next := m.planUsageChange(snapshot, view, own, usageDelay+stagger); next != nil {
+		m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
+	}
+	next := m.monitor.PlanMapChange(snapshot.Map, view.History)
+	if next == nil {
+		m.serverChangeTime = time.Time{}
+		return
+	}
+	if m.serverChangeTime.IsZero() {
+		m.serverChangeTime = m.Runtime.Now()
+	}
+	if m.Runtime.Now().Sub(m.serverChangeTime).Abs() >= stagger {
+		m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
+	}
 }
 
 func (m *Manager) startExclusive(isRunning *atomic.Bool, task func()) {

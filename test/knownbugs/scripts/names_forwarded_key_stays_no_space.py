@@ -1,13 +1,13 @@
-"""A key whose forward names a chain with completely full disks gets no_space for ever, also after add-chain.
+"""A key that was forwarded to a chain gets no_space while another program keeps the disk of one of its servers full.
 
-No fault is injected. Keyed appends fill a cluster of 2 chains, and small objects then use the space that a full
-chain keeps for manifests. An operator adds an empty chain, which takes over every slot. Each refused append is
-then repeated with its key.
+Keyed appends fill a cluster of 2 chains, and small objects then use the space that a full chain keeps for manifests.
+Another program takes the rest on one server of each chain. An operator adds an empty chain, which takes over every
+slot. Each refused append is then repeated with its key.
 
---control omits the small objects and frees 4 MiB, so that the old chains are full but can log a forward.
+--control omits the other program.
 It needs root, for tmpfs mounts in a private mount namespace.
 """
-import concurrent.futures, itertools, os, subprocess, sys, time, traceback
+import concurrent.futures, itertools, os, subprocess, sys, threading, time, traceback
 
 import harness
 
@@ -51,14 +51,21 @@ def store_small_objects(cluster):
     raise AssertionError("small objects did not fill the disks")
 
 
+def keep_disk_full(path):
+    with open(path, "wb", buffering=0) as filler:
+        while True:
+            try:
+                filler.write(bytes(1 << 20))
+            except OSError:
+                time.sleep(0.05)
+
+
 def run_scenario(cluster):
     refused_keys = [f"frame-{index}" for index in run_writers(lambda index: append_key(cluster, f"frame-{index}")[0])]
     print(f"the cluster is full: {len(refused_keys)} keyed appends got no_space")
-    if IS_CONTROL:
-        for index in range(6):
-            subprocess.run(["mount", "-o", f"remount,size={DISK_MEBIBYTES[index] + 4}m", f"{cluster.directory}/server-{index}"], check=True)
-    else:
-        store_small_objects(cluster)
+    store_small_objects(cluster)
+    for server in [] if IS_CONTROL else ["server-2", "server-5"]:
+        threading.Thread(target=keep_disk_full, args=(f"{cluster.directory}/{server}/filler",), daemon=True).start()
     result = cluster.run_command("admin", "add-chain", "server-6", "server-7", "server-8", "--wait", "40s")
     assert result.returncode == 0, harness.describe_result(result)
     harness.wait_until(lambda: {handover["chain"] for handover in cluster.run_json("admin", "map").get("handovers", [])} >= {0, 1}, 60)
