@@ -57,7 +57,6 @@ var openBugs = []bug{
 	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
 	{id: "ledger-1", script: "ledger_slow_link_seal_extension", isSlow: true, needs: "nft tc"},
-	{id: "ledger-4", script: "ledger_head_without_registry_blocks_handover", isSlow: true, needs: "nft"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", unreproduced: "this remainder was found by reading the code"},
