@@ -47,9 +47,7 @@ func (d Directory) Generate(file *File, probeInitialization func(*cluster.Map) (
 		return nil, err
 	}
 	inventory := &Inventory{Format: inventoryFormat, ClusterID: previous.ClusterID, IsInsecure: file.isInsecure, Registry: file.registry}
-	for _, host := range file.hosts {
-		inventory.Servers = append(inventory.Servers, assignDisks(host, slices.Concat(previous.Servers, previous.FormerServers))...)
-	}
+	inventory.Servers = listServers(file, slices.Concat(previous.Servers, previous.FormerServers))
 	inventory.FormerServers = listFormerServers(file, previous, inventory)
 	if firstMap != nil && probeInitialization != nil && !slices.Equal(firstMap.Encode(), buildFirstMap(inventory, file.spareCount).Encode()) {
 		isInitialized, err := probeInitialization(firstMap)
@@ -62,6 +60,10 @@ func (d Directory) Generate(file *File, probeInitialization func(*cluster.Map) (
 		}
 	}
 	isInUse := len(previous.Servers) > 0 && firstMap == nil
+	if !isInUse {
+		// No server has data yet, so a removed one keeps no disk.
+		inventory.Servers, inventory.FormerServers = listServers(file, inventory.Servers), nil
+	}
 	if err := checkChange(previous, inventory, isInUse); err != nil {
 		return nil, err
 	}
@@ -109,6 +111,26 @@ func (d Directory) readOrCreateInventory(file *File) (*Inventory, error) {
 	// The random suffix keeps two clusters with the same name from accepting each other's disks.
 	inventory = &Inventory{Format: inventoryFormat, ClusterID: file.name + "-" + strings.ToLower(rand.Text()[:8]), IsInsecure: file.isInsecure}
 	return inventory, d.writeInventory(inventory)
+}
+
+// listServers returns the servers of file. The nodes in previous keep their disks.
+func listServers(file *File, previous []Node) (servers []Node) {
+	for _, host := range file.hosts {
+		servers = append(servers, assignDisks(host, previous)...)
+	}
+	return servers
+}
+
+// listUnusedDisks returns the disks that the host of former lists, and that no server of inventory has.
+func listUnusedDisks(file *File, inventory *Inventory, former Node) []string {
+	if !slices.ContainsFunc(file.hosts, func(host host) bool { return host.name == former.Host && host.serverCount > 0 }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(former.Disks, former.ArchiveDisks), func(disk string) bool {
+		return slices.ContainsFunc(inventory.Servers, func(node Node) bool {
+			return node.Host == former.Host && slices.Contains(slices.Concat(node.Disks, node.ArchiveDisks), disk)
+		})
+	})
 }
 
 // assignDisks returns the servers of host. A disk that changes its class stays with its server.
@@ -238,6 +260,12 @@ func listWarnings(file *File, previous, inventory *Inventory, firstMap *cluster.
 	for _, old := range previous.Servers {
 		if findNode(inventory.Servers, old.Name).Name == "" {
 			addWarning("server %s is no longer in the cluster file; its files and its entry in the cluster map are unchanged", old.Name)
+		}
+	}
+	for _, former := range inventory.FormerServers {
+		if disks := listUnusedDisks(file, inventory, former); len(disks) > 0 {
+			addWarning("disks %q of host %s stay unused, because they may hold data of the removed server %s: to reuse them, run `chainstore init` once without them",
+				disks, former.Host, former.Name)
 		}
 	}
 	if len(previous.Servers) > 0 && firstMap == nil && !slices.Equal(previous.Registry.Endpoints, file.registry.Endpoints) {

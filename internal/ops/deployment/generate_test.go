@@ -89,6 +89,35 @@ func TestGenerateKeepsTheDisksOfARemovedServer(t *testing.T) {
 	}
 }
 
+func TestGenerateAssignsOrNamesEveryListedDisk(t *testing.T) {
+	for _, testCase := range []struct {
+		name          string
+		directory     Directory
+		expectedDisks []string
+		isNamed       bool
+	}{
+		{"before the first deployment", Directory(t.TempDir()), []string{"/x", "/y"}, false},
+		{"in use", generateRunningCluster(t), []string{"/x"}, true},
+	} {
+		var result *Result
+		for _, serverCount := range []string{"2", "1", "1"} {
+			var err error
+			if result, err = generate(t, testCase.directory, sampleFile+"[[host]]\nname = 'c'\ndisks = ['/x', '/y']\nservers = "+serverCount); err != nil {
+				t.Fatal(err)
+			}
+		}
+		inventory, err := testCase.directory.ReadInventory()
+		if err != nil {
+			t.Fatal(err)
+		}
+		actualDisks := findNode(inventory.Servers, "c-s0").Disks
+		isNamed := strings.Contains(strings.Join(result.Warnings, "\n"), `"/y"`)
+		if !reflect.DeepEqual(actualDisks, testCase.expectedDisks) || isNamed != testCase.isNamed {
+			t.Errorf("%s: disks = %q, warnings = %q; expected %q and is_named=%t", testCase.name, actualDisks, result.Warnings, testCase.expectedDisks, testCase.isNamed)
+		}
+	}
+}
+
 func TestGenerateNeverCreatesSecondAuthority(t *testing.T) {
 	directory := generateRunningCluster(t)
 	if err := os.RemoveAll(directory.authorityDirectory()); err != nil {
