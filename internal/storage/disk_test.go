@@ -306,3 +306,27 @@ func TestDamageThatIsFoundOnAFailedDiskIsKept(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLogDiskIsReportedAsFailedUntilItWorks(t *testing.T) {
+	for _, isHung := range []bool{false, true} {
+		runMachine(t, 1, func(m *machine) {
+			expected, _ := m.startWithLog()
+			next := expected.addLog(1, 0)
+			endFault := m.clearFault
+			m.setFault(failMatching(firstDirectory, syscall.EROFS, math.MaxInt, memoryfilesystem.OperationCreate, memoryfilesystem.OperationWrite))
+			if isHung {
+				endFault = m.hangDirectory(firstDirectory)
+			}
+			go func() { _ = m.Write(next.batches) }() // It fails or hangs.
+			time.Sleep(20 * time.Second)
+			if actual := m.Health().Disks[0].State; actual != protocol.DiskFailed {
+				m.t.Errorf("is_hung=%t: state = %q, expected failed", isHung, actual)
+			}
+			endFault()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, protocol.DiskHealthy)
+			m.writeLog(next)
+			m.checkComplete(expected)
+		})
+	}
+}

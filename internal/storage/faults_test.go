@@ -541,9 +541,14 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	if err := checkArchivedRead(store, r.expected, b, false); err != nil {
 		return err
 	}
-	entry, isIndexed := b.Entries[0], store.State(log.id).Indexed.Contains(b.Range())
+	// A server takes a miss for proof in exactly these ranges.
+	provesAbsence := func() bool {
+		state := store.State(log.id)
+		return state.Indexed.Subtract(state.Partial).Contains(b.Range())
+	}
+	entry, isIndexed := b.Entries[0], provesAbsence()
 	entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)
-	if err == nil && entry.Kind == record.KindAppend && isIndexed && store.State(log.id).Indexed.Contains(b.Range()) && describeEntries(entries) != describeEntries(b.Entries[:1]) {
+	if err == nil && entry.Kind == record.KindAppend && isIndexed && provesAbsence() && describeEntries(entries) != describeEntries(b.Entries[:1]) {
 		return fmt.Errorf("Lookup = %s, expected the first record of %v", describeEntries(entries), b.Range())
 	}
 	return nil

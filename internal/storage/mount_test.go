@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -393,6 +394,40 @@ func TestLostDiskInPlaceOfItsReplacementIsNamed(t *testing.T) {
 		m.kill()
 		if !strings.Contains(output.String(), "which was declared lost") {
 			m.t.Errorf("log = %q, expected it to name the lost disk", output.String())
+		}
+	})
+}
+
+func TestReclamationLeavesTheSegmentsOfAnotherDisk(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		// The other server's open segment overwrites a spare file, so it looks untrimmed and unused.
+		config := m.config
+		m.config.ServerName, m.config.Directories = "other", []string{"/other"}
+		m.writesZeros = true
+		m.start()
+		for _, b := range newModel(1).addLog(200, 0).batches {
+			if m.Health().ReusedSegmentCount == 0 {
+				m.check(m.Write([]*batch.Batch{b}))
+				waitForBackgroundTasks()
+			}
+		}
+		if m.Health().ReusedSegmentCount == 0 {
+			m.t.Fatal("no segment overwrites a spare file")
+		}
+		m.kill()
+		m.config, m.writesZeros = config, false
+		m.start()
+		m.unmount(firstDirectory)
+		m.disks.Restore(firstDirectory, m.disks.Snapshot("/other"))
+		expected := map[string][]byte{}
+		for _, path := range m.disks.ListFiles(firstDirectory) {
+			expected[path] = slices.Clone(m.disks.Content(path))
+		}
+		time.Sleep(time.Minute)
+		for path, content := range expected {
+			if actual := m.disks.Content(path); !bytes.Equal(actual, content) {
+				m.t.Errorf("%s was modified: %d bytes, expected %d", path, len(actual), len(content))
+			}
 		}
 	})
 }

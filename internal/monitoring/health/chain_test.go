@@ -70,6 +70,10 @@ func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
 			c.ProvisionalSeals = []client.ProvisionalSeal{{PendingMembers: []string{"b"}, Commands: []string{"chainstore admin declare-lost"}}}
 			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskFailed}}
 		},
+		"b answers, but needs a working log disk": func(c *client.ChainStatus, reports map[string]*report) {
+			c.Members, c.Absent = []client.MemberStatus{c.Members[0], c.Members[2]}, []string{"b"}
+			reports["b"].Disks = []protocol.DiskStatus{{ID: "1", State: protocol.DiskFailed}, {ID: "2", State: protocol.DiskHealthy, IsArchive: true}}
+		},
 		"Add disks to b on host h2": func(_ *client.ChainStatus, reports map[string]*report) {
 			reports["b"].Disks = []protocol.DiskStatus{{TotalBytes: 100, AvailableBytes: 5}}
 		},

@@ -163,6 +163,8 @@ func (c *Chain) listAdvice() []string {
 		switch {
 		case server.Condition == ServerDrained:
 			drained = append(drained, server.Name)
+		case server.Condition == ServerReturning && server.hasOnlyUnusableLogDisks():
+			others = append(others, server.Name+" answers, but needs a working log disk to rejoin.")
 		case server.Condition == ServerReturning && len(c.Members) > 0 && !hasRunningMember:
 			others = append(others, fmt.Sprintf("%s answers, but needs a member of epoch %d to rejoin.", server.Name, c.Epoch))
 		case server.Condition == ServerReturning:
@@ -192,6 +194,15 @@ func (s *Server) listUnusableDisks() (paths, unformatted []string) {
 		}
 	}
 	return paths, unformatted
+}
+
+// hasOnlyUnusableLogDisks reports whether the server's disks keep it from rejoining.
+func (s *Server) hasOnlyUnusableLogDisks() bool {
+	paths, _ := s.listUnusableDisks()
+	isUsableLogDisk := func(disk protocol.DiskStatus) bool {
+		return !disk.IsArchive && (disk.State == protocol.DiskHealthy || disk.State == protocol.DiskFull)
+	}
+	return len(paths) > 0 && !slices.ContainsFunc(s.Report.Disks, isUsableLogDisk)
 }
 
 func (c *Chain) hasUnformattedDisk() bool {

@@ -75,9 +75,10 @@ func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.Re
 
 func (s *Set) newDisk(known knownDisk) *Disk {
 	d := &Disk{
-		ID: known.ID, Path: known.Path, IsArchive: s.isArchivePath(known.Path), FileSystem: s.config.FileSystem, Queue: diskqueue.New(s.runtime), set: s,
+		ID: known.ID, Path: known.Path, IsArchive: s.isArchivePath(known.Path), Queue: diskqueue.New(s.runtime), set: s,
 		wakeup: s.runtime.NewSignal(), isLost: known.IsLost,
 	}
+	d.FileSystem = guardedFileSystem{s.config.FileSystem, d}
 	if d.IsArchive {
 		d.Queue.MarkArchive()
 	} else if s.HasArchive() {
@@ -132,7 +133,8 @@ func (s *Set) Health() Health {
 			continue
 		case !d.isPresent() || d.isReopening:
 			state = protocol.DiskMissing
-		case d.isFailed || d.readErrorCount > 0:
+		// The last log disk stays in use after its failure, so isFailed does not show that.
+		case d.isFailed || d.readErrorCount > 0 || d.failureCount >= AttemptCount || d.isStalled():
 			state = protocol.DiskFailed
 		case d.isFull():
 			state = protocol.DiskFull

@@ -94,6 +94,9 @@ func (s *Set) failDisk(d *Disk, cause error) {
 	}
 }
 
+// isStalled reports whether d has operations and has completed none for hangTickCount intervals. It needs the mutex.
+func (d *Disk) isStalled() bool { return max(d.stalledTickCount, d.hungQueueTickCount) > hangTickCount }
+
 // monitorDisk inspects d, detects hung operations and probes a failing disk.
 func (s *Set) monitorDisk(d *Disk) {
 	for tickCount := 0; ; tickCount++ {
@@ -107,7 +110,7 @@ func (s *Set) monitorDisk(d *Disk) {
 			if d.writeCount > 0 {
 				d.stalledTickCount++
 			}
-			if max(d.stalledTickCount, d.hungQueueTickCount) > hangTickCount && !d.isHung {
+			if d.isStalled() && !d.isHung {
 				s.failDisk(d, fmt.Errorf("no operation completed in %v", hangTickCount*activeInterval))
 				d.isHung = d.isFailed
 				s.changed.Broadcast()

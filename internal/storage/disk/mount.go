@@ -95,9 +95,6 @@ func (d *Disk) CreateIn(create func() error, elements ...string) error {
 	const maxRememberedCount = 4
 	directory := filepath.Join(elements...)
 	if d.evaluate(func(d *Disk) bool { return slices.Contains(d.durableDirectories, directory) }) {
-		if err := d.CheckWritable(); err != nil {
-			return err
-		}
 		if err := create(); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
