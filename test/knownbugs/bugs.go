@@ -21,11 +21,9 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
-	{id: "local-4", script: "local_foreign_segment_truncated", needs: "tmpfs"},
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
-	{id: "public-7", script: "public_read_only_disk", isDeterministic: true, needs: "loop"},
 	{id: "names-13", script: "names_object_with_metadata_not_restored", isDeterministic: true, needs: "curl"},
 	{id: "record-1", script: "record_k1_acknowledged_range_unwritten"},
 	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
