@@ -92,6 +92,31 @@ func (p *partialFile) remove() {
 	}
 }
 
+// limitAccess keeps the content from users who could not read target, which replaced describes.
+func (p *partialFile) limitAccess(target string, replaced fs.FileInfo) {
+	info, err := p.Stat()
+	if err != nil {
+		return
+	}
+	mode := info.Mode() & (replaced.Mode() | 0o700)
+	hasGroup := copyGroup(p.File, replaced)
+	hasACL := false
+	original, err := p.root.OpenFile(target, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		hasACL, err = copyACL(p.File, original)
+		original.Close()
+	}
+	switch {
+	case err != nil || hasACL && !hasGroup:
+		mode &^= 0o077
+	case !hasGroup:
+		// Users move between the group and the others, so each gets only what both had.
+		commonBits := mode & (mode >> 3) & 0o007
+		mode = mode&^0o077 | commonBits<<3 | commonBits
+	}
+	_ = p.Chmod(mode) // Not every filesystem has modes.
+}
+
 // openPartialFile returns a file beside target that no other process on this host is writing.
 func openPartialFile(root *os.Root, target string, object client.Object) (*partialFile, error) {
 	p := &partialFile{root: root, path: formatResumablePath(target, object), isResumable: true}
@@ -147,16 +172,7 @@ func (c *Copier) downloadFile(ctx context.Context, name string, root *destinatio
 	// Closing releases the lock, so it follows the rename or the removal.
 	defer partial.Close()
 	if replaced != nil {
-		// The content must not become readable by more users. Not every filesystem has modes.
-		if info, err := partial.Stat(); err == nil {
-			mode := info.Mode() & (replaced.Mode() | 0o700)
-			if !copyGroup(partial.File, replaced) {
-				// Users move between the group and the others, so each gets only what both had.
-				commonBits := mode & (mode >> 3) & 0o007
-				mode = mode&^0o077 | commonBits<<3 | commonBits
-			}
-			_ = partial.Chmod(mode)
-		}
+		partial.limitAccess(target, replaced)
 	}
 	if err := c.completePartialFile(ctx, reader, partial); err != nil {
 		if !partial.isResumable || partial.progressBytes < minResumableBytes || errors.Is(err, client.ErrChecksumMismatch) {
