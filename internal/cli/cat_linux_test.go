@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -144,5 +145,14 @@ func TestUnprintableReceiptIsInTheError(t *testing.T) {
 	err := (&environment{stdout: writer}).printReceipt(client.Receipt{File: "camera/file"}, nil)
 	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "camera/file") {
 		t.Errorf("printReceipt = %v, expected ErrUnavailable with the receipt", err)
+	}
+}
+
+func TestUnprintableResultDoesNotDenyTheTransfer(t *testing.T) {
+	reader, writer := io.Pipe()
+	reader.Close()
+	err := (&transferFlags{}).reportResult(&environment{stdout: writer}, transfer.Result{})
+	if !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("reportResult = %v, expected ErrUnavailable", err)
 	}
 }

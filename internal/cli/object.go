@@ -58,15 +58,24 @@ func (f *transferFlags) copyFile(env *environment, run func(*transfer.Copier) (t
 	}); err != nil {
 		return err
 	}
+	return f.reportResult(env, result)
+}
+
+func (f *transferFlags) reportResult(env *environment, result transfer.Result) (err error) {
 	if f.JSON {
-		return env.printJSON(result)
+		err = env.printJSON(result)
+	} else {
+		outcome := "copied"
+		if result.IsSkipped {
+			outcome = "already there"
+		}
+		_, err = fmt.Fprintf(env.stdout, "%s: %s, %s, %v\n", result.Name, outcome, humanize.Bytes(uint64(result.Size)), result.Checksum)
 	}
-	outcome := "copied"
-	if result.IsSkipped {
-		outcome = "already there"
+	if err != nil {
+		// Any other code would say that nothing was stored.
+		return protocol.Errorf(protocol.Unavailable, "the transfer of %q succeeded, but its result could not be printed: %v", result.Name, err)
 	}
-	_, err := fmt.Fprintf(env.stdout, "%s: %s, %s, %v\n", result.Name, outcome, humanize.Bytes(uint64(result.Size)), result.Checksum)
-	return err
+	return nil
 }
 
 func (f *transferFlags) copyTree(env *environment, run func(*transfer.Copier) (transfer.Summary, error)) error {

@@ -34,6 +34,7 @@ func TestSync(t *testing.T) {
 		"open file delays every name":   testOpenFileDelaysNames,
 		"failure withholds the marker":  testFailureWithholdsMarker,
 		"late change delays the marker": testLateChangeDelaysMarker,
+		"wildcard in a directory":       testWildcardInDirectory,
 		"watch outlasts its directory":  testWatchOutlastsDirectory,
 		"compare refuses":               testCompareRefusals,
 		"compare sees a change":         testCompareSeesLateChange,
@@ -42,6 +43,7 @@ func TestSync(t *testing.T) {
 		"bad flags":                     testBadSyncFlags,
 		"damaged state is harmless":     testDamagedState,
 		"marker of another run":         testMarkerOfAnotherRun,
+		"finished run under used name":  testFinishedRunUnderUsedName,
 		"unusable state directory":      testUnusableState,
 	})
 }
@@ -273,6 +275,21 @@ func testLateChangeDelaysMarker(s *shell) {
 	checkEqual(s, "order", strings.Join(order, " "), "a late sub/done done")
 }
 
+func testWildcardInDirectory(s *shell) {
+	s.writeFiles(map[string]string{"run/done/ok": "", "run/a": "1"})
+	var order []string
+	config := ingest.SyncConfig{Marker: "done/*", IsWatching: true, OnNotice: func(string) {}}
+	config.Config = s.newIngestConfig("wildcard-directory", func(result ingest.FileResult) {
+		order = append(order, result.Path)
+		if result.Path == "a" {
+			s.writeFiles(map[string]string{"run/late": "2"})
+		}
+	})
+	_, err := ingest.Sync(s.Context(), config)
+	testutil.RequireNoError(s, err)
+	checkEqual(s, "order", strings.Join(order, " "), "a late done/ok")
+}
+
 func testWatchOutlastsDirectory(s *shell) {
 	s.writeFiles(map[string]string{"run/a": "1"})
 	ctx, cancel := context.WithTimeout(s.Context(), commandTimeout)
@@ -387,6 +404,23 @@ func testUnusableState(s *shell) {
 	s.newCommand("sync", "run", "unusable", "--marker", "done", "--settle", "0s", "--state-dir", "state").requireFailure("error", "cannot save the progress")
 	s.newCommand("sync", "run", "unusable", "--state-dir", filepath.Join("state", "uploads")).requireFailure("error", "--state-dir")
 	s.run("put", "run/large", "unusable/large", "--state-dir", "state")
+}
+
+func testFinishedRunUnderUsedName(s *shell) {
+	s.writeFiles(map[string]string{"first/done": "", "first/a": "1", "equal/done": "", "equal/b": "2", "other/done": "x", "other/c": "3"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
+	s.run("sync", "first", "used", "--marker", "done", "--settle", "0s")
+	for directory, name := range map[string]string{"equal": "used/b", "other": "used/c"} {
+		s.newCommand("sync", directory, "used", "--marker", "done", "--settle", "0s").requireFailure("written", "done")
+		if _, err := s.connect().StatObject(s.Context(), name); !errors.Is(err, client.ErrNotFound) {
+			s.Errorf("StatObject(%q) = %v, expected ErrNotFound", name, err)
+		}
+	}
+	// The same run may grow, and its marker may get another time.
+	s.writeFiles(map[string]string{"first/report": "4"})
+	s.run("sync", "first", "used", "--marker", "done", "--settle", "0s")
+	s.writeFiles(map[string]string{"first/done": ""})
+	s.run("sync", "first", "used", "--marker", "done", "--settle", "0s")
 }
 
 func testMarkerOfAnotherRun(s *shell) {

@@ -57,7 +57,8 @@ func planState(s Snapshot, names []string, state cluster.ServerState) (plan *Pla
 }
 
 // PlanDrain takes the servers and hosts called names out of their chains. It refuses unless
-// two complete copies stay in each chain without them, and without the hosts' retiring servers.
+// two complete copies stay in each chain without them, and without any retiring server: the map does not
+// record that its host was drained, so it may be about to stop.
 func PlanDrain(s Snapshot, names []string) (*Plan, error) {
 	plan, selected, retiring, err := planState(s, names, cluster.ServerDrained)
 	if err != nil {
@@ -67,7 +68,9 @@ func PlanDrain(s Snapshot, names []string) (*Plan, error) {
 	for _, name := range slices.Concat(selected, retiring) {
 		chain := plan.Next.FindChain(name)
 		before := s.listCompleteCopies(chain)
-		after := slices.DeleteFunc(s.listCompleteCopies(chain, cluster.ServerDrained), isRetiring)
+		after := slices.DeleteFunc(s.listCompleteCopies(chain, cluster.ServerDrained), func(holder string) bool {
+			return chain.FindServer(holder).State == cluster.ServerRetiring
+		})
 		switch {
 		case len(after) < minimumCopies:
 			return nil, refusef("draining %s would leave chain %d with %s, and it needs %d to accept appends; see `chainstore status`",

@@ -132,6 +132,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"drain beside failed disk of an older release", []fault{failDisk("b", false)}, drain("a"), "", "1 complete copy (c)"},
 		{"drain beside repaired disk", []fault{failDisk("b", true)}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
 		{"drain host of retiring server", []fault{setState("a", cluster.ServerRetiring), stopServer("b")}, drain("host-a"), "", "1 complete copy (c)"},
+		{"drain beside retiring server", []fault{setState("a", cluster.ServerRetiring)}, drain("b"), "", "1 complete copy (c)"},
 		{"drain unknown server", nil, drain("q"), "", `"q"`},
 
 		{"lose stopped server", []fault{stopServer("a")}, loseServers(false, "a"), "keeps 2 complete copies (b, c)", ""},

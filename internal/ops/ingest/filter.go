@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 
@@ -93,6 +95,8 @@ func (f *Filter) addRule(line string) error {
 		return nil
 	case sign != "+" && sign != "-":
 		return fmt.Errorf(`rule is %q, expected "+ PATTERN", "- PATTERN" or "!"`, line)
+	case strings.TrimSpace(line) != line:
+		return fmt.Errorf(`pattern %q ends with white space; remove it, or write "[ ]"`, pattern)
 	case strings.HasSuffix(pattern, "/") && sign == "+":
 		return nil // It permits listing a directory, and selects no file.
 	case strings.HasSuffix(pattern, "/"):
@@ -112,7 +116,9 @@ func (f *Filter) addRule(line string) error {
 
 // selects is true for a directory that could not be listed, since it may hold selected files.
 func (f Filter) selects(entry transfer.Entry) bool {
-	if entry.IsDirectory || f.isForced != nil && f.isForced(entry.Path) {
+	// An entry that could not be examined may be such a directory.
+	hasUnknownType := entry.Err != nil && !errors.Is(entry.Err, protocol.InvalidArgument) && !errors.Is(entry.Err, fs.ErrNotExist)
+	if entry.IsDirectory || hasUnknownType && !f.excludesDirectory(entry.Path) || f.isForced != nil && f.isForced(entry.Path) {
 		return true
 	}
 	for _, rule := range f.rules {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -51,7 +52,7 @@ func TestFilterFollowsRclone(t *testing.T) {
 }
 
 func TestFilterRefusesWhatItWouldMisread(t *testing.T) {
-	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "- \xe9", "*.jpg", "-*.jpg"} {
+	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "+ *.bam ", "- \xe9", "*.jpg", "-*.jpg"} {
 		if _, err := NewFilter(FilterRules{Filter: []string{rule}}); err == nil {
 			t.Errorf("rule %q is accepted, expected an error", rule)
 		}
@@ -73,5 +74,20 @@ func TestPatternFileEncodings(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("a\r\n\xe9*\r\n"), 0o666))
 	if _, err := NewFilter(FilterRules{ExcludeFrom: []string{path}}); !strings.Contains(fmt.Sprint(err), "line 2") {
 		t.Errorf("error for Latin-1 = %v, expected it to name line 2", err)
+	}
+}
+
+func TestEntryOfUnknownTypeIsNotExcludedAsAFile(t *testing.T) {
+	filter, err := NewFilter(FilterRules{Filter: []string{"- scratch/**", "+ *.bam", "- **"}})
+	testutil.RequireNoError(t, err)
+	for entry, expected := range map[transfer.Entry]bool{
+		{Path: "sample/lane", Err: syscall.EACCES}: true,
+		{Path: "sample/lane", Err: syscall.EIO}:    true,
+		{Path: "deleted.log", Err: syscall.ENOENT}: false,
+		{Path: "scratch", Err: syscall.EIO}:        false,
+	} {
+		if actual := filter.selects(entry); actual != expected {
+			t.Errorf("selects(%+v) = %t, expected %t", entry, actual, expected)
+		}
 	}
 }

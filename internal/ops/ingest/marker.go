@@ -300,6 +300,9 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	for path := range maps.Clone(s.problems) {
 		s.forgetProblem(path)
 	}
+	if err := s.checkSameRun(ctx, s.tree.Stat(*s.gate.candidate.Load())); err != nil {
+		return fmt.Errorf("the marker is not stored: %w", err)
+	}
 	var last []transfer.Entry
 	err := s.bindFiles(ctx, files, func(yield func(transfer.Entry) bool) {
 		for entry := range s.walk(".", nil, nil) {
@@ -328,13 +331,51 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		err = s.checkStorable(ctx, last)
 	}
 	for index := 0; err == nil && index < len(last); index++ {
-		err = s.bindFiles(ctx, files, slices.Values(last[index:index+1]))
+		// With a pattern such as "done/*", most of the tree precedes the marker here.
+		if index > 0 && s.gate.isMarker(last[index].Path) && !s.gate.isMarker(last[index-1].Path) {
+			err = s.checkUnchanged(ctx, files)
+		}
+		if err == nil {
+			err = s.bindFiles(ctx, files, slices.Values(last[index:index+1]))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	_ = os.Remove(s.index.file.Name()) // An index that stays is harmless.
 	return nil
+}
+
+// checkSameRun fails if the tree would add files to another finished run. Many markers are empty,
+// so one with another modification time also counts as that of another run.
+func (s *syncer) checkSameRun(ctx context.Context, marker transfer.Entry) error {
+	if marker.Err != nil {
+		return fmt.Errorf("%w: %q: %w", errTreeChanged, marker.Path, marker.Err)
+	}
+	stored, err := s.Copier.Client.StatObject(ctx, s.formatName(marker.Path))
+	if isAbsentOrUnstorable(err) {
+		return nil
+	}
+	if err == nil {
+		err = s.checkStorable(ctx, []transfer.Entry{marker})
+	}
+	if err != nil || stored.ModificationTime.IsZero() || stored.ModificationTime.UnixNano() == marker.Version.ModificationUnixNanos {
+		return err
+	}
+	for entry := range s.walk(".", nil, nil) {
+		switch _, err := s.Copier.Client.StatObject(ctx, s.formatName(entry.Path)); {
+		case entry.Err == nil && errors.Is(err, client.ErrNotFound):
+			return protocol.Errorf(protocol.Written, "object %q marks a finished run without %q, and has another modification time than the local marker; choose another NAME", stored.Name, entry.Path)
+		case err != nil && !isAbsentOrUnstorable(err):
+			return err
+		}
+	}
+	return nil
+}
+
+// isAbsentOrUnstorable reports whether a lookup failed for a reason that the upload of that file handles.
+func isAbsentOrUnstorable(err error) bool {
+	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrInvalidArgument)
 }
 
 // checkStorable fails if the name of one of markers is invalid or holds other bytes, before another one is stored.
