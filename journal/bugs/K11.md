@@ -14,5 +14,8 @@ client's backlog is still small, `addDueStandbys` lets it sleep for 1 s instead.
 | Wake when the second queue is due, then every 0.2 s for a second | 0 | 3 | 8,236 waits, the limit is 6,000 |
 | The same, but repeat only while the queue advances | 1 | 3 | 6,243 waits |
 
-**Not tried.** The window could wake its due waiters when a receipt arrives, which costs nothing during a pause. Serving the oldest
+Letting the window wake its waiters when a receipt arrives, at most every 0.2 s, passed that test but did not help: with three cases at once,
+9 of 12 runs broke P5, against 10 of 12 without it.
+
+**Not tried.** Serving the oldest
 append first at the head needs its age in the request. `cpu-2s` has no new result: six runs were stopped unfinished after 110 s.

@@ -41,7 +41,7 @@ var _ = registerMutants([]mutant{
 		{"ops/ingest/marker.go", "err = g.checkWriters(entry)", "_ = g.checkWriters(entry)"},
 	}},
 	{"P1", "The marker is stored before a late file", testID{"test/cli", "TestSync/late_change_delays_the_marker"}, []edit{
-		{"ops/ingest/marker.go", "err = s.checkUnchanged(ctx, files)", "_ = s.checkUnchanged(ctx, files)"},
+		{"ops/ingest/marker.go", "err == nil {\n\t\terr = s.checkUnchanged(ctx, files)", "err == nil {\n\t\t_ = s.checkUnchanged(ctx, files)"},
 	}},
 	{"P1", "The marker is stored after a failure", testID{"test/cli", "TestSync/failure_withholds_the_marker"}, []edit{
 		{"ops/ingest/marker.go", "if s.findProblem(StatusFailed) != nil {", "if false {"},
