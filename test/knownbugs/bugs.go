@@ -69,7 +69,6 @@ var openBugs = []bug{
 	{id: "reply-5", script: "reply_upgrade_fails_repeated_put", isDeterministic: true, isSlow: true, needs: "b6cd9d4 modules"},
 	{id: "gateway-10", unreproduced: "this remainder was inferred from the source of the AWS CLI"},
 	{id: "connector-3", unreproduced: "this remainder was found by reading the code"},
-	{id: "transfer-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "connector-10", script: "connector_s3_long_directory_marker_refused", isDeterministic: true},
 	{id: "connector-11", script: "connector_s3fs_outage_reads_as_absence", isSlow: true, needs: "s3fs"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
