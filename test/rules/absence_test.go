@@ -90,6 +90,33 @@ func TestR8DamagedBlockIsReadFromAPeerAndRepaired(t *testing.T) {
 	})
 }
 
+func TestR8AddedChainNeedsOnlyTheOlderChainsThatHaveAnEpoch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		destroyed := []*machine{s.addMachine("d"), s.addMachine("e"), s.addMachine("f")}
+		for _, m := range destroyed {
+			m.kill()
+		}
+		s.changeMap(func(next *cluster.Map) { next.AddChain(describeServers(destroyed...)) })
+		added := describeServers(s.addMachine("g"), s.addMachine("h"), s.addMachine("i"))
+		s.changeMap(func(next *cluster.Map) { next.AddChain(added) })
+		s.waitUntil("chain 2 has an epoch", func() bool { return len(s.registry.streams[registry.ChainStream(2)]) > 0 })
+		expectEqual(s, "map version of chain 0", s.readLatestProjection().MapVersion, s.readMap().ChainsVersion)
+	})
+}
+
+func TestR8AddedChainWaitsWhileNoOlderChainHasAnEpoch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.killAll()
+		delete(s.registry.streams, registry.ChainStream(0))
+		added := describeServers(s.addMachine("d"), s.addMachine("e"), s.addMachine("f"))
+		s.changeMap(func(next *cluster.Map) { next.AddChain(added) })
+		s.sleep(observationDuration)
+		expectEqual(s, "epoch count of chain 1", len(s.registry.streams[registry.ChainStream(1)]), 0)
+	})
+}
+
 func TestR8AddedChainStartsOnlyOnceOlderChainsRefuseListingsWithoutIt(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -161,23 +161,32 @@ func (p *proposal) selectMapVersion() uint64 {
 	return version
 }
 
-// checkOlderChains delays the first epoch of an added chain until every older
-// chain refuses listings that omit it.
+// checkOlderChains delays the first epoch of an added chain until every older chain that has
+// an epoch refuses listings that omit it. A chain without one, such as a destroyed one, may yet start
+// with an older map, so one chain must refuse: a listing that omits that one too is already refused.
 func (p *proposal) checkOlderChains() error {
 	if p.base.Projection != nil {
 		return nil
 	}
+	var olderCount, refusingCount int
 	for _, chain := range p.Topology.Snapshot().Map.Chains {
 		if chain.SinceVersion >= p.chain.SinceVersion {
 			continue
 		}
+		olderCount++
 		latest, err := p.Epochs.ReadLatestProjection(chain.ID)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if latest == nil || latest.MapVersion < p.chain.SinceVersion {
+		case latest == nil:
+		case latest.MapVersion < p.chain.SinceVersion:
 			return fmt.Errorf("chain %d has not committed an epoch with cluster map version %d", chain.ID, p.chain.SinceVersion)
+		default:
+			refusingCount++
 		}
+	}
+	if olderCount > 0 && refusingCount == 0 {
+		return fmt.Errorf("none of the %d older chains has an epoch", olderCount)
 	}
 	return nil
 }
