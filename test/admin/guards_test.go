@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -61,6 +62,43 @@ func TestRebuildLeavesOutADestroyedChain(t *testing.T) {
 	// The first client has cached the destroyed epoch 1.
 	c.Client = c.NewClient(c.Directory.AdminTokenFile())
 	c.WaitUntilHealthy()
+}
+
+func TestReinstalledChainAnswersForTheSlotsThatItHandedOver(t *testing.T) {
+	t.Parallel()
+	const lostName = "run/object"
+	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 6})
+	_, err := c.Client.PutObject(t.Context(), lostName, strings.NewReader("lost"))
+	testutil.RequireNoError(t, err)
+	slot := cluster.ComputeSlot([]byte(lostName))
+	destroyed := c.FetchClusterMap().Chains[c.FetchClusterMap().SlotOwner(slot)]
+	c.Run("admin", "set-weight", fmt.Sprint(destroyed.ID), "0")
+	c.WaitUntil(func() error {
+		if c.FetchClusterMap().SlotOwner(slot) == destroyed.ID {
+			return fmt.Errorf("chain %d still owns slot %d", destroyed.ID, slot)
+		}
+		return nil
+	})
+	handedOver := c.FetchClusterMap()
+	c.WaitForStatus(handedOver.Chains[1-destroyed.ID].Servers[0].Name, "the handover", func(s protocol.ServerStatus) bool { return s.MapVersion >= handedOver.Version })
+	arguments := []string{"admin", "rebuild-registry", "--accept-data-loss"}
+	for _, server := range destroyed.Servers {
+		c.Kill(server.Name)
+		testutil.RequireNoError(t, os.RemoveAll(c.FindNode(server.Name).ListDataDirectories()[0]))
+		arguments = append(arguments, "--lost", server.Name)
+	}
+	restartWithEmptyRegistry(t, c)
+	c.Run(arguments...)
+	for _, server := range destroyed.Servers {
+		c.Run(append(c.BuildNodeArguments(server.Name), "--format-only")...)
+	}
+	for _, server := range destroyed.Servers {
+		c.Restart(server.Name)
+	}
+	c.Client = c.NewClient(c.Directory.AdminTokenFile())
+	c.WaitUntilHealthy()
+	_, err = c.Client.PutObject(t.Context(), lostName, strings.NewReader("other bytes"))
+	testutil.RequireNoError(t, err)
 }
 
 func TestBackupFromBeforeInitializationCannotResetTheCluster(t *testing.T) {

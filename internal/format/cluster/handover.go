@@ -23,6 +23,9 @@ type Handover struct {
 	Chain  uint32  `json:"chain"`
 	Epoch  EpochID `json:"epoch"`
 	Grants []Grant `json:"grants"`
+	// FallbackEpoch, unless zero, is the first epoch of Chain after a rebuild of the registry whose
+	// history lacked Epoch. It has no grants, and replaces Epoch unless that is restored after all.
+	FallbackEpoch uint64 `json:"fallback_epoch,omitempty"`
 }
 
 func (h *Handover) findRecipient(slot uint32) (chain uint32, isGranted bool) {
@@ -35,7 +38,7 @@ func (h *Handover) findRecipient(slot uint32) (chain uint32, isGranted bool) {
 }
 
 // Tenure is a past period in which Chain owned a slot. Its names and keys are in the logs
-// before the epoch End, all of which have final seals.
+// before the epoch End, all of which have final seals unless End is a Handover.FallbackEpoch.
 type Tenure struct {
 	Chain uint32
 	End   EpochID
@@ -100,6 +103,38 @@ func (m *Map) FindUnpublishedHandover(history *History) *Handover {
 		}
 	}
 	return nil
+}
+
+// ListLostHandovers returns the indexes of the handovers of chain whose epochs history lacks.
+func (m *Map) ListLostHandovers(chain uint32, history *History) (indexes []int) {
+	for index, handover := range m.Handovers {
+		if handover.Chain == chain && !history.Contains(handover.Epoch) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// IsFallbackEpoch reports whether a handover of chain has that FallbackEpoch.
+func (m *Map) IsFallbackEpoch(chain uint32, epoch uint64) bool {
+	return slices.ContainsFunc(m.Handovers, func(handover Handover) bool { return handover.Chain == chain && handover.FallbackEpoch == epoch })
+}
+
+// ApplyFallbackEpochs returns the successor of m in which each lost handover of history's chain has its
+// FallbackEpoch as its Epoch, or nil if there is none. history must end in a serving epoch. The chain has
+// refused those slots since the rebuild, so the logs before that epoch have all that remains of them.
+func (m *Map) ApplyFallbackEpochs(history *History) (next *Map) {
+	for _, index := range m.ListLostHandovers(history.Latest().Chain, history) {
+		fallback := history.FindID(m.Handovers[index].FallbackEpoch)
+		if fallback.Number == 0 {
+			continue
+		}
+		if next == nil {
+			next = m.Next()
+		}
+		next.Handovers[index].Epoch, next.Handovers[index].FallbackEpoch = fallback, 0
+	}
+	return next
 }
 
 // SlotRole is what one chain is to a slot.

@@ -16,7 +16,7 @@ func extendWithGrants(t *testing.T, history *History, chain uint32, grants ...Gr
 	if err != nil {
 		t.Fatal(err)
 	}
-	return next, Handover{chain, next.Latest().ID(), grants}
+	return next, Handover{Chain: chain, Epoch: next.Latest().ID(), Grants: grants}
 }
 
 func TestResolveSlotAcrossAHandBack(t *testing.T) {
@@ -52,6 +52,29 @@ func TestResolveSlotAcrossAHandBack(t *testing.T) {
 		if actual := m.ResolveSlot(testCase.history, slot); !reflect.DeepEqual(actual, testCase.expected) {
 			t.Errorf("%s: role = %+v, expected %+v", testCase.name, actual, testCase.expected)
 		}
+	}
+}
+
+func TestApplyFallbackEpochs(t *testing.T) {
+	slots := SlotRange{End: 100}
+	initial, _ := extendWithGrants(t, &History{}, 0)
+	original, lost := extendWithGrants(t, initial, 0, Grant{slots, 1})
+	rebuilt, _ := extendWithGrants(t, initial, 0)
+	_, handBack := extendWithGrants(t, &History{}, 1, Grant{slots, 0})
+	m := newTestMap(2)
+	m.Handovers = []Handover{lost, handBack}
+	if next := m.ApplyFallbackEpochs(rebuilt); next != nil {
+		t.Errorf("without a rebuild: handovers = %+v, expected no change", next.Handovers)
+	}
+	m.Handovers[0].FallbackEpoch = 2
+	for name, history := range map[string]*History{"before the fallback epoch": initial, "with the original epoch": original} {
+		if next := m.ApplyFallbackEpochs(history); next != nil {
+			t.Errorf("%s: handovers = %+v, expected no change", name, next.Handovers)
+		}
+	}
+	expected := SlotRole{IsOwner: true, Earlier: []Tenure{{0, rebuilt.Latest().ID()}, {1, handBack.Epoch}}}
+	if actual := m.ApplyFallbackEpochs(rebuilt).ResolveSlot(rebuilt, 0); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("role = %+v, expected %+v", actual, expected)
 	}
 }
 

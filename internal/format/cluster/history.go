@@ -65,7 +65,7 @@ func RestoreHistory(bundles []*Bundle, projections []*Projection) (*History, err
 }
 
 func (h *History) addHandover(projection *Projection) {
-	h.handovers = append(h.handovers, Handover{projection.Chain, projection.ID(), projection.Grants})
+	h.handovers = append(h.handovers, Handover{Chain: projection.Chain, Epoch: projection.ID(), Grants: projection.Grants})
 }
 
 func (h *History) setSeal(epoch uint64, seal SealedLength) {

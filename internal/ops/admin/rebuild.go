@@ -134,6 +134,7 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 		if err := checkStoredEpochs(rebuild, chain.ID, chainBranches); err != nil {
 			return nil, nil, err
 		}
+		plan.setFallbackEpochs(snapshot.Map, chain.ID, restorations[chainID].history)
 		projectionCount += restorations[chainID].history.Length()
 		for _, b := range chainBranches {
 			if replacement := restorations[chainID].replacements[b.server.Name]; replacement != nil {
@@ -145,6 +146,23 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	plan.addEffect("the registry gets cluster map version %d and %d projections of %d chains from %d servers, which pause meanwhile; no data changes",
 		plan.Next.Version, projectionCount, len(restorations), len(servers))
 	return plan, restorations, nil
+}
+
+// setFallbackEpochs lets a chain answer for the slots that it handed over in epochs that history,
+// which is restored, lacks. current is the servers' map.
+func (p *Plan) setFallbackEpochs(current *cluster.Map, chainID uint32, history *cluster.History) {
+	for _, index := range p.Next.ListLostHandovers(chainID, history) {
+		handover := p.Next.Handovers[index]
+		p.addEffect("chain %d handed slots over in the lost epoch %d: once it serves again, the names and keys of those slots that it has lost can be written with other bytes",
+			chainID, handover.Epoch.Number)
+		if handover.FallbackEpoch == history.Length()+1 {
+			continue
+		}
+		if p.Next == current {
+			p.Next = current.Next()
+		}
+		p.Next.Handovers[index].FallbackEpoch = history.Length() + 1
+	}
 }
 
 // checkStoredEpochs refuses a server that has a projection or a log beyond the history that it

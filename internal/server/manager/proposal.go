@@ -74,6 +74,10 @@ func (p *proposal) changeEpoch() error {
 	}
 	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
 	grants := p.Handovers.PlanGrants(p.base)
+	// Grants would be mistaken for those of the lost handovers that this epoch is to stand for.
+	if p.Topology.Snapshot().Map.IsFallbackEpoch(p.chain.ID, p.base.History.Length()+1) {
+		grants = nil
+	}
 	if p.plan.IsOptional && p.base.IsServing() && p.base.Replica.IsHead() {
 		resume := p.base.Replica.Drain(drainTimeout)
 		defer resume()

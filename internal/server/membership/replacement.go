@@ -9,11 +9,14 @@ import (
 )
 
 // PlanMapChange returns the next cluster map if a retiring server of this chain
-// can leave it or must return to it, or a spare is due to replace an absent one, and nil
-// otherwise. It follows Decide on a serving member.
+// can leave it or must return to it, a spare is due to replace an absent one, or a handover
+// needs its fallback epoch, and nil otherwise. It follows Decide on a serving member.
 func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) *cluster.Map {
 	chain := &current.Chains[m.projection.Chain]
 	if next := planRecall(current, chain, history); next != nil {
+		return next
+	}
+	if next := current.ApplyFallbackEpochs(history); next != nil {
 		return next
 	}
 	spareDelay := time.Duration(current.SpareDelaySeconds) * time.Second
