@@ -43,8 +43,6 @@ var openBugs = []bug{
 
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
-	{id: "guard-2", script: "guard_reinstalled_chain_blocks_former_slots"},
-	{id: "guard-3", script: "guard_destroyed_chain_blocks_add_chain"},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
 	{id: "K8", unreproduced: "no script has been written"},
