@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -42,6 +45,12 @@ func (c *catCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
+	ctx := env.ctx
+	if positionPath != "" {
+		var stop context.CancelFunc
+		ctx, stop = handleHangup(ctx)
+		defer stop()
+	}
 	// A write per blob limits a pipe of small blobs. With --follow, each must appear at once.
 	output := newBlobOutput(env.stdout, c.JSON, c.Follow, positionPath)
 	if err := output.loadPosition(); err != nil {
@@ -53,7 +62,7 @@ func (c *catCommand) Run(env *environment) error {
 	}
 	err = c.withClient(func(store *client.Client) error {
 		isEmpty := true
-		for blob, err := range store.Cat(env.ctx, c.Prefix, options...) {
+		for blob, err := range store.Cat(ctx, c.Prefix, options...) {
 			isEmpty = false
 			if err == nil {
 				err = output.writeBlob(blob)
@@ -67,10 +76,23 @@ func (c *catCommand) Run(env *environment) error {
 		}
 		return nil
 	})
-	if c.Follow && env.ctx.Err() != nil {
+	switch {
+	case c.Follow && ctx.Err() != nil:
 		err = nil // A signal is the normal end of --follow.
+	case err != nil && ctx.Err() != nil:
+		err = errInterrupted
 	}
 	return cmp.Or(err, output.close())
+}
+
+// handleHangup keeps a closed terminal or pipe from ending the process before it saves its position.
+// The result ends on SIGHUP, unless that is ignored, as under nohup.
+func handleHangup(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 // blobOutput writes blobs to stdout.

@@ -58,6 +58,8 @@ const (
 	exitInterrupted = 130
 )
 
+var errInterrupted = errors.New("interrupted")
+
 var exitCodes = map[protocol.Code]int{
 	protocol.InvalidArgument:  2,
 	protocol.NotFound:         3,
@@ -83,8 +85,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if err == nil {
 		return 0
 	}
-	if ctx.Err() != nil {
-		fmt.Fprintln(env.stderr, "interrupted")
+	if ctx.Err() != nil || errors.Is(err, errInterrupted) {
+		fmt.Fprintln(env.stderr, errInterrupted)
 		return exitInterrupted
 	}
 	// An error may quote an environment variable or a file that holds a token by mistake.

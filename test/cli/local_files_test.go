@@ -32,6 +32,9 @@ func TestLocalFiles(t *testing.T) {
 		"shared partial file":    testSharedPartialFile,
 		"partial link":           testPartialLink,
 		"filled empty file":      testFilledEmptyFile,
+		"target appears":         testTargetAppears,
+		"mapped writes settle":   testMappedWritesSettle,
+		"mapped write is found":  testMappedWriteIsFound,
 		"parent of a link":       testParentOfLink,
 		"link inside the target": testLinkInsideTarget,
 		"link to stdout":         testLinkToStdout,
@@ -149,6 +152,19 @@ func testFilledEmptyFile(s *shell) {
 	checkEqual(s, "mode", info.Mode(), 0o600)
 }
 
+func testTargetAppears(s *shell) {
+	s.newCommand("put", "-", "appears").withInput("content").requireSuccess()
+	s.writeFiles(map[string]string{"empty": ""})
+	files := map[string]string{"equal": "content", "empty": "content", "other": "CONTENT"}
+	for target, expected := range map[string]error{"equal": nil, "empty": nil, "other": client.ErrWritten} {
+		err := s.getWithAction(s.Context(), "appears", target, func() { s.writeFiles(map[string]string{target: files[target]}) })
+		if !errors.Is(err, expected) {
+			s.Errorf("error for %q = %v, expected %v", target, err, expected)
+		}
+	}
+	s.checkFiles(".", files)
+}
+
 func testParentOfLink(s *shell) {
 	s.newCommand("put", "-", "parent/a").withInput("content").requireSuccess()
 	s.writeFiles(map[string]string{"home/a": "unrelated", "data/run/b": ""})
@@ -202,19 +218,76 @@ func (s *shell) useMemoryDirectory() {
 	s.directory = directory
 }
 
+// incrementMappedByte changes no timestamp on tmpfs, because it reads the page first.
+func (s *shell) incrementMappedByte(path string) {
+	file := s.openFile(path, os.O_RDWR)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	testutil.RequireNoError(s, err)
+	if value := mapping[0]; value != 0 {
+		mapping[0] = value + 1
+	}
+	testutil.RequireNoError(s, errors.Join(unix.Munmap(mapping), file.Close()))
+}
+
+// The write lies between two probes for writers, so only the content shows it.
+func testMappedWritesSettle(s *shell) {
+	s.useMemoryDirectory()
+	s.writeFiles(map[string]string{"run/a": "1"})
+	// A subdirectory is listed after the first probes of its parent's files.
+	s.writeFiles(map[string]string{"run/later/b.tmp": ""})
+	var status ingest.Status
+	config := ingest.SyncConfig{SettleTime: 2 * time.Second, TemporaryPatterns: ingest.DefaultTemporaryPatterns}
+	config.Config = s.newIngestConfig("settling", func(result ingest.FileResult) {
+		if result.Path == "a" {
+			status = result.Status
+		} else {
+			s.incrementMappedByte("run/a")
+		}
+	})
+	_, _ = ingest.Sync(s.Context(), config) // The temporary file waits in any case.
+	checkEqual(s, "status without a marker", status, ingest.StatusWaiting)
+
+	s.writeFiles(map[string]string{"run/done": ""})
+	var once sync.Once
+	var writeTime time.Time
+	config = ingest.SyncConfig{SettleTime: time.Second, Marker: "done", IsWatching: true}
+	config.OnNotice = func(string) {
+		once.Do(func() {
+			time.Sleep(config.SettleTime / 2)
+			writeTime = time.Now()
+			s.incrementMappedByte("run/a")
+		})
+	}
+	config.Config = s.newIngestConfig("settling-marked", func(result ingest.FileResult) {
+		if elapsed := time.Since(writeTime); elapsed < config.SettleTime {
+			s.Errorf("%q is %s %v after a write, expected at least %v", result.Path, result.Status, elapsed, config.SettleTime)
+		}
+	})
+	_, err := ingest.Sync(s.Context(), config)
+	testutil.RequireNoError(s, err)
+}
+
+func testMappedWriteIsFound(s *shell) {
+	s.useMemoryDirectory()
+	store := s.connect()
+	s.writeFiles(map[string]string{"run/a": "1"})
+	s.run("sync", "run", "found", "--settle", "0s")
+	s.incrementMappedByte("run/a")
+	watch := s.startCommand("sync", "run", "found", "--watch", "--settle", "0s")
+	defer watch.kill()
+	for _, content := range []string{"2", "3"} {
+		s.waitForObject(store, fmt.Sprintf("found/a.sha256-%.8x", sha256.Sum256([]byte(content))))
+		s.incrementMappedByte("run/a")
+	}
+}
+
 func testMappedDuringCompare(s *shell) {
 	s.useMemoryDirectory()
 	s.writeFiles(map[string]string{"run/a": "1"})
 	s.run("put", "-r", "run", "mapped")
 	s.run("compare", "run", "mapped")
 	_, err := ingest.Compare(s.Context(), s.newIngestConfig("mapped", func(ingest.FileResult) {
-		file := s.openFile("run/a", os.O_RDWR)
-		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		testutil.RequireNoError(s, err)
-		if mapping[0] == '1' {
-			mapping[0] = '2'
-		}
-		testutil.RequireNoError(s, errors.Join(unix.Munmap(mapping), file.Close()))
+		s.incrementMappedByte("run/a")
 	}), 2)
 	checkContains(s, fmt.Sprint(err), "the directory has changed")
 }

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +22,8 @@ func TestReaders(t *testing.T) {
 		"ls selects by time":      testListSelectsByTime,
 		"cat resumes":             testCatResumes,
 		"position follows output": testPositionFollowsOutput,
+		"position after SIGHUP":   testPositionAfterHangup,
+		"position after SIGPIPE":  testPositionAfterClosedPipe,
 		"bad times and positions": testBadTimesAndPositions,
 	})
 }
@@ -107,6 +112,46 @@ func testCatResumes(s *shell) {
 	follower.kill()
 	writeByte(1, "e")
 	checkEqual(s, "output after SIGKILL", s.run(cat...), "e")
+}
+
+func testPositionAfterHangup(s *shell) {
+	// A child inherits an ignored signal, but not a handled one.
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	defer signal.Stop(signals)
+	cat := []string{"cat", "hangup", "--position-file", "position"}
+	s.appendBlob("a", "hangup")
+	follower := s.followUntil("a", cat...)
+	testutil.RequireNoError(s, follower.Process.Signal(syscall.SIGHUP))
+	follower.requireSuccess()
+	checkEqual(s, "output after SIGHUP", s.run(cat...), "")
+
+	follower = s.newCommand(append(cat, "--follow")...)
+	follower.Args = append([]string{"sh", "-c", `trap '' HUP; exec "$@"`, "sh"}, follower.Args...)
+	follower.Path = "/bin/sh"
+	follower.Stdout = nil
+	output, err := follower.StdoutPipe()
+	testutil.RequireNoError(s, errors.Join(err, follower.Start()))
+	defer follower.kill()
+	for range 3 {
+		s.appendBlob("b", "hangup")
+		_, err := io.ReadFull(output, make([]byte, 1))
+		testutil.RequireNoError(s, errors.Join(err, follower.Process.Signal(syscall.SIGHUP)))
+	}
+}
+
+func testPositionAfterClosedPipe(s *shell) {
+	cat := []string{"cat", "closed", "--position-file", "position"}
+	s.appendBlob("a", "closed")
+	follower := s.newCommand(append(cat, "--follow")...)
+	follower.Stdout = nil
+	output, err := follower.StdoutPipe()
+	testutil.RequireNoError(s, errors.Join(err, follower.Start()))
+	_, err = io.ReadFull(output, make([]byte, 1))
+	testutil.RequireNoError(s, errors.Join(err, output.Close()))
+	s.appendBlob("b", "closed")
+	follower.requireFailure("error", "broken pipe")
+	checkEqual(s, "output after SIGPIPE", s.run(cat...), "b")
 }
 
 func testPositionFollowsOutput(s *shell) {

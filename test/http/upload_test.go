@@ -74,6 +74,7 @@ func buildUploadCases(content string) []uploadCase {
 		{"HTTP/1.0 with a length", "", "1.0", plain, 201},
 		{"HTTP/1.0 chunked", "", "1.0", addTrailer("", ""), 411},
 		{"HTTP/1.0 chunked with a length", "", "1.0", fmt.Sprintf("Transfer-Encoding: chunked\r\nContent-Length: %d\r\n\r\n%s\r\n", len(chunks)+2, chunks), 400},
+		{"HTTP/1.0 last chunk and a trailer", "", "1.0", "Content-Length: 11\r\n\r\n0\r\nA: b\r\n\r\n", 400},
 		{"no length", "", "1.1", "\r\n" + content, 411},
 		{"misplaced or repeated offset", "offset=100", "1.1", plain, 400},
 		{"misplaced length", "length=1", "1.1", plain, 400},
@@ -149,6 +150,11 @@ func TestUploadIsStoredAsSentOrRefused(t *testing.T) {
 			}
 		})
 	}
+	t.Run("text like chunks with a digest", func(t *testing.T) {
+		const content = "1\r\n2\r\n0\r\n"
+		message := fmt.Sprintf("Content-MD5: 2TzG+jtqcPaaP3Mt1skgZg==\r\nContent-Length: %d\r\n\r\n%s", len(content), content)
+		checkUpload(newCaller(t, cluster), "chunk-like", content, uploadCase{"HTTP/1.0 with a digest", "", "1.0", message, 201})
+	})
 	t.Run("other ignored input", func(t *testing.T) {
 		c := newCaller(t, cluster)
 		file := c.expectReceipt("POST", "/v1/reserve/other?length=10", nil).File

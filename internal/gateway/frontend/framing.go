@@ -1,10 +1,12 @@
 package frontend
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"net/http/httputil"
+	"regexp"
 	"strconv"
 
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -49,6 +51,16 @@ func hasChunkedFraming(sample []byte, bodyBytes uint64) bool {
 	if chunkBytes, err := strconv.ParseUint(string(bytes.TrimSpace(sizeText)), 16, 64); !hasLine || err != nil || chunkBytes > bodyBytes {
 		return false
 	}
-	_, err := io.Copy(io.Discard, httputil.NewChunkedReader(bytes.NewReader(sample)))
-	return err == nil || errors.Is(err, io.ErrUnexpectedEOF)
+	// The chunked reader adds no buffer to this one, so the bytes after the last chunk stay in it.
+	rest := bufio.NewReader(bytes.NewReader(sample))
+	if _, err := io.Copy(io.Discard, httputil.NewChunkedReader(rest)); err != nil {
+		return errors.Is(err, io.ErrUnexpectedEOF)
+	}
+	trailer, _ := io.ReadAll(rest) // Reading from memory never fails.
+	return trailerPattern.Match(trailer)
 }
+
+// trailerPattern matches header fields, followed by an empty line or by the start of another field.
+var trailerPattern = regexp.MustCompile(`^(` + fieldNameByte + `+:.*\n([ \t].*\n)*)*(\r?\n|\r?$|` + fieldNameByte + `+(:.*)?$)`)
+
+const fieldNameByte = "[-!#$%&'*+.^_`|~0-9A-Za-z]"

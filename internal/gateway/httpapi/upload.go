@@ -32,7 +32,12 @@ func (x *exchange) openUpload() (*upload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &upload{exchange: x, digests: digests, body: x.OpenPlainBody()}, nil
+	u := &upload{exchange: x, digests: digests, body: x.Exchange}
+	// A digest proves that the received bytes are the content, whatever they resemble.
+	if len(digests.headerDigests) == 0 {
+		u.body = x.OpenPlainBody()
+	}
+	return u, nil
 }
 
 func checkContentHeaders(header http.Header) error {

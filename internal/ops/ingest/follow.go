@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 )
@@ -36,6 +37,8 @@ type pendingFile struct {
 	seenTime time.Time
 	// quietStart is the first of the latest probes that all found version without a writer. It is zero before that.
 	quietStart time.Time
+	// digest is the content at quietStart, or zero if version shows every write.
+	digest client.SHA256
 	// dueTime is the time of the next probe.
 	dueTime   time.Time
 	isRunning bool
@@ -175,6 +178,8 @@ func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) (isSe
 	isDue := !file.isRunning && !file.dueTime.After(time.Now())
 	file.isRunning = file.isRunning || isDue
 	isChanged := file.version != entry.Version
+	isFirstProbe := file.quietStart.IsZero()
+	entry.Digest = file.digest
 	f.mutex.Unlock()
 	if !isDue {
 		return false
@@ -187,7 +192,13 @@ func (f *follower) startIfSettled(entry transfer.Entry, file *pendingFile) (isSe
 	case isChanged:
 		err = errNotSettled
 	default:
-		if err = f.checkWriters(entry); err == nil && !f.recordClosed(&entry, file) {
+		err = f.checkWriters(entry)
+		// With a marker this file is only staged, and the gate compares the content.
+		if err == nil && isFirstProbe && f.gate == nil {
+			entry.Digest = client.SHA256{}
+			entry.Digest, err = f.tree.CheckClosed(f.ctx, entry)
+		}
+		if err == nil && !f.recordClosed(&entry, file) {
 			return true
 		}
 	}
@@ -211,6 +222,7 @@ func (f *follower) recordClosed(entry *transfer.Entry, file *pendingFile) (isSet
 	}
 	if file.quietStart.IsZero() {
 		file.quietStart = time.Now()
+		file.digest = entry.Digest
 	}
 	remaining := f.config.SettleTime<<f.uploadCounts[hashPath(entry.Path)] - time.Since(file.quietStart)
 	if remaining <= 0 || isStored {
@@ -243,7 +255,13 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 	var result FileResult
 	var err error
 	if f.gate == nil {
-		result, err = f.storeFile(f.ctx, entry)
+		// storeFile would notice other content only after it has uploaded the blobs.
+		if entry.Digest != (client.SHA256{}) {
+			_, err = f.tree.ComputeSHA256(f.ctx, entry)
+		}
+		if err == nil {
+			result, err = f.storeFile(f.ctx, entry)
+		}
 	} else {
 		result = FileResult{Path: entry.Path, Status: StatusStaged, Name: f.formatName(entry.Path), Size: entry.Version.SizeBytes}
 		err = f.Copier.StageEntry(f.ctx, f.tree, entry, result.Name)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 )
 
@@ -21,6 +22,9 @@ func computeFingerprint(scope string, entry transfer.Entry) fingerprint {
 	version := entry.Version
 	for _, field := range []uint64{uint64(version.SizeBytes), uint64(version.ModificationUnixNanos), uint64(version.ChangeUnixNanos), version.Inode} {
 		data = binary.LittleEndian.AppendUint64(data, field)
+	}
+	if entry.Digest != (client.SHA256{}) {
+		data = append(data, entry.Digest[:]...)
 	}
 	digest := sha256.Sum256(data)
 	return fingerprint(digest[:len(fingerprint{})])
@@ -75,8 +79,14 @@ func (x *index) contains(entry transfer.Entry) bool {
 	return isMember
 }
 
+// add records entry with and without its digest, since a listing has none.
 func (x *index) add(entry transfer.Entry) {
-	member := computeFingerprint(x.scope, entry)
+	x.addFingerprint(computeFingerprint(x.scope, entry))
+	entry.Digest = client.SHA256{}
+	x.addFingerprint(computeFingerprint(x.scope, entry))
+}
+
+func (x *index) addFingerprint(member fingerprint) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if _, isMember := x.members[member]; !isMember {

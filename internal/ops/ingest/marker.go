@@ -40,6 +40,8 @@ type markerGate struct {
 	files                     fingerprintSet
 	quietStart, nextCheckTime time.Time
 	flushTime                 time.Time
+	// contents is the result of listContents at quietStart.
+	contents fingerprintSet
 	// obstacle says why the gate is closed.
 	obstacle error
 }
@@ -115,8 +117,13 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		g.close(err, time.Now().Add(pause))
 		return nil
 	}
-	if g.files == nil || !maps.Equal(files, g.files) {
+	isChanged := g.files == nil || !maps.Equal(files, g.files)
+	if !isChanged && len(g.contents) > 0 && start.Sub(g.quietStart) >= g.config.SettleTime {
+		isChanged = !maps.Equal(g.listContents(ctx), g.contents)
+	}
+	if isChanged {
 		g.flush()
+		g.contents = g.listContents(ctx)
 		g.quietStart = time.Now()
 	}
 	g.files = files
@@ -125,6 +132,25 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		return nil
 	}
 	return files
+}
+
+// listContents returns, with their digests, the files whose versions do not show every write.
+// It omits a file that it cannot read, which surveyTree or the pass that binds the names reports.
+func (g *markerGate) listContents(ctx context.Context) fingerprintSet {
+	if g.config.SettleTime == 0 {
+		return nil
+	}
+	contents := fingerprintSet{}
+	hidesWrites := false
+	for entry := range g.walk(".", func(directory string) { hidesWrites = g.tree.HidesMappedWrites(directory) }, nil) {
+		if !hidesWrites || entry.Err != nil {
+			continue
+		}
+		if entry.Digest, entry.Err = g.tree.CheckClosed(ctx, entry); entry.Err == nil {
+			contents.add(entry)
+		}
+	}
+	return contents
 }
 
 // flush is needed because a marker may become durable long before the data of the files that it declares complete.

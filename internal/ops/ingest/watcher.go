@@ -160,6 +160,7 @@ func (w *treeWatcher) visit(entry transfer.Entry) bool {
 
 func (w *treeWatcher) scanRepeatedly() {
 	var stepCount int
+	var isScanningContent bool
 	var batchStart time.Time
 	pause := func(minPause time.Duration) error {
 		err := sleep(w.ctx, max(min(scanPauseFactor*time.Since(batchStart), maxScanPause), minPause))
@@ -175,11 +176,35 @@ func (w *treeWatcher) scanRepeatedly() {
 	visitDirectory := func(path string) {
 		countStep(path)
 		w.watchDirectory(path)
+		if !isScanningContent && w.gate == nil && w.tree.HidesMappedWrites(path) {
+			isScanningContent = true
+			w.tasks.Go(w.scanContentRepeatedly)
+		}
 	}
 	for pause(minScanInterval) == nil {
 		for entry := range w.walk(".", visitDirectory, countStep) {
 			countStep(entry.Path)
 			if !w.visit(entry) {
+				return
+			}
+		}
+	}
+}
+
+// scanContentRepeatedly finds the stored files that were written through a memory mapping without
+// a new version. Such a write sends no notification either.
+func (w *treeWatcher) scanContentRepeatedly() {
+	for sleep(w.ctx, minScanInterval) == nil {
+		for entry := range w.walk(".", nil, nil) {
+			start := time.Now()
+			if entry.Err == nil && w.index.contains(entry) {
+				var err error
+				// The next scan repeats a file that is open or has changed.
+				if entry.Digest, err = w.tree.CheckClosed(w.ctx, entry); err == nil {
+					w.visit(entry)
+				}
+			}
+			if sleep(w.ctx, scanPauseFactor*time.Since(start)) != nil {
 				return
 			}
 		}

@@ -66,6 +66,16 @@ func (t Tree) CheckClosed(ctx context.Context, entry Entry) (client.SHA256, erro
 	return client.SHA256{}, nil
 }
 
+// HidesMappedWrites reports whether CheckClosed returns digests for the files in directory.
+func (t Tree) HidesMappedWrites(directory string) bool {
+	file, err := t.openPath(directory, true)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return hidesMappedWrites(file)
+}
+
 // PutEntry stores entry as the object name.
 func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {

@@ -118,7 +118,7 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	info, err := root.Lstat(target)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, nil)
+		return c.downloadOrAccept(ctx, object, root, target, nil)
 	case err != nil:
 		return Result{}, err
 	case !info.Mode().IsRegular():
@@ -140,7 +140,23 @@ func (c *Copier) compareOrDownload(ctx context.Context, object client.Object, ro
 	if !c.Overwrite && info.Size() > 0 {
 		return Result{}, protocol.Errorf(protocol.Written, "%q exists with other bytes; use --overwrite to replace it", filepath.Join(root.Name(), target))
 	}
-	return Result{Object: object}, c.downloadFile(ctx, object.Name, root, target, info)
+	return c.downloadOrAccept(ctx, object, root, target, info)
+}
+
+// downloadOrAccept is downloadFile, but accepts the object's bytes if another process has put them at target meanwhile.
+func (c *Copier) downloadOrAccept(ctx context.Context, object client.Object, root *destination, target string, replaced fs.FileInfo) (Result, error) {
+	conflict := c.downloadFile(ctx, object.Name, root, target, replaced)
+	if !errors.Is(conflict, fs.ErrExist) && !errors.Is(conflict, protocol.Written) {
+		return Result{Object: object}, conflict
+	}
+	if info, err := root.Lstat(target); err != nil || !info.Mode().IsRegular() || info.Size() != object.Size || root.checkExactPath(target) != nil {
+		return Result{}, conflict
+	}
+	// Progress has counted the object's bytes already.
+	if isEqual, err := (&Copier{Client: c.Client}).matchFile(ctx, object, root, target); !isEqual || err != nil {
+		return Result{}, cmp.Or(err, conflict)
+	}
+	return Result{Object: object, IsSkipped: true}, root.syncParent(target)
 }
 
 // matchFile closes target again, because Windows may refuse to replace an open file.

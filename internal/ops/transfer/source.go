@@ -1,12 +1,16 @@
 package transfer
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/maphash"
 	"io"
 	"os"
 	"time"
+
+	"github.com/rivenmoor/chainstore/client"
 )
 
 var (
@@ -67,6 +71,9 @@ type stableReader struct {
 	watch *writerWatch
 	// hash covers the bytes that were read without a watch.
 	hash maphash.Hash
+	// digest is nil unless the bytes must have expectedDigest.
+	digest         hash.Hash
+	expectedDigest client.SHA256
 	// endError is the result of every Read after the last byte.
 	endError error
 }
@@ -77,7 +84,10 @@ func newStableReader(file *os.File) (*stableReader, error) {
 
 // newListedReader is newStableReader for a file that was seen as listed, and whose writer has timeout to close it.
 func newListedReader(file *os.File, listed Entry, timeout time.Duration) (*stableReader, error) {
-	r := &stableReader{file: file}
+	r := &stableReader{file: file, expectedDigest: listed.Digest}
+	if listed.Digest != (client.SHA256{}) {
+		r.digest = sha256.New()
+	}
 	if err := r.start(listed, timeout); err != nil {
 		r.stopWatch()
 		return nil, err
@@ -172,6 +182,9 @@ func (r *stableReader) Read(data []byte) (int, error) {
 		if r.watch == nil {
 			_, _ = r.hash.Write(data[:count]) // It never fails.
 		}
+		if r.digest != nil {
+			_, _ = r.digest.Write(data[:count]) // It never fails.
+		}
 		return count, err
 	}
 	defer r.stopWatch()
@@ -186,6 +199,9 @@ func (r *stableReader) Read(data []byte) (int, error) {
 func (r *stableReader) checkUnchanged() error {
 	if err := r.checkVersion(r.readBytes); err != nil {
 		return err
+	}
+	if r.digest != nil && client.SHA256(r.digest.Sum(nil)) != r.expectedDigest {
+		return fmt.Errorf("%w (it was modified through a memory mapping); nothing was stored", ErrSourceChanged)
 	}
 	// The probe precedes the watch, so that a writer that closes the file now is seen by one of them.
 	switch {

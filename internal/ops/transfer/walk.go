@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -67,6 +68,8 @@ type Entry struct {
 	Version FileVersion
 	// SeenTime is a time of the local clock at which the file had Version.
 	SeenTime time.Time
+	// Digest, unless it is zero, is the result of CheckClosed. Other content then counts as another version.
+	Digest client.SHA256
 	// Err matches fs.ErrNotExist if the path has vanished.
 	Err error
 	// IsDirectory is true for a directory that could not be listed completely.
