@@ -218,9 +218,9 @@ func (s *shell) useMemoryDirectory() {
 	s.directory = directory
 }
 
-// incrementMappedByte changes no timestamp on tmpfs, because it reads the page first.
-func (s *shell) incrementMappedByte(path string) {
-	file := s.openFile(path, os.O_RDWR)
+// incrementMappedByte changes no timestamp of run/a on tmpfs, because it reads the page first.
+func (s *shell) incrementMappedByte() {
+	file := s.openFile("run/a", os.O_RDWR)
 	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	testutil.RequireNoError(s, err)
 	if value := mapping[0]; value != 0 {
@@ -241,7 +241,7 @@ func testMappedWritesSettle(s *shell) {
 		if result.Path == "a" {
 			status = result.Status
 		} else {
-			s.incrementMappedByte("run/a")
+			s.incrementMappedByte()
 		}
 	})
 	_, _ = ingest.Sync(s.Context(), config) // The temporary file waits in any case.
@@ -255,7 +255,7 @@ func testMappedWritesSettle(s *shell) {
 		once.Do(func() {
 			time.Sleep(config.SettleTime / 2)
 			writeTime = time.Now()
-			s.incrementMappedByte("run/a")
+			s.incrementMappedByte()
 		})
 	}
 	config.Config = s.newIngestConfig("settling-marked", func(result ingest.FileResult) {
@@ -272,12 +272,12 @@ func testMappedWriteIsFound(s *shell) {
 	store := s.connect()
 	s.writeFiles(map[string]string{"run/a": "1"})
 	s.run("sync", "run", "found", "--settle", "0s")
-	s.incrementMappedByte("run/a")
+	s.incrementMappedByte()
 	watch := s.startCommand("sync", "run", "found", "--watch", "--settle", "0s")
 	defer watch.kill()
 	for _, content := range []string{"2", "3"} {
 		s.waitForObject(store, fmt.Sprintf("found/a.sha256-%.8x", sha256.Sum256([]byte(content))))
-		s.incrementMappedByte("run/a")
+		s.incrementMappedByte()
 	}
 }
 
@@ -287,7 +287,7 @@ func testMappedDuringCompare(s *shell) {
 	s.run("put", "-r", "run", "mapped")
 	s.run("compare", "run", "mapped")
 	_, err := ingest.Compare(s.Context(), s.newIngestConfig("mapped", func(ingest.FileResult) {
-		s.incrementMappedByte("run/a")
+		s.incrementMappedByte()
 	}), 2)
 	checkContains(s, fmt.Sprint(err), "the directory has changed")
 }
