@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -30,6 +31,10 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 		return err
 	}
 	addresses := c.topology.listAllAddresses()
+	// A series of changes thus waits for a silent server only once.
+	if last := c.topology.lastChangeAddress.Load(); last != nil && slices.Contains(addresses, *last) {
+		addresses[slices.Index(addresses, *last)], addresses[0] = addresses[0], *last
+	}
 	isAmbiguous := false
 	for attempt := 0; ; attempt++ {
 		address := addresses[attempt%len(addresses)]
@@ -39,6 +44,7 @@ func (c *Client) ChangeClusterMap(ctx context.Context, next *ClusterMap) error {
 		case err == nil:
 			committed, _ := cluster.DecodeMap(next.Encode()) // A copy of a valid map.
 			c.topology.observeMap(committed)
+			c.topology.lastChangeAddress.Store(&address)
 			return nil
 		case errors.Is(err, ErrWritten):
 			return o.resolveMapConflict(next, err, isAmbiguous)

@@ -26,6 +26,9 @@ const (
 // move forward, within the cluster of the first map, but see supersedesProjection.
 // It is safe for concurrent use.
 type topology struct {
+	// lastChangeAddress is the server that last committed a change of the map for this client, or nil.
+	lastChangeAddress atomic.Pointer[string]
+
 	runtime    platform.Runtime
 	pool       *connectionPool
 	endpoints  []string

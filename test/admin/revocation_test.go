@@ -13,9 +13,11 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/ops/deployment"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // createTokens issues tokens into the file "tokens", and copies the first and last into their own files.
@@ -87,6 +89,35 @@ func TestCompactedRevocationsSurviveEveryLoss(t *testing.T) {
 	c.Run("admin", "rebuild-registry")
 	restartWithoutLists()
 	checkTokens()
+}
+
+func TestRevocationWaitsForASilentServerOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 4, SpareCount: 1})
+	spareName := c.FetchClusterMap().Spares[0].Name
+	c.Kill(spareName)
+	session, err := admin.NewSession(c.BuildClientConfig(c.Directory.AdminTokenFile()))
+	testutil.RequireNoError(t, err)
+	defer session.Close()
+	tokenIDs := make([]string, 10_001)
+	for index := range tokenIDs {
+		tokenIDs[index] = fmt.Sprintf("%016x", index)
+	}
+	snapshotCount := 0
+	_, err = session.Revoke(t.Context(), tokenIDs, false, func(s admin.Snapshot) error {
+		if snapshotCount++; snapshotCount == 1 {
+			// The spare runs from here on, so a later snapshot has its status if it was asked.
+			c.Restart(spareName)
+			c.WaitForStatus(spareName, "a cluster map", func(status protocol.ServerStatus) bool { return status.MapVersion > 0 })
+		}
+		if s.Statuses[spareName] != nil {
+			return fmt.Errorf("snapshot %d has asked %s again", snapshotCount, spareName)
+		}
+		return nil
+	})
+	if err != nil || snapshotCount < 2 {
+		t.Fatalf("Revoke = %v after %d snapshots, expected success after at least 2", err, snapshotCount)
+	}
 }
 
 func TestBadTokenListIsRefused(t *testing.T) {

@@ -19,9 +19,10 @@ const revocationBatchCount = 10_000
 // an error some of the tokens may be revoked, and the call can be repeated.
 func (s *Session) Revoke(ctx context.Context, tokenIDs []string, isDryRun bool, check func(Snapshot) error) (plan *Plan, err error) {
 	var lastCommitted *cluster.Map
+	var previous *Snapshot
 	for batch := range slices.Chunk(tokenIDs, revocationBatchCount) {
 		var snapshot Snapshot
-		plan, err = s.Apply(ctx, Change{IsDryRun: isDryRun, Plan: func(current Snapshot) (*Plan, error) {
+		plan, err = s.Apply(ctx, Change{IsDryRun: isDryRun, previous: previous, Plan: func(current Snapshot) (*Plan, error) {
 			snapshot = current
 			if err := check(current); err != nil {
 				return nil, err
@@ -31,6 +32,7 @@ func (s *Session) Revoke(ctx context.Context, tokenIDs []string, isDryRun bool, 
 		if err != nil {
 			return nil, err
 		}
+		previous = &snapshot
 		latest := snapshot.Map
 		if plan.Next != nil {
 			latest, lastCommitted = plan.Next, plan.Next

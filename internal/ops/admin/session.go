@@ -174,16 +174,33 @@ type Change struct {
 	// Candidates are servers outside the map whose status Plan needs.
 	Candidates []cluster.Server
 	IsDryRun   bool
+
+	// previous, unless nil, is the snapshot of the same command's last change. The servers that
+	// did not answer for it are not asked again, since each change would wait callTimeout for them.
+	previous *Snapshot
+}
+
+func (c *Change) selectServers(m *cluster.Map) []cluster.Server {
+	isSilent := func(server cluster.Server) bool { return c.previous != nil && c.previous.Statuses[server.Name] == nil }
+	return slices.DeleteFunc(append(listUsableServers(m), c.Candidates...), isSilent)
+}
+
+// fetchBaseMap returns the map from which an attempt of change starts its snapshot.
+func (s *Session) fetchBaseMap(ctx context.Context, change Change, attempt int) (*cluster.Map, error) {
+	if change.previous != nil && attempt == 1 {
+		return change.previous.Map, nil
+	}
+	return s.store.ClusterMap(ctx)
 }
 
 // Apply plans change on a current snapshot and commits it.
 func (s *Session) Apply(ctx context.Context, change Change) (*Plan, error) {
 	for attempt := 1; ; attempt++ {
-		m, err := s.store.ClusterMap(ctx)
+		m, err := s.fetchBaseMap(ctx, change, attempt)
 		if err != nil {
 			return nil, err
 		}
-		snapshot, err := s.takeSnapshot(ctx, m, func(m *cluster.Map) []cluster.Server { return append(listUsableServers(m), change.Candidates...) })
+		snapshot, err := s.takeSnapshot(ctx, m, change.selectServers)
 		if err != nil {
 			return nil, err
 		}

@@ -258,6 +258,15 @@ func (c *Cluster) CAFile() string {
 // NewClient returns a client with the token in tokenFile that is closed when the test ends.
 func (c *Cluster) NewClient(tokenFile string) *client.Client {
 	c.t.Helper()
+	store, err := client.New(c.BuildClientConfig(tokenFile))
+	testutil.RequireNoError(c.t, err)
+	c.t.Cleanup(func() { store.Close() })
+	return store
+}
+
+// BuildClientConfig returns the configuration of NewClient.
+func (c *Cluster) BuildClientConfig(tokenFile string) client.Config {
+	c.t.Helper()
 	var config client.Config
 	var err error
 	for _, node := range c.Inventory.Servers {
@@ -267,10 +276,7 @@ func (c *Cluster) NewClient(tokenFile string) *client.Client {
 	testutil.RequireNoError(c.t, err)
 	config.Token, err = security.ReadTokenFile(tokenFile)
 	testutil.RequireNoError(c.t, err)
-	store, err := client.New(config)
-	testutil.RequireNoError(c.t, err)
-	c.t.Cleanup(func() { store.Close() })
-	return store
+	return config
 }
 
 // WaitUntil polls until check returns nil.
