@@ -75,7 +75,6 @@ var openBugs = []bug{
 	// Tokens
 	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
-	{id: "K21", unreproduced: "it was seen once, and did not repeat"},
 
 	// Status and usage
 	{id: "status-7", unreproduced: "no script has been written"},
