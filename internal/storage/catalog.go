@@ -28,14 +28,17 @@ func encodeExtentKey(e *extent) []byte {
 
 // encodeExtentRow returns the catalog row that records the coverage of e.
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial)
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial, len(e.lostBlocks) > 0)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
 	}
 	if e.segment.IsPack() {
 		value = codec.AppendVarint(value, e.segment.PackEnd)
 	}
-	for _, r := range e.damaged {
+	if len(e.lostBlocks) > 0 {
+		value = codec.AppendVarint(value, uint64(len(e.lostBlocks)))
+	}
+	for _, r := range slices.Concat(e.lostBlocks, e.damaged) {
 		value = codec.AppendVarint(codec.AppendVarint(value, r.Start), r.End)
 	}
 	return encodeExtentKey(e), value
@@ -49,8 +52,8 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	e = &extent{segment: segment.Segment{Log: record.ReadLog(codec.NewDecoder(key[1:]))}}
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
-	var isInPack bool
-	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial)
+	var isInPack, hasLostBlocks bool
+	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial, &hasLostBlocks)
 	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
 	e.segment.Start = decoder.ReadVarint()
 	e.segment.ID = decoder.ReadVarint()
@@ -58,8 +61,14 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	if isInPack {
 		e.segment.PackEnd = decoder.ReadVarint()
 	}
+	readRange := func() rangeset.Range { return rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()} }
+	if hasLostBlocks {
+		for rangeCount := decoder.ReadVarint(); rangeCount > 0 && decoder.Err() == nil; rangeCount-- {
+			e.lostBlocks = e.lostBlocks.Add(readRange())
+		}
+	}
 	for len(decoder.Remaining()) > 0 {
-		e.damaged = e.damaged.Add(rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()})
+		e.damaged = e.damaged.Add(readRange())
 	}
 	e.segment.Disk = findDisk(id)
 	if e.segment.Disk == nil {
@@ -95,6 +104,10 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 		watermark = summary.Watermark
 	}
 	s.withMutex(func() {
+		if summary != nil && summary.IsPartial && e.catalogGeneration != handle.Generation {
+			// Newer damage may hide records that the previous catalog had.
+			s.setLostBlocks(e, nil)
+		}
 		// e proves no more absence until the catalog has the rows.
 		recorded := *e
 		if summary != nil {

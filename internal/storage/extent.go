@@ -37,6 +37,11 @@ type extent struct {
 	isLocked bool
 	// isPartial is index.Summary.IsPartial for the rows in the catalog. hasCurrentRows is false if the file may yield more by now.
 	isPartial, hasCurrentRows bool
+	// hasNewDamage is true if a block of the pack outside lostBlocks was found to be invalid.
+	hasNewDamage bool
+	// lostBlocks holds the ranges of a pack's file that were invalid on every server, at a time when the catalog
+	// had the rows that the other blocks yield. See ConfirmLostBlocks.
+	lostBlocks rangeset.Set
 	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
 	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
@@ -69,6 +74,8 @@ type LogState struct {
 	Damaged rangeset.Set
 	// Partial is the subset of Indexed that had records which Lookup does not find, so it proves no absence.
 	Partial rangeset.Set
+	// Unconfirmed is the subset of Partial whose hidden records may be intact on another server or in another file.
+	Unconfirmed rangeset.Set
 	// RecordedWatermark is the highest commit watermark seen in a batch header.
 	RecordedWatermark uint64
 }
@@ -144,8 +151,13 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 	s.notifyArchiver(e)
 }
 
-// updatePartial follows the insertion of e, or a change of e.isPartial.
+// updatePartial follows the insertion of e, or a change of e.isPartial or e.lostBlocks.
 func (t *logTable) updatePartial(e *extent) {
+	if e.isPartial && len(e.lostBlocks) == 0 {
+		t.Unconfirmed = t.Unconfirmed.Add(e.Range)
+	} else {
+		t.Unconfirmed = t.Unconfirmed.Subtract(rangeset.Set{e.Range})
+	}
 	if !e.isPartial {
 		t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
 		return
@@ -166,6 +178,7 @@ func (t *logTable) removeExtent(e *extent) {
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
 	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
 	t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
+	t.Unconfirmed = t.Unconfirmed.Subtract(rangeset.Set{e.Range})
 	t.noteRegression()
 }
 

@@ -26,6 +26,8 @@ type packOverwriter struct {
 	view   extentView
 	file   filesystem.File
 	reader pack.Reader
+	// invalidBlocks are those for which a repairDamage without another failure found no valid copy.
+	invalidBlocks rangeset.Set
 }
 
 func (s *Store) withPackOverwriter(view extentView, repair func(*packOverwriter) error) error {
@@ -44,17 +46,22 @@ func (s *Store) withPackOverwriter(view extentView, repair func(*packOverwriter)
 		return err
 	}
 	defer writable.Close()
-	return repair(&packOverwriter{s, view, writable, pack.Reader{ID: view.Segment.PackID(), File: readable}})
+	return repair(&packOverwriter{store: s, view: view, file: writable, reader: pack.Reader{ID: view.Segment.PackID(), File: readable}})
 }
 
 // overwritePackDamage replaces the invalid blocks of the Damaged batches of e with fetched ones.
 func (s *Store) overwritePackDamage(e *extent, fetch FetchPack) error {
+	return s.overwritePack(e, func(o *packOverwriter) error { return o.repairDamage(fetch) })
+}
+
+// overwritePack is withPackOverwriter for a pack that is not locked yet.
+func (s *Store) overwritePack(e *extent, repair func(*packOverwriter) error) error {
 	view, isCurrent := s.lockExtent(e)
 	if !isCurrent {
 		return errExtentsChanged
 	}
 	defer s.unlockExtent(e)
-	return s.withPackOverwriter(view, func(o *packOverwriter) error { return o.repairDamage(fetch) })
+	return s.withPackOverwriter(view, repair)
 }
 
 // repairDamage also clears the damage of batches whose blocks are all valid by now.
@@ -93,6 +100,8 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 	if err := o.addRecoveredRows(); err != nil {
 		return err
 	}
+	o.invalidBlocks = invalid
+	s.withMutex(func() { s.setLostBlocks(e, e.lostBlocks.Intersect(invalid)) })
 	if repaired := damage.Subtract(remaining); len(repaired) > 0 {
 		s.logger.Info("repaired a pack in place", "path", o.view.Segment.Path(), "range", repaired[0], "repaired_bytes", repaired.Length())
 		s.clearDamage(e, repaired)

@@ -95,6 +95,9 @@ func (s *Store) readPackContent(requester diskqueue.Requester, run index.Run, de
 		}
 		return s.files.NewPackReader(requester, view.Segment, pack.LocateBlocks(rangeset.Range{End: readAheadEnd}).End).ReadContent(destination, position)
 	})
+	if invalid, isInvalid := errors.AsType[*pack.InvalidBlocksError](err); isInvalid {
+		s.noteInvalidBlocks(view, invalid.Blocks)
+	}
 	if isDamage(err) && view.IsReadable && !errors.Is(err, errRunMoved) {
 		s.suspectBlocks(view, pack.LocateBlocks(rangeset.Range{Start: position, End: position + uint64(len(destination))}))
 	}
@@ -141,6 +144,7 @@ func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) 
 		}
 		invalid, err := s.findInvalidBlocks(reader, selectBlocks(header.FileBytes()), func(uint64) {})
 		if err == nil && len(invalid) > 0 {
+			s.noteInvalidBlocks(view, invalid)
 			damaged, err = reader.ListAffectedBatches(header, invalid)
 		}
 		return err

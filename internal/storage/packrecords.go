@@ -159,7 +159,7 @@ func (s *Store) readRunForQuery(requester diskqueue.Requester, kind protocol.Que
 	waived := s.findCommitted(run.Log).Waived
 	isWaived := waived.ContiguousEnd(run.FirstBatchEnd-1) >= run.FirstBatchEnd && waived.ContiguousEnd(run.LastBatchEnd-1) >= run.LastBatchEnd
 	// The row itself shows that a range of a file is written or reserved.
-	if isWaived && kind != protocol.QueryChunks && kind != protocol.QueryReservations {
+	if isWaived && kind != protocol.QueryChunks && kind != protocol.QueryReservations && s.isRunConfirmedLost(run) {
 		return nil, nil
 	}
 	return nil, &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}

@@ -20,14 +20,18 @@ const (
 	lastRunBlockCount = 4
 )
 
+func (m *machine) deleteCatalog() {
+	for _, path := range m.disks.ListFiles("/") {
+		if strings.Contains(path, "/catalog") {
+			m.disks.Delete(path)
+		}
+	}
+}
+
 func (s *script) rebuildCatalogs() {
 	s.killAll()
 	for _, m := range s.machines {
-		for _, path := range m.disks.ListFiles("/") {
-			if strings.Contains(path, "/catalog") {
-				m.disks.Delete(path)
-			}
-		}
+		m.deleteCatalog()
 		m.start()
 	}
 	s.waitForMembers(s.machines...)
@@ -137,8 +141,7 @@ func TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver(t *testing.T) {
 		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
 		shared := s.appendSharedBatch()
 		for _, m := range s.machines {
-			path, offset := m.findPayload("the manifest")
-			m.disks.Overwrite(path, offset-32, make([]byte, 32))
+			m.destroyObjectIndex()
 		}
 		s.declareCommonLosses(shared.epoch, false)
 		s.sendObjectRead("object").expectError(protocol.DataLost)
@@ -157,6 +160,93 @@ func TestWaiverOutlastsARestartWhileAServerIsDown(t *testing.T) {
 		}, true)
 		s.sleep(5 * time.Second)
 		s.sendListing().expectReply()
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.a.kill()
+		s.b.kill()
+		s.startMembers(s.a, s.b)
+		s.waitForFinalSeals()
+		s.sleep(5 * time.Second)
+		s.sendListing().expectReply()
+	})
+}
+
+// archiveObjectAndWaivePackEnd stores "object" in a pack that then loses its end on every server, and waives that pack.
+func (s *script) archiveObjectAndWaivePackEnd() {
+	s.addArchiveDisks(testPackBytes, s.machines...)
+	s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
+	// Objects end a pack, so this one keeps the first away from the lost blocks.
+	s.sendWrite(s.newWrite(record.KindObject, "padding", 0, strings.Repeat(".", 4*pack.BlockBytes))).expectReceipt()
+	shared := s.appendSharedBatch()
+	for _, m := range s.machines {
+		destroyPackEnd(2)(m)
+	}
+	s.declareCommonLosses(shared.epoch, true)
+	s.sleep(5 * time.Second)
+}
+
+func (m *machine) destroyObjectIndex() {
+	path, offset := m.findPayload("the manifest")
+	m.disks.Overwrite(path, offset-32, make([]byte, 32))
+}
+
+func TestWaiverDoesNotCoverDamageOnOneServer(t *testing.T) {
+	t.Parallel()
+	for _, rebuildsCatalog := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebuilds_catalog=", rebuildsCatalog), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.archiveObjectAndWaivePackEnd()
+				s.c.kill()
+				s.waitForMembers(s.a, s.b)
+				for _, m := range []*machine{s.a, s.b} {
+					m.kill()
+					m.destroyObjectIndex()
+					if rebuildsCatalog {
+						m.deleteCatalog()
+					}
+				}
+				// Only c has the object now.
+				s.startMembers(s.a, s.b)
+				s.waitForFinalSeals()
+				s.sleep(5 * time.Second)
+				s.sendObjectRead("object").expectError(protocol.Unavailable)
+				s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.Unavailable)
+
+				s.c.start()
+				s.waitForMembers(s.machines...)
+				s.sendObjectRead("object").expectReply()
+				s.sleep(5 * time.Second)
+				s.c.kill()
+				s.waitForMembers(s.a, s.b)
+				s.sendObjectRead("object").expectReply()
+				s.sendObjectRead("absent").expectError(protocol.NotFound)
+			})
+		})
+	}
+}
+
+func TestNewDamageInAWaivedPackIsRepaired(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.sleep(3 * time.Minute) // Without a usage checkpoint, a restart would cache the runs.
+		s.restartAll()
+		s.sleep(10 * time.Second)
+		tail := s.findTail()
+		path, _ := tail.findPayload("the manifest")
+		expected := slices.Clone(tail.disks.Content(path))
+		tail.destroyObjectIndex()
+		s.sendObjectRead("object").expectReply()
+		s.waitUntil("the block is repaired", func() bool { return slices.Equal(tail.disks.Content(path), expected) })
+	})
+}
+
+func TestLostBlocksOutlastARestartWhileAServerIsDown(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveAndDestroy(destroyPackEnd(lastRunBlockCount), true)
+		s.rebuildCatalogs()
+		s.sleep(5 * time.Second)
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
 		s.a.kill()

@@ -198,6 +198,7 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 		// The disks matter only for gaps, and asking about them costs more than the query.
 		health := f.Store.Health()
 		response = protocol.LookupResponse{HasAllDisks: health.HasAllDisks && !health.HasUninstalledPack, Gaps: f.findGaps(history, request)}
+		response.HasAllDisks = response.HasAllDisks && !f.hasUnconfirmedGap(history, response.Gaps)
 	}
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)
@@ -208,6 +209,13 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 		return response, protocol.Errorf(protocol.DataLost, "%v", lost)
 	}
 	return response, err
+}
+
+// hasUnconfirmedGap reports whether a part of gaps is stored, with records that repair may still make known.
+func (f *Finder) hasUnconfirmedGap(history *cluster.History, gaps []protocol.LogRanges) bool {
+	return slices.ContainsFunc(gaps, func(gap protocol.LogRanges) bool {
+		return len(f.Store.State(history.FindID(gap.Epoch)).Unconfirmed.Intersect(gap.Ranges)) > 0
+	})
 }
 
 func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
@@ -232,7 +240,7 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		log := history.FindID(number)
 		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
 		if waived := f.Topology.Snapshot().Chain.ListWaivedRanges(number); len(waived) > 0 {
-			missing = missing.Subtract(f.ListSalvaged(log).Intersect(waived))
+			missing = missing.Subtract(f.ListSalvaged(log).Intersect(waived).Subtract(f.Store.State(log).Unconfirmed))
 		}
 		if len(missing) > 0 {
 			gaps = append(gaps, protocol.LogRanges{Epoch: number, Ranges: missing})

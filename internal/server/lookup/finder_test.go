@@ -24,7 +24,7 @@ type fakeServer struct {
 	Store
 	snapshot                               *topology.Snapshot
 	missing                                rangeset.Range
-	salvaged                               rangeset.Set
+	salvaged, partial, unconfirmed         rangeset.Set
 	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
 }
@@ -35,7 +35,7 @@ func (s *fakeServer) Health() storage.Health       { return storage.Health{HasAl
 func (s *fakeServer) RegressionCount() uint64 { return 0 }
 
 func (s *fakeServer) State(cluster.EpochID) storage.LogState {
-	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing))}
+	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing)), Partial: s.partial, Unconfirmed: s.unconfirmed}
 }
 
 func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
@@ -71,6 +71,9 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 	firstHalf, secondHalf := rangeset.Range{End: logBytes / 2}, rangeset.Range{Start: logBytes / 2, End: logBytes}
 	incomplete := fakeServer{missing: firstHalf}
 	salvaged := fakeServer{missing: firstHalf, salvaged: rangeset.Set{firstHalf}}
+	partial := fakeServer{partial: rangeset.Set{firstHalf}, salvaged: rangeset.Set{firstHalf}}
+	unconfirmed := partial
+	unconfirmed.unconfirmed = partial.partial
 	waived := []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}
 	for _, testCase := range []struct {
 		name          string
@@ -97,6 +100,10 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 		{name: "gap declared lost", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
 		{name: "gap whose proof is waived", local: salvaged, peer: incomplete, lostRanges: waived},
 		{name: "salvaged gap without a waiver", local: salvaged, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
+		{name: "partial pack", local: partial, peer: incomplete, expectedError: protocol.DataLost},
+		{name: "unconfirmed partial pack", local: unconfirmed, peer: incomplete, expectedError: protocol.Unavailable},
+		{name: "waived partial pack", local: partial, peer: incomplete, lostRanges: waived},
+		{name: "waived unconfirmed partial pack", local: unconfirmed, peer: incomplete, lostRanges: waived, expectedError: protocol.Unavailable},
 		{name: "waived gap whose record a peer has", local: incomplete, peer: fakeServer{hasEntry: true}, lostRanges: waived, expectedCount: 1},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {

@@ -46,6 +46,8 @@ type PackStore interface {
 	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
+	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	ConfirmLostBlocks(id pack.ID, fetch storage.FetchPack, isExhaustive func() bool) error
 }
 
 // DiskScrubber is the part of Store that verifies one disk at a time.

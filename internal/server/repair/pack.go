@@ -58,6 +58,8 @@ type packFetcher struct {
 	firstIndex atomic.Int64
 	// hasServed is set once a peer has supplied blocks, and isInterrupted once the connection to one has failed.
 	hasServed, isInterrupted atomic.Bool
+	// hasFailed is set once a peer has not supplied its copy, for any reason.
+	hasFailed atomic.Bool
 }
 
 // copyPack makes this server hold a pack that peers have, and returns whether its
@@ -79,6 +81,7 @@ func (f *packFetcher) fetchCopies(blocks rangeset.Range) iter.Seq[*buffer.Buffer
 		for index := firstIndex; index < firstIndex+len(f.peers) && !f.Runtime.IsStopped(); index++ {
 			body, err := f.fetchBlocks(f.peers[index%len(f.peers)], blocks)
 			if err != nil {
+				f.hasFailed.Store(true)
 				f.firstIndex.Store(int64(index + 1))
 				if refusal, isRefusal := errors.AsType[*protocol.Error](err); !isRefusal || refusal.Code == protocol.Overloaded {
 					f.isInterrupted.Store(true)

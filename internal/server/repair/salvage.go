@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -47,6 +48,8 @@ type salvageInput struct {
 	// local has no Examined and no Salvaged.
 	local       protocol.DamageReport
 	hasAllDisks bool
+	// unconfirmedPacks overlap declared, and have damage that a peer may not have.
+	unconfirmedPacks []pack.ID
 	// reports has the peers that answered, of peerCount.
 	reports   map[string]peerReport
 	peerCount int
@@ -134,6 +137,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 		return
 	}
 	input.local.Damaged, input.local.Version = r.Store.ListDamagedCopies(log)
+	input.unconfirmedPacks = r.Store.ListUnconfirmedPacks(log, input.declared)
 	snapshot := r.Topology.Snapshot()
 	input.peerCount = len(snapshot.Peers)
 	var peers []*topology.Peer
@@ -164,7 +168,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	}
 	result.salvaged = result.salvaged.Subtract(r.Held(log))
 	result.retryDelay = retryDelay
-	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 {
+	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 && !a.hasFailedConfirmation {
 		result.retryDelay = salvageLifetime
 	}
 	r.salvageResults.Store(log, result)
@@ -196,6 +200,8 @@ type salvageAttempt struct {
 	peers []*topology.Peer
 	// failedPeers may have bytes that they did not supply.
 	failedPeers map[string]bool
+	// hasFailedConfirmation is true if every server answered, and yet a pack stayed unconfirmed.
+	hasFailedConfirmation bool
 	// err holds the local failures.
 	err error
 }
@@ -242,6 +248,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	for _, gap := range a.listGaps(partial.Subtract(held)) {
 		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
 	}
+	a.confirmPacks(a.listExamined(result.examined))
 	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
 	if a.err == nil {
 		result.salvaged = a.listProven(result.examined).Subtract(a.listUncopied(result.damaged))
@@ -250,18 +257,45 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	return result
 }
 
+// confirmPacks has the blocks recorded that no server can supply, for the packs whose declared ranges are in examined.
+// A peer cannot stand for an absent one here, since its own copy may have been damaged after its salvage.
+func (a *salvageAttempt) confirmPacks(examined rangeset.Set) {
+	for _, id := range a.Store.ListUnconfirmedPacks(a.log, a.declared) {
+		if len(a.declared.Intersect(rangeset.Set{id.Range}).Subtract(examined)) > 0 {
+			continue
+		}
+		sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
+			report := a.reports[peer.Name]
+			return !report.isUnknown && !slices.ContainsFunc(report.listOffered(), id.Overlaps)
+		})
+		fetcher := &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
+		isExhaustive := func() bool { return !fetcher.hasFailed.Load() && !a.Runtime.IsStopped() }
+		if err := a.Store.ConfirmLostBlocks(id, fetcher.fetchCopies, isExhaustive); err != nil {
+			a.Logger.Warn("comparing a damaged pack with every peer's copy failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+			a.hasFailedConfirmation = true
+		}
+	}
+}
+
+// listExamined returns the part of the locally examined ranges that every peer has examined and supplied too.
+func (a *salvageAttempt) listExamined(examined rangeset.Set) rangeset.Set {
+	if len(a.reports) < a.peerCount || len(a.failedPeers) > 0 {
+		return nil
+	}
+	for _, report := range a.reports {
+		examined = examined.Intersect(report.Examined.Union(report.Held))
+	}
+	return examined
+}
+
 // listProven returns the declared ranges of which no server can have more than the peers have just supplied.
 func (a *salvageAttempt) listProven(examined rangeset.Set) (proven rangeset.Set) {
-	if len(a.reports) < a.peerCount || len(a.failedPeers) > 0 {
-		examined = nil
-	}
 	for name, report := range a.reports {
-		examined = examined.Intersect(report.Examined.Union(report.Held))
 		if !a.failedPeers[name] {
 			proven = proven.Union(report.Salvaged)
 		}
 	}
-	return proven.Union(examined).Intersect(a.declared)
+	return proven.Union(a.listExamined(examined)).Intersect(a.declared)
 }
 
 // recordFetchError ignores the refusal of a peer that has not indexed the range.

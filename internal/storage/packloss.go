@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+)
+
+// A declared range can be a whole pack of which only a few blocks are lost. Other damage in that range may be on
+// this server alone, so a waiver covers only the blocks that were confirmed to be invalid in every server's copy.
+
+// ListUnconfirmedPacks returns the Damaged packs of log that overlap ranges and need ConfirmLostBlocks. It does no I/O.
+func (s *Store) ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) (packs []pack.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, r := range ranges {
+		for _, e := range s.logs[log].listExtentsIn(r) {
+			isUnconfirmed := len(e.lostBlocks) == 0 || e.hasNewDamage
+			if e.isPack && isUnconfirmed && len(e.damaged) > 0 && !e.needsRestoredIndex && e.segment.Disk.IsUsable() {
+				packs = append(packs, e.segment.PackID())
+			}
+		}
+	}
+	return slices.Compact(packs)
+}
+
+// ConfirmLostBlocks repairs the pack id in place. If isExhaustive then reports that fetch has yielded
+// the copy of every other server each time, it durably records the blocks that stay invalid as lost.
+func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func() bool) error {
+	incoming := s.beginIncoming(id)
+	if incoming == nil {
+		return nil
+	}
+	view, _ := s.viewExtent(id.Log, id.Start) // Without an extent the view is empty.
+	if !view.isPack || view.Range != id.Range {
+		s.endIncoming(incoming)
+		return errExtentsChanged
+	}
+	return s.runIncoming(incoming, view.Segment, func() error {
+		return s.overwritePack(view.extent, func(o *packOverwriter) error {
+			err := o.repairDamage(fetch)
+			if len(o.invalidBlocks) == 0 || !isExhaustive() {
+				return err
+			}
+			return o.recordLostBlocks()
+		})
+	})
+}
+
+// recordLostBlocks follows repairDamage, which has given the catalog the rows that the valid blocks yield.
+func (o *packOverwriter) recordLostBlocks() (err error) {
+	s, e := o.store, o.view.extent
+	s.withMutex(func() {
+		if e.isPartial && !e.hasCurrentRows {
+			err = errors.New("the catalog lacks the current rows of the pack")
+			return
+		}
+		e.hasNewDamage = false
+		s.setLostBlocks(e, o.invalidBlocks)
+	})
+	if err != nil {
+		return err
+	}
+	return s.publishExtent(e, nil)
+}
+
+// setLostBlocks needs the mutex.
+func (s *Store) setLostBlocks(e *extent, blocks rangeset.Set) {
+	e.lostBlocks = blocks
+	if table := s.logs[e.segment.Log]; e.isPack && table.findExtent(e.Start) == e {
+		table.updatePartial(e)
+	}
+}
+
+// noteInvalidBlocks has new damage repaired in a pack whose batches may be Damaged already.
+func (s *Store) noteInvalidBlocks(view extentView, invalid rangeset.Set) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e := view.extent
+	e.hasNewDamage = e.hasNewDamage || len(e.lostBlocks) > 0 && len(invalid.Subtract(e.lostBlocks)) > 0
+}
+
+// isRunConfirmedLost reports whether the index of run has a block that is invalid on every server.
+func (s *Store) isRunConfirmedLost(run index.Run) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	blocks := pack.LocateBlocks(rangeset.Range{Start: run.Offset, End: run.Offset + run.Length})
+	e := s.logs[run.Log].findExtent(run.ExtentStart)
+	return e != nil && slices.ContainsFunc(e.lostBlocks, blocks.Overlaps)
+}
