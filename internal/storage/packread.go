@@ -224,7 +224,7 @@ func (s *Store) HasArchivedRecord(log cluster.EpochID, batchRange, payload range
 	refusal := view.Segment.Disk.Queue.RunUnlessHung(func() {
 		isValid = s.areBlocksValid(view, func(reader pack.Reader) (rangeset.Set, error) {
 			return reader.ListRecordBlocks(batchRange.Start, payload)
-		})
+		}) || s.hasRecordInDamagedPack(view, batchRange, payload)
 	})
 	return refusal == nil && isValid
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -34,10 +36,14 @@ type packedRecords struct {
 	lostRuns []index.NamedRun
 }
 
-func (s *Store) readPackedRecords(requester diskqueue.Requester, file segment.Segment, r rangeset.Range) (found packedRecords, err error) {
+func (s *Store) readPackedRecords(requester diskqueue.Requester, file segment.Segment, r rangeset.Range) (packedRecords, error) {
+	return s.readPackedRecordsWith(s.files.NewPackReader(requester, file, 0), requester.Class, file, r)
+}
+
+func (s *Store) readPackedRecordsWith(reader pack.Reader, class diskqueue.Class, file segment.Segment, r rangeset.Range) (found packedRecords, err error) {
 	found.damagedPack = s.latestDamagedPack.Load()
 	if found.damagedPack == nil || found.file != file {
-		summary, err := readPackSummary(requester.Class, file)
+		summary, err := readPackSummary(class, file)
 		if err != nil {
 			return found, err
 		}
@@ -46,7 +52,7 @@ func (s *Store) readPackedRecords(requester diskqueue.Requester, file segment.Se
 	}
 	runs, err := found.summary.ListRuns(r)
 	for _, run := range runs {
-		encoded, err := s.files.NewPackReader(requester, file, 0).ReadRun(run.Run)
+		encoded, err := reader.ReadRun(run.Run)
 		if err != nil {
 			return found, err
 		}
@@ -61,6 +67,41 @@ func (s *Store) readPackedRecords(requester diskqueue.Requester, file segment.Se
 		found.entries = append(found.entries, slices.DeleteFunc(entries, func(entry record.Entry) bool { return !entry.Location.Batch.Overlaps(r) })...)
 	}
 	return found, err
+}
+
+// hasRecordInDamagedPack is HasArchivedRecord without the batch table, and with the checksums of the record instead of those of its blocks.
+func (s *Store) hasRecordInDamagedPack(view extentView, batchRange, payload rangeset.Range) bool {
+	if !view.IsReadable || !s.State(view.Segment.Log).Damaged.Contains(batchRange) {
+		return false
+	}
+	return view.Segment.WithPackReader(view.Requester.Class, func(reader pack.Reader) error {
+		found, err := s.readPackedRecordsWith(reader, view.Requester.Class, view.Segment, batchRange)
+		if err != nil {
+			return err
+		}
+		position := slices.IndexFunc(found.entries, func(entry record.Entry) bool {
+			return LocatePayload(&entry.Location, rangeset.Range{End: entry.PayloadBytes()}).Range == payload
+		})
+		// Records without a payload can share a position, so a lost one may be the requested one.
+		if position < 0 || payload.IsEmpty() && slices.ContainsFunc(found.lostRuns, func(run index.NamedRun) bool { return run.Name == "" }) {
+			return pack.ErrCorrupt
+		}
+		return verifyPackedPayload(reader, &found.entries[position])
+	}) == nil
+}
+
+func verifyPackedPayload(reader pack.Reader, entry *record.Entry) error {
+	data := buffer.Get(int(entry.PayloadBytes()))
+	defer data.Release()
+	if err := ignoreCorruption(reader.ReadContent(data.Bytes, entry.Location.PackPosition)); err != nil {
+		return err
+	}
+	for offset := uint64(0); offset < entry.PayloadBytes(); offset += record.BlockBytes {
+		if checksum.Compute(data.Bytes[offset:min(offset+record.BlockBytes, entry.PayloadBytes())]) != entry.BlockChecksum(offset/record.BlockBytes) {
+			return pack.ErrCorrupt
+		}
+	}
+	return nil
 }
 
 // readStoredLog fills destination with the unverified bytes at a log offset of file. Where the batch table of

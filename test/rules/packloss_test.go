@@ -257,3 +257,28 @@ func TestLostBlocksOutlastARestartWhileAServerIsDown(t *testing.T) {
 		s.sendListing().expectReply()
 	})
 }
+
+func TestRepeatedKeyIsConfirmedInAPackWithALostEnd(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		w := s.newKeyedAppend("key", "keyed content"+strings.Repeat(".", 2*pack.BlockBytes))
+		w.Name = "first"
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		expected := s.sendWrite(w).expectReceipt()
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			destroyPackEnd(2)(m)
+		}
+		s.declareCommonLosses(shared.epoch, true)
+		s.restartAll()
+		expectEqual(s, "receipt", s.sendWrite(w).expectReceipt(), expected)
+
+		// A receipt still needs every member's copy of the payload.
+		s.sleep(5 * time.Second)
+		tail := s.findTail()
+		tail.overwritePayload("keyed content", 100, "!")
+		tail.dropFrames(protocol.TypeFetchPack)
+		tail.dropFrames(protocol.TypeFetch)
+		s.sendWrite(w).expectPending()
+	})
+}
