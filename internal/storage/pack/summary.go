@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
+	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
@@ -17,10 +18,11 @@ const minDistinctBytes = 32
 // reads each run and the start of its payloads. The result is partial if the index of a run is damaged too.
 func (r Reader) RecoverSummary(header Header) (*index.Summary, error) {
 	recovery := &summaryRecovery{Reader: r, header: header, summary: index.NewSummary(r.ID.Log, r.ID.Range, header.Watermark, nil)}
-	if err := recovery.findRows(); err != nil {
+	if err := errors.Join(recovery.findRows(), recovery.findTableRuns()); err != nil {
 		return nil, err
 	}
-	// A payload can imitate a run, so after a lost run only a row can say where the next one starts.
+	slices.Sort(recovery.listedPositions)
+	// A payload can imitate a run, so after a lost run only a row or the batch table can say where the next one starts.
 	isRunStart := true
 	for position := uint64(headerBytes); position < header.tableStart; {
 		encoded, err := recovery.readListedRun(position)
@@ -47,7 +49,9 @@ type summaryRecovery struct {
 	// listedRuns has what the remains of the summary say about a position, and validRows the rows in valid blocks.
 	listedRuns map[uint64][]index.Run
 	validRows  map[uint64][][]byte
-	// listedPositions has the sorted keys of listedRuns, and the end of the runs.
+	// tableRuns has the positions of the index of each run that the remains of the batch table name.
+	tableRuns map[uint64]rangeset.Range
+	// listedPositions has the sorted keys of listedRuns and tableRuns, and the end of the runs.
 	listedPositions []uint64
 }
 
@@ -84,18 +88,59 @@ func (s *summaryRecovery) findRows() error {
 			s.validRows[position] = append(s.validRows[position], content[row.Offsets.Start:row.Offsets.End])
 		}
 	}
-	slices.Sort(s.listedPositions)
 	return nil
 }
 
-// readListedRun returns the run at position if it has the checksum that a row states, and otherwise nil.
+// findTableRuns decodes the batch table up to its first invalid block.
+func (s *summaryRecovery) findTableRuns() error {
+	content, err := s.readValidPrefix(rangeset.Range{Start: s.header.tableStart, End: s.header.directoryStart})
+	s.tableRuns = map[uint64]rangeset.Range{}
+	decoder := codec.NewDecoder(content)
+	for offset := s.ID.Start; len(decoder.Remaining()) > 0; {
+		entry := readTableBatch(decoder, s.ID.Log, offset)
+		if decoder.Err() != nil || slices.ContainsFunc(entry.records, s.header.isOutsideRuns) {
+			break
+		}
+		for _, r := range entry.records {
+			if _, isListed := s.tableRuns[r.runStart]; !isListed {
+				s.tableRuns[r.runStart] = r.indexPositions()
+				s.listedPositions = append(s.listedPositions, r.runStart)
+			}
+		}
+		offset += entry.lengthBytes
+	}
+	return err
+}
+
+// readValidPrefix returns the content of positions that precedes the first invalid block.
+func (r Reader) readValidPrefix(positions rangeset.Range) ([]byte, error) {
+	content, invalid, err := r.readWithDamage(positions)
+	if err != nil {
+		return nil, err
+	}
+	if len(invalid) > 0 {
+		content = content[:max(LocateContent(invalid[0]).Start, positions.Start)-positions.Start]
+	}
+	return content, nil
+}
+
+// readListedRun returns the run at position if it has the checksum that a row states, or if the
+// batch table locates it in valid blocks. Otherwise it returns nil.
 func (s *summaryRecovery) readListedRun(position uint64) ([]byte, error) {
 	for _, run := range s.listedRuns[position] {
 		if encoded, err := s.ReadRun(run); encoded != nil || err != nil {
 			return encoded, err
 		}
 	}
-	return nil, nil
+	positions, isListed := s.tableRuns[position]
+	if !isListed {
+		return nil, nil
+	}
+	encoded, err := s.readValidPrefix(positions)
+	if uint64(len(encoded)) < positions.Length() {
+		return nil, err
+	}
+	return encoded, nil
 }
 
 // ReadRun returns the verified index of run, or nil if it is damaged.
@@ -121,13 +166,9 @@ func (s *summaryRecovery) skipRun(position uint64) uint64 {
 func (s *summaryRecovery) scanRun(position uint64) (content []byte, first record.Entry, ends []index.Slot, err error) {
 	// Half of the first read exceeds any record.
 	for sizeBytes := uint64(2 * record.BlockBytes); ; sizeBytes *= 2 {
-		var invalid rangeset.Set
-		content, invalid, err = s.readWithDamage(rangeset.Range{Start: position, End: min(position+sizeBytes, s.header.tableStart)})
+		content, err = s.readValidPrefix(rangeset.Range{Start: position, End: min(position+sizeBytes, s.header.tableStart)})
 		if err != nil {
 			return nil, first, nil, err
-		}
-		if len(invalid) > 0 {
-			content = content[:max(LocateContent(invalid[0]).Start, position)-position]
 		}
 		ends = ends[:0]
 		for entry, end := range s.summary.ScanRun(content) {

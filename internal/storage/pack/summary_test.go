@@ -59,3 +59,21 @@ func TestSummaryIsRecoveredFromTheRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchTableLocatesTheRunsAfterALostOne(t *testing.T) {
+	s := buildSample(t, generateEveryKind(1, 600, 2000))
+	original, err := s.newReader().ReadSummary(s.Header)
+	testutil.RequireNoError(t, err)
+	file := bytes.Clone(s.file[:LocateBlocks(rangeset.Range{Start: s.Header.directoryStart}).Start])
+	clear(file[:BlockBytes])
+	recovered, err := Reader{ID: s.ID, File: bytes.NewReader(file)}.RecoverSummary(s.Header)
+	testutil.RequireNoError(t, err)
+	actualRuns := mapRuns(t, recovered)
+	for position, expected := range mapRuns(t, original) {
+		// The table names no run that has records only in the last batches.
+		isNamed := expected.FirstBatchEnd < s.ID.Start+s.ID.Length()/2
+		if actual := actualRuns[position]; isNamed && position >= blockContentBytes && (actual.Checksum != expected.Checksum || actual.Range != expected.Range) {
+			t.Fatalf("run = %+v, expected %+v", actual, expected)
+		}
+	}
+}
