@@ -76,7 +76,7 @@ type LogState struct {
 	Partial rangeset.Set
 	// Unconfirmed is the subset of Partial whose hidden records may be intact on another server or in another file.
 	Unconfirmed rangeset.Set
-	// RecordedWatermark is the highest commit watermark seen in a batch header.
+	// RecordedWatermark is the highest commit watermark seen in a batch header, or the end of a pack if that is higher.
 	RecordedWatermark uint64
 }
 
@@ -141,6 +141,10 @@ func (t *logTable) findExtent(offset uint64) *extent {
 // insertExtent needs the mutex.
 func (s *Store) insertExtent(e *extent, watermark uint64) {
 	t := s.ensureTable(e.segment.Log)
+	if e.segment.IsPack() {
+		// Only committed batches are packed. Damage to a pack can mark its intact ones too, so a seal must not depend on them.
+		watermark = max(watermark, e.End)
+	}
 	if e.isPack {
 		t.packed = t.packed.Add(e.Range)
 		s.hasPacks.Store(true)
@@ -175,6 +179,11 @@ func (t *logTable) addCoverage(e *extent, watermark uint64) {
 
 func (t *logTable) removeExtent(e *extent) {
 	t.extents = slices.DeleteFunc(t.extents, func(other *extent) bool { return other == e })
+	t.removeCoverage(e)
+}
+
+// removeCoverage follows the removal of e from extents.
+func (t *logTable) removeCoverage(e *extent) {
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
 	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
 	t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})

@@ -7,6 +7,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -71,6 +72,83 @@ func (r *restorer) replacePack() (remaining rangeset.Set, err error) {
 		s.removeFile(segment.FileKey{Segment: copied})
 	}
 	return nil, nil
+}
+
+// UnpackDamaged replaces the pack id with a segment, if that repairs all of its Damaged batches outside lost. No pack
+// can be built without the lost ones, and a server that has the others in segments cannot supply the pack's blocks.
+func (s *Store) UnpackDamaged(id pack.ID, lost rangeset.Set, fetch Fetch, fetchRecords FetchRecords) error {
+	view, _ := s.viewExtent(id.Log, id.Start) // Without an extent the view is empty.
+	if !view.isPack || view.Range != id.Range || !view.Segment.Disk.IsUsable() {
+		return nil
+	}
+	view, isCurrent := s.lockExtent(view.extent)
+	if !isCurrent {
+		return errExtentsChanged
+	}
+	defer s.unlockExtent(view.extent)
+	view.Requester.Class = diskqueue.Repair
+	r := &restorer{store: s, view: view, fetch: s.addUnusedSegments(fetch, view.Segment), fetchRecords: fetchRecords, scanner: segment.NewScanner(view.Slice)}
+	defer r.scanner.Close()
+	if !r.lacksOnly(lost) {
+		return nil
+	}
+	return r.unpack(lost)
+}
+
+// lacksOnly reports whether some Damaged batch is outside lost, each of those is available, and all records are known.
+func (r *restorer) lacksOnly(lost rangeset.Set) bool {
+	damage := r.store.State(r.view.Segment.Log).Damaged.Intersect(rangeset.Set{r.view.Range})
+	if len(damage.Subtract(lost)) == 0 {
+		return false
+	}
+	for _, damaged := range damage {
+		for offset := damaged.Start; offset < damaged.End; {
+			for _, found := range r.obtainSpans(offset) {
+				if found.Batch == nil || !found.IsIntact && !lost.Contains(found.Range) {
+					return false
+				}
+				offset = found.End
+			}
+		}
+	}
+	return true
+}
+
+func (r *restorer) unpack(lost rangeset.Set) error {
+	s, old := r.store, r.view.Segment
+	// The catalog's rows of the pack are deleted by their keys, and a recovered summary has the most.
+	oldSummary, err := readPackSummaryWith(diskqueue.Repair, old, pack.Reader.RecoverSummary)
+	if err == nil && oldSummary.IsPartial {
+		_, err = readPackSummaryWith(diskqueue.Repair, old, pack.Reader.ReadSummary)
+	}
+	if err != nil {
+		return err
+	}
+	r.builder = index.NewBuilder(old.Log, r.view.Start)
+	copied, err := r.copyToSegment(s.lockAndSelectPackDisk(r.view.Length()))
+	if err != nil {
+		return err
+	}
+	if r.builder == nil || len(r.remaining.Subtract(lost)) > 0 || r.mayLeaveLastCopy() {
+		return fmt.Errorf("ranges %v of %v: %w", r.remaining, old.PackID(), ErrNoValidCopy)
+	}
+	encoded := r.builder.Encode()
+	summary, err := index.DecodeSummary(encoded, old.Log, r.view.Range)
+	if err != nil {
+		return err
+	}
+	if err := s.writeIndex(copied, r.view.Range, encoded); err != nil {
+		return err
+	}
+	added := &extent{Range: r.view.Range, segment: copied, damaged: r.remaining, isWholeFile: true}
+	// The catalog may name the segment even after an error, so a later attempt must not delete it.
+	s.withMutex(func() { r.view.extent.latestAttempt = nil })
+	if err := s.replaceExtents([]summarizedExtent{{r.view.extent, oldSummary}}, []summarizedExtent{{added, summary}}); err != nil {
+		return err
+	}
+	s.logger.Info("replaced a pack with a segment", "log", old.Log, "range", added.Range, "path", copied.Path(), "damaged_bytes", r.remaining.Length())
+	s.removeFile(segment.FileKey{Segment: old})
+	return nil
 }
 
 // checkRestorableFrom fails if the extent at offset is a pack with damage outside available. A

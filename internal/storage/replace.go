@@ -139,7 +139,7 @@ func (s *Store) spliceExtents(table *logTable, removed, added []summarizedExtent
 	first := len(table.extents) - len(table.listExtentsFrom(added[0].Start))
 	table.extents = slices.Delete(table.extents, first, first+len(removed))
 	for _, e := range removed {
-		table.Indexed = table.Indexed.Subtract(rangeset.Set{e.Range})
+		table.removeCoverage(e.extent)
 	}
 	table.noteRegression()
 	for _, e := range added {

@@ -7,4 +7,4 @@
 - **Test:** `test/rules/salvage_test.go`. `TestSeedsWithABlockLostInEveryCopy` destroys one block in every copy, declares it, and replaces each disk and server.
 - **Cost:** After each start a server salvages its declared ranges again, and is incomplete until then. A success is repeated daily.
 - **Failed attempts:** None.
-- **Remaining:** Seed 61100072 of that simulation, 1 of 200, ended with a provisional seal. Every copy of the live log's last pack had an invalid first block, and all members then lost power. The damaged range also has intact batches, so `IsDamageProven` is false and no member is heard. It is open, as storage-13. In seed 61102090 only one server had archived the batch when the block was destroyed. It kept the intact neighbors as missing, although its peers had them in segments. That is open, as storage-14.
+- **Remaining:** Seed 61100072 of that simulation, 1 of 200, ended with a provisional seal. Every copy of the live log's last pack had an invalid first block, and all members then lost power. The damaged range also has intact batches, so `IsDamageProven` is false and no member is heard. See [storage-13](storage-13.md). In seed 61102090 only one server had archived the batch when the block was destroyed. It kept the intact neighbors as missing, although its peers had them in segments. See [storage-14](storage-14.md).

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
@@ -280,5 +281,60 @@ func TestRepeatedKeyIsConfirmedInAPackWithALostEnd(t *testing.T) {
 		tail.dropFrames(protocol.TypeFetchPack)
 		tail.dropFrames(protocol.TypeFetch)
 		s.sendWrite(w).expectPending()
+	})
+}
+
+func TestSealIsFinalAfterTheNewestPackLosesItsFirstBlock(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		epoch := s.readLatestProjection().Epoch
+		// An empty batch follows each blob's. The last one ends the pack, so no watermark covers it.
+		lost := s.newAppend(strings.Repeat(".", batch.Alignment))
+		lost.Name = "a"
+		s.sendWrite(lost).expectReceipt()
+		s.sleep(settleDuration)
+		payload := strings.Repeat(".", testPackBytes-4*batch.Alignment-batch.Alignment/2)
+		receipt := s.appendBlob(payload)
+		s.sleep(5 * time.Second)
+		for _, m := range s.machines {
+			path := m.listLogFiles(epoch, ".pack")[0]
+			m.disks.Overwrite(path, 0, make([]byte, pack.BlockBytes))
+		}
+		for _, m := range s.machines {
+			m.verifyReplica()
+		}
+		s.sleep(5 * time.Second)
+		s.killAll()
+		for _, m := range s.machines {
+			// The power loss has brought back the segments that the pack replaced.
+			for _, path := range slices.Concat(m.listLogFiles(epoch, ".log"), m.listLogFiles(epoch, ".idx")) {
+				m.disks.Delete(path)
+			}
+			m.start()
+		}
+		s.waitForMembers(s.machines...)
+		s.waitForFinalSeals()
+		s.sendRead(receipt).expectData(payload)
+	})
+}
+
+func TestPackIsCompletedFromSegmentsThatLackOneBatch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.a)
+		shared := s.appendSharedBatch()
+		// The block of a's pack also has the end of the previous blob, which is in another batch.
+		for _, m := range s.machines {
+			m.overwritePayload(formatMarker(1), 0, "!")
+		}
+		path, offset := s.a.findPayload(formatMarker(1)[1:])
+		s.a.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes, make([]byte, 8))
+		s.declareCommonLosses(shared.epoch, false)
+		expectEqual(s, "a holds the previous blob", s.a.holdsPayload(shared.payloads[0]), true)
+		s.rebuildCatalogs()
+		s.waitUntilComplete(s.a)
+		s.expectReadableExcept(shared, 1)
+		s.expectNoFurtherRepair()
 	})
 }

@@ -48,6 +48,7 @@ type PackStore interface {
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
 	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ConfirmLostBlocks(id pack.ID, fetch storage.FetchPack, isExhaustive func() bool) error
+	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
 }
 
 // DiskScrubber is the part of Store that verifies one disk at a time.

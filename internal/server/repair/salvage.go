@@ -168,7 +168,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	}
 	result.salvaged = result.salvaged.Subtract(r.Held(log))
 	result.retryDelay = retryDelay
-	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 && !a.hasFailedConfirmation {
+	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 && !a.hasFailedPack {
 		result.retryDelay = salvageLifetime
 	}
 	r.salvageResults.Store(log, result)
@@ -200,8 +200,8 @@ type salvageAttempt struct {
 	peers []*topology.Peer
 	// failedPeers may have bytes that they did not supply.
 	failedPeers map[string]bool
-	// hasFailedConfirmation is true if every server answered, and yet a pack stayed unconfirmed.
-	hasFailedConfirmation bool
+	// hasFailedPack is true if every server answered, and yet a pack could not be confirmed or unpacked.
+	hasFailedPack bool
 	// err holds the local failures.
 	err error
 }
@@ -248,6 +248,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	for _, gap := range a.listGaps(partial.Subtract(held)) {
 		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
 	}
+	a.unpackPacks(a.listExamined(result.examined), mode)
 	a.confirmPacks(a.listExamined(result.examined))
 	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
 	if a.err == nil {
@@ -255,6 +256,17 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	}
 	result.time = a.Runtime.Now()
 	return result
+}
+
+// unpackPacks completes the packs that overlap examined from the peers' batches, where their blocks have not sufficed.
+func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
+	for _, location := range a.Store.ListPacks(a.log, examined).Packs {
+		id := pack.ID{Log: a.log, Range: location.Range}
+		if err := a.Store.UnpackDamaged(id, examined, a.newFetch(a.log, a.peers, mode), a.fetchRecords); err != nil {
+			a.Logger.Warn("replacing a damaged pack with a segment failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+			a.hasFailedPack = true
+		}
+	}
 }
 
 // confirmPacks has the blocks recorded that no server can supply, for the packs whose declared ranges are in examined.
@@ -272,7 +284,7 @@ func (a *salvageAttempt) confirmPacks(examined rangeset.Set) {
 		isExhaustive := func() bool { return !fetcher.hasFailed.Load() && !a.Runtime.IsStopped() }
 		if err := a.Store.ConfirmLostBlocks(id, fetcher.fetchCopies, isExhaustive); err != nil {
 			a.Logger.Warn("comparing a damaged pack with every peer's copy failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
-			a.hasFailedConfirmation = true
+			a.hasFailedPack = true
 		}
 	}
 }
