@@ -80,6 +80,29 @@ func TestRepeatedPutRestoresALostObject(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
+func TestRepeatedPutRestoresAnObjectWithMetadata(t *testing.T) {
+	f := newDamageFixture(t)
+	attributes := client.Attributes{Tag: "tag", Metadata: map[string]string{"mtime": "1800000000"}}
+	putObject := func(name string, content []byte) error {
+		_, err := f.store.PutObject(t.Context(), name, bytes.NewReader(content), client.WithAttributes(func() client.Attributes { return attributes }))
+		return err
+	}
+	// The manifest of the larger object has two blocks.
+	for seed, sizeBytes := range []int{10_000, record.BlockBytes} {
+		name, content := fmt.Sprint("object-", sizeBytes), generateData(uint64(200+seed), sizeBytes)
+		testutil.RequireNoError(t, putObject(name, content))
+		f.damageEveryCopy(t, content, sizeBytes-4096, 4096)
+		checkError(t, name+": put of a collision", putObject(name, testutil.BuildCollision(content, sizeBytes-100)), client.ErrWritten)
+		_, err := f.readObject(t, name)
+		checkError(t, name+": get before the restoration", err, client.ErrDataLost)
+
+		testutil.RequireNoError(t, putObject(name, content))
+		if actual, err := f.readObject(t, name); err != nil || !bytes.Equal(actual, content) {
+			t.Errorf("%s: get after a successful put = %d bytes, %v; expected the content", name, len(actual), err)
+		}
+	}
+}
+
 func TestVerifyAndDeclareLostNameFilesAndObjects(t *testing.T) {
 	f := newDamageFixture(t)
 	contents := map[string][]byte{"lab/inline": generateData(2, 1000), "lab/large": generateData(3, 200_000), "lab/intact": generateData(4, 200_000)}

@@ -135,8 +135,14 @@ func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name strin
 	stored := data.Bytes
 	readError := h.Finder.ReadPayload(diskqueue.NewReader(origin.Caller(), object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
-		// The attributes and the content determine an inline manifest that has no metadata.
-		_, err := h.confirmStored(origin, view, object, (&manifest.Manifest{Summary: summary, Inline: content}).Encode(), hasDigest)
+		// The attributes and the content determine an inline manifest, apart from the metadata between them.
+		encoded := (&manifest.Manifest{Summary: summary, Inline: content}).Encode()
+		if uint64(len(encoded)) < object.Length {
+			if encoded, err = h.Finder.CompletePayload(origin, object, summary.Append(nil), slices.Concat([]byte{0}, content)); err != nil {
+				return nil, err
+			}
+		}
+		_, err := h.confirmStored(origin, view, object, encoded, hasDigest)
 		if !errors.Is(err, lookup.ErrOtherBytes) {
 			return object, err
 		}

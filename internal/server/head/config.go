@@ -52,5 +52,6 @@ type Finder interface {
 	FindBlob(requester diskqueue.Requester, view *epoch.View, name string, blob rangeset.Range) (*record.Entry, error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 	CheckPayload(request lookup.Request, entry *record.Entry) error
+	CompletePayload(request lookup.Request, entry *record.Entry, prefix, suffix []byte) ([]byte, error)
 	ComparePayload(request lookup.Request, entry *record.Entry, payload []byte, isAuthentic bool) (hasLostBlock bool, err error)
 }

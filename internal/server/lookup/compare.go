@@ -145,6 +145,30 @@ func (f *Finder) ComparePayload(request Request, entry *record.Entry, payload []
 	return hasLostBlock, unproven
 }
 
+// CompletePayload returns entry's payload with prefix at its start and suffix at its end. The bytes between them come from
+// a stored copy, damaged or not, that gives each block its checksum. Without such a copy the error is DataLost.
+func (f *Finder) CompletePayload(request Request, entry *record.Entry, prefix, suffix []byte) ([]byte, error) {
+	payload := make([]byte, entry.PayloadBytes())
+	setPart := func(part rangeset.Range, stored []byte) {
+		copy(payload[part.Start:], stored)
+		copy(payload, prefix)
+		copy(payload[max(len(payload)-len(suffix), 0):], suffix)
+	}
+	return payload, f.scanForRequest(request, entry, func(part rangeset.Range, stored []byte, lost *lostBlockError) error {
+		if lost == nil {
+			setPart(part, stored)
+			return nil
+		}
+		for _, damaged := range lost.copies {
+			setPart(part, damaged)
+			if len(findInvalidBlocks(entry, part.Start, payload[part.Start:part.End])) == 0 {
+				return nil
+			}
+		}
+		return lost
+	})
+}
+
 // countUnattestedBytes returns the bytes of block between the longest prefix and the
 // longest suffix that it shares with any of copies, which have its length.
 func countUnattestedBytes(block []byte, copies [][]byte) int {
