@@ -82,7 +82,8 @@ func TestRepeatedPutRestoresALostObject(t *testing.T) {
 
 func TestRepeatedPutRestoresAnObjectWithMetadata(t *testing.T) {
 	f := newDamageFixture(t)
-	attributes := client.Attributes{Tag: "tag", Metadata: map[string]string{"mtime": "1800000000"}}
+	const note = "metadata that is longer than the pattern of a search"
+	attributes := client.Attributes{Tag: "tag", Metadata: map[string]string{"mtime": "1800000000", "note": note}}
 	putObject := func(name string, content []byte) error {
 		_, err := f.store.PutObject(t.Context(), name, bytes.NewReader(content), client.WithAttributes(func() client.Attributes { return attributes }))
 		return err
@@ -92,6 +93,9 @@ func TestRepeatedPutRestoresAnObjectWithMetadata(t *testing.T) {
 		name, content := fmt.Sprint("object-", sizeBytes), generateData(uint64(200+seed), sizeBytes)
 		testutil.RequireNoError(t, putObject(name, content))
 		f.damageEveryCopy(t, content, sizeBytes-4096, 4096)
+		if seed == 0 {
+			f.damageEveryCopy(t, []byte(note), 0, 1)
+		}
 		checkError(t, name+": put of a collision", putObject(name, testutil.BuildCollision(content, sizeBytes-100)), client.ErrWritten)
 		_, err := f.readObject(t, name)
 		checkError(t, name+": get before the restoration", err, client.ErrDataLost)

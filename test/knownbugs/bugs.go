@@ -24,7 +24,7 @@ var openBugs = []bug{
 	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
-	{id: "names-13", script: "names_object_with_metadata_not_restored", isDeterministic: true, needs: "curl"},
+	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
 	{id: "record-1", script: "record_k1_acknowledged_range_unwritten"},
 	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
@@ -38,7 +38,7 @@ var openBugs = []bug{
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "block-3", script: "block_waiver_hides_intact_object", isSlow: true},
-	{id: "repair-3", unreproduced: "no script has been written for this remainder"},
+	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
 	{id: "block-2", script: "block_repeat_in_damaged_pack_unavailable", isSlow: true},
 
 	// Registry, servers and upgrades

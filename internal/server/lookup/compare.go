@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -146,7 +147,7 @@ func (f *Finder) ComparePayload(request Request, entry *record.Entry, payload []
 }
 
 // CompletePayload returns entry's payload with prefix at its start and suffix at its end. The bytes between them come from
-// a stored copy, damaged or not, that gives each block its checksum. Without such a copy the error is DataLost.
+// a stored copy, damaged or not, that gives each block its checksum after at most one correction. Without such a copy the error is DataLost.
 func (f *Finder) CompletePayload(request Request, entry *record.Entry, prefix, suffix []byte) ([]byte, error) {
 	payload := make([]byte, entry.PayloadBytes())
 	setPart := func(part rangeset.Range, stored []byte) {
@@ -162,6 +163,13 @@ func (f *Finder) CompletePayload(request Request, entry *record.Entry, prefix, s
 		for _, damaged := range lost.copies {
 			setPart(part, damaged)
 			if len(findInvalidBlocks(entry, part.Start, payload[part.Start:part.End])) == 0 {
+				return nil
+			}
+		}
+		for _, damaged := range lost.copies {
+			setPart(part, damaged)
+			expected, start := entry.BlockChecksum(part.Start/record.BlockBytes), int(part.Start)
+			if checksum.CorrectOneByte(payload[part.Start:part.End], expected, len(prefix)-start, len(payload)-len(suffix)-start) {
 				return nil
 			}
 		}

@@ -1,35 +1,35 @@
-"""A repeated S3 upload does not restore one damaged byte of a small object that has metadata.
+"""A repeated S3 upload does not restore one damaged byte in the manifest of a large object.
 
-The same byte of the content is flipped in all three copies while the servers are stopped.
+The same byte of its metadata is flipped in all three copies while the servers are stopped.
 
---control uploads the object without metadata. It needs curl with --aws-sigv4.
+It needs curl with --aws-sigv4.
 """
 import os, subprocess, sys, time, traceback
 
 import harness
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 12650))
-IS_CONTROL = "--control" in sys.argv
 SERVERS = ["server-0", "server-1", "server-2"]
-CONTENT = os.urandom(30_000)
+CONTENT = os.urandom(300_000)
+NOTE = "a pattern that only the manifest has"
 
 
 def upload_object(cluster):
     """Return the response's body followed by its status code."""
-    headers = ["-H", "Content-Type:", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"] + ([] if IS_CONTROL else ["-H", "x-amz-meta-mtime: 1800000000"])
+    headers = ["-H", "Content-Type:", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", f"x-amz-meta-note: {NOTE}"]
     url = f"http://{cluster.nodes['server-0']['s3_address']}/lab/sample-sheet.csv"
     command = ["curl", "-sS", "--noproxy", "*", "-w", " %{http_code}", "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "any:any", "-X", "PUT", "--data-binary", "@-", *headers, url]
     return subprocess.run(command, input=CONTENT, capture_output=True, check=True).stdout.decode()
 
 
 def flip_byte(directory):
-    """Flip one byte of CONTENT in the files below directory, and return the number of flips."""
+    """Flip one byte of NOTE in the files below directory, and return the number of flips."""
     flip_count = 0
     for parent, _, names in os.walk(directory):
         for name in names:
             with open(os.path.join(parent, name), "r+b") as file:
                 stored = file.read()
-                if (offset := stored.find(CONTENT[100:140])) >= 0:
+                if (offset := stored.find(NOTE.encode())) >= 0:
                     file.seek(offset)
                     file.write(bytes([stored[offset] ^ 0xFF]))
                     flip_count += 1
