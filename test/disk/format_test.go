@@ -47,6 +47,8 @@ type archiveDescription struct {
 	Receipts map[string]client.Receipt
 	// Reservation has only its first byte written.
 	Reservation client.Receipt
+	// LostRanges are those of the cluster map, which is not restored.
+	LostRanges []cluster.LostRange `json:",omitempty"`
 }
 
 const archivePrefix = "archive"
@@ -161,8 +163,8 @@ func extractArchive(t *testing.T, path string) (directory string, description ar
 	testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
 	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(encoded, &description)))
-	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": 2, "disks": 1, "archive_disks": %d, "registry_nodes": 1}`,
-		description.ClusterID, len(listFiles(t, directory, "server-0/archive-*")))
+	layout := fmt.Appendf(nil, `{"cluster_id": %q, "chains": %d, "disks": 1, "archive_disks": %d, "registry_nodes": 1}`,
+		description.ClusterID, len(listFiles(t, directory, "server-*"))/cluster.ReplicaCount, len(listFiles(t, directory, "server-0/archive-*")))
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "layout.json"), layout, 0o600))
 
 	// A stored map has the ports of the original cluster, so it is only decoded.
