@@ -29,7 +29,7 @@ var openBugs = []bug{
 	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
 	{id: "K18", unreproduced: "no script has been written"},
-	{id: "K19", unreproduced: "it was found by reading the code"},
+	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
 	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
 	{id: "storage-13", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
 	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
