@@ -30,16 +30,10 @@ var openBugs = []bug{
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
 	{id: "K18", unreproduced: "no script has been written"},
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
-	{id: "K27", unreproduced: "simulation seed 9211773 showed it, and no longer does"},
-	{id: "storage-13", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
-	{id: "storage-14", unreproduced: "it showed in 1 of 200 seeds of TestSeedsWithABlockLostInEveryCopy"},
-	{id: "storage-15", unreproduced: "seed 18 of TestArchiveSeedsUntilAViolation showed it at commit 328eceb, and no longer does"},
 
 	// Verification and declared losses
 	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
-	{id: "block-3", script: "block_waiver_hides_intact_object", isSlow: true},
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
-	{id: "block-2", script: "block_repeat_in_damaged_pack_unavailable", isSlow: true},
 
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
