@@ -59,7 +59,13 @@ func (f *Finder) Find(view *epoch.View, search Search) (entries []record.Entry, 
 		entries, err = f.findOnce(view, search)
 		return err
 	})
-	return entries, err
+	if err == nil {
+		err = waitForCommitRecord(view, entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
 }
 
 // repeatAfterLoss returns DataLost only if two successive searches do. The servers answer

@@ -32,13 +32,10 @@ const (
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
 	inlineReceiptCount = 4
 	receiptsPerTask    = 24
-	// watermarkDelay is how long the chain is idle before it logs its watermark, which
-	// recovery needs to tell a torn write from damage to a committed one.
-	watermarkDelay = 20 * time.Millisecond
 )
 
 // isReady reports whether queue should become a batch now, if the chain is not stalled.
-// isDue means that the delay of computeBatchDelay is over.
+// isDue means that the delay of computeBatchDelay is over, or that a batch is needed anyway.
 func (r *Replica) isReady(queue *writeQueue, isDue bool) bool {
 	uncommittedBytes := r.received - r.progress.Watermark
 	switch {
@@ -67,9 +64,8 @@ type builder struct {
 	files  *fileTable
 	items  []batch.Item
 	offset uint64
-	// recordsEnd is the end of the last batch with records. loggedWatermark is the
-	// highest watermark in a batch header.
-	recordsEnd, loggedWatermark       uint64
+	// loggedWatermark is the highest watermark in a batch header.
+	loggedWatermark                   uint64
 	lastSmallBatchTime, lastSweepTime time.Time
 	throttle                          throttle
 }
@@ -79,7 +75,8 @@ type builderStep struct {
 	small, large, canceled []Write
 	// timeout bounds the wait that follows a step without writes.
 	timeout time.Duration
-	isIdle  bool
+	// isCommitRecordDue means that receipts wait for a watermark that is in no batch header yet.
+	isCommitRecordDue bool
 }
 
 func (r *Replica) runBuilder() {
@@ -97,10 +94,10 @@ func (r *Replica) runBuilder() {
 		}
 		switch {
 		case len(step.small)+len(step.large)+len(step.canceled) > 0:
-		case !step.isIdle || b.loggedWatermark >= b.recordsEnd:
-			r.builderSignal.Wait(context.Background(), step.timeout)
-		case !r.builderSignal.Wait(context.Background(), watermarkDelay):
+		case step.isCommitRecordDue:
 			b.buildBatch(nil, nil)
+		default:
+			r.builderSignal.Wait(context.Background(), step.timeout)
 		}
 	}
 }
@@ -112,14 +109,16 @@ func (b *builder) planStep(now time.Time) builderStep {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.writers.advance(now)
+	step := builderStep{timeout: platform.NoTimeout, isCommitRecordDue: b.isCommitRecordDue()}
 	if b.smallWrites.countWrites()+b.largeWrites.countWrites() == 0 {
-		return builderStep{timeout: platform.NoTimeout, isIdle: len(b.window) == 0}
+		return step
 	}
 	if delay := b.pauses.computeRemainingDelay(now); delay > 0 {
-		return builderStep{timeout: delay}
+		step.timeout = delay
+		return step
 	}
 	b.watchForPauses(now)
-	step := builderStep{timeout: minStallTimeout}
+	step.timeout = minStallTimeout
 	isStalled := b.isStalled(now)
 	if isStalled {
 		b.sweepQueues(now, &step.canceled)
@@ -149,7 +148,7 @@ func (b *builder) takeBatches(now time.Time, step *builderStep) {
 	delay := b.computeBatchDelay(now)
 	// Small writes that wait for the pipeline must not end up behind another large batch.
 	isLargeReady := b.isReady(&b.largeWrites, true)
-	if isLargeReady || b.isReady(&b.smallWrites, delay <= 0) {
+	if isLargeReady || b.isReady(&b.smallWrites, delay <= 0 || step.isCommitRecordDue) {
 		step.small = b.smallWrites.takeBatch(&step.canceled)
 	} else if b.isReady(&b.smallWrites, true) {
 		step.timeout = delay
@@ -179,7 +178,7 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	}
 	clear(b.items)
 	for index := range writes {
-		b.recordsEnd, writes[index].Payload = built.Range().End, nil
+		writes[index].Payload = nil
 		writes[index].Waiter.ReleasePayload()
 	}
 	b.logBatch(pendingBatch{Batch: built, storage: storage, writes: writes, queue: queue})

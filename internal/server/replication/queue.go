@@ -47,7 +47,7 @@ type writeQueue struct {
 	backlog backlog
 	// queuedBytes covers both.
 	queuedBytes int
-	// These are the sequences of the last write that reached each stage.
+	// These are the sequences of the last write that reached each stage. A commit counts once it is recorded.
 	lastQueued, lastBatched, lastCommitted uint64
 }
 
@@ -165,7 +165,7 @@ func (r *Replica) Submit(write Write) error {
 }
 
 // WaitForSubmitted waits until every write that was submitted before the call is
-// committed or canceled.
+// canceled, or its commit is recorded.
 func (r *Replica) WaitForSubmitted() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -3,7 +3,8 @@
 // The head builds batches. Every member forwards a batch while it writes it.
 // The offset that is durable on a member and all its predecessors flows down the
 // chain; at the last member it becomes the commit watermark, which flows back up.
-// Direct streams to the tail shorten both paths to one hop.
+// Direct streams to the tail shorten both paths to one hop. A receipt also waits for
+// the commit of a later batch whose header records that watermark.
 package replication
 
 import (
@@ -97,11 +98,11 @@ type Progress struct {
 // never moves and no offset is announced.
 type Replica struct {
 	Config
-	log                         cluster.EpochID
-	writerSignal, builderSignal platform.Signal
-	watermark                   atomic.Uint64
-	isSealed, isDraining        atomic.Bool
-	lastStripeID                atomic.Uint64
+	log                          cluster.EpochID
+	writerSignal, builderSignal  platform.Signal
+	watermark, recordedWatermark atomic.Uint64
+	isSealed, isDraining         atomic.Bool
+	lastStripeID                 atomic.Uint64
 
 	mutex sync.Mutex
 	// changed is broadcast on commit, on sealing, and when the writer stops.
@@ -112,6 +113,8 @@ type Replica struct {
 	isWriting            bool
 	upstream, downstream *transport.Conn
 	relayed              partialBatch
+	// unrecorded holds the head's committed batches with writes above recordedWatermark. Their Bytes are released.
+	unrecorded []pendingBatch
 	// stripes is nil, or belongs to downstream. stripeStreams belong to upstream.
 	stripes       *stripeSender
 	stripeStreams map[uint64]stripeStream
@@ -185,6 +188,10 @@ func (r *Replica) Seal() {
 	r.isSealed.Store(true)
 	queued := slices.Concat(r.smallWrites.takeAll(), r.largeWrites.takeAll())
 	var abandoned []Write
+	for _, pending := range r.unrecorded {
+		abandoned = append(abandoned, pending.writes...)
+	}
+	r.unrecorded = nil
 	for _, pending := range r.window {
 		abandoned = append(abandoned, pending.writes...)
 		pending.storage.Release()
@@ -309,8 +316,8 @@ func (r *Replica) announceWatermark() {
 	}
 }
 
-// commitThrough moves the watermark. The caller holds mutex, and passes the
-// result to completeWrites after releasing it.
+// commitThrough moves the watermark, and returns the batches whose receipts are due. The
+// caller holds mutex, and passes them to completeWrites after releasing it.
 func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 	if r.IsSealed() || watermark <= r.progress.Watermark {
 		return nil
@@ -333,9 +340,9 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 			r.largeBatchCount--
 		}
 		if pending.queue != nil {
-			pending.queue.lastCommitted = pending.writes[len(pending.writes)-1].sequence
-			committed = append(committed, pending)
+			r.unrecorded = append(r.unrecorded, pending)
 		}
+		r.recordedWatermark.Store(pending.Watermark)
 	}
 	r.window, r.progress.PendingSince = slices.Delete(r.window, 0, count), now
 	if len(r.window) == 0 {
@@ -345,7 +352,7 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 	if r.IsHead() {
 		r.builderSignal.Notify()
 	}
-	return committed
+	return r.takeRecordedBatches()
 }
 
 func sendOffset(conn *transport.Conn, frameType protocol.Type, offset uint64) {
