@@ -55,7 +55,7 @@ func TestR1OffsetsTakeOneHop(t *testing.T) {
 		s.bypassChain()
 		headDurables, middleWatermarks := s.a.countFrames(protocol.TypeDurable), s.b.countFrames(protocol.TypeWatermark)
 		receipt := s.sendWrite(s.newAppend("direct")).expectReceipt()
-		expectEqual(s, "durable offsets from the head", *headDurables, 1)
+		expectEqual(s, "durable offsets from the head, for the batch and its commit record", *headDurables, 2)
 		s.sleep(settleDuration)
 		expectEqual(s, "watermarks from the middle", *middleWatermarks, 0)
 		for _, m := range s.machines {
@@ -154,7 +154,7 @@ func TestR10SealedMiddleReportsEveryRecordThatCanStillCommit(t *testing.T) {
 		report := s.sealServer(s.b).Logs[0]
 		refused := s.sendWrite(s.newAppend("after the seal"))
 		s.c.isSyncBlocked = false
-		announced.expectReceipt()
+		announced.expectPending() // It is committed, but the middle takes no commit record.
 		refused.expectPending()
 		expectEqual(s, "end of the middle's report", report.Held.ContiguousEnd(0), s.sealServer(s.a).Logs[0].Watermark)
 		expectEqual(s, "the middle is a witness", report.IsWitness, true)
@@ -175,6 +175,7 @@ func TestR12MemberLearnsTheWatermarkFromABatch(t *testing.T) {
 			return isForHead
 		}
 		receipt := s.appendBlob("first")
+		s.appendBlob("its header has the watermark of the first commit record")
 		s.sendReadTo(s.b, s.readLatestProjection().ID(), receipt).expectData("first")
 	})
 }

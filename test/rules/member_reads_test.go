@@ -33,13 +33,29 @@ func TestR7EarlierMemberDoesNotReturnUncommittedBytes(t *testing.T) {
 // A member whose watermark is behind would deny bytes that the tail has already returned.
 func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
 	t.Parallel()
+	t.Run("before the commit", func(t *testing.T) {
+		checkMembersBehindTheWatermark(t, 0, func(read *call) { read.expectError(protocol.Unavailable) })
+	})
+	t.Run("before the commit record", func(t *testing.T) {
+		checkMembersBehindTheWatermark(t, 1, func(read *call) { read.expectData("second") })
+	})
+}
+
+// checkMembersBehindTheWatermark lets only the tail's next watermarkCount watermarks reach the other members.
+func checkMembersBehindTheWatermark(t *testing.T, watermarkCount int, checkTailRead func(read *call)) {
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()
-		s.c.dropFrames(protocol.TypeWatermark)
+		passed := map[string]bool{}
+		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+			if frameType == protocol.TypeWatermark && len(passed) < watermarkCount {
+				passed[string(body)] = true
+			}
+			return frameType != protocol.TypeWatermark || passed[string(body)]
+		}
 		s.sendWrite(s.newAppend("second")).expectPending()
 		second := locateNext(receipt, "second")
-		s.sendRead(second).expectData("second")
+		checkTailRead(s.sendRead(second))
 		check := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadCheck, Name: second.File, Offset: second.Offset, Length: second.Length}
 		absentObject := protocol.ReadRequest{Epoch: epoch, Mode: protocol.ReadManifest, Name: "absent"}
 		for _, m := range []*machine{s.a, s.b} {

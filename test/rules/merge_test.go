@@ -18,7 +18,7 @@ const (
 	markerBytes = 32
 )
 
-// unrecordedBlob is a blob of three blocks with a receipt, whose commit no batch records.
+// unrecordedBlob is a blob of three blocks with a receipt, whose commit record no member has.
 type unrecordedBlob struct {
 	payload string
 	receipt protocol.Receipt
@@ -37,7 +37,14 @@ func generateBytes(seed byte, length int) []byte {
 	return data
 }
 
-// crashAfterReceipts acknowledges one batch per payload, and kills every server before it records their commit.
+// removeCommitRecords truncates the log of m after the batch of lastPayload. A head of an earlier
+// release leaves that state if it crashes just after the receipt.
+func (m *machine) removeCommitRecords(lastPayload string) {
+	path, offset := m.findPayload(lastPayload)
+	m.disks.Truncate(path, (offset+int64(len(lastPayload))+batch.Alignment-1)/batch.Alignment*batch.Alignment)
+}
+
+// crashAfterReceipts acknowledges one batch per payload, kills every server and removes the commit records.
 func (s *script) crashAfterReceipts(payloads ...[]byte) (blobs []unrecordedBlob) {
 	s.Helper()
 	s.appendBlob("first")
@@ -51,6 +58,9 @@ func (s *script) crashAfterReceipts(payloads ...[]byte) (blobs []unrecordedBlob)
 		blobs = append(blobs, unrecordedBlob{string(payloads[index]), pending.expectReceipt(), map[*machine]filePosition{}})
 	}
 	s.killAll()
+	for _, m := range s.machines {
+		m.removeCommitRecords(blobs[len(blobs)-1].payload)
+	}
 	for _, blob := range blobs {
 		for _, m := range s.machines {
 			path, offset := m.findPayload(blob.payload[:markerBytes])
@@ -353,6 +363,8 @@ func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
 		blob := unrecordedBlob{payload, s.sendWrite(s.newAppend(payload)).expectReceipt(), map[*machine]filePosition{}}
 		s.b.kill()
 		s.c.kill()
+		s.b.removeCommitRecords(payload)
+		s.c.removeCommitRecords(payload)
 		for index, m := range s.machines {
 			path, offset := m.findPayload(payload[:markerBytes])
 			blob.positions[m] = filePosition{path, offset}

@@ -50,6 +50,7 @@ func TestR12ReportThatBeganWithAnUnreadDiskDoesNotCount(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.sendWrite(s.newAppend("above the watermark")).expectReceipt()
 		s.killAll()
+		s.c.removeCommitRecords("above the watermark")
 		s.suspendEpochChanges()
 		segmentPath, _ := s.c.findPayload("above the watermark")
 		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
@@ -83,6 +84,7 @@ func TestR12ReportThatOverlapsACatalogRebuildDoesNotCount(t *testing.T) {
 		s.reorderMembers(s.a, s.b, s.c)
 		s.sendWrite(s.newAppend("above the watermark")).expectReceipt()
 		s.killAll()
+		s.c.removeCommitRecords("above the watermark")
 		s.suspendEpochChanges()
 		s.c.start()
 		s.sleep(settleDuration)

@@ -187,6 +187,8 @@ func TestR12MemberWithRecordsBeyondAGapReportsAgain(t *testing.T) {
 		s.c.isSyncBlocked = false
 		earlierReceipt, laterReceipt := earlier.expectReceipt(), later.expectReceipt()
 		s.killAll()
+		s.a.removeCommitRecords("later")
+		s.c.removeCommitRecords("later")
 		s.a.corruptPayload("earlier")
 		s.b.disks.Restore(dataDirectory, oldDisksOfB)
 		s.c.corruptPayload("later")
@@ -238,6 +240,7 @@ func checkMembersThatNeverReportTogether(t *testing.T, damagePayload func(m *mac
 		}
 		s.killAll()
 		for index, m := range s.machines {
+			m.removeCommitRecords(payloads[len(payloads)-1])
 			damagePayload(m, payloads[(index+1)%len(payloads)])
 			damagePayload(m, payloads[(index+2)%len(payloads)])
 		}
@@ -280,11 +283,11 @@ func TestR12SurvivingProcessMakesTheSealFinal(t *testing.T) {
 func TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		// Only c learns that the record is committed, and shows it to a reader.
+		// Only c learns that the record is committed. As a tail of an earlier release, it would show it to a reader.
 		committed := locateNext(s.appendBlob("first"), "committed")
 		s.c.dropFrames(protocol.TypeWatermark)
 		s.sendWrite(s.newAppend("committed")).expectPending()
-		s.sendRead(committed).expectData("committed")
+		s.sendRead(committed).expectError(protocol.Unavailable)
 		s.a.corruptPayload("committed")
 		s.b.corruptPayload("committed")
 		s.c.kill()

@@ -23,6 +23,8 @@ type Damage struct {
 	// Length is that of the batch. Without valid metadata it is the distance to the
 	// next header in any copy, or to the end of the longest copy.
 	Length int
+	// Watermark is that of the header, or 0 without valid metadata.
+	Watermark uint64
 	// invalid holds the regions that no copy supplies.
 	invalid []region
 	// position is the encoded log and offset that the header should have. It is nil if some metadata is valid.
@@ -33,7 +35,7 @@ type Damage struct {
 func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 	if b, storage, err := mergeMetadata(copies, log, offset); err == nil {
 		defer storage.Release()
-		return Damage{Length: len(b.Bytes), invalid: b.mergePayloads(copies)}
+		return Damage{Length: len(b.Bytes), Watermark: b.Watermark, invalid: b.mergePayloads(copies)}
 	}
 	metadata := region{start: checksumStart, end: HeaderBytes}
 	length := 0

@@ -110,6 +110,6 @@ type Repairer interface {
 	MeasureDeficit(view *epoch.View) *repair.Deficit
 	Fill(target protocol.LogRange) error
 	FillServer(name string, target protocol.LogRange) error
-	MergeFragments(log cluster.EpochID, ranges rangeset.Set, sources []repair.FragmentSource) (merged rangeset.Set, err error)
+	MergeFragments(request repair.MergeRequest) (repair.MergeResult, error)
 	AdoptCorrupt(name string, target protocol.LogRange) error
 }

@@ -45,9 +45,10 @@ func (p *proposal) mergeRemnants() {
 	for _, log := range logs {
 		sources, shared := collectRemnants(p.reports, log)
 		visible := rangeset.Set{}.Add(rangeset.Range{End: p.base.History.VisibleLength(log, 0)})
-		merged, err := p.Repairer.MergeFragments(log, shared.Intersect(visible).Subtract(p.Store.State(log).Indexed), sources)
-		if len(merged) > 0 || err != nil {
-			p.Logger.Warn("batches of a sealed log merged from damaged copies", "epoch", log.Number, "ranges", merged, "error", err)
+		ranges := shared.Intersect(visible).Subtract(p.Store.State(log).Indexed)
+		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{Log: log, Ranges: ranges, Sources: sources})
+		if len(merged.Held) > 0 || err != nil {
+			p.Logger.Warn("batches of a sealed log merged from damaged copies", "epoch", log.Number, "ranges", merged.Held, "error", err)
 		}
 	}
 }

@@ -30,11 +30,26 @@ type FragmentSource struct {
 	copies [][]byte
 }
 
-// MergeFragments reconstructs the batches in ranges, which start at batch boundaries, from
-// the damaged copies of sources. It returns the ranges that this server then holds, and
-// fails only if it cannot store one.
-func (r *Repairer) MergeFragments(log cluster.EpochID, ranges rangeset.Set, sources []FragmentSource) (merged rangeset.Set, err error) {
-	for _, remaining := range ranges {
+// MergeRequest names the batches that MergeFragments reconstructs.
+type MergeRequest struct {
+	Log cluster.EpochID
+	// Ranges start at batch boundaries.
+	Ranges  rangeset.Set
+	Sources []FragmentSource
+}
+
+// MergeResult is what MergeFragments has reconstructed.
+type MergeResult struct {
+	// Held holds the ranges that this server has stored.
+	Held rangeset.Set
+	// Watermark is the highest one in a header with valid metadata, whatever the state of its payloads.
+	Watermark uint64
+}
+
+// MergeFragments reconstructs batches from their damaged copies. It fails only if it cannot store one.
+func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err error) {
+	log, sources := request.Log, request.Sources
+	for _, remaining := range request.Ranges {
 		for !remaining.IsEmpty() {
 			window := rangeset.Range{Start: remaining.Start, End: min(remaining.Start+mergeWindowBytes, remaining.End)}
 			platform.RunParallel(r.Runtime, len(sources), len(sources), func(index int) { r.fetchCopies(&sources[index], log, window) })
@@ -43,12 +58,12 @@ func (r *Repairer) MergeFragments(log cluster.EpochID, ranges rangeset.Set, sour
 				window.End -= batch.MaxBytes
 			}
 			var batches []*batch.Batch
-			batches, remaining.Start = mergeWindow(log, window, sources)
+			batches, remaining.Start = request.mergeWindow(window, &merged.Watermark)
 			for _, run := range splitConsecutive(batches) {
 				if err := r.Store.WriteIntoMargin(run); err != nil {
 					return merged, err
 				}
-				merged = merged.Add(rangeset.Range{Start: run[0].Offset, End: run[len(run)-1].Range().End})
+				merged.Held = merged.Held.Add(rangeset.Range{Start: run[0].Offset, End: run[len(run)-1].Range().End})
 			}
 		}
 	}
@@ -56,7 +71,9 @@ func (r *Repairer) MergeFragments(log cluster.EpochID, ranges rangeset.Set, sour
 }
 
 // mergeWindow returns the batches that start in window and can be merged, and the offset that follows the window's last batch.
-func mergeWindow(log cluster.EpochID, window rangeset.Range, sources []FragmentSource) (batches []*batch.Batch, offset uint64) {
+// It raises watermark to that of each valid header.
+func (m MergeRequest) mergeWindow(window rangeset.Range, watermark *uint64) (batches []*batch.Batch, offset uint64) {
+	log, sources := m.Log, m.Sources
 	for offset = window.Start; offset < window.End; {
 		copies, length := listCopies(sources, -1), 0
 		if len(copies) == 0 {
@@ -65,9 +82,11 @@ func mergeWindow(log cluster.EpochID, window rangeset.Range, sources []FragmentS
 		// The garbage collector frees a merged batch.
 		if b, _, err := batch.Merge(copies, log, offset); err == nil {
 			batches, length = append(batches, b), len(b.Bytes)
+			*watermark = max(*watermark, b.Watermark)
 		} else {
 			damage := batch.LocateDamage(copies, log, offset)
 			length = damage.Length
+			*watermark = max(*watermark, damage.Watermark)
 			markCorruptCopies(sources, damage, offset)
 		}
 		for index := range sources {

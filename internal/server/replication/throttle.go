@@ -46,12 +46,12 @@ func (r *Replica) findIngestLimit() *uint64 {
 	return r.IngestLimit()
 }
 
-// Drain stops the head from building batches until resume is called, and waits for up to timeout
-// until those that it has built are committed. A seal then has nothing to read back or copy, and no retry finds a record.
+// Drain stops the head from batching writes until resume is called, and waits for up to timeout
+// until the batched ones have receipts. A seal then has nothing to read back or copy, and no retry finds a record.
 func (r *Replica) Drain(timeout time.Duration) (resume func()) {
 	r.isDraining.Store(true)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.changed.WaitUntil(r.Runtime, &r.mutex, timeout, func() bool { return len(r.window) == 0 })
+	r.changed.WaitUntil(r.Runtime, &r.mutex, timeout, func() bool { return len(r.window)+len(r.unrecorded) == 0 })
 	return func() { r.isDraining.Store(false) }
 }
