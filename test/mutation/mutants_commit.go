@@ -20,6 +20,15 @@ var _ = registerMutants([]mutant{
 	{"R1", "A successor does not verify the payloads", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
 		{"server/replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
 	}},
+	{"R1", "A receipt precedes the commit record", nameScript("TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten"), []edit{
+		{"server/replication/commitrecord.go", "pending.Offset >= r.recordedWatermark.Load()", "false"},
+	}},
+	{"R1", "A read precedes the commit record", nameScript("TestR1NoAnswerRestsOnACommitThatIsNotRecorded"), []edit{
+		{"server/lookup/commitrecord.go", "case end == 0 ||", "case end >= 0 ||"},
+	}},
+	{"R1", "A seal does not fail the writes that wait for a commit record", nameScript("TestR1SealRecordsACommitThatHasNoRecord"), []edit{
+		{"server/replication/replica.go", "range r.unrecorded {", "range r.unrecorded[:0] {"},
+	}},
 
 	{"R2", "A one-member epoch takes writes", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{
 		{"format/cluster/projection.go", "len(c.Members) >= 2", "len(c.Members) >= 1"},

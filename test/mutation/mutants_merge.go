@@ -4,6 +4,9 @@ var _ = registerMutants([]mutant{
 	{"R11", "Damaged copies are not merged before a seal", nameScript("TestR11DamagedCopiesAreMergedBeforeTheSeal"), []edit{
 		{"server/manager/fragments.go", "if len(ranges) == 0 {", "if true {"},
 	}},
+	{"R11", "The watermark of a merged header is ignored", nameScript("TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten"), []edit{
+		{"server/manager/fragments.go", "if committed.Start < committed.End {", "if false {"},
+	}},
 	{"R11", "Two copies of one block are not spliced", testID{"internal/format/batch", "TestMerge"}, []edit{
 		{"format/batch/merge.go", "if start == end {", "if true {"},
 	}},
