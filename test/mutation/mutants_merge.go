@@ -7,6 +7,9 @@ var _ = registerMutants([]mutant{
 	{"R11", "The watermark of a merged header is ignored", nameScript("TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten"), []edit{
 		{"server/manager/fragments.go", "if committed.Start < committed.End {", "if false {"},
 	}},
+	{"R11", "A final seal corrects no flipped bit", nameScript("TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost"), []edit{
+		{"server/manager/fragments.go", "CorrectsBits: open.IsFinal()", "CorrectsBits: false"},
+	}},
 	{"R11", "Two copies of one block are not spliced", testID{"internal/format/batch", "TestMerge"}, []edit{
 		{"format/batch/merge.go", "if start == end {", "if true {"},
 	}},

@@ -49,8 +49,14 @@ func TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten(t *testing.T) {
 			}
 		},
 		"each copy of it has other damage": func(w recordedWrite, m *machine, index int) {
-			w.flipBit(m, w.recordStart+30*index)
-			w.flipBit(m, w.recordStart+30*index+1)
+			w.flipTwoBits(m, w.recordStart+30*index)
+		},
+		"its only copy has a flipped bit": func(w recordedWrite, m *machine, index int) {
+			if index == 1 {
+				w.flipBit(m, w.recordStart)
+			} else {
+				w.removeRecord(m)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -80,6 +80,12 @@ func (b unrecordedBlob) flipBit(m *machine, payloadOffset int) {
 	m.disks.FlipBit(b.positions[m].path, b.positions[m].offset+int64(payloadOffset))
 }
 
+// flipTwoBits damages the bytes at payloadOffset on m and after it, which no seal can correct.
+func (b unrecordedBlob) flipTwoBits(m *machine, payloadOffset int) {
+	b.flipBit(m, payloadOffset)
+	b.flipBit(m, payloadOffset+1)
+}
+
 // findBatchStart returns the offset of the batch relative to the payload, which is negative.
 func (b unrecordedBlob) findBatchStart(m *machine) int {
 	return -int(b.positions[m].offset % batch.Alignment)
@@ -117,13 +123,13 @@ func (s *script) expectRepaired(blobs ...unrecordedBlob) {
 func TestR11DamagedCopiesAreMergedBeforeTheSeal(t *testing.T) {
 	t.Parallel()
 	for name, damageCopy := range map[string]func(blob unrecordedBlob, m *machine, index int){
-		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, index*record.BlockBytes+100) },
-		"different bits of one block": func(b unrecordedBlob, m *machine, index int) { b.flipBit(m, 100+index) },
+		"different blocks":            func(b unrecordedBlob, m *machine, index int) { b.flipTwoBits(m, index*record.BlockBytes+100) },
+		"different bits of one block": func(b unrecordedBlob, m *machine, index int) { b.flipTwoBits(m, 100+2*index) },
 		"different bits of the header": func(b unrecordedBlob, m *machine, index int) {
-			b.flipBit(m, b.findBatchStart(m)+30*index)
+			b.flipTwoBits(m, b.findBatchStart(m)+30*index)
 		},
 		"header, metadata and payload": func(b unrecordedBlob, m *machine, index int) {
-			b.flipBit(m, []int{b.findBatchStart(m), -1, 100}[index])
+			b.flipTwoBits(m, []int{b.findBatchStart(m), -2, 100}[index])
 		},
 		"different lost sectors": func(b unrecordedBlob, m *machine, index int) {
 			b.replaceSector(m, index*record.BlockBytes, make([]byte, sectorBytes))
@@ -148,8 +154,8 @@ func TestR11SeveralDamagedBatchesAreMerged(t *testing.T) {
 		const length = 3 * record.BlockBytes
 		blobs := s.crashAfterReceipts(generateBytes(1, length), generateBytes(2, length), generateBytes(3, length))
 		for index, m := range s.machines {
-			blobs[0].flipBit(m, index*record.BlockBytes)
-			blobs[2].flipBit(m, index*record.BlockBytes)
+			blobs[0].flipTwoBits(m, index*record.BlockBytes)
+			blobs[2].flipTwoBits(m, index*record.BlockBytes)
 		}
 		s.startMembers(s.machines...)
 		s.expectRepaired(blobs...)
@@ -199,8 +205,8 @@ func TestR15DamagedHeadersOfARecordedBatchAreMerged(t *testing.T) {
 // leaveOneBlockEach leaves each block of blob intact on a single machine.
 func (s *script) leaveOneBlockEach(blob unrecordedBlob) {
 	for index, m := range s.machines {
-		blob.flipBit(m, (index+1)%3*record.BlockBytes)
-		blob.flipBit(m, (index+2)%3*record.BlockBytes)
+		blob.flipTwoBits(m, (index+1)%3*record.BlockBytes)
+		blob.flipTwoBits(m, (index+2)%3*record.BlockBytes)
 	}
 }
 
@@ -267,15 +273,13 @@ func TestR12MemberThatCannotReadItsDamagedCopyIsNotHeard(t *testing.T) {
 func TestR11BatchThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 	t.Parallel()
 	const length = 3 * record.BlockBytes
-	sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, length-markerBytes))
-	sparse[record.BlockBytes+1] = 0xff
+	sparse := slices.Concat(generateBytes(1, 2*record.BlockBytes), make([]byte, record.BlockBytes))
 	for name, testCase := range map[string]struct {
 		payload []byte
 		offsets []int
 	}{
-		"one bit":          {generateBytes(1, length), []int{record.BlockBytes}},
-		"two bits":         {generateBytes(1, length), []int{record.BlockBytes, record.BlockBytes + 1000}},
-		"one bit in zeros": {sparse, []int{record.BlockBytes}},
+		"two bits":                    {generateBytes(1, length), []int{record.BlockBytes, record.BlockBytes + 1000}},
+		"two bits, then one in zeros": {sparse, []int{record.BlockBytes, record.BlockBytes + 1000, 2*record.BlockBytes + 1000}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(s *script) {
@@ -305,11 +309,72 @@ func TestR11MetadataThatIsCorruptEverywhereIsLostAndNotUnwritten(t *testing.T) {
 			runScript(t, func(s *script) {
 				blob := s.crashAfterReceipt()
 				for _, m := range s.machines {
-					blob.flipBit(m, blob.findBatchStart(m)+batchOffset)
+					blob.flipTwoBits(m, blob.findBatchStart(m)+batchOffset)
 				}
 				s.startMembers(s.machines...)
 				s.sendRead(blob.receipt).expectError(protocol.DataLost)
 				s.appendBlob("later")
+			})
+		})
+	}
+}
+
+func TestR11BitThatIsFlippedEverywhereIsCorrected(t *testing.T) {
+	t.Parallel()
+	for name, batchOffsets := range map[string][]int{
+		"magic": {0}, "checksum": {10}, "metadata length": {64}, "record": {batch.HeaderBytes + 4}, "block": {record.BlockBytes},
+		"header and two blocks": {60, 5000, 2*record.BlockBytes + 5000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				blob := s.crashAfterReceipt()
+				for _, m := range s.machines {
+					for _, offset := range batchOffsets {
+						blob.flipBit(m, blob.findBatchStart(m)+offset)
+					}
+				}
+				s.startMembers(s.machines...)
+				s.expectRepaired(blob)
+			})
+		})
+	}
+}
+
+func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		batchOffset int
+		isTorn      bool
+	}{
+		"flipped bit in the payload":              {5000, false},
+		"flipped bit in a record":                 {batch.HeaderBytes + 4, false},
+		"flipped bit in a record of a torn write": {batch.HeaderBytes + 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.c.kill()
+				s.waitForMembers(s.a, s.b)
+				payload := string(generateBytes(0, 3*record.BlockBytes))
+				next := locateNext(s.appendBlob("first"), payload)
+				s.b.isSyncBlocked = true
+				s.sendWrite(s.newAppend(payload)).expectPending()
+				s.a.kill()
+				s.b.kill()
+				path, offset := s.a.findPayload(payload)
+				blob := unrecordedBlob{payload, next, map[*machine]filePosition{s.a: {path, offset}}}
+				blob.flipBit(s.a, blob.findBatchStart(s.a)+testCase.batchOffset)
+				if testCase.isTorn {
+					blob.replaceSector(s.a, 5000, make([]byte, sectorBytes))
+				}
+				s.startMembers(s.a, s.c)
+				s.sendRead(next).expectError(protocol.Unavailable)
+				s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer("b").State = cluster.ServerLost })
+				s.waitForFinalSeals()
+				if testCase.isTorn {
+					s.sendRead(next).expectError(protocol.Unwritten)
+				} else {
+					s.sendRead(next).expectData(payload)
+				}
 			})
 		})
 	}
@@ -329,10 +394,11 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 			m.disks.Truncate(b.positions[m].path, b.positions[m].offset+int64(5000*index))
 		},
 		"one corrupt copy beside short files": func(b unrecordedBlob, m *machine, index int) {
+			b.flipTwoBits(m, 100)
 			if index == 0 {
-				b.flipBit(m, 100)
+				b.flipBit(m, 2*record.BlockBytes)
 			} else {
-				m.disks.Truncate(b.positions[m].path, b.positions[m].offset)
+				m.disks.Truncate(b.positions[m].path, b.positions[m].offset+2*record.BlockBytes)
 			}
 		},
 	} {
@@ -368,7 +434,7 @@ func TestR14RestoreMergesTheCopiesThatPeersHaveNotIndexed(t *testing.T) {
 		for index, m := range s.machines {
 			path, offset := m.findPayload(payload[:markerBytes])
 			blob.positions[m] = filePosition{path, offset}
-			blob.flipBit(m, index*record.BlockBytes+100)
+			blob.flipTwoBits(m, index*record.BlockBytes+100)
 			m.dropFrames(protocol.TypeReportDamage) // Salvage would otherwise index the copies.
 		}
 		s.b.start()

@@ -19,6 +19,8 @@ func TestHasOneFlippedBit(t *testing.T) {
 			t.Errorf("two flipped bits, one of them bit %d, count as one", bit)
 		}
 		data[other] ^= 1
-		data[bit/8] ^= 1 << (bit % 8)
+		if !CorrectFlippedBit(data, expected) || Compute(data) != expected {
+			t.Fatalf("flipped bit %d was not corrected", bit)
+		}
 	}
 }

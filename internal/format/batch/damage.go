@@ -56,6 +56,46 @@ func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 	return Damage{Length: length, invalid: []region{metadata}, position: codec.AppendUint64(record.AppendLog(nil, log), offset)}
 }
 
+// CorrectFlippedBits modifies copies of the batch at offset of log, so that they supply its metadata and
+// its blocks where a copy has only one flipped bit. It stops at the first part that it cannot correct.
+func CorrectFlippedBits(copies [][]byte, log cluster.EpochID, offset uint64) {
+	b, storage, err := mergeMetadata(copies, log, offset)
+	if err != nil && slices.ContainsFunc(copies, func(source []byte) bool { return correctMetadata(source, log, offset) }) {
+		b, storage, err = mergeMetadata(copies, log, offset)
+	}
+	if err != nil {
+		return
+	}
+	defer storage.Release()
+	for _, r := range b.mergePayloads(copies) {
+		if !slices.ContainsFunc(copies, r.correctFlippedBit) {
+			return
+		}
+	}
+}
+
+func (r region) correctFlippedBit(source []byte) bool {
+	return len(source) >= r.end && checksum.CorrectFlippedBit(source[r.start:r.end], r.expected)
+}
+
+// correctMetadata reports whether it has made the metadata in source valid by inverting one bit.
+func correctMetadata(source []byte, log cluster.EpochID, offset uint64) bool {
+	if len(source) < HeaderBytes {
+		return false
+	}
+	// The header holds the checksum and the length that it covers, so each of its bits is tried.
+	for bit := range 8 * HeaderBytes {
+		source[bit/8] ^= 1 << (bit % 8)
+		header, err := decodeFixedHeader(source, log, offset)
+		if err == nil && header.metadataBytes <= len(source) && checksum.Compute(source[checksumStart:header.metadataBytes]) == header.checksum {
+			return true
+		}
+		source[bit/8] ^= 1 << (bit % 8)
+	}
+	header, err := decodeFixedHeader(source, log, offset)
+	return err == nil && region{checksumStart, header.metadataBytes, header.checksum}.correctFlippedBit(source)
+}
+
 // IsCorruption reports whether a torn write cannot explain the damage in source.
 // others are the copies of other servers.
 //

@@ -14,7 +14,7 @@ import (
 // and adds them and their watermarks to the proposer's report. A reporter whose fragments could not
 // be used does not count as heard, so the seal stays provisional and a later proposal tries again.
 func (p *proposal) mergeFragments(own *protocol.SealResponse) {
-	for logIndex, open := range seal.ListOpenSeals(p.base.History) {
+	for logIndex, open := range seal.Resolve(p.base.History, p.reports, p.chain, len(p.members)).Seals {
 		ranges := seal.FindMergeRanges(p.reports, logIndex)
 		if len(ranges) == 0 {
 			continue
@@ -24,7 +24,7 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 			sources[index] = repair.FragmentSource{Name: report.Name, Fragments: report.Logs[logIndex].Fragments}
 		}
 		log := p.base.History.FindID(open.Epoch)
-		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{Log: log, Ranges: ranges, Sources: sources})
+		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{Log: log, Ranges: ranges, Sources: sources, CorrectsBits: open.IsFinal()})
 		// No recovery has indexed the damaged batches whose only commit record was merged.
 		committed := rangeset.Range{Start: p.findHighestWatermark(logIndex), End: merged.Watermark}
 		if committed.Start < committed.End {

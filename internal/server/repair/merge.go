@@ -36,6 +36,8 @@ type MergeRequest struct {
 	// Ranges start at batch boundaries.
 	Ranges  rangeset.Set
 	Sources []FragmentSource
+	// CorrectsBits allows the correction of a single flipped bit, for a log of which no further copy can appear.
+	CorrectsBits bool
 }
 
 // MergeResult is what MergeFragments has reconstructed.
@@ -78,6 +80,9 @@ func (m MergeRequest) mergeWindow(window rangeset.Range, watermark *uint64) (bat
 		copies, length := listCopies(sources, -1), 0
 		if len(copies) == 0 {
 			return batches, window.End
+		}
+		if m.CorrectsBits {
+			batch.CorrectFlippedBits(copies, log, offset)
 		}
 		// The garbage collector frees a merged batch.
 		if b, _, err := batch.Merge(copies, log, offset); err == nil {

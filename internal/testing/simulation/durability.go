@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -140,10 +139,6 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 	if chain == nil || target.isLeaving || s.hasUnmergedBatch(chain) {
 		return false
 	}
-	if len(remaining) == 0 && s.isLastWitness(target, chain) {
-		s.counters["loss: refused, a corrupt batch would count as committed"]++
-		return false
-	}
 	copies := map[string]map[uint64]rangeset.Set{target.name: collectRanges(remaining)}
 	isStable := true
 	for _, server := range chain.Servers {
@@ -185,31 +180,6 @@ func (s *simulation) admitLoss(target *machine, remaining []storedBatch) bool {
 		target.ledger.removalEpochs[b.getID()] = uint64(len(projections))
 	}
 	return true
-}
-
-// isLastWitness reports whether target alone can show that a batch, whose only copy a fault has corrupted,
-// was not committed. Without target, a final seal must cover that batch, which then reads as lost.
-func (s *simulation) isLastWitness(target *machine, chain *cluster.Chain) bool {
-	for _, projection := range s.registry.histories[chain.ID] {
-		seal, isSealed := s.registry.findSeal(chain.ID, projection.Epoch)
-		if isSealed && seal.IsFinal() || projection.FindMember(target.name) < 0 {
-			continue
-		}
-		// unrecoverable is corrupt on every other member that still exists.
-		unrecoverable := rangeset.Set{{Start: seal.Length, End: math.MaxUint64}}
-		survivorCount := 0
-		for _, member := range projection.Members {
-			if m := s.findMachine(member.Name); m != target && !m.isDestroyed {
-				survivorCount++
-				intact := collectRanges(scanLog(m, projection.ID()))[projection.Epoch]
-				unrecoverable = unrecoverable.Intersect(m.ledger.collectLostRanges(projection.ID(), math.MaxUint64).Subtract(intact))
-			}
-		}
-		if survivorCount > 0 && len(unrecoverable) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // forgetInitialBatch follows damage to b. A repair in place may make that copy intact again before the server uses it.
