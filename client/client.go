@@ -201,22 +201,15 @@ func (s *sequencer) assign(write *record.Record) {
 	write.Acknowledged = s.acknowledged
 }
 
-// deriveWriter returns the writer ID for the prefix of write. Listings reveal it, and an index forgets
-// the requests of an ID that any record acknowledges, so it must not reveal the ID of another prefix.
-// All objects share one, since their retries are found by name.
+// deriveWriter returns the writer ID for the prefix of write. Listings reveal it, so it must not
+// reveal the ID of another prefix.
 func (s *sequencer) deriveWriter(write *record.Record) record.Digest {
-	var prefix string
-	switch write.Kind {
-	case record.KindAppend, record.KindReserve:
-		prefix = write.Name
-	case record.KindWrite:
-		prefix, _ = record.SplitFileName(write.Name)
-	}
+	prefix := write.WriterPrefix()
 	var storage [128]byte
 	digest := sha256.Sum256(append(append(storage[:0], s.writer[:]...), prefix...))
 	// A head estimates its number of clients from the first two bytes, to size its batches.
 	copy(digest[:2], s.writer[:])
-	return record.Digest(digest[:len(s.writer)])
+	return record.BindWriter(record.Digest(digest[:len(s.writer)]), prefix)
 }
 
 // finish records that the write with sequence will not be retried.

@@ -21,6 +21,10 @@ func TestWriterIDDiffersBetweenPrefixes(t *testing.T) {
 		var writers []record.Digest
 		for _, write := range m.chains[0].writes {
 			writers = append(writers, write.Request.Writer)
+			foreign := record.Record{Kind: record.KindAppend, Name: "lab3", Request: write.Request}
+			if write.HasForeignWriter() || !foreign.HasForeignWriter() {
+				t.Errorf("writer ID %x of %q is not bound to exactly its prefix", write.Request.Writer, write.Name)
+			}
 		}
 		if writers[0] != writers[1] || writers[0] != writers[2] {
 			t.Errorf("writer IDs of one prefix = %x, expected equal ones", writers[:3])

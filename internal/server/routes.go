@@ -116,6 +116,10 @@ func (s *Server) handleWrite(session *session, request *transport.Request) (err 
 	if err := validateManifest(write); err != nil {
 		return err
 	}
+	// The index would otherwise forget the requests of a prefix that the caller may not write.
+	if write.Acknowledged > 0 && write.HasForeignWriter() {
+		write.Acknowledged = 0
+	}
 	s.head.Handle(write)
 	return nil
 }

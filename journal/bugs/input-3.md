@@ -6,10 +6,16 @@
 - **Test.** `TestHandleDecidesEachWrite` (two cases with a foreign ID), `TestWriterIDDiffersBetweenPrefixes`.
 - **Cost.** One SHA-256 per write in the client; not timed. An extent keeps about one catalog row per client and prefix, instead of one per client.
 
-What remains: a caller who may read a prefix learns its writer IDs. With a second token that appends anywhere on that chain, it can log an acknowledgment that makes the
-index forget those IDs. A later retry is then stored again, also a pinned one. Keys are not affected. The same holds across prefixes for a client of an earlier release.
+That left one case, found by reading the code. A caller who may read a prefix learns its writer IDs. With a token that appends anywhere on that chain, it could log an
+acknowledgment that made the index forget them, so that a pinned retry was stored again.
+
+- **Second fix.** A writer ID ends with a marker byte and a 48-bit hash of its start and its prefix. The head logs no acknowledgment for a marked ID under another prefix. No format changed, and earlier releases treat the ID as random.
+- **Test.** `TestR4OnlyAnAcknowledgmentUnderItsOwnPrefixDropsARequest`.
+- **Cost.** Another SHA-256 per write in the client and in the head; not timed. An ID has 72 random bits instead of 128. One in 256 IDs of old clients has the marker by chance, and keeps a catalog row per blob, as keyed appends do.
+- **Limits.** The client and the head must both be upgraded. Finding another prefix with the same tag takes about 2^48 hashes per ID.
 
 Rejected:
 - Scoping acknowledgments in the index. Its rows are part of the pack format, and members must build identical packs.
 - Hashing the ID at the head or in listings. During a rolling upgrade the copies of one blob would have different IDs, and `cat` would return both.
 - Remembering acknowledgments by prefix. For an old client the index would forget IDs that the head does not know to be acknowledged.
+- Logging no acknowledgments. The catalog would need a row for every blob.

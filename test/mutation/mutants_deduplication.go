@@ -46,6 +46,9 @@ var _ = registerMutants([]mutant{
 	{"R4", "A listing reveals the writer ID of other prefixes", testID{"client", "TestWriterIDDiffersBetweenPrefixes"}, []edit{
 		{"../client/client.go", "s.deriveWriter(write)", "s.writer"},
 	}},
+	{"R4", "An acknowledgment under another prefix is logged", nameScript("TestR4OnlyAnAcknowledgmentUnderItsOwnPrefixDropsARequest"), []edit{
+		{"server/routes.go", "write.Acknowledged > 0 &&", "false &&"},
+	}},
 	{"R4", "A lost payload blocks the redirects of its batch", nameScript("TestR4LostPayloadDoesNotBlockTheRecordsWithoutOneInItsBatch"), []edit{
 		{"server/head/compare.go", "NeedsOnlyIndex: !original.Kind.HasPayload()", "NeedsOnlyIndex: false"},
 	}},

@@ -63,8 +63,9 @@
 //	replicate      epoch; unless the stream is between neighbors, StreamKind (1) and ID (varint)
 //	announce piece the batch's size and the stream's ID (varints)
 //
-// A client should use an unpredictable writer ID for each prefix: listings reveal it, and an
-// acknowledged sequence in any record makes servers forget that writer's requests.
+// A client should bind an unpredictable writer ID to each prefix, with record.BindWriter: listings
+// reveal it, and an acknowledged sequence in any record makes servers forget that writer's requests.
+// A head ignores the acknowledged sequence of an ID that is bound to another prefix.
 //
 // A client must set the retry flag whenever an earlier attempt with that request ID may have
 // been stored on that chain. If the head cannot prove that it was not, a keyed or pinned write
