@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{"server/manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
 	}},
 	{"R15", "An idle chain does not record its watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"server/replication/builder.go", "b.buildBatch(nil, nil)", ""},
+		{"server/replication/builder.go", "case step.isCommitRecordDue:", "case false:"},
 	}},
 	{"R15", "Another cluster's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
 		{"storage/disk/identity.go", "found.ClusterID != s.config.ClusterID || ", ""},

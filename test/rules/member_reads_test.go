@@ -41,18 +41,22 @@ func TestR7OnlyTheTailReportsAbsenceAndListings(t *testing.T) {
 	})
 }
 
-// checkMembersBehindTheWatermark lets only the tail's next watermarkCount watermarks reach the other members.
+// limitWatermarks loses the watermarks that m sends after its next watermarkCount distinct ones.
+func (m *machine) limitWatermarks(watermarkCount int) {
+	passed := map[string]bool{}
+	m.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+		if frameType == protocol.TypeWatermark && len(passed) < watermarkCount {
+			passed[string(body)] = true
+		}
+		return frameType != protocol.TypeWatermark || passed[string(body)]
+	}
+}
+
 func checkMembersBehindTheWatermark(t *testing.T, watermarkCount int, checkTailRead func(read *call)) {
 	runScript(t, func(s *script) {
 		receipt := s.appendBlob("first")
 		epoch := s.readLatestProjection().ID()
-		passed := map[string]bool{}
-		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
-			if frameType == protocol.TypeWatermark && len(passed) < watermarkCount {
-				passed[string(body)] = true
-			}
-			return frameType != protocol.TypeWatermark || passed[string(body)]
-		}
+		s.c.limitWatermarks(watermarkCount)
 		s.sendWrite(s.newAppend("second")).expectPending()
 		second := locateNext(receipt, "second")
 		checkTailRead(s.sendRead(second))
@@ -70,16 +74,19 @@ func checkMembersBehindTheWatermark(t *testing.T, watermarkCount int, checkTailR
 // A repairing member commits before the tail, which would then deny bytes that were already returned.
 func TestR7MemberBehindTheTailServesNoRead(t *testing.T) {
 	t.Parallel()
-	runScript(t, func(s *script) {
-		s.runWithoutC(func() { s.appendBlob("missed") })
-		receipt := s.appendBlob("first")
-		expectEqual(s, "tail", s.findTail(), s.b)
-		s.c.dropFrames(protocol.TypeWatermark)
-		s.sendWrite(s.newAppend("second")).expectPending()
-		second := locateNext(receipt, "second")
-		s.sendReadTo(s.c, s.readLatestProjection().ID(), second).expectError(protocol.WrongEpoch)
-		s.sendRead(second).expectError(protocol.Unwritten)
-	})
+	// With one watermark the tail knows the commit, and only the repairing member knows its record.
+	for watermarkCount, expected := range []error{protocol.Unwritten, protocol.Unavailable} {
+		runScript(t, func(s *script) {
+			s.runWithoutC(func() { s.appendBlob("missed") })
+			receipt := s.appendBlob("first")
+			expectEqual(s, "tail", s.findTail(), s.b)
+			s.c.limitWatermarks(watermarkCount)
+			s.sendWrite(s.newAppend("second")).expectPending()
+			second := locateNext(receipt, "second")
+			s.sendReadTo(s.c, s.readLatestProjection().ID(), second).expectError(protocol.WrongEpoch)
+			s.sendRead(second).expectError(expected)
+		})
+	}
 }
 
 func TestR7EarlierMemberServesNoReadAfterANewerEpoch(t *testing.T) {
