@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -116,14 +118,6 @@ func (r *restorer) lacksOnly(lost rangeset.Set) bool {
 
 func (r *restorer) unpack(lost rangeset.Set) error {
 	s, old := r.store, r.view.Segment
-	// The catalog's rows of the pack are deleted by their keys, and a recovered summary has the most.
-	oldSummary, err := readPackSummaryWith(diskqueue.Repair, old, pack.Reader.RecoverSummary)
-	if err == nil && oldSummary.IsPartial {
-		_, err = readPackSummaryWith(diskqueue.Repair, old, pack.Reader.ReadSummary)
-	}
-	if err != nil {
-		return err
-	}
 	r.builder = index.NewBuilder(old.Log, r.view.Start)
 	copied, err := r.copyToSegment(s.lockAndSelectPackDisk(r.view.Length()))
 	if err != nil {
@@ -131,6 +125,11 @@ func (r *restorer) unpack(lost rangeset.Set) error {
 	}
 	if r.builder == nil || len(r.remaining.Subtract(lost)) > 0 || r.mayLeaveLastCopy() {
 		return fmt.Errorf("ranges %v of %v: %w", r.remaining, old.PackID(), ErrNoValidCopy)
+	}
+	// The catalog's rows of the pack are deleted by their keys, which its damaged blocks may no longer state.
+	oldSummary, err := derivePackSummary(old.PackID(), copied)
+	if err != nil {
+		return err
 	}
 	encoded := r.builder.Encode()
 	summary, err := index.DecodeSummary(encoded, old.Log, r.view.Range)
@@ -149,6 +148,23 @@ func (r *restorer) unpack(lost rangeset.Set) error {
 	s.logger.Info("replaced a pack with a segment", "log", old.Log, "range", added.Range, "path", copied.Path(), "damaged_bytes", r.remaining.Length())
 	s.removeFile(segment.FileKey{Segment: old})
 	return nil
+}
+
+// derivePackSummary is pack.DeriveSummary for the batches of copied, which has the range of id.
+func derivePackSummary(id pack.ID, copied segment.Segment) (summary *index.Summary, err error) {
+	scanner := segment.NewScanner(segment.Slice{Range: id.Range, Segment: copied, IsReadable: true, Requester: diskqueue.Requester{Class: diskqueue.Repair}})
+	defer scanner.Close()
+	summary = pack.DeriveSummary(id, func(yield func(*batch.Batch) bool) {
+		for found := range scanner.ScanRange(id.Range) {
+			if found.Batch == nil {
+				err = errors.Join(fmt.Errorf("range %v of %s has no valid metadata", found.Range, copied.Path()), scanner.Err)
+			}
+			if err != nil || !yield(found.Batch) {
+				return
+			}
+		}
+	})
+	return summary, err
 }
 
 // checkRestorableFrom fails if the extent at offset is a pack with damage outside available. A

@@ -6,4 +6,4 @@
 - **Fix:** A salvage replaces such a pack with a segment, if every damaged batch outside the declared ranges is available.
 - **Test:** `TestPackIsCompletedFromSegmentsThatLackOneBatch`.
 - **Cost:** One copy of the pack. Its range stays a segment, on an archive disk.
-- **Failed attempts:** None.
+- **Failed attempts:** The first version read the pack's catalog keys from its summary and runs, and gave up if both were damaged, as in a pack of one block. A simulation seed showed that. The keys are now derived from the copied batches (`TestPackOfOneBlockIsCompletedFromSegments`).

@@ -2,11 +2,13 @@ package pack
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
@@ -40,6 +42,22 @@ func (r Reader) RecoverSummary(header Header) (*index.Summary, error) {
 		}
 	}
 	return recovery.summary, nil
+}
+
+// DeriveSummary returns every row that a summary of the pack id can have, from the metadata of all
+// its batches in order. As in RecoverSummary, each request gets a row. It modifies the entries.
+func DeriveSummary(id ID, batches iter.Seq[*batch.Batch]) *index.Summary {
+	runs := index.NewPackBuilder(id.Log, id.Start)
+	for next := range batches {
+		for position := range next.Entries {
+			next.Entries[position].Acknowledged = 0
+		}
+		runs.Add(next)
+	}
+	runs.LayOutPack(uint64(headerBytes))
+	summary := index.NewSummary(id.Log, id.Range, 0, nil)
+	runs.EncodeRows(summary.AddRow)
+	return summary
 }
 
 type summaryRecovery struct {
