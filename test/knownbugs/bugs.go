@@ -25,8 +25,6 @@ var openBugs = []bug{
 	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
 	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
-	{id: "record-1", script: "record_k1_acknowledged_range_unwritten"},
-	{id: "record-8", script: "record_k22_unacknowledged_batch_data_lost"},
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
 	{id: "K18", unreproduced: "no script has been written"},
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
@@ -67,7 +65,6 @@ var openBugs = []bug{
 	{id: "K6", script: "files_idle_writer_of_other_account", isDeterministic: true},
 
 	// Tokens
-	{id: "input-3", unreproduced: "this remainder was found by reading the code"},
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
 
 	// Status and usage
