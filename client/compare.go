@@ -20,6 +20,8 @@ type compareRequest struct {
 	protocol.CompareRequest
 	// payload is nil for protocol.CompareReadability.
 	payload *buffer.Buffer
+	// isFromManifestWriter means that the writer of the object's manifest has appended the blob.
+	isFromManifestWriter bool
 	// receipt gets the current number of copies from the response.
 	receipt protocol.Receipt
 }
@@ -81,8 +83,13 @@ func (o *operation) compareBlob(r *compareRequest) error {
 		}
 	}
 	// An older head refuses the flag, so only a comparison that a manifest directs has it.
-	r.IsReadForbidden = r.payload != nil && r.Key == record.Digest{} && access.AuthorizeCaller(o.ctx, access.Read) != nil
+	r.IsReadForbidden = r.payload != nil && r.Key == record.Digest{} && !r.isFromManifestWriter && access.AuthorizeCaller(o.ctx, access.Read) != nil
 	_, err = o.callChain(file.Chain, r)
+	// Any caller may compare such a blob, so an older head needs no flag for it.
+	if prefix, _ := record.SplitFileName(r.Name); errors.Is(err, ErrInvalidArgument) && r.IsReadForbidden && (manifest.IsBlobPrefix(prefix) || r.Length >= record.BlockBytes) {
+		r.IsReadForbidden = false
+		_, err = o.callChain(file.Chain, r)
+	}
 	if errors.Is(err, ErrInvalidArgument) {
 		return o.compareByReading(r.receipt, r.payload)
 	}

@@ -53,6 +53,9 @@ func (p *countingProcess) Go(task func()) {
 }
 
 type mockChain struct {
+	// readForbiddenError answers a comparison with IsReadForbidden.
+	readForbiddenError error
+
 	servers    []*mockServer
 	projection *cluster.Projection
 	entries    []record.Entry
@@ -336,6 +339,9 @@ func (s *mockServer) serveCompare(body []byte) ([]byte, error) {
 	payload, err := compare.Decode(body)
 	if err := cmp.Or(err, s.checkEpoch(compare.Epoch, s.chain.projection.Head())); err != nil {
 		return nil, err
+	}
+	if compare.IsReadForbidden && s.chain.readForbiddenError != nil {
+		return nil, s.chain.readForbiddenError
 	}
 	index := slices.IndexFunc(s.chain.entries, func(e record.Entry) bool {
 		return isChunk(&e) && e.Name == compare.Name && e.Offset == compare.Offset

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -148,7 +149,7 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 		needsBytes = errors.Is(err, ErrDataLost) && !b.isReadOnly
 	}
 	if needsBytes {
-		err = b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, blob.data))
+		err = b.compareWithSource(ctx, blob)
 	}
 	switch {
 	case errors.Is(err, ErrDataLost):
@@ -158,6 +159,40 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 		err = errOtherContent
 	}
 	return blob, err
+}
+
+// compareWithSource lets a gateway compare a short blob of a version 1 object for a caller that may not read.
+// A forged manifest could point to any short record, but its author cannot know the ID of that record's writer.
+func (b *blobRecheck) compareWithSource(ctx context.Context, blob recheckedBlob) (err error) {
+	comparison := newBlobComparison(blob.stored, blob.data)
+	if b.existing.SHA256.IsZero() && blob.data != nil && blob.stored.Length < record.BlockBytes && access.AuthorizeCaller(ctx, access.Read) != nil {
+		if comparison.isFromManifestWriter, err = b.isFromManifestWriter(ctx, blob.stored); err != nil {
+			return err
+		}
+	}
+	return b.client.startOperation(ctx).compareBlob(comparison)
+}
+
+func (b *blobRecheck) isFromManifestWriter(ctx context.Context, blob protocol.Receipt) (isSame bool, err error) {
+	var writer record.Digest
+	err = b.client.listNames(ctx, protocol.Query{Kind: protocol.QueryObjects, Name: b.name, Limit: 1}, func(object *record.Entry) error {
+		if object.Name == b.name {
+			writer = object.Request.Writer
+		}
+		return errStopped
+	})
+	if !errors.Is(err, errStopped) {
+		return false, err
+	}
+	blobRange, err := parseFileRange(blob.File, int64(blob.Offset), 1)
+	if err != nil {
+		return false, err
+	}
+	err = b.client.listChunks(ctx, blobRange, func(chunk *record.Entry) error {
+		isSame = chunk.Request.Writer == writer && writer != record.Digest{}
+		return nil
+	})
+	return isSame, err
 }
 
 func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -166,5 +168,38 @@ func TestBadRecordAffectsOnlyItsOwnName(t *testing.T) {
 		if files, err := collectValues(c.ListFiles(t.Context(), "lab")); err != nil || len(files) != 5 {
 			t.Errorf("files = %+v, %v; expected the file of each of the 5 prefixes", files, err)
 		}
+	})
+}
+
+// newWriterContext returns the context of a gateway's upload for an append token.
+func newWriterContext(t *testing.T) context.Context {
+	return access.WithCaller(t.Context(), access.Principal{Role: access.RoleAppend})
+}
+
+func TestGatewayRepeatsVersion1ObjectWithOlderHead(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		content := generateBytes(1 << 20)
+		m.putVersion1Object(c, "old", content, manifest.DefaultLayout)
+		m.chains[0].readForbiddenError = protocol.Errorf(ErrInvalidArgument, "a flag is unknown")
+		_, err := c.PutObject(newWriterContext(t), "old", bytes.NewReader(content))
+		m.requireSuccess(err)
+	})
+}
+
+func TestGatewayComparesShortBlobOnlyOfTheManifestsWriter(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		content := generateBytes(5000)
+		m.putVersion1Object(c, "old", content, smallLayout)
+		// The first release had one writer ID for all requests of a client.
+		for index := range m.chains[0].entries {
+			m.chains[0].entries[index].Request.Writer = record.Digest{1}
+		}
+		m.chains[0].readForbiddenError = protocol.Errorf(ErrPermissionDenied, "the blob is short")
+		_, err := c.PutObject(newWriterContext(t), "old", bytes.NewReader(content))
+		m.requireSuccess(err)
+
+		m.chains[0].entries[m.chains[0].findObject("old")].Request.Writer = record.Digest{2}
+		_, err = c.PutObject(newWriterContext(t), "old", bytes.NewReader(content))
+		expectCode(t, err, ErrPermissionDenied)
 	})
 }

@@ -64,6 +64,13 @@ func TestUploadSurvivesItsServerAndOutageIsNotAbsence(t *testing.T) {
 		requests.Go(func() { c.send(t, "GET", target, nil).expect(t, "503 ServiceUnavailable") })
 	}
 	requests.Go(func() { c.send(t, "GET", "lab?location", nil).expect(t, "200") })
+	requests.Go(func() {
+		// The walk of s3fs takes a timeout and every complete error response for an empty directory.
+		actual := c.send(t, "GET", "lab?list-type=2&prefix=absent", nil, "User-Agent", "aiobotocore/3.9.1 md/Botocore#1.43.75")
+		if !bytes.HasPrefix(actual.body, []byte(xml.Header+" ")) || actual.bodyError == nil {
+			t.Errorf("listing by s3fs: body = %q, error = %v; expected white space and an abort", actual.body, actual.bodyError)
+		}
+	})
 	requests.Go(func() { c.send(t, "HEAD", "absent", nil).expect(t, "503") })
 	requests.Go(func() {
 		// The response has begun with white space when the copy fails.

@@ -159,7 +159,7 @@ func TestOpenCluster(t *testing.T) {
 	runSubtests(t, startCluster(t, false), map[string]func(*testing.T, caller, string){
 		"RoundTrip": testRoundTrip, "WriteOnce": testWriteOnce, "ExclusiveCreation": testExclusiveCreation, "RangesAndConditions": testRangesAndConditions,
 		"Metadata": testMetadata, "InvalidNames": testInvalidNames, "Unsupported": testUnsupportedFeatures, "Copy": testCopy, "Buckets": testBuckets,
-		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongPrefixes": testLongCommonPrefixes,
+		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongMarkers": testLongMarkers, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
 		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
 		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument,

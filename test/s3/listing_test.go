@@ -94,6 +94,41 @@ func (c caller) putKeys(t *testing.T, bucket string, keys []string) {
 	testutil.RequireNoError(t, group.Wait())
 }
 
+// The keys lie around the lengths from which a marker's stored name is shortened.
+func testLongMarkers(t *testing.T, c caller, bucket string) {
+	const seed = 1
+	random := rand.New(rand.NewPCG(seed, seed))
+	stem := "d/" + strings.Repeat("k", 955-len(bucket))
+	segments := []string{"a", " ", "~", "é", "\U0010FFFF", strings.Repeat("x", 11), strings.Repeat("x", 19)}
+	keys := []string{stem + strings.Repeat("y", 1024-len(bucket+"/"+stem+"/")) + "/"}
+	for len(keys) < 80 {
+		key := stem
+		for range 1 + random.IntN(7) {
+			key += segments[random.IntN(len(segments))] + []string{"", "/"}[random.IntN(2)]
+		}
+		if len(bucket+"/"+key) <= 1024 {
+			keys = append(keys, key)
+		}
+	}
+	longest := s3utils.EncodePath(bucket + "/" + keys[0])
+	c.send(t, "HEAD", longest, nil).expect(t, "404")
+	c.putKeys(t, bucket, keys)
+	c.send(t, "HEAD", longest, nil).expect(t, "200")
+	drawKeyStart := func() string {
+		characters := []rune(keys[random.IntN(len(keys))])
+		return string(characters[:[]int{0, 2, len(characters) - random.IntN(len(characters)-len(stem)+3)}[min(random.IntN(8), 2)]])
+	}
+	for index := range 90 {
+		query := listQuery{prefix: drawKeyStart(), delimiter: []string{"", "/", "/", "~", "a/"}[index%5], pageLength: []int{2, 7, 1000}[index%3], isVersion2: index%2 == 0}
+		if random.IntN(2) == 0 {
+			query.after = drawKeyStart()
+		}
+		if actual, _ := c.listKeys(t, bucket, query); !slices.Equal(actual, computeListing(keys, query)) {
+			t.Fatal(strings.ReplaceAll(fmt.Sprintf("seed=%d %+v lists %q, expected %q", seed, query, actual, computeListing(keys, query)), stem, "STEM"))
+		}
+	}
+}
+
 func testListingMatchesModel(t *testing.T, c caller, bucket string) {
 	const seed = 1
 	random := rand.New(rand.NewPCG(seed, seed))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/gateway/frontend"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -92,8 +93,8 @@ type lateErrorDocument struct {
 	LastModified string
 }
 
-// sendError replaces an uncommitted response with err, or ends that of sendSlowResult.
-func sendError(x *frontend.Exchange, err error) {
+// describeError returns the status and the body of the response to err.
+func describeError(err error) (int, errorDocument) {
 	failure := protocol.AsError(err)
 	answer, isKnown := answerByCode[failure.Code]
 	document := errorDocument{Code: cmp.Or(answer.name, string(failure.Code)), Message: failure.Message}
@@ -104,7 +105,32 @@ func sendError(x *frontend.Exchange, err error) {
 	if failure.Code == protocol.Written {
 		document.Message = lockedMessage + failure.Message
 	}
-	x.Status = answer.status
+	return answer.status, document
+}
+
+// mayBeS3FS recognizes the library that s3fs uses. In HTTP/1.0 an aborted response looks complete.
+func (x *exchange) mayBeS3FS() bool {
+	return strings.Contains(x.Request.UserAgent(), "aiobotocore") && x.Request.ProtoAtLeast(1, 1)
+}
+
+// startAbortedError begins the response to a server's failure for s3fs, so that returning err aborts it.
+// s3fs turns every complete error response into an OSError, which its walk takes for an empty directory.
+func (x *exchange) startAbortedError(err error) {
+	status, document := describeError(err)
+	if status < http.StatusInternalServerError || !x.mayBeS3FS() {
+		return
+	}
+	x.Status = status
+	x.Header.Set("Cache-Control", "no-store")
+	x.Header.Set("Content-Type", xmlContentType)
+	_ = xml.NewEncoder(x).Encode(document) // A write error means that the caller has disconnected.
+	x.Flush()
+}
+
+// sendError replaces an uncommitted response with err, or ends that of sendSlowResult.
+func sendError(x *frontend.Exchange, err error) {
+	var document errorDocument
+	x.Status, document = describeError(err)
 	if x.AcceptsLateError {
 		_ = xml.NewEncoder(x).Encode(lateErrorDocument{errorDocument: document}) // A write error means that the caller has disconnected.
 		return
@@ -114,7 +140,7 @@ func sendError(x *frontend.Exchange, err error) {
 		x.CloseAfterResponse()
 	}
 	maps.DeleteFunc(x.Header, func(name string, _ []string) bool {
-		return !slices.Contains(keptErrorHeaders, name) && (name != "Content-Range" || failure.Code != frontend.RangeNotSatisfiable)
+		return !slices.Contains(keptErrorHeaders, name) && (name != "Content-Range" || protocol.AsError(err).Code != frontend.RangeNotSatisfiable)
 	})
 	x.Header.Set("Cache-Control", "no-store")
 	_ = sendXML(x, document) // A write error means that the caller has disconnected.

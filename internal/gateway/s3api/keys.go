@@ -5,6 +5,7 @@ package s3api
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -79,7 +80,7 @@ func (q keyQuery) collapse(e entry) entry {
 // listEntries merges the objects and the markers in name order. A common prefix may appear twice.
 func (h *handler) listEntries(ctx context.Context, query keyQuery) iter.Seq2[entry, error] {
 	return func(yield func(entry, error) bool) {
-		nextMarker, stop := iter.Pull2(h.listBelow(ctx, markerDirectory, query))
+		nextMarker, stop := iter.Pull2(h.listMarkers(ctx, query))
 		defer stop()
 		marker, markerError, hasMarker := nextMarker()
 		// yieldMarkers yields the markers up to bound, or all that remain.
@@ -104,6 +105,71 @@ func (h *handler) listEntries(ctx context.Context, query keyQuery) iter.Seq2[ent
 	}
 }
 
+// listMarkers restores the order of shortened names, which is right only in their first minKeptMarkerBytes.
+// Of the markers that share those, it returns no more than a page can use.
+func (h *handler) listMarkers(ctx context.Context, query keyQuery) iter.Seq2[entry, error] {
+	stored := query
+	stored.after = truncateName(query.after, minKeptMarkerBytes-1)
+	if stored.prefix = truncateName(query.prefix, minKeptMarkerBytes); stored.prefix != query.prefix {
+		stored.delimiter = ""
+	}
+	return func(yield func(entry, error) bool) {
+		var group []entry
+		var groupStart string
+		yieldGroup := func() bool {
+			for _, marker := range group {
+				if !yield(marker, nil) {
+					return false
+				}
+			}
+			group = nil
+			return true
+		}
+		for marker, err := range h.listBelow(ctx, markerDirectory, stored) {
+			if err != nil {
+				yield(entry{}, err)
+				return
+			}
+			if marker.Name <= query.after || !strings.HasPrefix(marker.Name, query.prefix) {
+				continue
+			}
+			if len(group) > 0 && !strings.HasPrefix(marker.Name, groupStart) && !yieldGroup() {
+				return
+			}
+			if len(marker.Name) >= minKeptMarkerBytes {
+				groupStart = marker.Name[:minKeptMarkerBytes]
+				group = query.insertEntry(group, marker)
+			} else if !yield(marker, nil) {
+				return
+			}
+		}
+		yieldGroup()
+	}
+}
+
+// insertEntry keeps in sorted the first q.limit+1 collapsed entries after q.after.
+func (q keyQuery) insertEntry(sorted []entry, e entry) []entry {
+	e = q.collapse(e)
+	index, isPresent := slices.BinarySearchFunc(sorted, e.Name, func(other entry, name string) int { return strings.Compare(other.Name, name) })
+	if isPresent || e.Name <= q.after {
+		return sorted
+	}
+	return slices.Insert(sorted, index, e)[:min(len(sorted), q.limit)+1]
+}
+
+// readMarkerName returns BUCKET/KEY for the object storedName below markerDirectory.
+func (h *handler) readMarkerName(ctx context.Context, storedName string) (string, error) {
+	name, isComplete := strings.CutSuffix(strings.TrimPrefix(storedName, markerDirectory), markerSuffix)
+	if isComplete || len(name) < minKeptMarkerBytes+markerDigestLength {
+		return name, nil
+	}
+	reader, err := h.Client.OpenObject(ctx, storedName)
+	if err != nil {
+		return "", err
+	}
+	return name[:len(name)-markerDigestLength] + reader.Metadata()[markerRestKey], nil
+}
+
 // listBelow lists the objects if root is empty, and the markers if it is markerDirectory.
 func (h *handler) listBelow(ctx context.Context, root string, query keyQuery) iter.Seq2[entry, error] {
 	// One more entry shows whether the page is the last, and one may be the directory's own marker.
@@ -122,7 +188,10 @@ func (h *handler) listBelow(ctx context.Context, root string, query keyQuery) it
 			found := entry{object, object.IsDirectory()}
 			found.Name = strings.TrimPrefix(found.Name, root)
 			if root != "" && !found.isPrefix {
-				found.Name = strings.TrimSuffix(found.Name, markerSuffix)
+				if found.Name, err = h.readMarkerName(ctx, object.Name); err != nil {
+					yield(entry{}, err)
+					return
+				}
 			}
 			if found.Name > query.after && strings.HasPrefix(found.Name, query.prefix) && !yield(found, nil) {
 				return

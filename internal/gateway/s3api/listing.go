@@ -45,23 +45,42 @@ type listResult struct {
 	CommonPrefixes        []prefixElement
 }
 
-func (h *handler) listObjectsV1(x *exchange) error {
+func (h *handler) listObjectsV1(x *exchange) error { return x.sendListing(h.buildListingV1) }
+
+func (h *handler) listObjectsV2(x *exchange) error { return x.sendListing(h.buildListingV2) }
+
+// sendListing keeps s3fs from its read timeout, which its walk takes for an empty directory.
+// A failure after the white space has begun aborts the response.
+func (x *exchange) sendListing(build func(*exchange) (document any, err error)) error {
+	if x.mayBeS3FS() {
+		err := x.sendSlowResult(func() (any, error) { return build(x) })
+		x.AcceptsLateError = false
+		return err
+	}
+	document, err := build(x)
+	if err != nil {
+		return err
+	}
+	return sendXML(x.Exchange, document)
+}
+
+func (h *handler) buildListingV1(x *exchange) (any, error) {
 	marker := x.query.Get("marker")
 	result, lastKey, err := h.listObjects(x, marker, owner)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	result.Marker = new(x.encodeKey(marker))
 	if result.IsTruncated {
 		result.NextMarker = x.encodeKey(lastKey)
 	}
-	return sendXML(x.Exchange, result)
+	return result, nil
 }
 
-func (h *handler) listObjectsV2(x *exchange) error {
+func (h *handler) buildListingV2(x *exchange) (any, error) {
 	after, err := x.parseContinuationToken()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var shownOwner *ownerElement
 	if x.query.Get("fetch-owner") == "true" {
@@ -69,7 +88,7 @@ func (h *handler) listObjectsV2(x *exchange) error {
 	}
 	result, lastKey, err := h.listObjects(x, cmp.Or(after, x.query.Get("start-after")), shownOwner)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	result.StartAfter = x.encodeKey(x.query.Get("start-after"))
 	result.ContinuationToken = x.query.Get("continuation-token")
@@ -77,7 +96,7 @@ func (h *handler) listObjectsV2(x *exchange) error {
 	if result.IsTruncated {
 		result.NextContinuationToken = formatContinuationToken(lastKey)
 	}
-	return sendXML(x.Exchange, result)
+	return result, nil
 }
 
 func formatContinuationToken(after string) string {

@@ -29,6 +29,8 @@ const (
 	checksumKey        = ":checksum"
 	// partSizeKey is set if all parts of a multipart upload have that size, except for a smaller last one.
 	partSizeKey = ":part-size"
+	// markerRestKey is set for a marker with a shortened name.
+	markerRestKey = ":marker-rest"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
 	maxChecksumBytes = 94
 )
@@ -91,6 +93,7 @@ func newAttributes(tag string, metadata map[string]string, checksum objectChecks
 	maps.Copy(attributes.Metadata, metadata)
 	delete(attributes.Metadata, checksumKey)
 	delete(attributes.Metadata, partSizeKey)
+	delete(attributes.Metadata, markerRestKey)
 	if partBytes > 0 {
 		attributes.Metadata[partSizeKey] = strconv.FormatInt(partBytes, 10)
 	}

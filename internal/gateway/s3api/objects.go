@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -22,12 +23,40 @@ const (
 	markerSuffix    = " "
 )
 
+// A marker that leaves no room for markerDirectory and markerSuffix is stored under the start of its
+// name and a digest of all of it. The rest of its name is in its metadata, under markerRestKey.
+const (
+	markerDigestLength = 32
+	maxKeptMarkerBytes = record.MaxNameBytes - len(markerDirectory) - markerDigestLength
+	minKeptMarkerBytes = maxKeptMarkerBytes - utf8.UTFMax + 1
+)
+
+// truncateName returns up to maxBytes of name, in whole characters.
+func truncateName(name string, maxBytes int) string {
+	if len(name) <= maxBytes {
+		return name
+	}
+	return strings.ToValidUTF8(name[:maxBytes], "")
+}
+
+// splitLongMarker returns an empty rest unless name is a marker that must be shortened.
+func splitLongMarker(name string) (kept, rest string) {
+	if !isMarker(name) || len(markerDirectory+name+markerSuffix) <= record.MaxNameBytes {
+		return name, ""
+	}
+	kept = truncateName(name, maxKeptMarkerBytes)
+	return kept, name[len(kept):]
+}
+
 var errNoSuchKey = protocol.Errorf(protocol.NotFound, "The specified key does not exist.")
 
 func isMarker(name string) bool { return strings.HasSuffix(name, "/") }
 
 // formatStoredName returns the name of the object that holds BUCKET/KEY.
 func formatStoredName(name string) string {
+	if kept, rest := splitLongMarker(name); rest != "" {
+		return markerDirectory + kept + computeHexSHA256(name)[:markerDigestLength]
+	}
 	if isMarker(name) {
 		return markerDirectory + name + markerSuffix
 	}
@@ -35,9 +64,6 @@ func formatStoredName(name string) string {
 }
 
 func (h *handler) openObject(x *exchange, name string) (*client.ObjectReader, error) {
-	if len(formatStoredName(name)) > record.MaxNameBytes {
-		return nil, errNoSuchKey // No object can hold this marker.
-	}
 	reader, err := h.Client.OpenObject(x.Context, formatStoredName(name))
 	if errors.Is(err, protocol.NotFound) {
 		return nil, errNoSuchKey
@@ -172,7 +198,13 @@ func (h *handler) storeContent(x *exchange, source *content, metadata map[string
 	}
 	options := []client.PutOption{
 		client.BufferBytes(windowBytes),
-		client.WithAttributes(func() client.Attributes { return newAttributes(source.formatTag(), metadata, source.checksum, 0) }),
+		client.WithAttributes(func() client.Attributes {
+			attributes := newAttributes(source.formatTag(), metadata, source.checksum, 0)
+			if _, rest := splitLongMarker(x.Name); rest != "" {
+				attributes.Metadata[markerRestKey] = rest
+			}
+			return attributes
+		}),
 	}
 	options = x.AppendPutConditions(options)
 	object, err := h.SelectClient(source.boundSize()).PutObject(x.DelegateContext(), formatStoredName(x.Name), source, options...)

@@ -85,9 +85,9 @@ var routes = []route{
 
 	{"s3_get_location", http.MethodGet, targetBucket, []string{"location"}, access.Discover, nil, (*handler).getLocation},
 	{"s3_get_versioning", http.MethodGet, targetBucket, []string{"versioning"}, access.Discover, nil, (*handler).getVersioning},
-	{"s3_list_objects", http.MethodGet, targetBucket, []string{"list-type"}, access.Read,
+	{listObjectsOperation, http.MethodGet, targetBucket, []string{"list-type"}, access.Read,
 		slices.Concat(listFeatures, []string{"continuation-token", "start-after", "fetch-owner"}), (*handler).listObjectsV2},
-	{"s3_list_objects", http.MethodGet, targetBucket, nil, access.Read, slices.Concat(listFeatures, []string{"marker"}), (*handler).listObjectsV1},
+	{listObjectsOperation, http.MethodGet, targetBucket, nil, access.Read, slices.Concat(listFeatures, []string{"marker"}), (*handler).listObjectsV1},
 	{"s3_head_bucket", http.MethodHead, targetBucket, nil, access.Discover, nil, (*handler).checkBucket},
 	{"s3_create_bucket", http.MethodPut, targetBucket, nil, access.Write, []string{"x-amz-acl", "x-amz-bucket-object-lock-enabled"}, (*handler).createBucket},
 	{"s3_delete", http.MethodPost, targetBucket, []string{"delete"}, access.Discover, []string{"x-amz-*"}, refuseDeletion},
@@ -144,3 +144,5 @@ func (r *route) checkFeature(name, value string) error {
 func refuseDeletion(_ *handler, x *exchange) error {
 	return protocol.Errorf(protocol.PermissionDenied, "%s%.1100q cannot be deleted", lockedMessage, x.Name)
 }
+
+const listObjectsOperation = "s3_list_objects"

@@ -56,12 +56,13 @@ func (h *handler) dispatchRequest(shared *frontend.Exchange) (operation string, 
 	if err != nil {
 		return unknownOperation, err
 	}
-	if err := h.admitRequest(x, route); err != nil {
-		return route.operation, err
+	if err = h.admitRequest(x, route); err == nil {
+		if err = route.serve(h, x); err != nil {
+			x.discardBody()
+		}
 	}
-	err = route.serve(h, x)
-	if err != nil {
-		x.discardBody()
+	if err != nil && route.operation == listObjectsOperation {
+		x.startAbortedError(err)
 	}
 	return route.operation, err
 }

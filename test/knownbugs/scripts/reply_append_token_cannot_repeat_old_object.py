@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An append token's repeated PUT of the same bytes must succeed for a b6cd9d4 object whose last blob is under 64 KiB (C47).
+"""An append token's repeated `put` of the same bytes must succeed for a b6cd9d4 object whose last blob is under 64 KiB (C47).
 
 --control makes the last blob 64 KiB. Exit code: 1 bug, 0 no bug, 2 setup failure.
 """
@@ -18,8 +18,8 @@ def run_test(is_control: bool) -> int:
         status, _, body = cluster.send_request("PUT", "/v1/objects/lab/old", content, token=token)
         print(f"repeated HTTP PUT: expected 201, got {status} {body[:250]!r}")
         result = cluster.run_command("put", "-", "lab/old", "--token-file", "instrument", data=content)
-        print(f"for information, the repeated `put`: {harness.describe_result(result)}")
-        return int(status not in (200, 201))
+        print(f"repeated `put`: expected exit=0, got {harness.describe_result(result)}")
+        return int(status not in (200, 201) or result.returncode != 0)
 
 
 if __name__ == "__main__":
