@@ -37,7 +37,7 @@ func (f *directFlags) withClient(run func(store *client.Client) error) error {
 }
 
 // readBlob returns the content of the file at path, or of stdin.
-func readBlob(env *environment, path string) ([]byte, error) {
+func readBlob(env *environment, path string, flags sourceFlags) ([]byte, error) {
 	source := env.stdin
 	description := "stdin"
 	if path != standardStream {
@@ -49,7 +49,7 @@ func readBlob(env *environment, path string) ([]byte, error) {
 		source = file
 		description = fmt.Sprintf("%q", path)
 	}
-	input, err := env.openInput(source)
+	input, err := env.openInput(source, flags)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", description, err)
 	}
@@ -83,6 +83,7 @@ type appendCommand struct {
 	Path           string  `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
 	Pin            bool    `help:"Wait for the prefix's first chain instead of moving to another."`
 	IdempotencyKey *string `placeholder:"KEY" help:"Store the blob once: repeating the command returns the first receipt."`
+	sourceFlags
 	directFlags
 }
 
@@ -91,7 +92,7 @@ func (c *appendCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
-	data, err := readBlob(env, c.Path)
+	data, err := readBlob(env, c.Path, c.sourceFlags)
 	if err != nil {
 		return err
 	}
@@ -136,11 +137,12 @@ type writeCommand struct {
 	File   string `arg:"" help:"File name from the receipt of a reservation."`
 	Offset int64  `arg:"" help:"Offset in the file."`
 	Path   string `arg:"" default:"-" help:"File of 1 byte to 8 MiB (default: stdin)."`
+	sourceFlags
 	directFlags
 }
 
 func (c *writeCommand) Run(env *environment) error {
-	data, err := readBlob(env, c.Path)
+	data, err := readBlob(env, c.Path, c.sourceFlags)
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func (c *putCommand) Run(env *environment) error {
 		if c.Path != standardStream {
 			return copier.PutFile(env.ctx, c.Path, c.Name)
 		}
-		input, err := env.openInput(env.stdin)
+		input, err := env.openInput(env.stdin, c.sourceFlags)
 		if err != nil {
 			return transfer.Result{}, fmt.Errorf("read stdin: %w", err)
 		}

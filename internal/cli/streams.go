@@ -18,11 +18,16 @@ import (
 // standardStream is the PATH argument that selects stdin or stdout.
 const standardStream = "-"
 
+// sourceFlags are the flags of the commands that read local files.
+type sourceFlags struct {
+	AssumeClosed bool `env:"CHAINSTORE_ASSUME_CLOSED" help:"Accept a file whose writers are hidden, as on NFS or in another account, once it is unchanged for 2 s."`
+}
+
 // openInput returns input as a reader that does not block after a signal. If input is a
 // stored file, the reader fails unless that file has no writer and stays unchanged.
-func (e *environment) openInput(input io.Reader) (io.ReadCloser, error) {
+func (e *environment) openInput(input io.Reader, flags sourceFlags) (io.ReadCloser, error) {
 	if file, isFile := input.(*os.File); isFile && transfer.IsStoredFile(file) {
-		return transfer.NewStableReader(file)
+		return transfer.NewStableReader(file, flags.AssumeClosed)
 	}
 	return transfer.NewStreamReader(e.ctx, input), nil
 }

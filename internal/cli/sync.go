@@ -144,6 +144,7 @@ type compareCommand struct {
 	directoryFlags
 	MinCopies          int  `default:"2" help:"Fail for an object with fewer complete copies."`
 	AcceptDerivedNames bool `help:"Accept a file whose name holds an earlier version, if its bytes are under PATH.sha256-DIGITS."`
+	sourceFlags
 	clientFlags
 }
 
@@ -152,6 +153,7 @@ func (c *compareCommand) Run(env *environment) error {
 		return protocol.Errorf(protocol.InvalidArgument, "--min-copies is %d, expected at least 1", c.MinCopies)
 	}
 	return c.withPlainCopier(env.stderr, func(copier *transfer.Copier) error {
+		copier.AssumesClosed = c.AssumeClosed
 		config, err := c.newConfig(env, copier, c.JSON, false)
 		if err != nil {
 			return err

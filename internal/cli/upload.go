@@ -15,9 +15,11 @@ import (
 type uploadFlags struct {
 	BandwidthLimit *string `name:"bwlimit" placeholder:"RATE" help:"Upload limit as in rclone: 10M is 10 MiB/s, and '08:00,2M 18:00,off' a timetable."`
 	StateDirectory string  `name:"state-dir" env:"CHAINSTORE_STATE_DIR" placeholder:"PATH" help:"Where the progress of uploads is saved (default: chainstore in $$XDG_STATE_HOME, or else in ~/.local/state, ~/Library/Application Support or %LocalAppData%)."`
+	sourceFlags
 }
 
 func (f *uploadFlags) configureUploads(copier *transfer.Copier) (err error) {
+	copier.AssumesClosed = f.AssumeClosed
 	copier.StateDirectory = cmp.Or(f.StateDirectory, findStateDirectory())
 	if f.BandwidthLimit == nil {
 		return nil

@@ -11,3 +11,5 @@
   pyarrow and rclone failed with its message.
 - **Cost.** A response that took over 2 s closes its connection (see gateway-11). botocore retries a late refusal as it does a 500.
 - **Remains.** The CLI's fault also shows when the server process dies or the network drops all three attempts. No answer of a server can change that.
+- **Why no fix is possible here.** Beginning the response later does not help. `gateway_aws_copy_without_response_exits_0.py` drops each connection before any byte
+  of a response, and aws-cli 2.34.24 still exits with 0. The gateway receives nothing in that run, so none of its behaviour takes part.

@@ -173,13 +173,25 @@ func testUnreadableDirectory(s *shell) {
 	s.writeFiles(map[string]string{"run/a": "1", "run/done": "", "run/locked/b": "2"})
 	testutil.RequireNoError(s, os.Chmod(s.resolvePath("run/locked"), 0))
 	s.Cleanup(func() { _ = os.Chmod(s.resolvePath("run/locked"), 0o777) })
+	newCommand := s.prepareUnprivilegedCommands()
+	for _, path := range []string{"run/a", "run/done"} {
+		_ = os.Chown(s.resolvePath(path), 65534, 65534) // Without root, the command's account owns them already.
+	}
+	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s").requireFailure("error", `"locked"`, "permission denied", "the marker is not stored")
+	checkEqual(s, "names", s.listNames("-r", "unreadable"), "")
+	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s", "--exclude", "/locked/**").requireSuccess()
+	newCommand("compare", "run", "unreadable").requireFailure("error", `"locked"`, "permission denied")
+}
+
+// prepareUnprivilegedCommands returns a newCommand that runs as another account if this one is root.
+func (s *shell) prepareUnprivilegedCommands() func(arguments ...string) *command {
 	executable, err := os.ReadFile(clustertest.BuildExecutable(s))
 	testutil.RequireNoError(s, err)
 	testutil.RequireNoError(s, os.WriteFile(s.resolvePath("chainstore"), executable, 0o755))
 	for _, directory := range []string{filepath.Dir(s.directory), s.directory, s.stateHome} {
 		testutil.RequireNoError(s, os.Chmod(directory, 0o777))
 	}
-	newCommand := func(arguments ...string) *command {
+	return func(arguments ...string) *command {
 		c := s.newCommand(arguments...)
 		// Permissions do not apply to root.
 		if os.Geteuid() == 0 {
@@ -188,8 +200,4 @@ func testUnreadableDirectory(s *shell) {
 		}
 		return c
 	}
-	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s").requireFailure("error", `"locked"`, "permission denied", "the marker is not stored")
-	checkEqual(s, "names", s.listNames("-r", "unreadable"), "")
-	newCommand("sync", "run", "unreadable", "--marker", "done", "--settle", "0s", "--exclude", "/locked/**").requireSuccess()
-	newCommand("compare", "run", "unreadable").requireFailure("error", `"locked"`, "permission denied")
 }

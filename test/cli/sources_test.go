@@ -15,6 +15,7 @@ func TestSources(t *testing.T) {
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"open for writing":   testSourceWithWriter,
 		"stdin at an offset": testStdinOffset,
+		"hidden writers":     testHiddenWriters,
 		"file in /proc":      testGeneratedSource,
 	})
 }
@@ -51,6 +52,29 @@ func testSourceWithWriter(s *shell) {
 	testutil.RequireNoError(s, writer.Close())
 	s.run("put", "run/source", "open/path")
 	checkEqual(s, "content", s.run("get", "open/path", "-"), "ACGTTGCA")
+}
+
+func testHiddenWriters(s *shell) {
+	if os.Geteuid() != 0 {
+		s.Skip("only root can run a command as another account")
+	}
+	s.writeFiles(map[string]string{"run/source": "ACGT"})
+	s.run("put", "-r", "run", "hidden/stored")
+	newCommand := s.prepareUnprivilegedCommands()
+	for _, testCase := range []struct{ arguments, words string }{
+		{"put run/source hidden/file", "error"},
+		{"put - hidden/stdin", "error"},
+		{"put -r run hidden/tree", "error"},
+		{"append hidden run/source", "error"},
+		{"sync run hidden/sync --settle 0s", "unwritten"},
+		{"sync run hidden/marked --settle 0s --marker source", "unwritten"},
+		{"compare run hidden/stored", "error"},
+	} {
+		refused, accepted := newCommand(strings.Fields(testCase.arguments)...), newCommand(strings.Fields(testCase.arguments+" --assume-closed")...)
+		refused.Stdin, accepted.Stdin = s.openFile("run/source", os.O_RDONLY), s.openFile("run/source", os.O_RDONLY)
+		refused.requireExit(testCase.words, "--assume-closed")
+		accepted.requireSuccess()
+	}
 }
 
 func testStdinOffset(s *shell) {

@@ -18,8 +18,12 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/ops/ingest"
+	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/access"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
 func TestSync(t *testing.T) {
@@ -435,4 +439,24 @@ func testMarkerOfAnotherRun(s *shell) {
 		s.writeFiles(map[string]string{path: ""})
 		s.newCommand("sync", "second", "reused", "--marker", "do*", "--settle", "0s").requireFailure("written", "choose another NAME")
 	}
+}
+
+func TestAppendTokenFindsWildcardMarkerOfAnotherRun(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, clustertest.Start(t, localcluster.Config{Chains: 1, RegistryNodes: 1, Secure: true}))
+	authority, err := security.OpenAuthority(s.cluster.AuthorityDirectory())
+	testutil.RequireNoError(t, err)
+	token, _, err := authority.IssueToken(access.RoleAppend, []string{"lab/run"}, time.Hour)
+	testutil.RequireNoError(t, err)
+	s.writeFiles(map[string]string{"token": token, "first/done-1": "", "second/a": "1", "second/done-2": ""})
+	newSync := func(directory string) *command {
+		return s.newCommand("sync", directory, "lab/run", "--marker", "done-*", "--settle", "0s", "--ca-file", s.cluster.CAFile(), "--token-file", "token")
+	}
+	newSync("first").requireSuccess()
+	newSync("second").requireFailure("written", "choose another NAME")
+	if _, err := s.connect().StatObject(t.Context(), "lab/run/a"); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("StatObject of the second run's file = %v, expected ErrNotFound", err)
+	}
+	s.writeFiles(map[string]string{"first/done-0": ""})
+	newSync("first").requireSuccess()
 }

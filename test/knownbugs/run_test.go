@@ -41,6 +41,7 @@ var requirementProbes = map[string]string{
 	"tc":         "ip link add type veth && tc qdisc add dev veth0 root tbf rate 1mbit burst 4k limit 4k",
 	"curl":       "curl --version",
 	"rclone":     "rclone version",
+	"aws":        "aws --version",
 	"s3fs":       "python3 -c 'import s3fs'",
 	"modules":    `go -C "$CHAINSTORE_SOURCE" mod download`,
 	"vdso":       `test "$(uname -m)" = x86_64`,

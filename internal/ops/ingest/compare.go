@@ -104,7 +104,7 @@ func (r *run) recordDigest(ctx context.Context, entry transfer.Entry) error {
 // checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
 // No task may be running.
 func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet) error {
-	if current, err := transfer.OpenTree(r.Directory); err != nil || current != r.tree {
+	if current, err := transfer.OpenTree(r.Directory); err != nil || current.Root != r.tree.Root {
 		return fmt.Errorf("%w: %q no longer leads to %q", errTreeChanged, r.Directory, r.tree.Root)
 	}
 	count := 0

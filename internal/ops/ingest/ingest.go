@@ -92,6 +92,7 @@ func newRun(config Config) (*run, error) {
 		return nil, err
 	}
 	tree, err := transfer.OpenTree(config.Directory)
+	tree.AssumesClosed = config.Copier != nil && config.Copier.AssumesClosed
 	return &run{
 		Config: config, tree: tree, digests: map[fingerprint]client.SHA256{},
 		summary: Summary{Counts: map[Status]int64{}}, problems: map[string]FileResult{},

@@ -29,6 +29,8 @@ import (
 type markerGate struct {
 	*syncer
 	pattern string
+	// isListingDenied is true if findForeignMarker could not list the stored markers.
+	isListingDenied bool
 	// candidate is the last marker that was seen, or pattern itself.
 	candidate atomic.Pointer[string]
 
@@ -48,6 +50,13 @@ type markerGate struct {
 
 // probeBatchCount files share a task, since starting one costs as much as a probe.
 const probeBatchCount = 64
+
+const (
+	wildcardCharacters = `*?[\`
+	// reservationPath is a prefix below the name of a run. Its only blob is the path of the run's marker.
+	reservationPath = ".sync-marker"
+	reservationKey  = "marker"
+)
 
 var errTreeNotSettled = errors.New("the marker exists, but the directory has changed within the settle time")
 
@@ -187,13 +196,14 @@ func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err er
 	case !errors.Is(err, client.ErrNotFound):
 		return "", err
 	}
-	wildcardIndex := strings.IndexAny(g.pattern, `*?[\`)
+	wildcardIndex := strings.IndexAny(g.pattern, wildcardCharacters)
 	if wildcardIndex < 0 {
 		return "", nil
 	}
 	for object, err := range g.Copier.Client.ListObjects(ctx, g.formatName(g.pattern[:wildcardIndex])) {
 		if errors.Is(err, protocol.PermissionDenied) {
-			return "", nil // An append token cannot list.
+			g.isListingDenied = true // See reserveName.
+			return "", nil
 		}
 		if err != nil {
 			return "", err
@@ -206,6 +216,36 @@ func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err er
 		}
 	}
 	return name, nil
+}
+
+// reserveName binds the name of the run to a marker that a wildcard matches, for the tokens that cannot
+// list the stored ones. With such a token it fails if the tree has neither the bound marker nor a stored one.
+func (g *markerGate) reserveName(ctx context.Context) error {
+	prefix := g.formatName(reservationPath)
+	if !strings.ContainsAny(g.pattern, wildcardCharacters) || protocol.ValidateName(prefix) != nil {
+		return nil
+	}
+	matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
+	for _, match := range append([]string{*g.candidate.Load()}, matches...) {
+		if !g.isMarkerFile(g.tree.Stat(match)) {
+			continue
+		}
+		_, err := g.Copier.Client.Append(ctx, prefix, []byte(match), client.WithIdempotencyKey(reservationKey))
+		if !errors.Is(err, client.ErrInvalidArgument) {
+			return err
+		}
+		// The key is bound to another marker.
+		if !g.isListingDenied {
+			return nil
+		}
+		if _, err := g.Copier.Client.StatObject(ctx, g.formatName(match)); !isAbsentOrUnstorable(err) {
+			return err
+		}
+	}
+	if !g.hasMarker() {
+		return fmt.Errorf("%w: the marker has vanished", errTreeChanged)
+	}
+	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
@@ -327,6 +367,9 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		s.forgetProblem(path)
 	}
 	if err := s.checkSameRun(ctx, s.tree.Stat(*s.gate.candidate.Load())); err != nil {
+		return fmt.Errorf("the marker is not stored: %w", err)
+	}
+	if err := s.gate.reserveName(ctx); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	var last []transfer.Entry

@@ -25,6 +25,7 @@ func (t Tree) readEntry(entry Entry, read func(*stableReader) error) error {
 	if entry.acceptsAnyVersion {
 		timeout = closeTimeout
 	}
+	entry.assumesClosed = t.AssumesClosed
 	content, err := newListedReader(file, entry, timeout)
 	if err != nil {
 		return err
@@ -57,8 +58,10 @@ func (t Tree) CheckClosed(ctx context.Context, entry Entry) (client.SHA256, erro
 		return client.SHA256{}, err
 	}
 	defer file.Close()
-	switch {
-	case probeWriters(file) == WritersPresent:
+	switch state, err := probeWriters(file).resolveHidden(t.AssumesClosed); {
+	case err != nil:
+		return client.SHA256{}, err
+	case state == WritersPresent:
 		return client.SHA256{}, ErrSourceOpen
 	case hidesMappedWrites(file):
 		return t.ComputeSHA256(ctx, entry)

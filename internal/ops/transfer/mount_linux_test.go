@@ -34,11 +34,11 @@ func TestMappedWriterOnOverlayIsFound(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(path, []byte{0}, 0o666))
 	mapping := mapFile(t, path)
 	file := openFile(t, path, os.O_RDONLY)
-	if _, err := newStableReader(file); !errors.Is(err, ErrSourceOpen) {
+	if _, err := newStableReader(file, false); !errors.Is(err, ErrSourceOpen) {
 		t.Errorf("error with a mapping = %v, expected ErrSourceOpen", err)
 	}
 	modifyMapping(t, mapping)
-	if _, err := newStableReader(file); err != nil {
+	if _, err := newStableReader(file, false); err != nil {
 		t.Errorf("error without a mapping = %v, expected none", err)
 	}
 }

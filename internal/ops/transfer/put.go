@@ -57,6 +57,7 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 	if err != nil {
 		return Summary{}, err
 	}
+	tree.AssumesClosed = c.AssumesClosed
 	if c.StateDirectory != "" && tree.Contains(c.StateDirectory) {
 		c.warnOnce(&c.checkpointWarning, fmt.Errorf("an interrupted file will start again, because the state directory %q is inside %q", c.StateDirectory, directory))
 		c.StateDirectory = ""
@@ -80,7 +81,7 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 }
 
 func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string) (Result, error) {
-	content, err := newStableReader(file)
+	content, err := newStableReader(file, c.AssumesClosed)
 	if err != nil {
 		return Result{}, err
 	}

@@ -36,12 +36,30 @@ const (
 // WriterState says whether a process has a file open or mapped for writing.
 type WriterState int
 
-// The writers of a file are unknown on a network filesystem, and to a user who does not own it.
 const (
+	// WritersUnknown means that the probe found no writer but is incomplete, or that this system has none.
 	WritersUnknown WriterState = iota
+	// WritersAbsent is proven.
 	WritersAbsent
+	// WritersPresent is proven.
 	WritersPresent
+	// WritersHidden holds on a network filesystem, and for a user who does not own the file.
+	WritersHidden
 )
+
+var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it is on a network filesystem or belongs to another account; "+
+	"run the command on its host as its owner or root, or add --assume-closed if no writer can be idle", ErrSourceOpen)
+
+// resolveHidden takes hidden writers for unknown ones if assumesClosed, and otherwise fails.
+func (s WriterState) resolveHidden(assumesClosed bool) (WriterState, error) {
+	switch {
+	case s != WritersHidden:
+		return s, nil
+	case assumesClosed:
+		return WritersUnknown, nil
+	}
+	return s, errWritersHidden
+}
 
 // IsStoredFile reports whether file is a regular file whose size is that of its
 // content. Any other file, such as a pipe or a file in /proc, is a stream.
@@ -51,9 +69,9 @@ func IsStoredFile(file *os.File) bool {
 }
 
 // NewStableReader returns a reader of a stored file that fails with ErrSourceOpen or
-// ErrSourceChanged instead of ending. Closing it leaves the file open.
-func NewStableReader(file *os.File) (io.ReadCloser, error) {
-	reader, err := newStableReader(file)
+// ErrSourceChanged instead of ending. Closing it leaves the file open. See Copier.AssumesClosed.
+func NewStableReader(file *os.File, assumesClosed bool) (io.ReadCloser, error) {
+	reader, err := newStableReader(file, assumesClosed)
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +96,8 @@ type stableReader struct {
 	endError error
 }
 
-func newStableReader(file *os.File) (*stableReader, error) {
-	return newListedReader(file, Entry{}, closeTimeout)
+func newStableReader(file *os.File, assumesClosed bool) (*stableReader, error) {
+	return newListedReader(file, Entry{assumesClosed: assumesClosed}, closeTimeout)
 }
 
 // newListedReader is newStableReader for a file that was seen as listed, and whose writer has timeout to close it.
@@ -108,6 +126,9 @@ func (r *stableReader) start(listed Entry, timeout time.Duration) error {
 	}
 	if state == WritersPresent {
 		return newSourceOpenError()
+	}
+	if state, err = state.resolveHidden(listed.assumesClosed); err != nil {
+		return err
 	}
 	r.startOffset, err = r.file.Seek(0, io.SeekCurrent)
 	if err != nil {

@@ -60,7 +60,7 @@ func TestStableReaderRefusesFileWithWriter(t *testing.T) {
 			t.Parallel()
 			path := createSource(t, 8)
 			startWriter(t, path)
-			if _, err := newStableReader(openFile(t, path, os.O_RDONLY)); !errors.Is(err, ErrSourceOpen) {
+			if _, err := newStableReader(openFile(t, path, os.O_RDONLY), false); !errors.Is(err, ErrSourceOpen) {
 				t.Errorf("error = %v, expected %v", err, ErrSourceOpen)
 			}
 		})
@@ -83,7 +83,7 @@ func TestStableReaderDetectsLaterWriter(t *testing.T) {
 		for _, sizeBytes := range []int{8, minWatchedBytes} {
 			t.Run(fmt.Sprintf("%s/%d", testCase.name, sizeBytes), func(t *testing.T) {
 				path := createSource(t, sizeBytes)
-				reader, err := newStableReader(openFile(t, path, os.O_RDONLY))
+				reader, err := newStableReader(openFile(t, path, os.O_RDONLY), false)
 				testutil.RequireNoError(t, err)
 				defer reader.Close()
 				_, err = reader.Read(make([]byte, 2))
@@ -120,7 +120,7 @@ func TestStableReaderWithoutLease(t *testing.T) {
 			creationTime := time.Now()
 			path := createSource(t, minWatchedBytes)
 			mapping := mapFile(t, path)
-			reader, err := newStableReader(openFile(t, path, os.O_RDWR))
+			reader, err := newStableReader(openFile(t, path, os.O_RDWR), false)
 			testutil.RequireNoError(t, err)
 			defer reader.Close()
 			if age := time.Since(creationTime); age < quietPeriod-timestampResolution {

@@ -28,7 +28,7 @@ func TestStableReaderDetectsChanges(t *testing.T) {
 			writeError := os.WriteFile(path, []byte(content), 0o666)
 			file, openError := os.Open(path)
 			before, statError := file.Stat()
-			reader, err := newStableReader(file)
+			reader, err := newStableReader(file, false)
 			if err := errors.Join(writeError, openError, statError, err); err != nil {
 				t.Fatal(err)
 			}

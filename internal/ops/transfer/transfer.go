@@ -26,7 +26,9 @@ type Copier struct {
 	Client *client.Client
 	// Overwrite lets a download replace a local file that has other bytes.
 	Overwrite bool
-	Progress  Progress
+	// AssumesClosed lets an upload read a file whose writers are hidden. Otherwise that fails with ErrSourceOpen.
+	AssumesClosed bool
+	Progress      Progress
 	// OnFailure receives, one at a time, each failure that a tree transfer continues after.
 	OnFailure func(error)
 	// OnWarning receives the first occurrence of each problem that fails no transfer.

@@ -59,6 +59,8 @@ func (v FileVersion) modificationTime() time.Time {
 type Tree struct {
 	// Root is an absolute path without symbolic links.
 	Root string
+	// AssumesClosed is like that of a Copier.
+	AssumesClosed bool
 }
 
 // Entry is a regular file of a Tree, or else the reason why its path cannot be stored.
@@ -77,6 +79,7 @@ type Entry struct {
 
 	// acceptsAnyVersion makes the version at the time of reading count.
 	acceptsAnyVersion bool
+	assumesClosed     bool
 }
 
 // OpenTree follows symbolic links in directory itself. A Tree follows none below it.
@@ -93,7 +96,7 @@ func OpenTree(directory string) (Tree, error) {
 	if !isSameMountedDirectory(directory, root) {
 		return Tree{}, protocol.Errorf(protocol.InvalidArgument, "%q is not the directory %q that its links name; if it is in a container, run the command there", directory, root)
 	}
-	return Tree{root}, nil
+	return Tree{Root: root}, nil
 }
 
 // isSameMountedDirectory is false for a link of /proc that leads to another mount namespace.
@@ -277,6 +280,7 @@ func statChild(parent *os.File, name, relativePath string) Entry {
 }
 
 // ProbeWriters reports whether a process has the file at relativePath open for writing.
+// It fails with ErrSourceOpen if that is hidden.
 func (t Tree) ProbeWriters(relativePath string) (WriterState, error) {
 	file, err := t.openPath(relativePath, false)
 	if errors.Is(err, ErrSourceOpen) {
@@ -286,5 +290,5 @@ func (t Tree) ProbeWriters(relativePath string) (WriterState, error) {
 		return WritersUnknown, err
 	}
 	defer file.Close()
-	return probeWriters(file), nil
+	return probeWriters(file).resolveHidden(t.AssumesClosed)
 }

@@ -8,7 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const zfsSuperMagic = 0x2fc12fc1
+const (
+	zfsSuperMagic   = 0x2fc12fc1
+	ntfs3SuperMagic = 0x7366746e
+)
 
 // readFilesystemType returns the magic number of statfs(2), or zero.
 func readFilesystemType(file *os.File) uint32 {
@@ -63,36 +66,50 @@ func readMountID(path string) uint64 {
 	return status.Mnt_id
 }
 
+// hasLocalWriters reports whether every writer of file runs on this kernel.
+func hasLocalWriters(file *os.File) bool {
+	switch readFilesystemType(file) {
+	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, ntfs3SuperMagic, unix.BCACHEFS_SUPER_MAGIC, unix.ISOFS_SUPER_MAGIC, unix.UDF_SUPER_MAGIC, unix.SQUASHFS_MAGIC:
+		return true
+	}
+	return hasLocalClock(file)
+}
+
+// takeReadLease makes a writer's open send SIGCONT, so that a stopped process continues and releases the lease.
+func takeReadLease(descriptor uintptr) error {
+	_, _ = unix.FcntlInt(descriptor, unix.F_SETSIG, int(unix.SIGCONT)) // The Go runtime ignores the default, SIGIO.
+	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
+	return err
+}
+
 // probeWriters takes a read lease, which the kernel refuses while the file is open or
 // mapped for writing. It releases the lease at once: a held lease blocks a writer's
-// open for up to 45 s if this process is stopped, and fails a non-blocking open. The SIGIO
-// of an open between the two calls is ignored by the Go runtime.
+// open, and fails a non-blocking one.
 func probeWriters(file *os.File) WriterState {
 	descriptor := file.Fd()
 	// An inherited read-write descriptor would count as a writer itself.
 	if flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0); err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY {
 		return WritersUnknown
 	}
-	_, err := unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_RDLCK)
+	err := takeReadLease(descriptor)
 	if err == nil {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETLEASE, unix.F_UNLCK) // It fails only if the lease is gone.
 	}
 	switch filesystemType := readFilesystemType(file); {
 	case filesystemType == unix.NFS_SUPER_MAGIC || filesystemType == unix.CIFS_SUPER_MAGIC || filesystemType == unix.SMB2_SUPER_MAGIC:
 		// Here EAGAIN also means that the server has granted no delegation or oplock.
-		return WritersUnknown
+		return WritersHidden
 	case errors.Is(err, unix.EAGAIN):
 		return WritersPresent
-	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC:
+	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC && isMappedForWriting(file):
 		// A mapping holds the file of the layer below, which the lease does not cover.
-		if isMappedForWriting(file) {
-			return WritersPresent
-		}
-	case err == nil && hasLocalClock(file):
-		// Any other filesystem may have writers on other hosts.
+		return WritersPresent
+	case err != nil || !hasLocalWriters(file):
+		// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
+		return WritersHidden
+	case filesystemType != unix.OVERLAYFS_SUPER_MAGIC && hasLocalClock(file):
 		return WritersAbsent
 	}
-	// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
 	return WritersUnknown
 }
 

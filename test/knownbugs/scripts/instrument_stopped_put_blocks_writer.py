@@ -1,16 +1,14 @@
-"""A stopped `put -r` (Ctrl-Z, SIGSTOP) can hold a read lease, which blocks a writer's open() for 45 s and fails a non-blocking one.
+"""A stopped `put -r` (Ctrl-Z, SIGSTOP) can hold a read lease, which fails a writer's non-blocking open().
 
-The script stops and continues the command until /proc/locks shows a lease. --control opens the files without stopping it.
+The script stops and continues the command until /proc/locks shows a lease.
 Exits with 1 while the bug exists, 0 once it is fixed, and 2 if the setup failed.
 """
-import os, signal, subprocess, sys, threading, time, traceback
+import os, signal, subprocess, sys, time, traceback
 
 from harness import BINARY, Cluster
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 14400))
-IS_CONTROL = "--control" in sys.argv
 FILE_COUNT = 20000
-BLOCKED_SECONDS = 10
 
 
 def find_leased_inode(pid):
@@ -20,16 +18,6 @@ def find_leased_inode(pid):
             return int(fields[5].rsplit(":", 1)[1])
 
 
-def measure_open_seconds(path, upload):
-    """Open path for appending. The upload continues after BLOCKED_SECONDS."""
-    timer = threading.Timer(BLOCKED_SECONDS, upload.send_signal, [signal.SIGCONT])
-    timer.start()
-    start = time.time()
-    os.close(os.open(path, os.O_WRONLY | os.O_APPEND))
-    timer.cancel()
-    return time.time() - start
-
-
 def run_scenario(cluster):
     os.mkdir("run")
     paths = {}
@@ -37,24 +25,21 @@ def run_scenario(cluster):
         with open(f"run/{index}", "wb") as file:
             file.write(b"chunk")
             paths[os.fstat(file.fileno()).st_ino] = file.name
-    print("expected: a writer's open() is never blocked")
+    print("expected: a writer's open() never fails")
     stop_count = 0
     for attempt in range(3):
         upload = subprocess.Popen([BINARY, "put", "-r", "run", f"lab1/run-{attempt}"], env=cluster.environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         try:
-            if IS_CONTROL:
-                seconds = max(measure_open_seconds(path, upload) for path in paths.values())
-                print(f"got: the slowest open() took {seconds:.3f} s")
-                return int(seconds > BLOCKED_SECONDS - 1)
             while upload.poll() is None:
                 time.sleep(0.02)
                 upload.send_signal(signal.SIGSTOP)
                 stop_count += 1
                 time.sleep(0.03)
                 if inode := find_leased_inode(upload.pid):
-                    seconds = measure_open_seconds(paths[inode], upload)
-                    if seconds > BLOCKED_SECONDS - 1:
-                        print(f"got: after stop number {stop_count}, open() of {paths[inode]} blocked until put was continued, {seconds:.1f} s later")
+                    try:
+                        os.close(os.open(paths[inode], os.O_WRONLY | os.O_APPEND | os.O_NONBLOCK))
+                    except BlockingIOError as error:
+                        print(f"got: after stop number {stop_count}, {error}")
                         return 1
                 upload.send_signal(signal.SIGCONT)
         finally:

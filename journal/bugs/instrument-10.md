@@ -1,0 +1,9 @@
+# instrument-10: a suspended `put -r` blocked an instrument's `open()`
+
+- **Found by:** a model acting as a tester.
+- **How it showed:** In a few percent of the stops the process held a read lease, and an open for writing waited until it was continued.
+- **Cause:** A thread takes a stop on its return from `F_SETLEASE`, before it releases the lease.
+- **Fix:** Partial: the lease's signal is now SIGCONT, so the writer's open continues the process. In 343 stops, the last five opens that met a lease took at most 10 ms, and none blocked. A non-blocking open still fails while the lease exists, and SIGCONT does not thaw a cgroup. No system call takes and releases a lease at once.
+- **Test:** `TestWriterContinuesTheHolderOfALease` in internal/ops/transfer. `instrument_stopped_put_blocks_writer.py` now shows the non-blocking open.
+- **Cost:** A suspended command can resume in the background.
+- **Failed attempts:** Scanning /proc instead was rejected on paper: it misses other accounts and containers, and so would store incomplete files.
