@@ -48,6 +48,7 @@ func TestQuietPeriodIgnoresTheChangeTimeOfAnotherClock(t *testing.T) {
 	t.Parallel()
 	tree, err := OpenTree(mountFilesystem(t, "ramfs", ""))
 	testutil.RequireNoError(t, err)
+	tree.AssumesClosed = true // Like a file server, ramfs may grant no lease.
 	testutil.RequireNoError(t, os.WriteFile(tree.LocalPath("source"), nil, 0o666))
 	time.Sleep(quietPeriod)
 	start := time.Now()

@@ -47,7 +47,7 @@ const (
 	WritersHidden
 )
 
-var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it is on a network filesystem or belongs to another account; "+
+var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it belongs to another account or its filesystem, such as NFS, does not say; "+
 	"run the command on its host as its owner or root, or add --assume-closed if no writer can be idle", ErrSourceOpen)
 
 // resolveHidden takes hidden writers for unknown ones if assumesClosed, and otherwise fails.

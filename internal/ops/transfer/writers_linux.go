@@ -69,7 +69,7 @@ func readMountID(path string) uint64 {
 // hasLocalWriters reports whether every writer of file runs on this kernel.
 func hasLocalWriters(file *os.File) bool {
 	switch readFilesystemType(file) {
-	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, ntfs3SuperMagic, unix.BCACHEFS_SUPER_MAGIC, unix.ISOFS_SUPER_MAGIC, unix.UDF_SUPER_MAGIC, unix.SQUASHFS_MAGIC:
+	case unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, ntfs3SuperMagic, unix.BCACHEFS_SUPER_MAGIC, unix.UDF_SUPER_MAGIC:
 		return true
 	}
 	return hasLocalClock(file)
@@ -99,6 +99,9 @@ func probeWriters(file *os.File) WriterState {
 	case filesystemType == unix.NFS_SUPER_MAGIC || filesystemType == unix.CIFS_SUPER_MAGIC || filesystemType == unix.SMB2_SUPER_MAGIC:
 		// Here EAGAIN also means that the server has granted no delegation or oplock.
 		return WritersHidden
+	case filesystemType == unix.ISOFS_SUPER_MAGIC || filesystemType == unix.SQUASHFS_MAGIC || filesystemType == unix.EROFS_SUPER_MAGIC_V1:
+		// These are read-only, so they need no lease.
+		return WritersUnknown
 	case errors.Is(err, unix.EAGAIN):
 		return WritersPresent
 	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC && isMappedForWriting(file):
