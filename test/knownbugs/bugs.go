@@ -56,11 +56,8 @@ var openBugs = []bug{
 
 	// Clients and tools
 	{id: "reply-4", script: "reply_append_token_cannot_repeat_old_object", isDeterministic: true, needs: "b6cd9d4"},
-	{id: "reply-5", script: "reply_upgrade_fails_repeated_put", isDeterministic: true, isSlow: true, needs: "b6cd9d4 modules"},
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
-	{id: "connector-10", script: "connector_s3_long_directory_marker_refused", isDeterministic: true},
-	{id: "connector-11", script: "connector_s3fs_outage_reads_as_absence", isSlow: true, needs: "s3fs"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K6", unreproduced: "it needs macOS"},
 
