@@ -53,7 +53,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		defer handle.Release()
 	}
 	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, query.Kind, run) }
-	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun}
+	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.listWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
 	}
@@ -68,6 +68,11 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
 	return search.Finish()
+}
+
+// SetWaiverSource tells lookups which lost ranges were waived. It must precede them. listWaived must take no lock.
+func (s *Store) SetWaiverSource(listWaived func(epochNumber uint64) rangeset.Set) {
+	s.listWaived = listWaived
 }
 
 // newCatalogRead returns a function that reads the catalog rows that query needs.

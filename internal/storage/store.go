@@ -113,6 +113,8 @@ type Store struct {
 	archiver atomic.Pointer[archiver]
 	// committedSource is the argument of StartArchiver.
 	committedSource atomic.Pointer[func(cluster.EpochID) CommittedLength]
+	// listWaived is the argument of SetWaiverSource, or nil.
+	listWaived func(epochNumber uint64) rangeset.Set
 	// latestDamagedPack is nil, or the pack whose runs were searched last.
 	latestDamagedPack atomic.Pointer[damagedPack]
 	// hasPacks is set by the first extent that is a pack.

@@ -58,6 +58,15 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 		}
 		problems = append(problems, Problem{Condition{"unreachable", SeverityWarning}, text})
 	}
+	reports := IndexReports(status)
+	for _, spare := range status.Spares {
+		server := Server{Name: spare.Name, Host: spare.Host, Report: reports[spare.Name]}
+		if paths, unformatted := server.listUnusableDisks(); len(paths) > 0 {
+			problems = append(problems, Problem{Condition{"spare", SeverityWarning}, fmt.Sprintf(
+				"the spare %s cannot use %s\nCheck that it is mounted on host %s, and restart %[1]s.%[4]s If the disk is broken, stop the spare and run:\nchainstore admin declare-lost server %[1]s",
+				spare.Name, joinNames(paths), spare.Host, server.formatUnformattedAdvice(unformatted))})
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {
 		problems = append(problems, Problem{Condition{"certificate", SeverityCritical}, fmt.Sprintf(
 			"the certificate of %s is unusable: %s. Check its clock, or run this and copy the new node.pem to its host:\nchainstore admin renew-certificates %s",

@@ -73,3 +73,13 @@ func TestFreeSpaceCountsEachFilesystemOnce(t *testing.T) {
 		t.Errorf("FreeBytes = %d, expected 607", actual)
 	}
 }
+
+func TestFailedDiskOfASpareIsAProblem(t *testing.T) {
+	status := client.Status{
+		Spares:  []client.MapServer{{Name: "s", Host: "h4"}},
+		Servers: []client.ServerStatus{{Name: "s", Disks: []protocol.DiskStatus{{ID: "1", Path: "/srv/1", State: protocol.DiskFailed}}}},
+	}
+	if actual := FindClusterProblems(status)[0].Text; !strings.HasPrefix(actual, "the spare s cannot use /srv/1") || !strings.HasSuffix(actual, "declare-lost server s") {
+		t.Errorf("problem = %q, expected the spare's disk and a remedy", actual)
+	}
+}

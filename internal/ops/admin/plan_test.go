@@ -158,6 +158,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 
 		{"replace", nil, replace(""), "s joins chain 0, which has 3 complete copies", ""},
 		{"replace without running spare", []fault{stopServer("s")}, replace(""), "", "none of the spares"},
+		{"replace with a spare without its disk", []fault{failDisk("s", true)}, replace("s"), "", "failed or missing disk"},
 		{"replace with other than a spare", nil, replace("x"), "", "add-spare"},
 
 		{"add spare", nil, addSpare("x"), "x is a spare", ""},

@@ -18,6 +18,7 @@ import (
 // dataDirectory is a locked directory with these entries:
 //
 //	name        the node's name, which keeps a node from resuming another's member
+//	name-copy   the same, in case name is damaged
 //	etcd/       etcd's data directory
 //	discarded/  a former etcd/ that is being deleted
 type dataDirectory struct {
@@ -41,17 +42,33 @@ func openDataDirectory(path, name string) (*dataDirectory, error) {
 	return directory, nil
 }
 
+// claim keeps name in two files, so that damage to one does not stop the node.
 func (d *dataDirectory) claim(name string) error {
-	path := filepath.Join(d.path, "name")
-	stored, err := os.ReadFile(path)
-	switch {
-	// Earlier releases did not sync the file, so a power loss may have left it empty or zeroed.
-	case errors.Is(err, fs.ErrNotExist), err == nil && len(bytes.Trim(stored, "\x00")) == 0:
-		return filesystem.WriteFileAtomically(filesystem.OS{}, path, []byte(name))
-	case err == nil && string(stored) != name:
-		return fmt.Errorf("directory %s belongs to registry node %q, not %q", d.path, stored, name)
+	var otherName []byte
+	var outdatedPaths []string
+	paths := []string{filepath.Join(d.path, "name"), filepath.Join(d.path, "name-copy")}
+	for _, path := range paths {
+		stored, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if string(stored) != name {
+			outdatedPaths = append(outdatedPaths, path)
+			// Earlier releases did not sync the file, so a power loss may have left it empty or zeroed.
+			if otherName == nil && len(bytes.Trim(stored, "\x00")) > 0 {
+				otherName = stored
+			}
+		}
 	}
-	return err
+	if otherName != nil && len(outdatedPaths) == len(paths) {
+		return fmt.Errorf("directory %s belongs to registry node %q, not %q", d.path, otherName, name)
+	}
+	for _, path := range outdatedPaths {
+		if err := filesystem.WriteFileAtomically(filesystem.OS{}, path, []byte(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *dataDirectory) close() { d.lock.Close() }

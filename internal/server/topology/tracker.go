@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 )
@@ -24,6 +25,7 @@ const RegistryTimeout = 1500 * time.Millisecond
 type Store interface {
 	PutClusterMap(version uint64, encoded []byte) error
 	DeclareDisksLost(ids []string) error
+	SetWaiverSource(listWaived func(epochNumber uint64) rangeset.Set)
 	// LoadRevocationList returns nil if it has no valid copy.
 	LoadRevocationList(name string) []byte
 	PutRevocationList(name string, encoded []byte) error
@@ -58,7 +60,15 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	t := &Tracker{Config: config, remotes: map[string]*Peer{}, lastComparison: config.Runtime.Now()}
 	t.snapshot.Store(&Snapshot{})
+	config.Store.SetWaiverSource(t.listWaivedRanges)
 	return t
+}
+
+func (t *Tracker) listWaivedRanges(epochNumber uint64) rangeset.Set {
+	if chain := t.Snapshot().Chain; chain != nil {
+		return chain.ListWaivedRanges(epochNumber)
+	}
+	return nil
 }
 
 // Snapshot returns the current topology.

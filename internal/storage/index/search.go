@@ -34,9 +34,39 @@ type Search struct {
 	VisibleLength func(cluster.EpochID) uint64
 	// ReadRun returns the verified bytes of a run that the catalog lists, or nil to skip the run.
 	ReadRun func(Run) ([]byte, error)
+	// ListWaived, unless nil, returns the lost ranges of a log whose proof was waived. The name, key or
+	// range of a record there may have been written again. The record then yields to that write, should a copy turn up.
+	ListWaived func(epochNumber uint64) rangeset.Set
 
 	entries []record.Entry
 	err     error
+}
+
+func (s *Search) isWaived(entry record.Entry) bool {
+	return s.ListWaived != nil && slices.ContainsFunc(s.ListWaived(entry.Location.Log.Number), entry.Location.Batch.Overlaps)
+}
+
+// comparePrecedence orders the records of one name or key: the first one counts.
+func (s *Search) comparePrecedence(a, b record.Entry) int {
+	order := compareLogOrder(a, b)
+	if order < 0 && s.isWaived(a) || order > 0 && s.isWaived(b) {
+		return -order
+	}
+	return order
+}
+
+// dropSuperseded removes each chunk of a waived range that a later one overlaps.
+func (s *Search) dropSuperseded() {
+	if !slices.ContainsFunc(s.entries, s.isWaived) {
+		return
+	}
+	slices.SortFunc(s.entries, func(a, b record.Entry) int { return compareLogOrder(b, a) })
+	var covered rangeset.Set
+	s.entries = slices.DeleteFunc(s.entries, func(entry record.Entry) bool {
+		isSuperseded := s.isWaived(entry) && slices.ContainsFunc(covered, entry.Range().Overlaps)
+		covered = covered.Add(entry.Range())
+		return isSuperseded
+	})
 }
 
 // AddBuilder searches an index in RAM.
@@ -61,7 +91,9 @@ func (s *Search) IsComplete() bool {
 		return false
 	}
 	for position := range s.entries {
-		covered = covered.Add(s.entries[position].Range())
+		if entry := s.entries[position]; !s.isWaived(entry) {
+			covered = covered.Add(entry.Range())
+		}
 	}
 	return covered.Contains(s.Query.Range)
 }
@@ -80,15 +112,17 @@ func (s *Search) selectPage() []record.Entry {
 	isSame := func(a, b record.Entry) bool { return compare(a, b) == 0 }
 	// Of the entries that are the same, the first in this order is kept.
 	switch s.Query.Kind {
+	case protocol.QueryChunks:
+		s.dropSuperseded()
 	case protocol.QueryRequest:
-		compare = compareLogOrder
+		compare = s.comparePrecedence
 	case protocol.QueryFiles:
 		compare = func(a, b record.Entry) int {
 			return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(b.Length, a.Length))
 		}
 		isSame = hasSameName
 	case protocol.QueryObjects, protocol.QueryObject:
-		compare = func(a, b record.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), compareLogOrder(a, b)) }
+		compare = func(a, b record.Entry) int { return cmp.Or(strings.Compare(a.Name, b.Name), s.comparePrecedence(a, b)) }
 		isSame = hasSameName
 	}
 	slices.SortStableFunc(s.entries, compare)
@@ -165,14 +199,19 @@ func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset
 	return entries
 }
 
-// addRanges passes over runs that are not wholly visible, because only those can
-// overlap a later visible run.
+// addRanges passes over runs that are not wholly visible or were waived, because only those can
+// overlap a later visible run. The latter do not count toward the page, since their entries may be dropped.
 func (s *Search) addRanges(from source, table table) {
 	bounds := s.Query.Range
 	limit := len(s.entries) + s.Query.Limit
 	from.visitRuns(table, s.Query.Name, bounds.Start, func(run Run) bool {
 		isVisible := run.LastBatchEnd <= s.VisibleLength(run.Log)
+		earlierCount := len(s.entries)
 		s.entries = s.appendVisible(s.entries, &run, bounds)
+		if slices.ContainsFunc(s.entries[earlierCount:], s.isWaived) {
+			limit += len(s.entries) - earlierCount
+			return s.err == nil
+		}
 		return s.err == nil && (!isVisible || run.Range.End < bounds.End && len(s.entries) < limit)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -55,5 +56,57 @@ func TestRepeatedRequestIDCostsOneVisitPerRunAndOnePage(t *testing.T) {
 	}
 	if entries, err := search.Finish(); err != nil || len(entries) != limit || entries[0].Offset != 0 || entries[limit-1].Offset != limit-1 {
 		t.Errorf("entries = %+v, %v; expected the first %d", entries, err, limit)
+	}
+}
+
+func TestRestoredRecordYieldsToALaterWrite(t *testing.T) {
+	const lostEpoch, laterEpoch = 1, 2
+	key := record.Digest{1}
+	indexEpoch := func(epoch uint64, records ...record.Record) *Builder {
+		var items []batch.Item
+		for _, r := range records {
+			items = append(items, batch.Item{Payload: make([]byte, r.Length), Record: r})
+		}
+		b, _ := batch.Build(batch.Header{Log: cluster.EpochID{Number: epoch}}, items)
+		builder := NewBuilder(b.Log, 0)
+		builder.Add(b)
+		return builder
+	}
+	newChunk := func(offset, length uint64) record.Record {
+		return record.Record{Kind: record.KindWrite, Name: "a/file", Offset: offset, Length: length}
+	}
+	object := record.Record{Kind: record.KindObject, Name: "object", Length: 1}
+	keyed := record.Record{Kind: record.KindAppend, Name: "b/file", Length: 1, Key: key}
+	builders := []*Builder{indexEpoch(lostEpoch, object, keyed, newChunk(0, 10), newChunk(30, 10)), indexEpoch(laterEpoch, object, keyed, newChunk(5, 10))}
+	for _, testCase := range []struct {
+		query    protocol.Query
+		expected []uint64
+	}{
+		{protocol.Query{Kind: protocol.QueryObject, Name: "object", Limit: 1}, []uint64{laterEpoch}},
+		{protocol.Query{Kind: protocol.QueryObjects, Limit: 9}, []uint64{laterEpoch}},
+		{protocol.Query{Kind: protocol.QueryRequest, Key: key, Limit: 1}, []uint64{laterEpoch}},
+		{protocol.Query{Kind: protocol.QueryChunks, Name: "a/file", Range: rangeset.Range{Start: 5, End: 10}, Limit: 1}, []uint64{laterEpoch}},
+		{protocol.Query{Kind: protocol.QueryChunks, Name: "a/file", Range: everyOffset, Limit: 2}, []uint64{laterEpoch, lostEpoch}},
+	} {
+		search := Search{
+			Query:         testCase.query,
+			VisibleLength: func(cluster.EpochID) uint64 { return math.MaxUint64 },
+			ListWaived: func(epochNumber uint64) rangeset.Set {
+				return map[uint64]rangeset.Set{lostEpoch: {everyOffset}}[epochNumber]
+			},
+		}
+		for _, builder := range builders {
+			if !search.IsComplete() {
+				search.AddBuilder(builder)
+			}
+		}
+		entries, err := search.Finish()
+		var actual []uint64
+		for _, entry := range entries {
+			actual = append(actual, entry.Location.Log.Number)
+		}
+		if err != nil || !slices.Equal(actual, testCase.expected) {
+			t.Errorf("%+v: epochs = %v, %v; expected %v", testCase.query, actual, err, testCase.expected)
+		}
 	}
 }
