@@ -93,13 +93,13 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // receipt before the call, and never a blob without those that its writer had stored
 // before sending it. If the clocks agree, that holds for the blobs of all writers, also across
 // ResumeFrom. It fails if any chain is unreadable. A Blob has the location and time of its
-// earliest copy, which may differ from its receipt.
+// earliest copy, which may differ from its receipt. With Follow, a writer's concurrent appends may come in commit order.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
-// an object's name, or if the first release stored that object's blobs under it.
+// an object's name, or if b6cd9d4 or an earlier release stored that object's blobs under it.
 //
 // Cat sorts the list of stored blobs before it returns the first. Above 262,144 blobs
-// it does so in os.TempDir, with about 160 bytes for each.
+// it does so in os.TempDir, with about 160 bytes for each, 150 per writer and 300 per key.
 func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) iter.Seq2[Blob, error] {
 	settings := catOptions{memoryBlobs: catMemoryBlobs, depth: catDepth}
 	for _, option := range options {

@@ -15,7 +15,7 @@ import (
 
 type syncCommands struct {
 	Sync    syncCommand    `cmd:"" group:"Named objects" help:"Store a directory that an instrument may still be writing."`
-	Compare compareCommand `cmd:"" group:"Named objects" help:"Exit with 0 only if every local file is stored under its name and readable with the same bytes."`
+	Compare compareCommand `cmd:"" group:"Named objects" help:"Exit with 0 only if every selected local file is stored under its name and readable with the same bytes."`
 }
 
 // directoryFlags are what sync and compare share.
