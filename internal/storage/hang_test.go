@@ -1,14 +1,20 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -91,6 +97,103 @@ func TestFormatSkipsOnlyTheBareMountPointOfALostDisk(t *testing.T) {
 				m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
 			} else if !errors.Is(err, syscall.EACCES) {
 				m.t.Errorf("error = %v, expected EACCES", err)
+			}
+		})
+	}
+}
+
+// hangAtOperation blocks the first disk that runs trigger on a path with substring, from then until release is called.
+func (m *machine) hangAtOperation(trigger memoryfilesystem.Operation, substring string) (release func()) {
+	released := make(chan struct{})
+	var hungDirectory atomic.Pointer[string]
+	m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+		if operation == trigger && strings.Contains(path, substring) {
+			hungDirectory.CompareAndSwap(nil, new(path[:len(firstDirectory)]))
+		}
+		if directory := hungDirectory.Load(); directory != nil && strings.HasPrefix(path, *directory) {
+			<-released
+		}
+		return nil
+	})
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func TestWritesAndRepairContinueBesideAHungLogDisk(t *testing.T) {
+	for _, testCase := range []struct {
+		operation memoryfilesystem.Operation
+		substring string
+	}{
+		{memoryfilesystem.OperationCreate, ".log"},
+		{memoryfilesystem.OperationWrite, ".log"},
+		{memoryfilesystem.OperationSync, ".log"},
+		{memoryfilesystem.OperationSync, ".idx"},
+		{memoryfilesystem.OperationSync, "catalog-"},
+		{memoryfilesystem.OperationRead, ".log"},
+		{memoryfilesystem.OperationWrite, ".log.tmp"},
+	} {
+		t.Run(string(testCase.operation)+testCase.substring, func(t *testing.T) {
+			runMachine(t, 2, func(m *machine) {
+				expected, earlier := m.startWithLog()
+				live := expected.addLog(40, 0)
+				m.disks.Truncate(m.findFiles(`\.log$`)[0], 1)
+				release := m.hangAtOperation(testCase.operation, testCase.substring)
+				defer release()
+				timer := time.AfterFunc(2*time.Minute, release)
+				for _, b := range live.batches {
+					// The caller reuses its buffer, which the late write must not see.
+					copied := *b
+					copied.Bytes = buffer.Copy(b.Bytes).Bytes
+					m.check(m.Write([]*batch.Batch{&copied}))
+					copy(copied.Bytes, "reused buffer")
+				}
+				m.CloseSegments(live.id)
+				m.ReportDamage(earlier.id, earlier.batches[0].Range())
+				_ = m.Restore(diskqueue.Repair, earlier.id, earlier.batches[0].Range(), newFetch(earlier.data)) // It may fail with the disk.
+				time.Sleep(20 * time.Second)
+				if m.Health().HasAllDisks {
+					m.t.Errorf("disks = %+v, expected a failed one", m.Health().Disks)
+				}
+				m.repairLog(earlier)
+				m.repairLog(live)
+				m.checkComplete(expected)
+				if !timer.Stop() {
+					m.t.Error("a write or the repair waited for the hung disk")
+				}
+				release()
+				waitForBackgroundTasks()
+				m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+				for _, path := range m.findFiles(`\.log$`) {
+					if bytes.Contains(m.disks.Content(path), []byte("reused buffer")) {
+						m.t.Errorf("%s has the later content of a buffer", path)
+					}
+				}
+				m.checkComplete(expected)
+				m.restart()
+				m.repairLog(earlier) // Recovery may have adopted the truncated file.
+				m.checkComplete(expected)
+			})
+		})
+	}
+}
+
+func TestReadsInFlightEndWhenTheirLogDiskHangs(t *testing.T) {
+	for _, class := range []diskqueue.Class{diskqueue.Live, diskqueue.SmallRead, diskqueue.Repair} {
+		runMachine(t, 2, func(m *machine) {
+			_, log := m.startWithLog()
+			m.restart()
+			release := m.hangAtOperation(memoryfilesystem.OperationRead, ".log")
+			defer release()
+			timer := time.AfterFunc(time.Minute, release)
+			defer timer.Stop()
+			destination := make([]byte, batch.Alignment)
+			if err := m.ReadAt(diskqueue.Requester{Class: class}, log.id, 0, destination); !errors.Is(err, diskqueue.ErrStalled) {
+				m.t.Fatalf("class=%v: error = %v, expected %v", class, err, diskqueue.ErrStalled)
+			}
+			release()
+			waitForBackgroundTasks()
+			m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+			if damaged := m.State(log.id).Damaged; len(damaged) > 0 || !bytes.Equal(destination, make([]byte, batch.Alignment)) {
+				m.t.Errorf("class=%v: damaged = %v, expected no damage and an unchanged destination", class, damaged)
 			}
 		})
 	}

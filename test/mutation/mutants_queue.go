@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		{"storage/diskqueue/queue.go", "stallTimeout = 2 * time.Second", "stallTimeout = time.Hour"},
 	}},
 	{"R18", "A hung queue does not fail its disk", nameScript("TestR18ReadsOfAHungDiskGoToAPeer"), []edit{
-		{"storage/disk/monitor.go", "max(d.stalledTickCount, d.hungQueueTickCount)", "d.stalledTickCount"},
+		{"storage/disk/monitor.go", "max(d.stalledTickCount, d.hungQueueTickCount, d.readTickCount)", "d.stalledTickCount"},
 	}},
 	{"R18", "A refused read marks its batch as damaged", nameScript("TestR18ReadsOfAHungDiskGoToAPeer"), []edit{
 		{"server/lookup/payload.go", "!disk.IsInconclusive(readError)", "!disk.IsInconclusive(nil)"},

@@ -60,16 +60,18 @@ func (h *Handle) Release() {
 // NewIterator is that of Catalog. The caller passes a read that fails to Suspect.
 func (h *Handle) NewIterator() (index.Iterator, error) { return h.catalog.NewIterator() }
 
-// Insert is that of Catalog. An error can fail h.
+// Insert is that of Catalog. An error can fail h, and rows may then still be in use.
 func (h *Handle) Insert(rows iter.Seq2[[]byte, []byte]) error {
 	if h.IsFailed() {
 		return ErrNotReady
 	}
-	return h.checkError(h.catalog.Insert(rows))
+	return h.checkError(filesystem.RunDetached(h.disk.Queue, func() error { return h.catalog.Insert(rows) }))
 }
 
 // Sync is that of Catalog. An error can fail h.
-func (h *Handle) Sync() error { return h.checkError(h.catalog.Sync()) }
+func (h *Handle) Sync() error {
+	return h.checkError(filesystem.RunDetached(h.disk.Queue, h.catalog.Sync))
+}
 
 // Suspect repeats a failed read in the background, and fails h if the error lasts.
 func (h *Handle) Suspect(read func() error) {

@@ -253,6 +253,7 @@ func (m *Manager) discard(handle *Handle) {
 	m.withMutex(func() {
 		m.released.WaitUntil(m.config.Runtime, &m.mutex, platform.NoTimeout, func() bool { return handle.userCount == 0 })
 	})
+	handle.disk.Queue.WaitForAbandonedCalls()
 	if err := errors.Join(handle.catalog.Close(), handle.disk.FileSystem.Remove(handle.Directory)); err != nil {
 		m.config.Logger.Warn("discarding a catalog failed", "path", handle.Directory, "error", err)
 	}

@@ -54,8 +54,8 @@ type Disk struct {
 	spaceSince  time.Time
 	// writeCount writes or calls of RunOnDisks are in progress, and none has ended for stalledTickCount intervals.
 	writeCount, stalledTickCount int
-	// hungQueueTickCount is the number of intervals for which Queue has been hung.
-	hungQueueTickCount int
+	// hungQueueTickCount is the number of intervals for which Queue has been hung, and readTickCount the age of its oldest read.
+	hungQueueTickCount, readTickCount int
 	// failureCount is the number of consecutive failed writes.
 	failureCount           int
 	isActive, isInspecting bool
@@ -78,7 +78,12 @@ func (s *Set) newDisk(known knownDisk) *Disk {
 		ID: known.ID, Path: known.Path, IsArchive: s.isArchivePath(known.Path), Queue: diskqueue.New(s.runtime), set: s,
 		wakeup: s.runtime.NewSignal(), isLost: known.IsLost,
 	}
-	d.FileSystem = guardedFileSystem{s.config.FileSystem, d}
+	fileSystem := s.config.FileSystem
+	// A server's only log disk is never declared hung.
+	if d.IsArchive || len(s.config.Directories) > 1 {
+		fileSystem = d.Queue.Detach(fileSystem)
+	}
+	d.FileSystem = guardedFileSystem{fileSystem, d}
 	if d.IsArchive {
 		d.Queue.MarkArchive()
 	} else if s.HasArchive() {

@@ -55,7 +55,7 @@ func (d *Disk) beginOperation(allocatedBytes uint64) {
 func (d *Disk) endOperation() {
 	d.writeCount--
 	d.stalledTickCount = 0
-	d.isHung = false
+	d.isHung = d.isHung && d.Queue.HasAbandonedCalls()
 }
 
 func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
@@ -94,8 +94,10 @@ func (s *Set) failDisk(d *Disk, cause error) {
 	}
 }
 
-// isStalled reports whether d has operations and has completed none for hangTickCount intervals. It needs the mutex.
-func (d *Disk) isStalled() bool { return max(d.stalledTickCount, d.hungQueueTickCount) > hangTickCount }
+// isStalled reports whether d has operations and has completed none, or one read has lasted, for hangTickCount intervals. It needs the mutex.
+func (d *Disk) isStalled() bool {
+	return max(d.stalledTickCount, d.hungQueueTickCount, d.readTickCount) > hangTickCount
+}
 
 // monitorDisk inspects d, detects hung operations and probes a failing disk.
 func (s *Set) monitorDisk(d *Disk) {
@@ -103,6 +105,7 @@ func (s *Set) monitorDisk(d *Disk) {
 		var isIdle bool
 		isQueueHung := d.Queue.Status().IsHung
 		s.changeState(func() {
+			d.readTickCount = d.Queue.TickReads()
 			d.hungQueueTickCount++
 			if !isQueueHung {
 				d.hungQueueTickCount = 0
@@ -115,11 +118,14 @@ func (s *Set) monitorDisk(d *Disk) {
 				d.isHung = d.isFailed
 				s.changed.Broadcast()
 			}
+			if d.isStalled() && d.isHung {
+				d.Queue.AbandonCalls()
+			}
 			isFailing := d.isFailed || d.failureCount > 0
 			if isFailing && d.writeCount == 0 && !isQueueHung && tickCount%probeTickCount == 0 {
 				s.tasks.Start(func() { _ = s.probeDisk(d) }) // TrackWrite records the result.
 			}
-			isIdle = !d.isActive && !isQueueHung && d.writeCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
+			isIdle = !d.isActive && !isQueueHung && d.writeCount == 0 && d.readTickCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
 			d.isActive = false
 		})
 		if isIdle {
@@ -199,7 +205,7 @@ func (s *Set) probeDisk(d *Disk) error {
 		return fmt.Errorf("probe disk %s: %w", d.ID, err)
 	}
 	s.changeState(func() {
-		if d.isFailed {
+		if d.isFailed && !d.isHung {
 			s.logger.Info("disk recovered", "disk", d.ID, "path", d.Path)
 			d.isFailed = false
 			s.notifyOwner(s.config.Owner.OnChange, d)

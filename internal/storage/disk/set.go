@@ -1,7 +1,7 @@
 // Package disk manages a server's data directories: their identity, mounts, space,
 // reserves and health, and the choice of a disk for a new file.
 //
-// Lock order: Set.identityLock, Disk.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex.
+// Lock order: Set.identityLock, Disk.identityLock or Disk.probeLock, Disk.reserveLock, Owner.Mutex, Set.mutex, the mutex of Disk.Queue.
 package disk
 
 import (
@@ -102,6 +102,7 @@ func (s *Set) Stop() {
 // Close unlocks the directories. Every task must have ended.
 func (s *Set) Close() (err error) {
 	for _, d := range s.listDisks((*Disk).isPresent) {
+		d.Queue.WaitForAbandonedCalls() // They must not overlap the next owner of the directory.
 		err = errors.Join(err, d.lock.Close())
 	}
 	return err

@@ -8,9 +8,8 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 )
 
-// A task cannot leave a system call. A hung log disk ends the server's membership, which
-// frees the requests that wait for it. A hung archive disk must not, so there a request's
-// operations run on other tasks, and use none of its memory.
+// A task cannot leave a system call. So that a client's read can turn to a peer when a disk
+// stalls, its operations run on other tasks, and use none of its memory.
 
 // lookupCaller stands for the server's own reads on behalf of a request, such as an append's lookups.
 var lookupCaller = admission.Caller{Cancellation: &admission.Cancellation{}}
@@ -30,8 +29,6 @@ func (q *Queue) adaptRequester(requester Requester) Requester {
 	return requester
 }
 
-func (q *Queue) isDetached(o *operation) bool { return o.isRefusable() && q.isArchive.Load() }
-
 // runDetachable is run, except that it may return a refusal while execute still runs. It
 // then calls discard, once execute has returned or if it never starts.
 func (q *Queue) runDetachable(o *operation, execute func() error, discard func()) error {
@@ -39,7 +36,7 @@ func (q *Queue) runDetachable(o *operation, execute func() error, discard func()
 		discard()
 		return err
 	}
-	if !q.isDetached(o) {
+	if !o.isRefusable() {
 		defer q.complete(o)
 		return execute()
 	}
@@ -98,7 +95,7 @@ func (q *Queue) readTurn(o *operation, file filesystem.File, destination []byte,
 		}
 		return err
 	}
-	if !q.isDetached(o) {
+	if !o.isRefusable() {
 		err := q.run(o, read)
 		return count, err
 	}

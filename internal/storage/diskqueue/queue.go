@@ -113,12 +113,13 @@ type operation struct {
 
 // Queue is the scheduler of one disk. It is safe for concurrent use.
 type Queue struct {
-	runtime   platform.Runtime
-	isArchive atomic.Bool
+	runtime                  platform.Runtime
+	isArchive, detachesCalls atomic.Bool
 
 	mutex   sync.Mutex
 	waiting fairQueue
 	device  deviceModel
+	calls   callTable
 	// liveCount operations of class Live are in the device, and activeCount others that cost activeCost.
 	liveCount, activeCount int
 	activeCost             cost

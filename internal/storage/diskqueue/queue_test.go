@@ -236,6 +236,26 @@ func TestSlowDiskTakesOneClientAtATime(t *testing.T) {
 	})
 }
 
+func TestClientLeavesAHungFastLogDisk(t *testing.T) {
+	runFixture(t, timeddisk.SSD, func(f *fixture) {
+		file := f.openFile("/segment", 0)
+		for range 200 {
+			f.expectNoError(f.readRandom(newRequester(diskqueue.SmallRead), file, pageBytes))
+		}
+		if f.queue.Status().IsSeekLimited {
+			t.Error("the disk was not measured as fast")
+		}
+		f.disk.IsHung = true
+		f.process.Go(func() {
+			f.scheduler.Sleep(3 * time.Second)
+			f.disk.IsHung = false
+		})
+		if err := f.readRandom(newRequester(diskqueue.SmallRead), file, pageBytes); !errors.Is(err, diskqueue.ErrStalled) {
+			t.Errorf("error = %v, expected %v", err, diskqueue.ErrStalled)
+		}
+	})
+}
+
 func TestLookupLeavesAHungArchiveDisk(t *testing.T) {
 	for _, flags := range []filesystem.Flags{0, filesystem.Direct} {
 		for _, model := range []timeddisk.Model{timeddisk.HardDisk, timeddisk.SSD} {

@@ -16,7 +16,7 @@ type queuedFS struct {
 }
 
 func (f queuedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(path, options...)
+	file, err := filesystem.OpenDetached(f.queue.RunRead, func() (vfs.File, error) { return f.FS.Open(path, options...) })
 	if err != nil || !isTable(path) {
 		return file, err
 	}
@@ -61,7 +61,7 @@ func (t queuedTable) ReadAt(destination []byte, offset int64) (count int, err er
 		return len(destination), nil
 	}
 	err = t.queue.Run(diskqueue.Requester{Class: diskqueue.SmallRead}, len(destination), func() (err error) {
-		count, err = t.File.ReadAt(destination, offset)
+		count, err = filesystem.ReadDetached(t.queue, destination, func(private []byte) (int, error) { return t.File.ReadAt(private, offset) })
 		return err
 	})
 	return count, err
