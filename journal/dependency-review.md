@@ -29,6 +29,4 @@ The last column says whether the source was open during the review. The other ro
 
 ## Open
 
-- On a server with one disk, a write's completion can still wait for another call on that disk. If that call waits for `fsfreeze`, which waits
-  for the write, the filesystem would hang on a kernel that ends the write only on the submitting thread. Not reproduced. Drain a host before a snapshot.
 - Without `--marker`, `sync` names the first settled version of a file. If its writer reopens it later, that name keeps the shorter content.

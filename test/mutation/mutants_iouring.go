@@ -13,7 +13,7 @@ var _ = registerMutants([]mutant{
 	{"R1", "An overwrite through io_uring is not synced", testID{"internal/base/filesystem", "TestWriteAndSyncLeavesNoDirtyPage"}, []edit{
 		{"base/filesystem/os_direct.go", "offset, unix.RWF_DSYNC)", "offset, 0)"},
 	}},
-	{"R18", "A server with several disks writes through io_uring", testID{"internal/base/filesystem", "TestWriteAndSyncReturnsWhileOtherThreadsAreBlocked"}, []edit{
-		{"base/filesystem/os_direct.go", "!f.mayUseRing || ", ""},
+	{"R18", "The thread that submitted a write runs other tasks", testID{"internal/base/filesystem", "TestWriteAndSyncReturnsWhileOtherThreadsAreBlocked"}, []edit{
+		{"base/iouring/operation_linux.go", "runtime.LockOSThread()", ""},
 	}},
 })

@@ -23,8 +23,7 @@ const (
 
 // OS is the FileSystem of a Linux process.
 type OS struct {
-	// HasOneDisk allows writes through io_uring. The kernel completes such a write on the thread that submitted
-	// it. That thread runs other tasks meanwhile, so one of them could make the write wait for a hung disk.
+	// HasOneDisk allows writes through io_uring.
 	HasOneDisk bool
 }
 

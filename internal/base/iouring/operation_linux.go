@@ -80,6 +80,9 @@ func RunInOrder(operations []Operation) {
 		return
 	}
 	defer releaseRing(r)
+	// The kernel completes an operation on the thread that submitted it, so no other goroutine may block that thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	count, err := r.submit(operations)
 	recordRefusal(err)
 	r.collectResults(operations[:count])
