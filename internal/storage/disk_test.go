@@ -330,3 +330,23 @@ func TestOnlyLogDiskIsReportedAsFailedUntilItWorks(t *testing.T) {
 		})
 	}
 }
+
+func TestDiskThatAnotherProgramKeepsFullStoresManyProjections(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		m.config.ReserveBytes = 8 << 20
+		m.start()
+		for number := range uint64(200) {
+			m.disks.SetCapacity(firstDirectory, m.disks.UsedBytes(firstDirectory))
+			m.check(errors.Join(m.Probe(), m.PutProjection(number+1, []byte("projection"))))
+		}
+		m.disks.SetCapacity(firstDirectory, 0)
+		waitForBackgroundTasks()
+		var actual uint64
+		for _, path := range m.findFiles("reserve-") {
+			actual += m.disks.UsedBytes(path)
+		}
+		if expected := m.config.ReserveBytes / 4; actual != expected {
+			m.t.Errorf("metadata reserves have %d bytes, expected %d", actual, expected)
+		}
+	})
+}

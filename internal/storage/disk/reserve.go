@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -12,22 +13,24 @@ import (
 )
 
 // A program that fills a disk also takes the space that deleting the main reserve frees.
-// Metadata reserves are therefore deleted one at a time, each just before a projection or
-// a cluster map is written, so that epochs can still change.
+// Metadata reserves are therefore shortened only by what a projection or a cluster map
+// needs, just before that is written, so that epochs can still change.
 const (
 	mainReserveName       = "ballast"
 	metadataReservePrefix = "reserve-"
 	metadataReserveCount  = 16
+	// minReleasedBytes is one block of the usual filesystems.
+	minReleasedBytes = 4096
 )
 
-// createReserveFiles creates the main reserve and the missing metadata reserves.
+// createReserveFiles creates the main reserve and the missing or shortened metadata reserves.
 func (d *Disk) createReserveFiles() {
 	d.reserveLock.Acquire(d.set.runtime)
 	defer d.reserveLock.Release()
-	existing := d.listMetadataReserves()
+	sizeBytes := d.set.config.ReserveBytes / 4 / metadataReserveCount
 	for number := range metadataReserveCount {
 		name := fmt.Sprintf("%s%02d", metadataReservePrefix, number)
-		if !slices.Contains(existing, name) && d.allocateFile(name, d.set.config.ReserveBytes/4/metadataReserveCount) != nil {
+		if d.measureReserve(name) < sizeBytes && d.allocateFile(name, sizeBytes) != nil {
 			return
 		}
 	}
@@ -47,6 +50,31 @@ func (d *Disk) allocateFile(name string, sizeBytes uint64) error {
 	}
 	defer file.Close()
 	return file.Allocate(int64(sizeBytes))
+}
+
+// measureReserve returns 0 for a file that is absent or unreadable.
+func (d *Disk) measureReserve(name string) uint64 {
+	file, err := d.FileSystem.Open(filepath.Join(d.Path, name), 0)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	sizeBytes, _ := file.Size() // It is 0 after an error.
+	return uint64(sizeBytes)
+}
+
+// shortenReserve frees releasedBytes of the file called name. It deletes one that is no longer, or cannot be truncated.
+func (d *Disk) shortenReserve(name string, releasedBytes uint64) error {
+	d.reserveLock.Acquire(d.set.runtime)
+	defer d.reserveLock.Release()
+	path := filepath.Join(d.Path, name)
+	if sizeBytes := d.measureReserve(name); sizeBytes > releasedBytes {
+		file, err := d.FileSystem.Open(path, filesystem.Update)
+		if err == nil && errors.Join(file.Truncate(int64(sizeBytes-releasedBytes)), file.Close()) == nil {
+			return nil
+		}
+	}
+	return d.FileSystem.Remove(path)
 }
 
 func (d *Disk) listMetadataReserves() []string {
@@ -80,15 +108,15 @@ func (d *Disk) writeWithMainReserve(write func() error) error {
 	})
 }
 
-// WriteWithAllReserves is writeWithMainReserve that then deletes metadata reserves until write has space.
+// WriteWithAllReserves is writeWithMainReserve that then shortens the metadata reserves until write has space.
 func (d *Disk) WriteWithAllReserves(write func() error) error {
 	err := d.writeWithMainReserve(write)
-	for filesystem.IsNoSpace(err) {
+	for releasedBytes := uint64(minReleasedBytes); filesystem.IsNoSpace(err); releasedBytes = min(2*releasedBytes, max(d.set.config.ReserveBytes, minReleasedBytes)) {
 		names := d.listMetadataReserves()
-		if len(names) == 0 || d.FileSystem.Remove(filepath.Join(d.Path, names[0])) != nil {
+		if len(names) == 0 || d.shortenReserve(names[0], releasedBytes) != nil {
 			break
 		}
-		d.set.logger.Warn("released a metadata reserve of a full disk", "disk", d.ID, "path", d.Path, "remaining_count", len(names)-1)
+		d.set.logger.Warn("released a metadata reserve of a full disk", "disk", d.ID, "path", d.Path, "released_bytes", releasedBytes, "file_count", len(names))
 		err = d.TrackWrite(diskqueue.Live, 0, write)
 	}
 	return err
