@@ -36,6 +36,16 @@ type Health struct {
 	ChecksumErrors uint64
 	// RemovedExtentCount increases whenever a catalog rebuild shrinks LogState.Indexed, even briefly.
 	RemovedExtentCount uint64
+
+	// hasArchive is true if archive disks are configured. archiveHeadroomBytes is the most that one of them takes.
+	hasArchive                             bool
+	archiveHeadroomBytes, logHeadroomBytes uint64
+}
+
+// CanTakeArchived reports whether repair may copy a range that peers have in a pack of packBytes, on a server that lacks missingBytes.
+// Log disks replace the archive only if all that fits in half of their free space: a part would complete nothing, and appends need the rest.
+func (h *Health) CanTakeArchived(packBytes, missingBytes uint64) bool {
+	return !h.hasArchive || packBytes <= h.archiveHeadroomBytes || missingBytes <= h.logHeadroomBytes/2
 }
 
 // Health does no I/O.
@@ -53,6 +63,8 @@ func (s *Store) Health() Health {
 		return file.Disk.IsLost() || s.ensureTable(file.Log).Indexed.Contains(file.PackID().Range)
 	})
 	health.HasUninstalledPack = len(s.receivedPacks) > 0
+	health.hasArchive, health.archiveHeadroomBytes = s.disks.HasArchive(), s.disks.MeasureArchiveHeadroom()
+	health.logHeadroomBytes, _ = s.disks.MeasureLogSpace()
 	s.applyArchiveSpace(&health)
 	return health
 }

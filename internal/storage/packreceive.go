@@ -50,15 +50,17 @@ type incomingPack struct {
 func (s *Store) CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	hasSpace := len(s.disks.ListArchive(id.Length())) > 0 || s.canKeepPacksOnLogDisks(id.Length())
 	for _, e := range s.logs[id.Log].listExtentsIn(id.Range) {
 		if e.isPack {
-			return nil, e.Range == id.Range
+			// A pack on a usable disk is repaired in place.
+			return nil, e.Range == id.Range && (e.segment.Disk.IsUsable() || hasSpace || !s.disks.HasArchive())
 		}
 		if !e.segment.Disk.IsUsable() || e.needsRestoredIndex || len(e.damaged) > 0 && !id.Contains(e.Range) {
 			obstacles = obstacles.Add(e.Range)
 		}
 	}
-	return obstacles, len(s.disks.ListArchive(id.Length())) > 0 || s.canKeepPacksOnLogDisks(id.Length())
+	return obstacles, hasSpace
 }
 
 // ReceivePack makes the store hold the pack id, whose batches are committed. If it has that pack, it fetches

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -217,4 +218,39 @@ func TestNewPackIsCopiedWhileEarlierBatchesAreStillInTransfer(t *testing.T) {
 		s.sleep(1500 * time.Millisecond)
 		expectEqual(s, "c holds the last payload", s.c.holdsPayload(formatMarker(10)), true)
 	})
+}
+
+func TestServerWithoutAWorkingArchiveDiskFetchesNoPackUnlessAllFit(t *testing.T) {
+	t.Parallel()
+	for _, hasCatalog := range []bool{false, true} {
+		runScript(t, func(s *script) {
+			s.addArchiveDisks(testPackBytes, s.a, s.b)
+			s.c.restartWithArchiveDirectories(archiveDirectories[:1])
+			s.waitForMembers(s.machines...)
+			s.appendNumbered(1, 30)
+			s.archiveEverything()
+			s.c.kill()
+			archive := s.c.disks.Snapshot(archiveDirectories[0])
+			s.c.disks.Delete(archiveDirectories[0])
+			for _, path := range s.c.disks.ListFiles(dataDirectory) {
+				if !hasCatalog && strings.Contains(path, "catalog-") {
+					s.c.disks.Delete(filepath.Dir(path))
+				}
+			}
+			for _, directory := range diskDirectories {
+				s.c.disks.SetCapacity(directory, 2*testPackBytes)
+			}
+			s.waitForMembers(s.a, s.b)
+			s.appendBlob("unarchived")
+			fetches := s.c.recordFetches()
+			s.c.start()
+			s.waitForMembers(s.machines...)
+			s.sleep(2 * time.Second)
+			expectEqual(s, "c has the unarchived blob", s.c.holdsPayload("unarchived"), true)
+			expectEqual(s, "fetched archived bytes", fetches.packBytes > 0 || fetches.batchBytes > numberedPayloadBytes, false)
+
+			s.c.disks.Restore(archiveDirectories[0], archive)
+			s.waitUntilComplete(s.c)
+		})
+	}
 }

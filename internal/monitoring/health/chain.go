@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
@@ -244,15 +245,24 @@ func describeLowSpace(c *Chain) []string {
 
 const stalledRepairAdvice = "\nIf that lasts, start every server of the chain. Then list what no server has:\nchainstore verify"
 
+// lacksArchiveSpace reports whether the server archives, and has no healthy disk for that.
+func (s *Server) lacksArchiveSpace() bool {
+	isHealthyArchive := func(disk protocol.DiskStatus) bool { return disk.IsArchive && disk.State == protocol.DiskHealthy }
+	return s.Report != nil && s.Report.UnarchivedBytes != nil && !slices.ContainsFunc(s.Report.Disks, isHealthyArchive)
+}
+
 func describeRepair(c *Chain) (texts []string) {
 	isStalled := false
 	for _, member := range c.Servers {
 		text := member.Name + " is repairing"
 		if member.MissingBytes != nil && *member.MissingBytes > 0 {
 			text += fmt.Sprintf(", %s of %s missing", humanize.Bytes(*member.MissingBytes), humanize.Bytes(c.StoredBytes))
-			if c.RepairSeconds != nil {
+			switch {
+			case c.RepairSeconds != nil:
 				text += ", about " + FormatSeconds(*c.RepairSeconds) + " left"
-			} else {
+			case member.lacksArchiveSpace():
+				text += ", and waits for an archive disk with free space on host " + member.Host
+			default:
 				text += ", no progress now, so the time left is unknown"
 				isStalled = true
 			}

@@ -95,3 +95,14 @@ func TestAdviceNamesTheSafeActionAndTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledRepairNamesTheMissingArchiveDisk(t *testing.T) {
+	for state, expected := range map[protocol.DiskState]bool{protocol.DiskHealthy: false, protocol.DiskFull: true, protocol.DiskMissing: true} {
+		member := Server{Report: &client.ServerStatus{UnarchivedBytes: new(uint64(0)), Disks: []protocol.DiskStatus{{IsArchive: true, State: state}}}}
+		member.MissingBytes = new(uint64(1))
+		actual := describeRepair(&Chain{Servers: []Server{member}})[0]
+		if strings.Contains(actual, "waits for an archive disk") != expected {
+			t.Errorf("state=%s: text = %q, expected names_archive_disk=%t", state, actual, expected)
+		}
+	}
+}

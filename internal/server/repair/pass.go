@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -46,6 +48,8 @@ type pass struct {
 	attemptedPacks, attemptedRanges, listedAgain map[cluster.EpochID]rangeset.Set
 	hasNoPacks                                   map[*topology.Peer]bool
 	hasProgress                                  bool
+	// postponedBytes wait for an archive disk with space.
+	postponedBytes uint64
 	// err is a local failure. No job for batches starts after it.
 	err error
 
@@ -77,6 +81,10 @@ func (r *Repairer) runPass(pacer *pacer, listMissing func() []missingLog) (hasPr
 			}
 		}
 		if len(p.running) == 0 {
+			// A caller that waits for the pass reports what is still missing.
+			if p.postponedBytes > 0 && pacer != nil {
+				p.err = errors.Join(p.err, fmt.Errorf("%d archived bytes wait for an archive disk: %w", p.postponedBytes, storage.ErrNoSpace))
+			}
 			return p.hasProgress, p.err
 		}
 		p.jobEnded.Wait(context.Background(), planInterval)

@@ -51,7 +51,15 @@ func (p *pass) planJobs(missing []missingLog) (jobs []*job) {
 		if len(jobs) >= maxPlannedJobs {
 			break
 		}
-		jobs = append(jobs, p.planLog(log)...)
+		// One listing covers only some packs, so those that are postponed must not hide what follows them.
+		for {
+			postponedBytes := p.postponedBytes
+			planned := p.planLog(log)
+			jobs = append(jobs, planned...)
+			if len(planned) > 0 || p.postponedBytes == postponedBytes {
+				break
+			}
+		}
 	}
 	return jobs
 }
@@ -75,6 +83,8 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 	offers, listedEnd := p.listOffers(log.id, pending)
 	pending = pending.Intersect(rangeset.Set{{End: listedEnd}})
 	refused := pending.Intersect(p.attemptedRanges[log.id]).Subtract(yielding)
+	health := p.Store.Health()
+	missingBytes := p.FindDeficit(p.Epochs.View()).MissingBytes
 	for _, offer := range offers {
 		offered := rangeset.Set{offer.Range}
 		needed := pending.Intersect(offered)
@@ -83,6 +93,12 @@ func (p *pass) planLog(log missingLog) (jobs []*job) {
 		obstacles, isAcceptable := p.Store.CheckPack(id)
 		_, isLocal := p.Store.FindPack(log.id, offer.Start)
 		isWorthwhile := isAcceptable && offer.End <= log.visibleLength && (isLocal || needed.Length()*packSpeedup >= offer.Length())
+		if !isLocal && !health.CanTakeArchived(offer.Length(), max(missingBytes, needed.Length())) {
+			// The restore of a damaged segment takes no lasting space.
+			gaps := needed.Subtract(p.Store.State(log.id).Indexed)
+			p.postponeRanges(log.id, gaps)
+			needed, isWorthwhile = needed.Subtract(gaps), false
+		}
 		switch {
 		case len(needed) == 0, isWorthwhile && len(runningRanges.Intersect(offered)) > 0:
 		case isWorthwhile && len(obstacles) == 0:
@@ -107,10 +123,30 @@ func (p *pass) planBatches(log cluster.EpochID, ranges rangeset.Set, sources []p
 	}
 	for damaged := ranges.Intersect(indexed); len(damaged) > 0 && len(jobs) < maxPlannedJobs; {
 		extent := rangeset.Set{{Start: damaged[0].Start, End: p.Store.FindExtentEnd(log, damaged[0].Start)}}
-		jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), sources: sources})
+		if p.lacksDiskForPack(log, damaged[0].Start) {
+			p.postponeRanges(log, damaged.Intersect(extent))
+		} else {
+			jobs = append(jobs, &job{log: log, ranges: damaged.Intersect(extent), sources: sources})
+		}
 		damaged = damaged.Subtract(extent)
 	}
 	return jobs
+}
+
+// lacksDiskForPack reports whether this server has a pack at offset that it can neither repair in place nor replace.
+func (p *pass) lacksDiskForPack(log cluster.EpochID, offset uint64) bool {
+	id, isLocal := p.Store.FindPack(log, offset)
+	if !isLocal {
+		return false
+	}
+	_, isAcceptable := p.Store.CheckPack(id)
+	return !isAcceptable
+}
+
+// postponeRanges leaves ranges, for which no disk has space, to the next pass.
+func (p *pass) postponeRanges(log cluster.EpochID, ranges rangeset.Set) {
+	p.attemptedPacks[log] = p.attemptedPacks[log].Union(ranges)
+	p.postponedBytes += ranges.Length()
 }
 
 // listOffers returns the peers' packs that overlap ranges. The list is complete below listedEnd.

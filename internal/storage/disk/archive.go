@@ -37,6 +37,18 @@ func (s *Set) ListArchive(sizeBytes uint64) []*Disk {
 	return s.listDisks(func(d *Disk) bool { return d.IsArchive && d.isUsable() && d.computeHeadroom() >= sizeBytes })
 }
 
+// MeasureArchiveHeadroom returns the largest size for which ListArchive returns a disk, or 0. It does no I/O.
+func (s *Set) MeasureArchiveHeadroom() (headroomBytes uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range s.disks {
+		if d.IsArchive && d.isUsable() {
+			headroomBytes = max(headroomBytes, d.computeHeadroom())
+		}
+	}
+	return headroomBytes
+}
+
 // SelectAmong draws one of the usable candidates as Select does, or returns nil.
 func (s *Set) SelectAmong(candidates []*Disk) *Disk {
 	s.mutex.Lock()
