@@ -121,6 +121,15 @@ func (filter *errorFilter) Rename(oldPath, newPath string) error {
 	return filter.modify(newPath, func() error { return filter.FS.Rename(oldPath, newPath) })
 }
 
+// List hides its error too. pebble.Open lists the directory after it may have started a compaction, which
+// survives a failure of Open and then panics. An instance that has opened can be closed instead.
+func (filter *errorFilter) List(directory string) (names []string, err error) {
+	if names, err = filter.FS.List(directory); err != nil {
+		filter.stop(err)
+	}
+	return names, nil
+}
+
 // Remove keeps the files that the last durable manifest may name.
 func (filter *errorFilter) Remove(path string) error {
 	if filter.checkStopped() != nil {

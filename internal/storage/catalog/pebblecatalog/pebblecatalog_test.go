@@ -229,3 +229,31 @@ func TestDamagedManifestIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A compaction that survives ends the process during one of the following attempts.
+func TestNoCompactionSurvivesAFailedOpen(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	db, err := pebble.Open("/catalog", &pebble.Options{FS: original, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, DisableAutomaticCompactions: true})
+	requireNoError(t, err)
+	for range 6 {
+		requireNoError(t, errors.Join(db.Set([]byte("key"), nil, pebble.NoSync), db.Flush()))
+	}
+	requireNoError(t, db.Close())
+	for failingNumber := range int64(100) {
+		memory := original.CrashClone(vfs.CrashCloneCfg{})
+		var operationCount atomic.Int64
+		inject := func(errorfs.Op) error {
+			if operationCount.Add(1) == failingNumber {
+				return syscall.EIO
+			}
+			return nil
+		}
+		if c, err := openOn(errorfs.Wrap(memory, errorfs.InjectorFunc(inject)), "/catalog", func(error) {}); err == nil {
+			_ = c.Close() // It may report the injected error.
+		}
+		c, err := openOn(memory, "/catalog", func(error) {})
+		requireNoError(t, err)
+		checkKeys(t, c, "key")
+		requireNoError(t, c.Close())
+	}
+}
