@@ -7,6 +7,6 @@
   The test stores 200 projections with an eighth of the default reserve. Without free inodes, each projection still takes a whole file.
 - **What remains cannot be fixed:** A member must store each projection durably, and keeps the whole history. A disk that never gains space holds
   only a finite number. The server then stays out of its chain, which loses nothing.
-- **Test:** `TestDiskThatAnotherProgramKeepsFullStoresManyProjections`.
+- **Test:** `TestDiskThatAnotherProgramKeepsFullStoresManyProjections`. The script `storage_reserves_end_epoch_changes.py` shows what remains: with `--reserve 256KiB`, the 18th restart gets no epoch.
 - **Cost:** None.
 - **Failed attempts:** None.

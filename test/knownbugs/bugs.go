@@ -26,7 +26,7 @@ var openBugs = []bug{
 	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
 	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
 	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
-	{id: "K18", unreproduced: "no script has been written"},
+	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
 
 	// Verification and declared losses
