@@ -21,11 +21,7 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
-	{id: "storage-2", script: "storage_hung_log_disk_stops_repair", isDeterministic: true, needs: "loop"},
-	{id: "storage-11", script: "storage_read_hangs_on_failed_log_disk", isSlow: true, needs: "loop bindfs"},
-	{id: "storage-12", script: "storage_repair_fills_log_disk", isDeterministic: true, isSlow: true, needs: "loop"},
 	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
-	{id: "K15", unreproduced: "it was found by reading the code, and has never been seen"},
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
 
