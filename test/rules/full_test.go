@@ -131,3 +131,20 @@ func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestP4RemovedFullHeadAnswersWrongEpoch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		stale := s.readLatestProjection().ID()
+		s.leaveOnlyMargin(s.a)
+		s.sendWrite(s.newAppend("refused")).expectError(protocol.NoSpace)
+		s.sendJSON(s.a, protocol.TypeSpace, stale).expectError(protocol.NoSpace)
+		s.isolate(s.a)
+		s.waitForMembers(s.b, s.c)
+
+		refusal := s.sendWriteTo(s.a, stale, s.newAppend("plain")).expectError(protocol.WrongEpoch)
+		expectEqual(s, "the refusal is unlogged", refusal.IsUnlogged, true)
+		s.sendWriteTo(s.a, stale, s.newKeyedAppend("key", "keyed")).expectError(protocol.WrongEpoch)
+		s.sendJSON(s.a, protocol.TypeSpace, stale).expectError(protocol.WrongEpoch)
+	})
+}

@@ -96,7 +96,7 @@ func (w *Write) needsLookup() bool {
 	return w.IsRetry || w.hasKey() || w.Kind == record.KindWrite || w.Kind == record.KindObject
 }
 
-// admitWrite submits w or answers it as a duplicate, unless it returns an error.
+// admitWrite submits w, refuses it for lack of space or answers it as a duplicate, unless it returns an error.
 // It blocks only if w needs a lookup.
 func (h *Head) admitWrite(w *Write) error {
 	if err := h.checkRole(w.view); err != nil {
@@ -133,11 +133,26 @@ func (h *Head) submitWrite(w *Write) error {
 	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil && !mayUseMargin {
 		// Clients retry this refusal, and so reach the slot's next owner.
 		if w.isForSlotOwner() && h.SpaceLevel() == protocol.SpaceExhausted && h.IsHandoverImminent() {
-			return protocol.Errorf(protocol.Overloaded, "chain %d has no disk space, and is handing its slots over", w.view.Projection.Chain)
+			err = protocol.Errorf(protocol.Overloaded, "chain %d has no disk space, and is handing its slots over", w.view.Projection.Chain)
 		}
-		return err
+		h.refuseAfterConfirmation(w, err)
+		return nil
 	}
 	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
+}
+
+// refuseAfterConfirmation answers w with refusal if its epoch is current, and otherwise with
+// WrongEpoch: the members of a later epoch may have space. It does not block.
+func (h *Head) refuseAfterConfirmation(w *Write, refusal error) {
+	h.Runtime.Go(func() {
+		// Nothing is admitted, so competing attempts need not wait for the confirmation.
+		h.claims.release(w.claim)
+		w.claim = nil
+		if err := h.Epochs.Confirm(w.view); err != nil {
+			refusal = markUnlogged(err)
+		}
+		w.Complete(nil, refusal)
+	})
 }
 
 func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
@@ -152,12 +167,12 @@ func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
 func (h *Head) CheckSpace(id cluster.EpochID) (chain uint32, err error) {
 	view, err := h.Epochs.Admit(id)
 	if err == nil {
-		err = cmp.Or(h.checkRole(view), h.checkSpaceLevel(view, false))
+		err = h.checkRole(view)
 	}
 	if err != nil {
 		return 0, err
 	}
-	return view.Projection.Chain, h.Epochs.Confirm(view)
+	return view.Projection.Chain, cmp.Or(h.Epochs.Confirm(view), h.checkSpaceLevel(view, false))
 }
 
 // MeasureLoad returns the state of the write path. A server that is not the serving head
