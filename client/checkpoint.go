@@ -299,7 +299,7 @@ func (u *upload) isBlobReadable(ctx context.Context, pointer manifest.BlobPointe
 	pointer.File.Prefix = manifest.FormatBlobPrefix(u.name)
 	request := newBlobComparison(protocol.Receipt{File: pointer.File.String(), Offset: pointer.Offset, Length: pointer.Length}, nil)
 	_, err := u.client.startOperation(ctx).callChain(pointer.File.Chain, request)
-	if errors.Is(err, ErrDataLost) || errors.Is(err, ErrUnwritten) || errors.Is(err, ErrInvalidArgument) {
+	if errors.Is(err, ErrDataLost) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnwritten) || errors.Is(err, ErrInvalidArgument) {
 		return false, nil
 	}
 	return err == nil, err
