@@ -376,6 +376,9 @@ func (e *exchange) run() error {
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, e.describeFailure())
 		}
+		if e.shouldReroute(now) {
+			return errRerouted
+		}
 		e.wait(earlierTime(wakeTime, e.send(now)))
 	}
 }

@@ -81,6 +81,9 @@ func (f *failover) run() error {
 		if cause := o.checkExpiry(now); cause != nil {
 			return newExpiryError(cause, f.candidates[f.active].describeFailure())
 		}
+		if f.candidates[f.active].shouldReroute(now) {
+			return errRerouted
+		}
 		if !f.isRefused(now) {
 			wakeTime = earlierTime(wakeTime, f.leaveIfSuspected(now))
 		} else if !f.activateNext(now) && f.isEveryChainFull() {

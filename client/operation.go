@@ -32,6 +32,8 @@ type operation struct {
 	isDeadlineFixed bool
 	// isWrite makes the first discovery outlast a restart of the whole cluster.
 	isWrite bool
+	// route is set during a call that errRerouted may end.
+	route route
 }
 
 func (c *Client) startOperation(ctx context.Context) *operation {

@@ -7,20 +7,40 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// callChainWithSpace delivers r to one of the chains that rank selects from m. It returns ErrNoSpace
-// only if those of the current cluster map are all full: the cached map may lack a chain or a weight.
+// callChainWithSpace delivers r to one of the chains that rank selects from m, or from a newer map if those
+// fail. It returns ErrNoSpace only if those of the current cluster map are all full: the cached map may lack a chain or a weight.
 func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) []uint32, r request) (isAmbiguous bool, err error) {
+	write, isWrite := r.(*writeRequest)
+	isPinned := isWrite && write.IsPinned
 	var fullChains []uint32
+	rankRemaining := func(current *cluster.Map) []uint32 {
+		return slices.DeleteFunc(slices.Clone(rank(current)), func(id uint32) bool { return slices.Contains(fullChains, id) })
+	}
 	for ranking := rank(m); ; {
+		if !isPinned {
+			o.route = route{m, func(current *cluster.Map) bool {
+				return slices.ContainsFunc(rankRemaining(current), func(id uint32) bool { return !slices.Contains(ranking, id) })
+			}}
+		}
 		var mayBeStored bool
 		if len(ranking) == 1 {
 			mayBeStored, err = o.callChain(ranking[0], r)
 		} else {
 			mayBeStored, err = o.callRanking(ranking, r)
 		}
+		isRerouted, newerMap := errors.Is(err, errRerouted), o.route.clusterMap
+		o.route = route{}
 		isAmbiguous = isAmbiguous || mayBeStored
+		if isRerouted {
+			// The next ranking can repeat a chain that has stored an attempt.
+			if isWrite {
+				write.wasAmbiguous = isAmbiguous
+			}
+			m, ranking = newerMap, rankRemaining(newerMap)
+			continue
+		}
 		// On another chain, a pinned append could get a second copy.
-		if write, isWrite := r.(*writeRequest); !errors.Is(err, ErrNoSpace) || isWrite && write.IsPinned && isAmbiguous {
+		if !errors.Is(err, ErrNoSpace) || isPinned && isAmbiguous {
 			return isAmbiguous, err
 		}
 		current, _, sampleError := o.sampleMap()
@@ -28,7 +48,7 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 			return isAmbiguous, sampleError
 		}
 		fullChains = append(fullChains, ranking...)
-		ranking = slices.DeleteFunc(slices.Clone(rank(current)), func(id uint32) bool { return slices.Contains(fullChains, id) })
+		m, ranking = current, rankRemaining(current)
 		if len(ranking) == 0 {
 			return isAmbiguous, err
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -19,8 +20,19 @@ func (o *operation) callSlot(slot uint32, r request) (chainID uint32, isAmbiguou
 	chainID = m.SlotOwner(slot)
 	backoff := minBackoff
 	for referralCount := 1; ; referralCount++ {
+		// Any owner may be asked again, since each looks the name or key up in the earlier ones.
+		o.route = route{m, func(current *cluster.Map) bool {
+			owner := current.SlotOwner(slot)
+			return owner != chainID && owner != m.SlotOwner(slot)
+		}}
 		mayBeStored, err := o.callChain(chainID, r)
+		o.route = route{}
 		isAmbiguous = isAmbiguous || mayBeStored
+		if errors.Is(err, errRerouted) {
+			m = o.client.topology.clusterMap.Load()
+			chainID = m.SlotOwner(slot)
+			continue
+		}
 		referral := findReferral(err)
 		if referral == nil || o.client.direct != nil {
 			return chainID, isAmbiguous, err

@@ -179,6 +179,8 @@ type writeRequest struct {
 	protocol.WriteRequest
 	payload *buffer.Buffer
 	receipt protocol.Receipt
+	// wasAmbiguous is true if an exchange that has ended may have stored the record.
+	wasAmbiguous bool
 	// encoding holds the encoded request without an allocation, unless its name is long.
 	encoding [160]byte
 }
@@ -190,7 +192,7 @@ func (r *writeRequest) describe() (protocol.Type, *buffer.Buffer, int) {
 func (r *writeRequest) encode(epoch cluster.EpochID, isRetry bool) []byte {
 	// Another client may have sent the same key before.
 	r.Epoch = epoch
-	r.IsRetry = isRetry || r.Key != record.Digest{}
+	r.IsRetry = isRetry || r.wasAmbiguous || r.Key != record.Digest{}
 	return r.Append(r.encoding[:0])
 }
 
