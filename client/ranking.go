@@ -18,7 +18,7 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 	}
 	for ranking := rank(m); ; {
 		if !isPinned {
-			o.route = route{m, func(current *cluster.Map) bool {
+			o.route = route{m.Version, o.client.runtime.Now(), func(current *cluster.Map) bool {
 				return slices.ContainsFunc(rankRemaining(current), func(id uint32) bool { return !slices.Contains(ranking, id) })
 			}}
 		}
@@ -28,15 +28,17 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 		} else {
 			mayBeStored, err = o.callRanking(ranking, r)
 		}
-		isRerouted, newerMap := errors.Is(err, errRerouted), o.route.clusterMap
 		o.route = route{}
 		isAmbiguous = isAmbiguous || mayBeStored
-		if isRerouted {
+		if errors.Is(err, errRerouted) {
 			// The next ranking can repeat a chain that has stored an attempt.
 			if isWrite {
 				write.wasAmbiguous = isAmbiguous
 			}
-			m, ranking = newerMap, rankRemaining(newerMap)
+			m = o.client.topology.clusterMap.Load()
+			if remaining := rankRemaining(m); len(remaining) > 0 {
+				ranking = remaining
+			}
 			continue
 		}
 		// On another chain, a pinned append could get a second copy.

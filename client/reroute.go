@@ -16,21 +16,24 @@ var errRerouted = errors.New("a newer cluster map routes the request to another 
 
 // route describes the selection of the chains that an operation is calling. The zero value never changes.
 type route struct {
-	// clusterMap is the map of the selection, or the last one that was passed to selectsOtherChain.
-	clusterMap *cluster.Map
+	// mapVersion is that of the selection, or of the last map that was passed to selectsOtherChain.
+	mapVersion uint64
+	startTime  time.Time
 	// selectsOtherChain reports whether a newer map selects a chain that is not being called.
 	selectsOtherChain func(*cluster.Map) bool
 }
 
 // shouldReroute reports whether e makes no progress, and a newer cluster map has another chain for its request.
 func (e *exchange) shouldReroute(now time.Time) bool {
-	o := e.operation
+	r := &e.operation.route
 	isProgressing := (e.isInFlight() || e.isQueued()) && e.suspicion.isZero()
-	if o.route.selectsOtherChain == nil || isProgressing || now.Sub(o.startTime).Abs() < rerouteDelay {
+	if r.selectsOtherChain == nil || isProgressing || now.Sub(r.startTime).Abs() < rerouteDelay {
 		return false
 	}
-	current := o.client.topology.clusterMap.Load()
-	isNewer := current != o.route.clusterMap
-	o.route.clusterMap = current
-	return isNewer && o.route.selectsOtherChain(current)
+	current := e.operation.client.topology.clusterMap.Load()
+	if current.Version <= r.mapVersion {
+		return false
+	}
+	r.mapVersion = current.Version
+	return r.selectsOtherChain(current)
 }

@@ -106,3 +106,23 @@ func TestReroutedAppendRemainsARetry(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestReturnsToAnOwnerWhoseMapWasOutdated(t *testing.T) {
+	key := record.ComputeKey("camera", "key")
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		formerID := int(m.clusterMap.SlotOwner(cluster.ComputeSlot(key[:])))
+		referral := &Error{Code: ErrInvalidArgument, SlotChain: new(uint32(formerID)), MapVersion: m.clusterMap.Version}
+		m.handOverSlots(formerID, 1-formerID)
+		m.changeEpoch(formerID, 0)
+		owner := m.chains[1-formerID]
+		owner.intercept = interceptWrites(func() error {
+			if len(owner.writes) == 1 {
+				return referral
+			}
+			return nil
+		})
+		if actual, _ := m.appendText(c, "camera", "frame", WithIdempotencyKey("key")); actual != 1-formerID {
+			t.Errorf("chain = %d, expected %d", actual, 1-formerID)
+		}
+	})
+}

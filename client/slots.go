@@ -18,19 +18,18 @@ func (o *operation) callSlot(slot uint32, r request) (chainID uint32, isAmbiguou
 		return 0, false, err
 	}
 	chainID = m.SlotOwner(slot)
+	// mapVersion is that of the map that selected chainID: this client's, or a referring server's.
+	mapVersion := m.Version
 	backoff := minBackoff
 	for referralCount := 1; ; referralCount++ {
 		// Any owner may be asked again, since each looks the name or key up in the earlier ones.
-		o.route = route{m, func(current *cluster.Map) bool {
-			owner := current.SlotOwner(slot)
-			return owner != chainID && owner != m.SlotOwner(slot)
-		}}
+		o.route = route{mapVersion, o.client.runtime.Now(), func(current *cluster.Map) bool { return current.SlotOwner(slot) != chainID }}
 		mayBeStored, err := o.callChain(chainID, r)
 		o.route = route{}
 		isAmbiguous = isAmbiguous || mayBeStored
 		if errors.Is(err, errRerouted) {
 			m = o.client.topology.clusterMap.Load()
-			chainID = m.SlotOwner(slot)
+			chainID, mapVersion = m.SlotOwner(slot), m.Version
 			continue
 		}
 		referral := findReferral(err)
@@ -46,7 +45,7 @@ func (o *operation) callSlot(slot uint32, r request) (chainID uint32, isAmbiguou
 			}
 			backoff = min(2*backoff, recheckInterval)
 		}
-		chainID = *referral.SlotChain
+		chainID, mapVersion = *referral.SlotChain, referral.MapVersion
 	}
 }
 
