@@ -51,3 +51,45 @@ func TestInterruptedFormatListsNoDiskWithoutAnIdentity(t *testing.T) {
 		testutil.RequireNoError(t, simulated.Run())
 	}
 }
+
+// A deferred format must not replace a disk before the last-copy check, and must not forget that check.
+func TestInterruptedDeferredFormatWritesOnlyMarkers(t *testing.T) {
+	const operationTime = time.Millisecond
+	directories := []string{"/mount/log", "/mount/archive"}
+	expected := []string{"/mount/archive/" + disk.UncheckedMarkerName, "/mount/log/" + disk.UncheckedMarkerName}
+	for operationCount, isComplete := 0, false; !isComplete; operationCount++ {
+		for seed := range uint64(8) {
+			simulated, disks := scheduler.New(0), memoryfilesystem.New()
+			disks.Hook = func(memoryfilesystem.Operation, string) error {
+				simulated.Sleep(operationTime)
+				return nil
+			}
+			markDirectories := func(process *scheduler.Process) error {
+				return disk.MarkUnchecked(disk.Config{
+					ClusterID: "cluster", ServerName: "server", Directories: directories[:1], ArchiveDirectories: directories[1:],
+					Runtime: process, FileSystem: disks, Logger: slog.New(slog.DiscardHandler), ChecksumErrors: &atomic.Uint64{},
+				})
+			}
+			random := rand.New(rand.NewPCG(uint64(operationCount), seed))
+			cutPower := func(needsEveryMarker bool) {
+				disks.Crash(random)
+				paths := slices.Sorted(slices.Values(disks.ListFiles("/")))
+				hasOtherFile := slices.ContainsFunc(paths, func(path string) bool { return !slices.Contains(expected, path) })
+				if hasOtherFile || needsEveryMarker && !slices.Equal(paths, expected) {
+					t.Errorf("files after %d operations = %q, expected %q or, after an interruption, a subset", operationCount, paths, expected)
+				}
+			}
+			first, control := simulated.NewProcess("first"), simulated.NewProcess("control")
+			first.Go(func() { isComplete = markDirectories(first) == nil })
+			control.Go(func() {
+				simulated.Sleep(time.Duration(operationCount) * operationTime)
+				first.Kill()
+				cutPower(isComplete)
+				err := markDirectories(control)
+				cutPower(true)
+				simulated.Stop(err)
+			})
+			testutil.RequireNoError(t, simulated.Run())
+		}
+	}
+}

@@ -100,6 +100,12 @@ func TestRestartScriptDrainsEachHost(t *testing.T) {
 
 func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 	t.Parallel()
+	t.Run("declared before the repair", func(t *testing.T) { checkDiskReplacement(t, false) })
+	t.Run("declared after the repair", func(t *testing.T) { checkDiskReplacement(t, true) })
+}
+
+func checkDiskReplacement(t *testing.T, waitsForRepair bool) {
+	t.Parallel()
 	const name = "h1-s0"
 	c := deploymenttest.Start(t, deploymenttest.Config{})
 	load := c.StartLoad()
@@ -120,10 +126,27 @@ func TestDiskIsAddedLostAndRepaired(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(newDirectory, newDirectory+".unmounted"))
 	testutil.RequireNoError(t, os.WriteFile(newDirectory, nil, 0o600))
 	c.WaitForStatus(name, "a failed disk", func(s protocol.ServerStatus) bool { return s.Disks[1].State == protocol.DiskFailed })
-	c.WaitForStatus(name, "a repair without a declaration", func(s protocol.ServerStatus) bool {
+	isRepaired := func(s protocol.ServerStatus) bool {
 		return s.Counters.RepairedBytes > before.Counters.RepairedBytes && s.MissingBytes != nil && *s.MissingBytes == 0
-	})
-	expectText(t, c.Run("admin", "declare-lost", "disk", name, filepath.Dir(newDirectory), "--wait", "1m"), "3 complete copies (h0-s0, h1-s0, h2-s0)")
+	}
+	fetchStatus := func() protocol.ServerStatus {
+		return c.WaitForStatus(name, "an answer", func(protocol.ServerStatus) bool { return true })
+	}
+	declaration := []string{"admin", "declare-lost", "disk", name, filepath.Dir(newDirectory)}
+	if waitsForRepair {
+		c.WaitForStatus(name, "a repair without a declaration", isRepaired)
+		expectText(t, c.Run(append(declaration, "--wait", "1m")...), "3 complete copies (h0-s0, h1-s0, h2-s0)")
+	} else {
+		// The repair runs meanwhile, so only a later status shows that the plan preceded its end.
+		plan := c.Run(append(declaration, "--dry-run")...)
+		if fetchStatus().Counters.RepairedBytes == before.Counters.RepairedBytes {
+			expectText(t, plan, "2 complete copies (h0-s0, h2-s0)")
+		}
+		c.Run(append(declaration, "--wait", "1m")...)
+	}
+	if actual := fetchStatus(); !isRepaired(actual) {
+		t.Errorf("status after --wait = %+v, expected repaired bytes and none missing", actual)
+	}
 	load.WaitForProgress()
 	after := c.WaitForStatus(name, "one disk", func(s protocol.ServerStatus) bool { return len(s.Disks) == 1 })
 	if after.Projection.Epoch != before.Projection.Epoch || after.Counters.RepairedBytes == before.Counters.RepairedBytes {

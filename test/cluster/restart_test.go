@@ -126,11 +126,12 @@ func TestTwoMembersRestartWithOldDisksWhileTheCurrentOneIsDown(t *testing.T) {
 			f.check(rollBack(name))
 		}
 		f.check(f.Restart(outdated...))
-		f.waitForAppends()
+		f.check(f.WaitForPlainAppend(f.ctx))
 		f.expectCode(f.read(f.ctx, early), "")
 		f.expectCode(f.read(f.limitTime(), recent), protocol.Unavailable)
 
 		restartAll()
+		f.waitForAppends()
 		f.check(f.WaitUntilHealthy(f.ctx))
 		f.expectCode(f.read(f.ctx, recent), "")
 	})
@@ -176,7 +177,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 		restartComplete := f.kill(complete)
 		f.check(restoreLink())
 
-		f.waitForAppends()
+		f.check(f.WaitForPlainAppend(f.ctx))
 		if status, err := f.FetchServerStatus(f.ctx, emptied[0]); err != nil || status.MissingBytes != nil && *status.MissingBytes == 0 {
 			t.Fatalf("status = %+v, %v; expected missing bytes", status, err)
 		}
@@ -185,6 +186,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 		}
 
 		restartComplete()
+		f.waitForAppends()
 		f.check(f.WaitUntilHealthy(f.ctx))
 		result, err := stored.Finish(f.ctx)
 		f.check(err)

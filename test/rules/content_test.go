@@ -52,14 +52,14 @@ func TestR4RetryWithCollidingBytesIsRefused(t *testing.T) {
 		for _, w := range writes {
 			s.c.isSyncBlocked = true
 			first := s.sendWrite(w).expectPending()
-			inFlight := s.sendWrite(s.withCollision(w, 100).asRetry()).expectPending()
+			inFlight := s.sendWrite(s.withCollision(w, len(w.payload)-len(payload)).asRetry()).expectPending()
 			s.c.isSyncBlocked = false
 			first.expectReceipt()
 			inFlight.expectError(protocol.InvalidArgument)
 		}
 		s.restartAll()
 		for _, w := range writes {
-			s.sendWrite(s.withCollision(w, len(payload)-9).asRetry()).expectError(protocol.InvalidArgument)
+			s.sendWrite(s.withCollision(w, len(w.payload)-9).asRetry()).expectError(protocol.InvalidArgument)
 			s.sendWrite(w.asRetry()).expectReceipt()
 		}
 	})

@@ -147,6 +147,8 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"lose running spare", nil, loseServers(true, "s"), "", "still answers"},
 
 		{"lose disk by mount point", []fault{unmountDisk("a"), damageRange("a", 0, 1)}, loseDisk("/disk/"), "2 complete copies (b, c)", ""},
+		{"lose failed disk before its repair", []fault{failDisk("a", true), damageRange("a", 0, 1)}, loseDisk("1"), "2 complete copies (b, c)", ""},
+		{"lose failed disk after its repair", []fault{failDisk("a", true)}, loseDisk("1"), "3 complete copies (a, b, c)", ""},
 		{"lose healthy disk", nil, loseDisk("1"), "", "is healthy"},
 		{"lose unknown disk", nil, loseDisk("2"), "", `expected one of: 1 ("/disk/a", healthy)`},
 		{"lose disk with last copy", []fault{unmountDisk("a"), damageRange("a", 0, 1), stopServer("b"), stopServer("c")}, loseDisk("1"), "", "last copy"},

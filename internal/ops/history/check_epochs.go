@@ -76,7 +76,7 @@ func (c *checker) findRecoveries() []recovery {
 }
 
 // checkRecovery verifies that once no fault was active for RecoveryTimeout, no
-// append fails, and none that started before is still waiting.
+// append fails, none that started before is still waiting, and no later one takes that long.
 func (c *checker) checkRecovery() {
 	recoveries := c.findRecoveries()
 	c.report.RecoveryCount = len(recoveries)
@@ -91,7 +91,8 @@ func (c *checker) checkRecovery() {
 			if o.End <= deadline {
 				break
 			}
-			if o.Start < deadline-int64(appendAllowance) || o.Error != "" && o.End < r.end {
+			isOverdue := o.Start < deadline-int64(appendAllowance) || min(o.End, r.end)-o.Start > int64(RecoveryTimeout)
+			if isOverdue || o.Error != "" && o.End < r.end {
 				message := fmt.Sprintf("append had not succeeded %v after the last fault ended", time.Duration(o.End-r.lastFault.End))
 				c.addViolation("P5", message, o, r.lastFault)
 			}

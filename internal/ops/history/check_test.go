@@ -143,6 +143,7 @@ func TestCheckAcceptsCorrectHistories(t *testing.T) {
 		"old epoch refused":                   {{Kind: KindEpoch, Epoch: 2}, inFirstEpoch(withError(newAppend(1, 0), protocol.WrongEpoch))},
 		"request races with the epoch change": {withTimes(inFirstEpoch(newAppend(1, 0)), 0, 9), {Kind: KindEpoch, Epoch: 2}},
 		"direct listing omits other chains":   {newAppend(1, 0), {Kind: KindListFiles, Name: "lab", Server: "server-3", Chain: 1, Epoch: 1}},
+		"append waits for the next fault":     {withTimes(fault, 0, 10), withTimes(newAppend(1, 0), 30, 60), withTimes(fault, 31, 50)},
 		"timely recovery":                     {withTimes(fault, 0, 10), withTimes(newAppend(1, 0), 1, 24), withTimes(newAppend(2, blobBytes), 30, 31)},
 		"failure during the next fault": {
 			withTimes(fault, 0, 10), withTimes(fault, 30, 40), withTimes(withError(newAppend(1, 0), protocol.Unavailable), 29, 35),
@@ -216,6 +217,8 @@ func TestCheckDetectsViolations(t *testing.T) {
 		{"stale tail", "P4", []Operation{modifyOperation(newAppend(1, 0), func(o *Operation) { o.Result.Name = formatFile(2) }), inFirstEpoch(newUnwrittenRead(0))}},
 		{"overloaded after the load has ended", "P5", []Operation{fault, withTimes(withError(newAppend(1, 0), protocol.Overloaded), 30, 31)}},
 		{"late append", "P5", []Operation{fault, withTimes(newAppend(1, 0), 5, 26)}},
+		{"slow append just before the deadline", "P5", []Operation{fault, withTimes(newAppend(1, 0), 24, 40)}},
+		{"slow append after recovery", "P5", []Operation{fault, withTimes(newAppend(1, 0), 30, 46)}},
 		{"failure after recovery", "P5", []Operation{fault, withTimes(failedAppend, 30, 31)}},
 	}
 	for _, testCase := range testCases {

@@ -49,10 +49,8 @@ func (t *Testbed) findChainPrefixes(ctx context.Context, chainCount int) error {
 }
 
 // AppendBlob makes one small, recorded append that is pinned to the first chain of prefix.
-// While records may be missing, a pinned retry waits for a proof of absence. A single chain then
-// gets a plain append, which needs none and has no other chain to move to.
 func (t *Testbed) AppendBlob(ctx context.Context, prefix string) (history.Operation, error) {
-	appended := t.Client.Append(ctx, prefix, rand.Uint64(), 1000, len(t.chainPrefixes) > 1 || t.missingRecordsCount.Load() == 0, "")
+	appended := t.Client.Append(ctx, prefix, rand.Uint64(), 1000, true, "")
 	if appended.Error != "" {
 		return appended, fmt.Errorf("append to %s: %s", prefix, appended.Message)
 	}
@@ -76,6 +74,17 @@ func (t *Testbed) WaitForAppends(ctx context.Context) (time.Duration, error) {
 	}
 	err := group.Wait()
 	return time.Since(start), err
+}
+
+// WaitForPlainAppend replaces WaitForAppends while the only server that has some records of a
+// single chain is down. A pinned retry then waits for a proof of absence, which a plain one does not need.
+func (t *Testbed) WaitForPlainAppend(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, history.RecoveryTimeout)
+	defer cancel()
+	if appended := t.Client.Append(ctx, t.chainPrefixes[0], rand.Uint64(), 1000, false, ""); appended.Error != "" {
+		return fmt.Errorf("P5: no plain append was acknowledged within %v: %s", history.RecoveryTimeout, appended.Message)
+	}
+	return nil
 }
 
 // FetchChains returns the status of every chain.

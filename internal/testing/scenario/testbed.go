@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
@@ -68,8 +67,6 @@ type Testbed struct {
 	Client *history.Client
 	// chainPrefixes holds, for each chain, a prefix whose first choice it is.
 	chainPrefixes []string
-	// missingRecordsCount counts the calls of AllowMissingRecords that have not ended.
-	missingRecordsCount atomic.Int64
 
 	mutex      sync.Mutex
 	operations []history.Operation

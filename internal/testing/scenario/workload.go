@@ -65,12 +65,7 @@ func (t *Testbed) saveHistory() error {
 // that they had, so that keyed and pinned appends may wait for a proof. The
 // history's own check of recovery is suspended meanwhile; WaitForAppends covers it.
 func (t *Testbed) AllowMissingRecords() (end func()) {
-	t.missingRecordsCount.Add(1)
-	endFault := t.recorder.StartFault("disks may lack records")
-	return func() {
-		endFault()
-		t.missingRecordsCount.Add(-1)
-	}
+	return t.recorder.StartFault("disks may lack records")
 }
 
 // RunWorkload calls injectFaults while clients issue random operations of every

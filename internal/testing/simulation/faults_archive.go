@@ -210,6 +210,7 @@ func (s *simulation) admitPackDamage(target *machine, path string, damaged range
 	if !s.admitDamage(target, func(b storedBatch) bool { return slices.Contains(affected, b) }) {
 		return false
 	}
+	target.ledger.addPackDamage(path, damaged)
 	for _, b := range affected {
 		target.ledger.addDamagedPackCopy(b, s.Now())
 		// admitLoss does not see a pack between its rename and the sync of its directory.

@@ -211,6 +211,9 @@ func (s *simulation) restoreDirectories(m *machine, directories []string) {
 		for _, directory := range directories {
 			m.disks.Restore(directory, backup.Snapshot(directory))
 		}
+		for _, directory := range m.directories {
+			m.recordStaleIdentity(directory)
+		}
 		m.needsFormat = m.needsFormat || m.hasUnformattedDisk()
 	}
 }

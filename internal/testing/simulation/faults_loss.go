@@ -152,7 +152,11 @@ func (s *simulation) destroyPattern(m *machine, pattern []byte) {
 	for _, path := range m.findPattern(pattern) {
 		for offset := bytes.Index(m.disks.Content(path), pattern); offset >= 0; offset = bytes.Index(m.disks.Content(path), pattern) {
 			m.disks.Overwrite(path, int64(offset), make([]byte, len(pattern)))
-			m.ledger.damagedRanges[path] = m.ledger.damagedRanges[path].Add(rangeset.Range{Start: uint64(offset), End: uint64(offset + len(pattern))})
+			damaged := rangeset.Range{Start: uint64(offset), End: uint64(offset + len(pattern))}
+			m.ledger.damagedRanges[path] = m.ledger.damagedRanges[path].Add(damaged)
+			if classifyFile(path) == "pack" {
+				m.ledger.addPackDamage(path, damaged)
+			}
 		}
 		s.recordLoss(m, "block destroyed in every "+classifyFile(path), path)
 	}

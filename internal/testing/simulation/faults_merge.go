@@ -112,6 +112,7 @@ func (s *simulation) damageEveryPack(target *machine) {
 			m.lostDuplicates[b.batchKey] = true
 			s.injection.unmergedBatches[chain.ID] = append(s.injection.unmergedBatches[chain.ID], b.getID())
 		}
+		m.ledger.addPackDamage(paths[index], rangeset.Range{Start: uint64(offset), End: uint64(offset + 1)})
 		m.disks.FlipBit(paths[index], int64(offset))
 	}
 	s.injection.lossEpochs[chain.ID] = s.registry.findLatestProjection(chain.ID).Epoch

@@ -149,7 +149,7 @@ func (s *simulation) checkOwnedRecord(logRecord *record.Record, id batchID) {
 	identity, slot := ownedIdentity{name: logRecord.Name}, cluster.ComputeSlot([]byte(logRecord.Name))
 	_, isForward := s.records.forwardedKeys[logRecord.Key]
 	switch {
-	case s.registry.hasForked:
+	case len(s.registry.forkedChains) > 0:
 		return
 	case logRecord.Kind == record.KindRedirect && !isForward:
 		identity, slot = ownedIdentity{key: logRecord.Key}, cluster.ComputeSlot(logRecord.Key[:])

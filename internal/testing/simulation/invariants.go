@@ -16,8 +16,6 @@ import (
 // monitor holds what the invariants remember. They catch a broken rule at once,
 // whereas a client notices only if the right faults follow.
 type monitor struct {
-	// intactPacks holds the packs that passed checkNewPack. Those with one start may differ in their end.
-	intactPacks      []*decodedPack
 	writes, arrivals frameDecoder
 	// requests are the data requests that have arrived at a server and have no response yet.
 	requests map[callKey]dataRequest
@@ -26,7 +24,10 @@ type monitor struct {
 	streamLogs map[*network.Conn]cluster.EpochID
 	// watermarks holds the highest one that was sent for each log.
 	watermarks map[cluster.EpochID]uint64
-	packs      map[packStart]packDigest
+	// packs holds the first pack of each end that passed checkNewPack.
+	packs map[packStart][]intactPack
+	// unfencedEpochs are the old ones in which a server answered because of a rollback or a fork.
+	unfencedEpochs map[serverEpoch]bool
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }
@@ -35,7 +36,8 @@ func newMonitor() monitor {
 	return monitor{
 		writes: frameDecoder{}, arrivals: frameDecoder{},
 		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
-		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{}, packs: map[packStart]packDigest{},
+		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{}, packs: map[packStart][]intactPack{},
+		unfencedEpochs: map[serverEpoch]bool{},
 	}
 }
 
@@ -45,9 +47,9 @@ type callKey struct {
 }
 
 type dataRequest struct {
-	chain uint32
-	// epoch is the request's, and committedEpoch the latest one when it arrived.
-	epoch, committedEpoch uint64
+	chain   uint32
+	epoch   uint64
+	fencing fencingState
 	// write is nil for a read or a listing.
 	write *protocol.WriteRequest
 }
@@ -103,7 +105,7 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 		}
 		if chain := s.findChain(s.findOwner(conn)); chain != nil {
 			request.chain = chain.ID
-			request.committedEpoch = uint64(len(s.registry.histories[chain.ID]))
+			request.fencing = s.registry.captureFencing(chain.ID, request.epoch, s.findOwner(conn).name)
 			s.monitor.requests[callKey{conn, f.callID}] = request
 		}
 	}
@@ -155,11 +157,9 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if refusal.SlotChain != nil {
 		s.counters["protocol: referral to another chain"]++
 	}
-	if request.epoch < request.committedEpoch && !s.registry.mayBreakFencing {
-		s.counters["protocol: request in an old epoch"]++
-		if isServed || refusal.NextChain != nil || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound {
-			return fmt.Errorf("P4: it was served, although it arrived after epoch %d was committed", request.committedEpoch)
-		}
+	isAnswered := isServed || refusal.NextChain != nil || refusal.Code == protocol.Unwritten || refusal.Code == protocol.Written || refusal.Code == protocol.NotFound
+	if err := s.checkFencing(sender, request, isAnswered); err != nil {
+		return err
 	}
 	if !isServed || request.write == nil {
 		return nil

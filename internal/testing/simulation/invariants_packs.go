@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,9 +26,9 @@ func parsePackStart(path string) packStart {
 	return packStart{log, start}
 }
 
-// packDigest describes the first pack that a server finished at some packStart.
-type packDigest struct {
-	end      uint64
+// intactPack is the first pack that a server finished with some start and end.
+type intactPack struct {
+	*decodedPack
 	checksum checksum.Sum
 }
 
@@ -35,6 +37,7 @@ func (s *simulation) observeNewPack(m *machine, path string) {
 	// A received pack need not be read back until another copy is to be deleted.
 	if batches, isCorrupted := m.corruptedPacks[path]; isCorrupted {
 		s.recordLoss(m, "corrupted new pack", path)
+		m.ledger.addPackDamage(path, rangeset.Range{End: math.MaxInt64})
 		for _, b := range batches {
 			m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
 		}
@@ -44,24 +47,24 @@ func (s *simulation) observeNewPack(m *machine, path string) {
 	if content == nil {
 		return
 	}
-	if p := decodePack(path, content); !s.recordInheritedDamage(m, path, p, content) {
+	if p := decodePack(path, content); !s.hasOnlyInheritedDamage(m, path, content) {
 		if err := s.checkNewPack(path, p, content); err != nil {
 			s.failf("%s completes %s: %w", m.name, path, err)
 		}
 	}
 }
 
-// recordInheritedDamage reports whether p is a copy of an intact pack that differs only in invalid blocks, and
-// lacks only batches that a fault has damaged in some server's pack. Repair installs such a copy as Damaged.
-func (s *simulation) recordInheritedDamage(m *machine, path string, p *decodedPack, content []byte) bool {
-	start := parsePackStart(path)
-	index := slices.IndexFunc(s.monitor.intactPacks, func(intact *decodedPack) bool {
-		return start == packStart{intact.log, intact.logRange.Start} && strings.Contains(path, fmt.Sprintf("-%016x.pack", intact.logRange.End))
+// hasOnlyInheritedDamage reports whether content is that of an intact pack, except for invalid blocks that a fault
+// has damaged in a peer's copy. Repair installs such a pack as Damaged, so m knows what it lacks and gets no excuse.
+func (s *simulation) hasOnlyInheritedDamage(m *machine, path string, content []byte) bool {
+	candidates := s.monitor.packs[parsePackStart(path)]
+	index := slices.IndexFunc(candidates, func(intact intactPack) bool {
+		return strings.Contains(path, fmt.Sprintf("-%016x.pack", intact.logRange.End))
 	})
 	if index < 0 {
 		return false
 	}
-	intact := s.monitor.intactPacks[index]
+	intact := candidates[index]
 	copied := &decodedPack{}
 	copied.verifyBlocks(intact.identity, content)
 	if len(copied.content) != len(intact.content) || slices.Equal(copied.validBlocks, intact.validBlocks) {
@@ -73,19 +76,17 @@ func (s *simulation) recordInheritedDamage(m *machine, path string, p *decodedPa
 			return false
 		}
 	}
-	lacked := slices.DeleteFunc(slices.Clone(intact.batches), func(b packedBatch) bool {
-		return slices.ContainsFunc(p.batches, func(other packedBatch) bool { return other.batchKey == b.batchKey })
-	})
-	for _, b := range lacked {
-		if !slices.ContainsFunc(s.machines, func(other *machine) bool { return other.ledger.damagedBatches[b.getID()] }) {
-			return false
+	var injected rangeset.Set
+	for _, other := range s.machines {
+		if other != m {
+			injected = injected.Union(other.ledger.damagedPackBlocks[parsePackStart(path)])
 		}
 	}
-	s.recordLoss(m, "damage copied with a pack", path)
-	for _, b := range lacked {
-		b.path = strings.TrimSuffix(path, ".tmp")
-		m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
+	if len(intact.validBlocks.Subtract(copied.validBlocks).Subtract(injected)) > 0 {
+		return false
 	}
+	s.counters["archive: damage copied with a pack"]++
+	s.tracef("%s copies the damage of a peer to %s", m.name, path)
 	return true
 }
 
@@ -105,21 +106,48 @@ func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) e
 		return fmt.Errorf("R17: it reproduces the log ranges %v, expected %v", reproduced, p.logRange)
 	}
 	start := parsePackStart(path)
-	actual := packDigest{p.logRange.End, checksum.Compute(content)}
-	expected, exists := s.monitor.packs[start]
-	if actual != expected {
-		s.monitor.intactPacks = append(s.monitor.intactPacks, p)
+	actual := intactPack{p, checksum.Compute(content)}
+	earlier := s.monitor.packs[start]
+	if index := slices.IndexFunc(earlier, func(other intactPack) bool { return other.logRange == p.logRange }); index >= 0 {
+		if expected := earlier[index].checksum; actual.checksum != expected {
+			return fmt.Errorf("R17: it has checksum %v, but an earlier pack of %v has %v", actual.checksum, p.logRange, expected)
+		}
+		return nil
 	}
-	switch {
-	case !exists:
-		s.monitor.packs[start] = actual
-	// A pack ends next to a segment with a declared loss, and servers divide their segments differently.
-	case actual.end != expected.end && slices.ContainsFunc(s.registry.clusterMap.Chains[0].LostRanges, func(lost cluster.LostRange) bool { return lost.Epoch == p.log.Number }):
-	// Two histories may end one log at different lengths.
-	case actual != expected && !s.registry.hasForked:
-		return fmt.Errorf("R17: it is %+v, but an earlier pack with the same start is %+v", actual, expected)
+	for _, other := range earlier {
+		if !s.mayEndEarly(p.log, min(p.logRange.End, other.logRange.End)) {
+			return fmt.Errorf("R17: it holds %v, but an earlier pack with the same start holds %v", p.logRange, other.logRange)
+		}
 	}
+	s.monitor.packs[start] = append(earlier, actual)
 	return nil
+}
+
+// mayEndEarly reports whether a pack of log may end at end, although another server's continues.
+func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
+	chain := s.registry.projections[log].Chain
+	// Two histories may end one log at different lengths.
+	for _, projection := range s.registry.projections {
+		if seal, isAncestor := s.registry.findSealAt(projection, log); s.registry.forkedChains[chain] && isAncestor && seal.Length == end {
+			return true
+		}
+	}
+	// A pack ends before a segment with a declared loss, and servers divide their segments differently.
+	var declared rangeset.Set
+	for _, lost := range s.registry.clusterMap.Chains[chain].LostRanges {
+		if lost.Epoch == log.Number {
+			declared = declared.Add(lost.Range)
+		}
+	}
+	cause := rangeset.Range{Start: end, End: end + s.profile.segmentBytes}
+	// Packs therefore also start at different offsets after it, and a server fills the gap before one that it received.
+	if len(s.monitor.packs[packStart{log, end}]) > 0 {
+		cause.Start = end - min(end, 2*s.profile.segmentBytes)
+	}
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		corrupted := m.ledger.collectLostRanges(log, math.MaxUint64)
+		return slices.ContainsFunc(corrupted.Intersect(declared), cause.Overlaps)
+	})
 }
 
 // isSealed reports whether a seal that was ever committed includes b.
@@ -154,7 +182,7 @@ func (s *simulation) checkRetention(m *machine, stored []storedBatch) {
 }
 
 // checkArchives returns nil if each member with archive disks has packed all but the last window
-// of its chain's logs. Unless a fault hit it, it must also have deleted each segment whose batches are all in packs.
+// of its chain's logs. Unless a fault hit it, it must also have no leftover segment; checkReclamation covers the others.
 func (s *simulation) checkArchives(chain uint32) error {
 	latest := s.registry.findLatestProjection(chain)
 	for _, member := range latest.Members {
@@ -173,16 +201,52 @@ func (s *simulation) checkArchives(chain uint32) error {
 				return fmt.Errorf("%s has not archived %v of epoch %d", m.name, gaps, projection.Epoch)
 			}
 		}
-		if len(m.outages) > 0 || len(m.storageFaults) > 0 {
-			continue // Reclamation may take hours to find what those left.
+		if len(m.outages) == 0 && len(m.storageFaults) == 0 {
+			if err := checkNoLeftoverSegment(m); err != nil {
+				return err
+			}
 		}
-		isNeeded := map[string]bool{}
-		for _, b := range stored {
-			isNeeded[b.path] = isNeeded[b.path] || b.isPacked() || !packed[b.epoch].Contains(b.logRange)
+	}
+	return nil
+}
+
+// checkNoLeftoverSegment verifies that m has deleted each segment whose batches are all in packs.
+func checkNoLeftoverSegment(m *machine) error {
+	stored := scanBatches(m.disks)
+	packed := collectRanges(slices.DeleteFunc(slices.Clone(stored), func(b storedBatch) bool { return !b.isPacked() }))
+	isNeeded := map[string]bool{}
+	for _, b := range stored {
+		isNeeded[b.path] = isNeeded[b.path] || b.isPacked() || !packed[b.epoch].Contains(b.logRange)
+	}
+	for _, b := range stored {
+		if !isNeeded[b.path] {
+			return fmt.Errorf("%s keeps %s, although all of its batches are in packs", m.name, b.path)
 		}
-		for _, b := range stored {
-			if !isNeeded[b.path] {
-				return fmt.Errorf("%s keeps %s, although all of its batches are in packs", m.name, b.path)
+	}
+	return nil
+}
+
+// checkReclamation verifies that one full pass of reclamation deletes the segments that faults have left.
+// A pass follows each start. After a disk fault the next one may be hours away, so only such a server is restarted.
+func (s *simulation) checkReclamation() error {
+	const reclamationTimeout = 20 * time.Second
+	for _, chain := range s.listRunningChains() {
+		for _, member := range s.registry.findLatestProjection(chain.ID).Members {
+			m := s.findMachine(member.Name)
+			if len(m.archiveDirectories) == 0 {
+				continue
+			}
+			err := s.waitUntil(reclamationTimeout, func() error { return checkNoLeftoverSegment(m) })
+			if err == nil {
+				continue
+			} else if len(m.storageFaults) == 0 {
+				return err
+			}
+			s.counters["recovery: restart to reclaim a segment"]++
+			s.killServer(m)
+			s.startServer(m)
+			if err := s.waitUntil(convergenceTimeout, func() error { return cmp.Or(s.checkConvergence(), checkNoLeftoverSegment(m)) }); err != nil {
+				return fmt.Errorf("after a restart for reclamation: %w", err)
 			}
 		}
 	}

@@ -34,6 +34,8 @@ type ledger struct {
 	damagedRanges map[string]rangeset.Set
 	// damagedBatches are those of which a fault corrupted a copy in a pack.
 	damagedBatches map[batchID]bool
+	// damagedPackBlocks holds, by pack, the blocks that a fault ever corrupted.
+	damagedPackBlocks map[packStart]rangeset.Set
 	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
 	removalEpochs map[batchID]uint64
 }
@@ -47,6 +49,7 @@ type syncedCopy struct {
 func newLedger() ledger {
 	return ledger{
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
+		damagedPackBlocks: map[packStart]rangeset.Set{},
 	}
 }
 
@@ -57,6 +60,12 @@ func (l *ledger) addCopy(b storedBatch, syncTime time.Duration) {
 func (l *ledger) addDamagedPackCopy(b storedBatch, time time.Duration) {
 	l.addCopy(b, time)
 	l.damagedBatches[b.getID()] = true
+}
+
+// addPackDamage records that a fault corrupted the file range damaged of the pack at path.
+func (l *ledger) addPackDamage(path string, damaged rangeset.Range) {
+	blocks := rangeset.Range{Start: damaged.Start / packBlockBytes * packBlockBytes, End: (damaged.End + packBlockBytes - 1) / packBlockBytes * packBlockBytes}
+	l.damagedPackBlocks[parsePackStart(path)] = l.damagedPackBlocks[parsePackStart(path)].Add(blocks)
 }
 
 // isLost reports whether a fault destroyed a synced copy of id without the knowledge of the process

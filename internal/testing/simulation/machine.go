@@ -57,7 +57,9 @@ type machine struct {
 	isLeaving bool
 	// needsFormat is true from emptying a directory until the store has opened with all its disks.
 	needsFormat bool
-	ledger      ledger
+	// staleDiskIDs are those of the replaced disks that another disk may still list.
+	staleDiskIDs map[string]bool
+	ledger       ledger
 	// storageFaults are the disk faults and losses of data. pauses include clock jumps.
 	storageFaults, pauses, outages faultPeriods
 	// lostDuplicates are the batches that had several copies here when a fault destroyed one, since the process started.
@@ -101,7 +103,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 		name := formatServerName(len(s.machines))
 		m := &machine{
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
-			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{},
+			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{}, staleDiskIDs: map[string]bool{},
 			overwrites: map[string]*overwrite{}, retiredPaths: map[string]string{},
 			corruptedPacks: map[string][]packedBatch{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
 		}
@@ -312,6 +314,11 @@ func (s *simulation) simulateDisk(m *machine, operation memoryfilesystem.Operati
 		latency /= 10
 	}
 	s.Sleep(latency)
+	if m.needsFormat && m.server == nil && m.diskFault.covers(path) {
+		if index := slices.IndexFunc(m.directories, func(directory string) bool { return strings.HasPrefix(path, directory) }); index >= 0 {
+			m.recordStaleIdentity(m.directories[index])
+		}
+	}
 	for !isCached && m.diskFault.isHung && m.diskFault.covers(path) {
 		s.Sleep(hangPollInterval)
 	}

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -29,24 +31,34 @@ const (
 // checkRecovery runs the fault-free phase.
 func (s *simulation) checkRecovery(stopWorkload func()) error {
 	epochCount := s.countEpochs()
-	s.declareReplacedDisks()
+	if err := s.declarePendingLosses(); err != nil {
+		return err
+	}
 	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
-	err := s.probeChains()
+	probeErrors := s.probeChains(s.clients)
 	s.Sleep(loadEnd - s.Now())
 	stopWorkload()
-	err = errors.Join(err, s.waitUntil(convergenceTimeout, s.checkWorkersEnded))
-	if err == nil {
+	if err := s.waitUntil(convergenceTimeout, s.checkWorkersEnded); err != nil {
+		return errors.Join(append(probeErrors, err)...)
+	}
+	err := errors.Join(probeErrors...)
+	if err == nil || len(s.registry.forkedChains) > 0 {
 		s.formatEmptyDisks()
-		err = s.waitUntil(convergenceTimeout, func() error {
+		err = errors.Join(err, s.waitUntil(convergenceTimeout, func() error {
 			s.declareReplacedDisks()
 			return s.checkConvergence()
-		})
+		}))
 	}
 	// Conflicting histories stop a chain, but must raise an alarm.
-	if s.registry.hasForked && slices.ContainsFunc(s.machines, isHalted) {
+	for _, m := range s.machines {
+		if chain := s.findChain(m); chain != nil && s.registry.forkedChains[chain.ID] && isHalted(m) {
+			s.registry.haltedChains[chain.ID] = true
+			probeErrors[chain.ID] = nil
+		}
+	}
+	if len(s.registry.haltedChains) > 0 {
 		s.counters["registry: fork raised an alarm"]++
-		s.registry.hasStoppedChain = true
-		return nil
+		return errors.Join(append(probeErrors, s.checkBesideHaltedChains())...)
 	}
 	if err != nil {
 		return err
@@ -72,20 +84,83 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 			return err
 		}
 	}
-	if err := s.checkEpochCounts(epochCount); err != nil || !s.profile.losesABlock {
+	if err := s.checkEpochCounts(epochCount); err != nil {
+		return err
+	}
+	if err := s.checkReclamation(); err != nil || !s.profile.losesABlock {
 		return err
 	}
 	return s.checkLossOfABlock(auditor)
 }
 
-// probeChains checks that an append to each chain succeeds in time, with a client that lived through the faults.
-func (s *simulation) probeChains() error {
+// checkBesideHaltedChains verifies the replicas of the other chains, and reads each acknowledged write back.
+// Only a read that may need a halted chain may be refused. The history checks every answer.
+func (s *simulation) checkBesideHaltedChains() error {
+	const haltedReadTimeout = 2 * time.Second
+	auditor, err := s.addClient(0)
+	if err != nil {
+		return err
+	}
+	haltedReader, err := s.addClient(haltedReadTimeout)
+	if err != nil {
+		return err
+	}
+	if err := s.verifyReplicas(auditor); err != nil {
+		return err
+	}
+	writes := slices.DeleteFunc(slices.Clone(s.operations), func(o history.Operation) bool {
+		return o.Error != "" || o.Kind != history.KindAppend && o.Kind != history.KindWrite && o.Kind != history.KindPutObject
+	})
+	errs := make([]error, len(writes))
+	s.runConcurrently(len(writes), func(index int) {
+		written := writes[index].Result
+		file, _ := protocol.ParseFileName(written.Name) // The history checks the receipts.
+		switch {
+		case writes[index].Kind == history.KindPutObject:
+			haltedReader.recorded.GetObject(context.Background(), written.Name)
+		case s.registry.haltedChains[file.Chain]:
+			haltedReader.recorded.Read(context.Background(), written.Name, written.Offset, written.Length)
+		default:
+			s.counters["recovery: read back beside a halted chain"]++
+			if o := auditor.recorded.Read(context.Background(), written.Name, written.Offset, written.Length); o.Error != "" {
+				errs[index] = fmt.Errorf("P1: chain %d is not halted, but a read fails: %v", file.Chain, &o)
+			}
+		}
+	})
+	return cmp.Or(append(errs, nil)...)
+}
+
+// declarePendingLosses does what an operator must do before some seals can become final.
+// Only the appends that need a proof of absence may wait for that.
+func (s *simulation) declarePendingLosses() error {
+	const attemptTimeout = time.Second
+	if len(s.listLostEpochs()) == 0 && !slices.ContainsFunc(s.machines, func(m *machine) bool { return len(s.listReplacedDisks(m)) > 0 }) {
+		return nil
+	}
+	// A first attempt needs no proof, and this client soon abandons a retry.
+	c, err := s.newClient("probe", attemptTimeout)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.probeChains([]*clientHost{c})...); err != nil {
+		return fmt.Errorf("before the operator's declarations: %w", err)
+	}
+	if err := s.waiveLostEpochs(); err != nil {
+		return err
+	}
+	s.declareReplacedDisks()
+	s.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
+	return nil
+}
+
+// probeChains checks that an append of one of clients to each chain succeeds in time. It returns the errors by chain.
+func (s *simulation) probeChains(clients []*clientHost) []error {
 	start := s.Now()
 	chains := s.registry.clusterMap.Chains
 	errs := make([]error, len(chains))
 	s.runConcurrently(len(chains), func(index int) {
 		prefix := "probe"
-		c := pick(s.Scheduler, s.clients...)
+		c := pick(s.Scheduler, clients...)
 		// The client may have an older map, so the prefix must prefer the chain at any published use.
 		leastFavorable := slices.Clone(chains)
 		for other := range leastFavorable {
@@ -105,7 +180,7 @@ func (s *simulation) probeChains() error {
 			errs[index] = errors.Join(fmt.Errorf("P5: chain %d took no append for %v after the faults stopped", index, elapsed), errs[index])
 		}
 	})
-	return errors.Join(errs...)
+	return errs
 }
 
 // retryKeys repeats each keyed append that failed. No state that one left may block its key.
@@ -156,13 +231,7 @@ func (s *simulation) formatEmptyDisks() {
 // is gone in any case, and until then its server is not heard for a seal.
 func (s *simulation) declareReplacedDisks() {
 	for _, m := range s.machines {
-		if m.server == nil || s.findChain(m) == nil {
-			continue
-		}
-		for _, disk := range m.server.Status().Disks {
-			if disk.State != protocol.DiskMissing || disk.ID == "" || !m.hasOtherDiskAt(disk) {
-				continue
-			}
+		for _, disk := range s.listReplacedDisks(m) {
 			s.counters["recovery: replaced disk declared lost"]++
 			s.changeMap(
 				func(next *cluster.Map) {
@@ -177,15 +246,35 @@ func (s *simulation) declareReplacedDisks() {
 	}
 }
 
-// hasOtherDiskAt reports whether the directory of disk has an identity with another ID.
-func (m *machine) hasOtherDiskAt(disk protocol.DiskStatus) bool {
-	identity := m.disks.Content(disk.Path + "/identity")
-	return identity != nil && !bytes.Contains(identity, fmt.Appendf(nil, `"server":%q,"disk_id":%q`, m.name, disk.ID))
+// listReplacedDisks returns the disks that m reports as missing because a fault hid their replacement from another disk.
+func (s *simulation) listReplacedDisks(m *machine) []protocol.DiskStatus {
+	if m.server == nil || s.findChain(m) == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.server.Status().Disks), func(disk protocol.DiskStatus) bool {
+		return disk.State != protocol.DiskMissing || !m.staleDiskIDs[disk.ID] || m.disks.Content(disk.Path+"/identity") == nil
+	})
+}
+
+// listedDiskPattern matches the ID and the path of a disk that an identity lists as not lost.
+var listedDiskPattern = regexp.MustCompile(`\{"id":"(\w+)","path":"([^"]+)"\}`)
+
+// recordStaleIdentity notes the replaced disks that directory lists, when a fault keeps it from recording their loss.
+func (m *machine) recordStaleIdentity(directory string) {
+	for _, match := range listedDiskPattern.FindAllSubmatch(m.disks.Content(directory+"/identity"), -1) {
+		if !bytes.Contains(m.disks.Content(string(match[2])+"/identity"), fmt.Appendf(nil, `"server":%q,"disk_id":%q`, m.name, match[1])) {
+			m.staleDiskIDs[string(match[1])] = true
+		}
+	}
+}
+
+func (s *simulation) listRunningChains() []cluster.Chain {
+	return slices.DeleteFunc(slices.Clone(s.registry.clusterMap.Chains), func(chain cluster.Chain) bool { return s.registry.haltedChains[chain.ID] })
 }
 
 // checkConvergence returns nil if every chain is back to full members with complete replicas and final seals.
 func (s *simulation) checkConvergence() error {
-	for _, chain := range s.registry.clusterMap.Chains {
+	for _, chain := range s.listRunningChains() {
 		latest := s.registry.findLatestProjection(chain.ID)
 		servers := chain.UsableServers()
 		if latest == nil || len(servers) != cluster.ReplicaCount || len(latest.Members) != cluster.ReplicaCount {
@@ -228,7 +317,7 @@ func (s *simulation) verifyReplicas(auditor *clientHost) error {
 	}
 	return s.waitUntil(convergenceTimeout, func() error {
 		err := s.checkConvergence()
-		for _, chain := range s.registry.clusterMap.Chains {
+		for _, chain := range s.listRunningChains() {
 			if err == nil {
 				err = s.compareReplicas(chain.ID)
 			}

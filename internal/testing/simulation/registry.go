@@ -31,16 +31,24 @@ type registryStore struct {
 	histories  map[uint32][]*cluster.Projection
 	// projections holds every committed projection, including those that a fork replaced.
 	projections map[cluster.EpochID]*cluster.Projection
-	// hasForked is true once a number was committed again with another value, and hasStoppedChain
-	// if that halted a server. mayBreakFencing is true if a rollback voided fencing.
-	hasForked, hasStoppedChain, mayBreakFencing bool
+	// forkedChains are those for which a number was committed again with another value.
+	// haltedChains are those of them with a halted server at the end of the run.
+	forkedChains, haltedChains map[uint32]bool
+	// rollbacks are in the order in which they occurred.
+	rollbacks []rollback
+}
+
+// rollback describes the stream of a chain just after it lost its last entries.
+type rollback struct {
+	chain        uint32
+	latestNumber uint64
 }
 
 func newRegistryStore(s *simulation, clusterMap *cluster.Map) *registryStore {
 	return &registryStore{
 		simulation: s, host: s.network.AddHost("registry"), clusterMap: clusterMap, histories: map[uint32][]*cluster.Projection{},
-		projections: map[cluster.EpochID]*cluster.Projection{},
-		streams:     map[string][]registry.Entry{registry.MapStream: {{Number: clusterMap.Version, Value: clusterMap.Encode()}}},
+		projections: map[cluster.EpochID]*cluster.Projection{}, forkedChains: map[uint32]bool{}, haltedChains: map[uint32]bool{},
+		streams: map[string][]registry.Entry{registry.MapStream: {{Number: clusterMap.Version, Value: clusterMap.Encode()}}},
 	}
 }
 
@@ -122,10 +130,10 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 		s.counters["registry: projection restored"]++
 	case next.Epoch <= uint64(len(projections)):
 		s.counters["registry: history forked"]++
-		r.hasForked, r.mayBreakFencing = true, true
+		r.forkedChains[next.Chain] = true
 		s.slots.discardFreezes(projections[next.Epoch-1:])
 		r.histories[next.Chain] = append(projections[:next.Epoch-1], next)
-	case r.hasForked:
+	case r.forkedChains[next.Chain]:
 		r.histories[next.Chain] = append(projections, next)
 	default:
 		if err := s.checkProjection(next); err != nil {
@@ -151,9 +159,7 @@ func (r *registryStore) rollBack(chain uint32, entryCount int) {
 	entries := r.streams[stream]
 	remaining := max(len(entries)-entryCount, 0)
 	r.streams[stream] = slices.Clone(entries[:remaining])
-	for _, projection := range r.histories[chain][min(max(remaining-1, 0), len(r.histories[chain])):] {
-		r.mayBreakFencing = r.mayBreakFencing || !projection.IsWritable()
-	}
+	r.rollbacks = append(r.rollbacks, rollback{chain, r.findLatestNumber(stream)})
 }
 
 // registryClient implements registry.Registry for one machine.

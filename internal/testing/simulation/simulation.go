@@ -61,6 +61,8 @@ type simulation struct {
 	operations []history.Operation
 	// workerCount is the number of Workload.Run calls that have not returned.
 	workerCount int
+	// proofDeadline, unless 0, is the history's time by which keyed and pinned appends succeed after an operator's declarations.
+	proofDeadline int64
 
 	injection injectionState
 	monitor   monitor
@@ -105,7 +107,6 @@ func (s *simulation) runPhases() error {
 		s.startWorker(ctx, c)
 	}
 	s.injectFaults()
-	s.waiveLostEpochs()
 	if err := s.checkRecovery(stopWorkload); err != nil || s.profile.memoryDivisor == 0 {
 		return err
 	}
@@ -197,10 +198,13 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	}
 	s.counters["history: periods checked for P5"] += report.RecoveryCount
 	for _, violation := range report.Violations {
+		o := violation.Operations[0]
+		needsOneChain := o.Key != "" || o.IsPinned
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
-		case violation.Promise == "P4" && s.registry.mayBreakFencing:
-		case violation.Promise == "P5" && s.registry.hasStoppedChain:
+		case violation.Promise == "P4" && s.monitor.unfencedEpochs[serverEpoch{o.Server, o.Chain, o.Epoch}]:
+		case violation.Promise == "P5" && len(s.registry.haltedChains) == len(s.registry.clusterMap.Chains):
+		case violation.Promise == "P5" && needsOneChain && (len(s.registry.haltedChains) > 0 || o.End <= s.proofDeadline):
 		default:
 			reported.Violations = append(reported.Violations, violation)
 		}
