@@ -28,6 +28,12 @@ var _ = registerMutants([]mutant{
 	if err := filesystem.WriteAndSync(`},
 		{"storage/disk/set.go", "// ListUsable returns", "func (s *Set) HasLostDisk() bool { return len(s.listDisks(func(d *Disk) bool { return d.isLost })) > 0 }\n\n// ListUsable returns"},
 	}},
+	{"R14", "The simulation notices a format that does not record the loss of the replaced disk", testID{"internal/testing/simulation", "TestSeedsWithReplacedDisks"}, []edit{
+		{"storage/disk/identity.go", "isReplaced && !d.isPresent()", "false && isReplaced && !d.isPresent()"},
+	}},
+	{"R17", "The simulation notices segments that are never reclaimed after a restart", simulationSeeds, []edit{
+		{"storage/reclaim.go", "delay := firstReclamationDelay;", "delay := firstReclamationDelay + reclamationInterval;"},
+	}},
 	{"R4", "The simulation notices a key that accepts bytes of equal checksum", simulationSeeds, []edit{
 		{"server/head/conflicts.go", "if errors.Is(err, lookup.ErrOtherBytes) {", "if errors.Is(err, lookup.ErrOtherBytes) { return 0, nil }; if false {"},
 	}},
