@@ -340,6 +340,21 @@ func TestR11BitThatIsFlippedEverywhereIsCorrected(t *testing.T) {
 	}
 }
 
+// Sectors of zeros resemble a torn write, which would end the log before the batch.
+func TestR11BitThatIsFlippedEverywhereInZerosIsCorrected(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		sparse := slices.Concat(generateBytes(1, markerBytes), make([]byte, 3*record.BlockBytes-markerBytes))
+		sparse[record.BlockBytes+1] = 0xff
+		blob := s.crashAfterReceipts(sparse)[0]
+		for _, m := range s.machines {
+			blob.flipBit(m, record.BlockBytes)
+		}
+		s.startMembers(s.machines...)
+		s.expectRepaired(blob)
+	})
+}
+
 func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -392,6 +407,13 @@ func TestR11WriteThatIsTornEverywhereEndsTheLog(t *testing.T) {
 		},
 		"short file": func(b unrecordedBlob, m *machine, index int) {
 			m.disks.Truncate(b.positions[m].path, b.positions[m].offset+int64(5000*index))
+		},
+		"one corrupt copy beside files without its payload": func(b unrecordedBlob, m *machine, index int) {
+			if index == 0 {
+				b.flipTwoBits(m, 100)
+			} else {
+				m.disks.Truncate(b.positions[m].path, b.positions[m].offset)
+			}
 		},
 		"one corrupt copy beside short files": func(b unrecordedBlob, m *machine, index int) {
 			b.flipTwoBits(m, 100)
