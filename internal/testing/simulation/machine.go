@@ -210,7 +210,7 @@ func (s *simulation) runServer(m *machine, sockets *network.Sockets) error {
 		return err
 	}
 	m.store = store
-	m.needsFormat = m.needsFormat && hasMissingDisk(store.Health().Disks)
+	m.needsFormat = m.needsFormat && (hasMissingDisk(store.Health().Disks) || m.hasUnformattedDisk())
 	m.server, err = server.New(server.Config{
 		ClusterID: clusterID, Name: m.name, Runtime: m.process, Network: sockets, Registry: registryClient{s, m},
 		Listener: listener, Store: store, Logger: logger,
