@@ -1,13 +1,26 @@
 package server
 
 import (
+	"time"
+
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
+// olderClientLifetime is how long a client of an earlier release is assumed to be in use after its last request.
+const olderClientLifetime = 24 * time.Hour
+
+func (s *Server) hasOlderClients() bool {
+	last := s.olderClientTime.Load()
+	return last != nil && s.config.Runtime.Now().Sub(*last).Abs() < olderClientLifetime
+}
+
 func (s *Server) handleTopology(session *session, request *transport.Request, topology protocol.TopologyRequest) {
+	if topology.MapFormat < cluster.HandoverFormat && !session.hasSentHeartbeat {
+		s.olderClientTime.Store(new(s.config.Runtime.Now()))
+	}
 	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
 	if projection := s.epochs.View().Projection; projection.ID().Number > topology.KnownEpoch {
 		response.Projection = projection

@@ -61,6 +61,7 @@ func (s *Server) Status() protocol.ServerStatus {
 			status.WitnessedEpochs = append(status.WitnessedEpochs, seal.Epoch)
 		}
 	}
+	status.HasOlderClients = s.hasOlderClients()
 	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = deficit.ReportMissingBytes()

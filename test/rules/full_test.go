@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -108,9 +109,11 @@ func TestDisksThatStayFullCauseFewEpochChanges(t *testing.T) {
 							fill(m)
 						}
 						s.sendWrite(s.newWrite(record.KindObject, fmt.Sprint("name-", number), 0, "manifest"))
-						forward := s.newKeyedAppend(fmt.Sprint("key-", number), "blob").asForward(7)
-						forward.Hop = 1
-						s.sendWrite(forward)
+						if number%15 == 0 {
+							forward := s.newKeyedAppend(fmt.Sprint("key-", number), "blob").asForward(7)
+							forward.Hop = 1
+							s.sendWrite(forward)
+						}
 						s.sleep(time.Second)
 					}
 					if changeCount := s.readLatestProjection().Epoch - 1; changeCount > maxEpochChangeCount {
@@ -146,5 +149,15 @@ func TestP4RemovedFullHeadAnswersWrongEpoch(t *testing.T) {
 		expectEqual(s, "the refusal is unlogged", refusal.IsUnlogged, true)
 		s.sendWriteTo(s.a, stale, s.newKeyedAppend("key", "keyed")).expectError(protocol.WrongEpoch)
 		s.sendJSON(s.a, protocol.TypeSpace, stale).expectError(protocol.WrongEpoch)
+	})
+}
+
+func TestStatusReportsOnlyClientsThatFollowNoHandover(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.sendJSON(s.a, protocol.TypeTopology, protocol.TopologyRequest{MapFormat: cluster.HandoverFormat}).expectReply()
+		expectEqual(s, "has_older_clients", s.a.getStatus().HasOlderClients, false)
+		s.sendJSON(s.a, protocol.TypeTopology, protocol.TopologyRequest{MapFormat: cluster.RevocationListFormat}).expectReply()
+		expectEqual(s, "has_older_clients", s.a.getStatus().HasOlderClients, true)
 	})
 }

@@ -39,6 +39,8 @@ const (
 	needNone need = iota
 	needEarly
 	needUrgent
+	// needForced does not wait for older clients: the chain refuses their names and keys too, or an operator has closed it.
+	needForced
 )
 
 // Coordinator decides, on each member, when its chain hands its slots over. It affects
@@ -108,8 +110,8 @@ func (c *Coordinator) Advance(view *epoch.View, own *protocol.Heartbeat) Progres
 	case len(c.listRecipients()) > 0:
 		return Progress{IsDue: len(c.planGrants(view)) > 0}
 	case mayStart:
-		isUrgent := c.need == needUrgent
-		c.startStep(func() { c.recordSurvey(snapshot.Map, c.surveyChains(snapshot.Map, view.Projection.Chain, isUrgent)) })
+		current := c.need
+		c.startStep(func() { c.recordSurvey(snapshot.Map, c.surveyChains(snapshot.Map, view.Projection.Chain, current)) })
 	}
 	return Progress{IsBusy: c.isRunning}
 }
@@ -151,8 +153,10 @@ func (c *Coordinator) observeNeed(snapshot *topology.Snapshot, members []*protoc
 	for _, member := range members {
 		switch {
 		case !c.ownsSlots:
-		case member.Space != protocol.SpaceAvailable || snapshot.Chain.IsClosed():
-			current = needUrgent
+		case member.Space == protocol.SpaceExhausted || snapshot.Chain.IsClosed():
+			current = needForced
+		case member.Space == protocol.SpaceFull:
+			current = max(current, needUrgent)
 		case member.IsSpaceLow:
 			current = max(current, needEarly)
 		}
@@ -270,7 +274,7 @@ func (c *Coordinator) IsImminent() bool {
 	switch {
 	case len(m.Chains) == 1:
 		return false
-	case c.need != needUrgent || m != c.checkedMap:
+	case c.need != needForced || m != c.checkedMap:
 		return true // The next Advance observes the change.
 	}
 	isPossible := c.surveyTime.IsZero() || c.result.isTransient || len(c.result.recipients) > 0

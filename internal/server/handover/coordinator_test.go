@@ -41,6 +41,7 @@ func (f *fixture) advanceFor(c *Coordinator, own protocol.Heartbeat, duration ti
 
 func TestCoordinatorPlansAHandover(t *testing.T) {
 	full, low := protocol.Heartbeat{Space: protocol.SpaceExhausted}, protocol.Heartbeat{IsSpaceLow: true}
+	addOlderClients := func(s *protocol.ServerStatus) { s.HasOlderClients = s.Name == "b1" }
 	for _, testCase := range []struct {
 		name               string
 		own                protocol.Heartbeat
@@ -57,6 +58,10 @@ func TestCoordinatorPlansAHandover(t *testing.T) {
 		{name: "weight 0", isClosed: true, duration: 3 * time.Second, expectedGrantCount: 2},
 		{name: "one other is full", own: full, duration: 3 * time.Second, edit: func(s *protocol.ServerStatus) { s.IsFull = s.Name == "c1" }, expectedGrantCount: 1},
 		{name: "all are full", own: full, duration: 3 * time.Second, edit: func(s *protocol.ServerStatus) { s.IsFull = true }, expectedObstacle: "add disks or chains"},
+		{name: "nearly full with older clients", own: low, duration: time.Minute, edit: addOlderClients, expectedObstacle: "upgrade every client"},
+		{name: "no blobs with older clients", own: protocol.Heartbeat{Space: protocol.SpaceFull}, duration: time.Minute, edit: addOlderClients, expectedObstacle: "upgrade every client"},
+		{name: "exhausted with older clients", own: full, duration: 3 * time.Second, edit: addOlderClients, expectedGrantCount: 2},
+		{name: "weight 0 with older clients", isClosed: true, duration: 3 * time.Second, edit: addOlderClients, expectedGrantCount: 2},
 		{name: "an older server", own: full, duration: time.Minute, expectedObstacle: "c0 runs an earlier release", edit: func(s *protocol.ServerStatus) {
 			if s.Name == "c0" {
 				s.MapFormat = cluster.RevocationListFormat
@@ -90,7 +95,7 @@ func TestCoordinatorPlansAHandover(t *testing.T) {
 			if actual := c.DescribeObstacle(); !strings.Contains(actual, testCase.expectedObstacle) || (actual == "") != (testCase.expectedObstacle == "") {
 				t.Errorf("obstacle = %q, expected %q", actual, testCase.expectedObstacle)
 			}
-			if testCase.expectedObstacle != "" && c.IsImminent() {
+			if testCase.expectedObstacle != "" && testCase.own.Space == protocol.SpaceExhausted && c.IsImminent() {
 				t.Error("the handover is imminent despite its obstacle")
 			}
 		})

@@ -27,7 +27,7 @@ type surveyResult struct {
 }
 
 // surveyChains finds the recipients for the slots of source, and prepares the map for a handover.
-func (c *Coordinator) surveyChains(m *cluster.Map, source uint32, isUrgent bool) surveyResult {
+func (c *Coordinator) surveyChains(m *cluster.Map, source uint32, current need) surveyResult {
 	var candidates []candidate
 	result := surveyResult{obstacle: "no other chain has enough space; add disks or chains"}
 	chains := c.sampleChains(m, source)
@@ -40,12 +40,12 @@ func (c *Coordinator) surveyChains(m *cluster.Map, source uint32, isUrgent bool)
 			result = surveyResult{obstacle: fmt.Sprintf("chain %d may have space, but is not ready", chains[index].ID), isTransient: len(statuses) > 0}
 		}
 	}
-	recipients := selectRecipients(candidates, isUrgent)
+	recipients := selectRecipients(candidates, current >= needUrgent)
 	if len(recipients) == 0 {
 		return result
 	}
 	if m.SelectFormat() < cluster.HandoverFormat {
-		if obstacle := c.checkReleases(m); obstacle != "" {
+		if obstacle := c.checkReleases(m, current); obstacle != "" {
 			return surveyResult{obstacle: obstacle}
 		}
 		if err := c.changeMap(raiseFormat); err != nil {
@@ -82,13 +82,17 @@ func (c *Coordinator) sampleChains(m *cluster.Map, source uint32) []cluster.Chai
 	return append(newest, older[:min(len(older), maxSurveyedChains-len(newest))]...)
 }
 
-// checkReleases returns why some chain could stop once older servers cannot read the map, or "".
-func (c *Coordinator) checkReleases(m *cluster.Map) (obstacle string) {
+// checkReleases returns why some chain could stop once older servers cannot read the map, or why
+// a handover would fail clients that still work, or "".
+func (c *Coordinator) checkReleases(m *cluster.Map, current need) (obstacle string) {
 	groups := append(slices.Clone(m.Chains), cluster.Chain{Servers: m.Spares})
 	for index, statuses := range c.fetchStatuses(groups) {
 		for _, status := range statuses {
 			if status.MapFormat < cluster.HandoverFormat {
 				return fmt.Sprintf("%s runs an earlier release; upgrade every server", status.Name)
+			}
+			if status.HasOlderClients && current < needForced {
+				obstacle = fmt.Sprintf("a client of 40110fd or earlier used %s within the last day; upgrade every client, then wait or set the chain's weight to 0", status.Name)
 			}
 		}
 		if index < len(m.Chains) && len(statuses) < min(2, len(groups[index].UsableServers())) {

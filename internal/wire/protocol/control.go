@@ -236,6 +236,8 @@ type ServerStatus struct {
 	MapVersion  uint64 `json:"map_version"`
 	// MapFormat is the newest format of the map that the server understands. Zero means 1.
 	MapFormat int `json:"map_format,omitempty"`
+	// HasOlderClients is true if a client that follows no handover has recently asked the server for the topology.
+	HasOlderClients bool `json:"has_older_clients,omitempty"`
 	// Projection is the latest that the server knows. It is nil for a spare.
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsServing is true if Projection names this process and it is not sealed.
