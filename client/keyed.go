@@ -11,9 +11,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// keyedAppend delivers an append with an idempotency key. The blob leaves a full chain only
-// after that chain has logged where it goes, so every attempt of every client ends on the
-// same chain. The key's owner then binds it to the receipt (journal/deduplication.md).
+// keyedAppend delivers an append with an idempotency key. The blob leaves a chain that is full
+// or has more than its share only after that chain has logged where it goes, so every attempt of every
+// client ends on the same chain. The key's owner then binds it to the receipt (journal/deduplication.md).
 type keyedAppend struct {
 	*operation
 	request *writeRequest
@@ -24,6 +24,7 @@ type keyedAppend struct {
 
 func (o *operation) appendKeyed(r *writeRequest) (isAmbiguous bool, err error) {
 	k := keyedAppend{operation: o, request: r}
+	k.forwardExcessKey()
 	if err := k.storeBlob(); err != nil {
 		if bound := protocol.AsError(err).BoundBlob; bound != nil {
 			return k.isAmbiguous, k.adoptBlob(*bound)
@@ -102,14 +103,39 @@ func (k *keyedAppend) forwardKey() error {
 	if _, err := k.callChainWithSpace(k.client.topology.clusterMap.Load(), k.rankChains, &space); err != nil {
 		return err
 	}
-	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
-	forward.Kind = record.KindRedirect
-	forward.Offset = uint64(space.chainID)
-	if _, err := k.callChain(k.chainID, forward); err != nil {
+	if _, err := k.callChain(k.chainID, k.newForward(space.chainID)); err != nil {
 		return err
 	}
 	// A head of the previous release may answer with the receipt of a competing append.
 	return k.sendBlob()
+}
+
+// forwardExcessKey asks the key's owner for a forward if the shares select another chain, and that takes
+// blobs now. It advances to hop 1 if the owner has a forward. After any other answer the owner gets the blob.
+func (k *keyedAppend) forwardExcessKey() {
+	m, router := k.client.topology.clusterMap.Load(), k.client.router
+	slot := cluster.ComputeSlot(k.request.Key[:])
+	owner := m.SlotOwner(slot)
+	target := router.selectKeyChain(m, k.request.Key[:], owner, k.client.runtime.Now())
+	if target == owner {
+		return
+	}
+	if !k.tryChain(target, &spaceRequest{}) {
+		router.avoidChain(k.client.topology.findChain(target), causeFailure, k.client.runtime.Now())
+		return
+	}
+	_, _, err := k.callSlot(slot, k.newForward(target))
+	if errors.Is(err, ErrNoSpace) && !needsForward(err) {
+		k.chainID = *protocol.AsError(err).NextChain
+		k.request.Hop++
+	}
+}
+
+func (k *keyedAppend) newForward(target uint32) *writeRequest {
+	forward := &writeRequest{WriteRequest: protocol.WriteRequest{Hop: k.request.Hop, IsForward: true, Record: k.request.Record}}
+	forward.Kind = record.KindRedirect
+	forward.Offset = uint64(target)
+	return forward
 }
 
 func (k *keyedAppend) rankChains(m *cluster.Map) []uint32 {

@@ -182,3 +182,30 @@ func TestForwardedKeyReturnsToItsOwner(t *testing.T) {
 		k.expectOneBlob(k.owner, k.others...)
 	})
 }
+
+func TestKeyedAppendFollowsTheWeights(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.clusterMap.Chains[k.owner.projection.Chain].Weight = 0.001
+		k.clusterMap.Chains[k.others[0].projection.Chain].Weight = 0.001
+		k.expectOneBlob(k.others[1])
+	})
+}
+
+func TestKeyStaysOnItsOwnerIfTheWeightsSelectAChainThatIsDown(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.clusterMap.Chains[k.owner.projection.Chain].Weight = 0.001
+		k.clusterMap.Chains[k.others[0].projection.Chain].Weight = 0.001
+		for _, server := range k.others[1].servers {
+			server.kill()
+		}
+		k.expectOneBlob(k.owner)
+	})
+}
+
+func TestStoredKeyKeepsItsBlobWhenTheWeightsChange(t *testing.T) {
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.expectOneBlob(k.owner)
+		k.clusterMap.Chains[k.owner.projection.Chain].Weight = 0.001
+		k.expectOneBlob(k.owner)
+	})
+}

@@ -65,6 +65,9 @@ type router struct {
 	ranking      []uint32
 	rankedPrefix string
 	rankedMap    *cluster.Map
+	// keyBalancer belongs to balancedMap.
+	keyBalancer *placement.KeyBalancer
+	balancedMap *cluster.Map
 }
 
 // chainLoad is the router's state for one chain. router.mutex guards it.
@@ -101,6 +104,24 @@ func (r *router) rankChains(m *cluster.Map, prefix string) []uint32 {
 		r.rankedMap = m
 	}
 	return r.ranking
+}
+
+// selectKeyChain returns the chain that should store the blob of a new key. That is owner if the
+// chain that the shares select is impaired, congested or short of a member.
+func (r *router) selectKeyChain(m *cluster.Map, key []byte, owner uint32, now time.Time) uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.balancedMap != m {
+		r.keyBalancer, r.balancedMap = placement.NewKeyBalancer(m), m
+	}
+	selected := r.keyBalancer.SelectChain(key, owner)
+	if selected == owner {
+		return owner
+	}
+	if condition := r.describeChain(r.topology.findChain(selected), now); condition.IsImpaired || condition.IsCongested || condition.IsDegraded {
+		return owner
+	}
+	return selected
 }
 
 // chooseChain returns the index in ranking of the chain that takes a blob, and adds

@@ -30,7 +30,7 @@ checked for a duplicate. The client then stores the blob on another chain and as
 that receipt with a small redirect record. The first binding wins, so each key has one receipt for good.
 
 The price: a keyed append to a full owner takes five round trips (three before the forward below), each key is at least one catalog row forever, and
-an added chain gets keyed appends only by redirect. None of this was measured against the moving design, which was not built.
+an added chain gets keyed appends only by redirect ([names-8](bugs/names-8.md)). None of this was measured against the moving design, which was not built.
 
 ## A redirect is two steps
 
