@@ -48,6 +48,8 @@ type observation struct {
 	admittedAt, lastMemberAt  time.Time
 	removalCount              int
 	link                      linkState
+	// wasBottleneck is true from a removal for a slow transfer until the next admission.
+	wasBottleneck bool
 }
 
 // Monitor holds one server's observations of its chain. It is not safe for concurrent use.
@@ -67,6 +69,7 @@ type Monitor struct {
 	// changeReason and commitStall are from the last Decide. See protocol.Heartbeat.
 	changeReason string
 	commitStall  time.Duration
+	transfer     transferState
 }
 
 // NewMonitor returns the monitor of the server called name.
@@ -114,6 +117,7 @@ func (m *Monitor) IsRemovalImminent() bool {
 func (m *Monitor) AddEpochState(heartbeat *protocol.Heartbeat) {
 	if heartbeat.Epoch == m.projection.ID() {
 		heartbeat.ChangeReason, heartbeat.CommitStall = m.changeReason, m.commitStall
+		heartbeat.IsReceiving = m.transfer.isReceiving
 	}
 }
 
@@ -206,11 +210,12 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 	}
 	for _, member := range next.Members {
 		if m.projection.FindMember(member.Name) < 0 {
-			m.findObservation(member.Name).admittedAt = m.now
+			o := m.findObservation(member.Name)
+			o.admittedAt, o.wasBottleneck = m.now, false
 		}
 	}
 	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > recentEpochPeriod }), m.now)
-	m.projection, m.dueSince = next, time.Time{}
+	m.projection, m.dueSince, m.transfer = next, time.Time{}, transferState{}
 	if next != nil && next.IsWritable() {
 		m.waitingSince = time.Time{}
 	}
@@ -231,6 +236,8 @@ func (m *Monitor) updateTimers(name string) {
 	m.runTimer(&o.slowSince, isSlow)
 	// A server that can store no batch would add no copy, and would stop a chain that takes blobs.
 	canKeepUp := o.heartbeat.Space != protocol.SpaceExhausted || chainSpace != protocol.SpaceAvailable
+	// If the other link is slow too, an admission would only end the transfer of the same batch again.
+	canKeepUp = canKeepUp && (!o.wasBottleneck || !m.isCommitAwaitingTransfer())
 	m.runTimer(&o.probationSince, !m.isMember(name) && m.isUsable(name) && !m.isCutFromMember(name) && !isSlow && canKeepUp && o.heartbeat.IsProbeValid)
 }
 

@@ -48,6 +48,8 @@ type State struct {
 	// CommitPendingSince is when the watermark last moved while batches were
 	// waiting for it, or zero.
 	CommitPendingSince time.Time
+	// ArrivedBytes is how much of the epoch's log has reached this member, including a part of a batch.
+	ArrivedBytes uint64
 }
 
 // Plan is an epoch change that this server should propose now.
@@ -73,6 +75,9 @@ func (m *Monitor) Decide(state State) *Plan {
 			plan.Reporters = append(plan.Reporters, server.Name)
 		}
 	}
+	m.observeTransfer(state, plan.Reporters)
+	// The bottleneck is treated as silent, since a seal's extension would take the same link.
+	plan.Reporters = slices.DeleteFunc(plan.Reporters, func(name string) bool { return name == m.transfer.bottleneck })
 	var isDeferring bool
 	plan.Members, isDeferring = m.selectMembers(state.Chain, plan.Reporters)
 	m.changeReason, m.commitStall = "", m.MeasureSince(state.CommitPendingSince)
@@ -296,7 +301,9 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 	switch {
 	case m.MeasureSince(state.SealedAt) >= sealedTimeout:
 		return m.name + " was sealed and no epoch followed"
-	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout:
+	case m.transfer.bottleneck != "":
+		return fmt.Sprintf("the link of %s was too slow to commit a batch in %v", m.transfer.bottleneck, commitTimeout)
+	case m.MeasureSince(state.CommitPendingSince) >= commitTimeout && !m.isCommitAwaitingTransfer():
 		return fmt.Sprintf("nothing was committed for %v", commitTimeout)
 	case !m.projection.IsWritable() && len(plan.Members) >= 2:
 		return "a second server is available"

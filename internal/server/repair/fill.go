@@ -24,7 +24,8 @@ const (
 	// packTimeout covers a hard disk that serves others too, or reproduces a chunk of batches from a pack.
 	packTimeout = 30 * time.Second
 	// fillTimeout exceeds fetchTimeout, so that a hung source is not blamed on the target.
-	fillTimeout = 5 * time.Second
+	fillTimeout      = 5 * time.Second
+	fillPollInterval = 50 * time.Millisecond
 )
 
 // fillMode says how urgent a copy is.
@@ -102,7 +103,24 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 	if request.NeedsOnlyIndex && r.hasRecords(request.LogRange) {
 		return nil
 	}
+	if !request.IsForReceipt {
+		defer r.registerFill(request.LogRange)()
+	}
 	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: request.IsForReceipt})
+}
+
+// registerFill waits while another fill of target makes progress. Proposers repeat the request
+// for a slow fill, and a second transfer would halve its rate.
+func (r *Repairer) registerFill(target protocol.LogRange) (unregister func()) {
+	for {
+		if _, isRunning := r.runningFills.LoadOrStore(target, struct{}{}); !isRunning {
+			return func() { r.runningFills.Delete(target) }
+		}
+		if !r.IsFetching() || r.Runtime.IsStopped() {
+			return func() {}
+		}
+		r.Runtime.Sleep(fillPollInterval)
+	}
 }
 
 // hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.

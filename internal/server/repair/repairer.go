@@ -31,6 +31,11 @@ type Repairer struct {
 	// deficit is the result of the last MeasureDeficit.
 	deficit                      atomic.Pointer[Deficit]
 	repairedBytes, scrubbedBytes atomic.Uint64
+	// urgentFetchCount fills are waiting for a chunk. urgentFetchEnd is nil, or when the last such wait ended.
+	urgentFetchCount atomic.Int64
+	urgentFetchEnd   atomic.Pointer[time.Time]
+	// runningFills has the protocol.LogRange of each fill for a seal that is in progress.
+	runningFills sync.Map
 	// passStartTimes maps a disk ID to the time.Time at which its current scrub began.
 	passStartTimes sync.Map
 	// salvageResults maps a cluster.EpochID to its *salvageResult. Only Run stores one.

@@ -114,6 +114,10 @@ func (t *transfer) startFetches() {
 func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
 	fetch := t.fetches[0]
 	t.fetches = t.fetches[1:]
+	if t.mode.class == diskqueue.Live {
+		t.urgentFetchCount.Add(1)
+		defer t.finishUrgentFetch()
+	}
 	fetch.call.Wait(context.Background(), t.mode.selectTimeout())
 	chunk, err := fetch.call.Finish()
 	if err == nil && uint64(len(chunk.Bytes)) != fetch.length {
@@ -121,6 +125,20 @@ func (t *transfer) receiveChunk() (*buffer.Buffer, error) {
 		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk.Bytes), fetch.length)
 	}
 	return chunk, err
+}
+
+func (r *Repairer) finishUrgentFetch() {
+	r.urgentFetchEnd.Store(new(r.Runtime.Now()))
+	r.urgentFetchCount.Add(-1)
+}
+
+// IsFetching reports whether a fill is receiving a chunk, or has just done so. A source that stops sending ends that within seconds.
+func (r *Repairer) IsFetching() bool {
+	if r.urgentFetchCount.Load() > 0 {
+		return true
+	}
+	end := r.urgentFetchEnd.Load()
+	return end != nil && r.Runtime.Now().Sub(*end).Abs() < fetchTimeout
 }
 
 func (t *transfer) abandonFetches() {

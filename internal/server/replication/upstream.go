@@ -35,6 +35,21 @@ func (r *Replica) ServeUpstream(conn *transport.Conn) {
 	r.OnDisconnect()
 }
 
+// MeasureArrivedBytes returns about how much of the log has arrived, including a part of the next batch.
+// It decreases if the predecessor's stream ends within a batch.
+func (r *Replica) MeasureArrivedBytes() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	arrivedBytes := r.received
+	if r.upstream != nil {
+		arrivedBytes += r.upstream.BodyBytes.Load()
+	}
+	for _, stream := range r.stripeStreams {
+		arrivedBytes += stream.conn.BodyBytes.Load()
+	}
+	return arrivedBytes
+}
+
 // replaceUpstream also drops the stream to the successor if that is in the middle
 // of a batch, which the old upstream will not complete. The caller holds mutex.
 func (r *Replica) replaceUpstream(conn *transport.Conn) {
@@ -112,6 +127,10 @@ func (r *Replica) acceptReceivedBatch(conn *transport.Conn, body *buffer.Buffer,
 	defer r.mutex.Unlock()
 	if r.upstream != conn { // Seal clears upstream.
 		return errors.New("the stream was replaced or its epoch is sealed")
+	}
+	conn.BodyBytes.Store(0)
+	for _, stream := range r.stripeStreams {
+		stream.conn.BodyBytes.Store(0)
 	}
 	r.acceptBatch(pendingBatch{Batch: decoded, storage: body.Retain()})
 	// The head may have learned a watermark first. The one in memory never trails the log's.

@@ -46,6 +46,10 @@ type Heartbeat struct {
 	ChangeReason string `json:"change_reason,omitempty"`
 	// CommitStall is how long batches of Epoch have waited for Watermark to move.
 	CommitStall time.Duration `json:"commit_stall,omitempty"`
+	// IsReceiving is true if no batch of this member waits, and bytes of the next have recently arrived.
+	// IsFetching is true while the source of a fill is sending. Older releases omit both.
+	IsReceiving bool `json:"is_receiving,omitempty"`
+	IsFetching  bool `json:"is_fetching,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -145,6 +146,9 @@ func releaseFrames(frames []queuedFrame) {
 // Conn exchanges frames. One task reads; Send and Close are safe for concurrent
 // use and never block. The caller bounds the bytes that it has queued.
 type Conn struct {
+	// BodyBytes counts what ReadBody has read, also during a call. The reading task may reset it.
+	BodyBytes atomic.Uint64
+
 	runtime platform.Runtime
 	stream  platform.Conn
 	reader  *bufio.Reader
@@ -212,10 +216,19 @@ func (c *Conn) ReadFrame() (header Header, body *buffer.Buffer, err error) {
 
 // ReadBody fills destination with the next bytes of the current frame's body.
 func (c *Conn) ReadBody(destination []byte) error {
-	if _, err := io.ReadFull(c.reader, destination); err != nil {
+	if _, err := io.ReadFull((*bodyReader)(c), destination); err != nil {
 		return fmt.Errorf("read %d bytes of a frame body: %w", len(destination), err)
 	}
 	return nil
+}
+
+// bodyReader counts the bytes that it reads in Conn.BodyBytes.
+type bodyReader Conn
+
+func (r *bodyReader) Read(destination []byte) (int, error) {
+	count, err := r.reader.Read(destination)
+	r.BodyBytes.Add(uint64(count))
+	return count, err
 }
 
 // Send queues frame. A write failure closes the connection, which the reader observes.

@@ -1,0 +1,98 @@
+package rules
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// A large blob takes 16 s on a slow link, which exceeds the timeouts of a fill and of a commit.
+const (
+	slowLinkBytesPerSecond = 256 << 10
+	largeBlobBytes         = 4 << 20
+)
+
+// startSlowAppend sends a large append, and limits the links of machines once that has reached the head.
+func (s *script) startSlowAppend(machines ...*machine) (large write, pending *call) {
+	s.Helper()
+	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
+		if frameType == protocol.TypeBatch || frameType == protocol.TypeAnnouncePiece {
+			limitLinks(machines...)
+		}
+		return true
+	}
+	large = s.newAppend(strings.Repeat("L", largeBlobBytes))
+	return large, s.sendWrite(large).expectPending()
+}
+
+func limitLinks(machines ...*machine) {
+	for _, m := range machines {
+		m.host.BytesPerSecond = slowLinkBytesPerSecond
+	}
+}
+
+func TestP5MemberWithASlowLinkIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		first := s.appendBlob("first")
+		start := s.scheduler.Elapsed()
+		s.startSlowAppend(member)
+		// The link between the head and the middle member is slow in either case.
+		removed := member
+		if member == s.b {
+			removed = s.a
+		}
+		s.waitForMembers(s.listOthers(removed)...)
+		s.appendBlob("small")
+		if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
+			s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)
+		}
+		s.expectPendingMembers(1)
+		s.sendRead(first).expectData("first")
+	})
+}
+
+func TestP5SealOmitsALargeBatchThatAWitnessLacks(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		large, _ := s.startSlowAppend(s.machines...)
+		s.c.kill()
+		s.expectRecovery(s.a, s.b)
+		s.expectPendingMembers(1)
+		s.sendRead(first).expectData("first")
+		s.sendRead(locateNext(first, large.payload)).expectError(protocol.Unwritten)
+	})
+}
+
+func TestP5CommitTimeoutFollowsTheTransferOfABatch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		expected := s.waitForMembers(s.a, s.b).Epoch
+		_, pending := s.startSlowAppend(s.machines...)
+		s.waitUntil("the append is answered", pending.pending.IsDone)
+		pending.expectReceipt()
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
+	})
+}
+
+func TestP5SealWaitsForTheSlowFillOfItsSecondMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		expected := s.waitForMembers(s.a, s.b).Epoch + 1
+		s.suspendEpochChanges()
+		large, _ := s.startSlowAppend(s.machines...)
+		s.b.kill()
+		s.b.start()
+		s.sleep(time.Second)
+		s.a.isRegistryUnreachable = false
+		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b).Epoch, expected)
+		s.expectPendingMembers(expected - 1)
+		expectEqual(s, "b holds the batch", s.b.holdsPayload(large.payload[:1024]), true)
+	})
+}
