@@ -39,7 +39,7 @@ var openBugs = []bug{
 	// Availability
 	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
-	{id: "ledger-1", script: "ledger_slow_link_seal_extension", isSlow: true, needs: "nft tc"},
+	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", unreproduced: "this remainder was found by reading the code"},
