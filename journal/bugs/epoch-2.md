@@ -12,7 +12,13 @@ Found by a model acting as a tester, as a regression of the fix for [record-12](
 
 **Second fix.** A link with fast heartbeats that needed over 3 s for 32 KiB counted as failed during most of each test. The timeout is now
 at least 1.5 times the duration of the last passed test, up to 15 s (`TestLinkWhoseTestsPassSlowlyStaysLinked`; not run on a real link).
-A round trip above about 0.65 s between servers remains open.
+
+**Third fix.** Above a round trip of 0.67 s, a reply had expired before the next arrived, and the first heartbeat after a silence could not
+finish its handshakes in 2 s. A reply now lasts one round trip longer, and that heartbeat gets four round trips, or 4 s if the peer has never
+answered. `TestP5ChainWithLongRoundTripsSurvivesACrash` has 0.9 s, on the simulated network only.
+
+**Remainder.** From 1 s on, heartbeats, read confirmations and the holdings of a fill all time out. Scaling them would exceed the budget of P5,
+since an epoch change and the next append take about ten round trips. That was not tried.
 
 **Rejected, not tried.** A fallback to a pair that only exchanges heartbeats. If that pair cannot replicate, the commit timeout would replace
 its epoch every 10 s, as in record-12.

@@ -96,3 +96,21 @@ func TestP5SealWaitsForTheSlowFillOfItsSecondMember(t *testing.T) {
 		expectEqual(s, "b holds the batch", s.b.holdsPayload(large.payload[:1024]), true)
 	})
 }
+
+func TestP5ChainWithLongRoundTripsSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const roundTrip = 900 * time.Millisecond
+		for _, m := range s.machines {
+			// dialDelay stands for the TLS handshake.
+			m.host.ExtraLatency, m.dialDelay = roundTrip/4, roundTrip
+		}
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+		member.kill()
+		s.expectRecovery(s.listOthers(member)...)
+		member.start()
+		s.sleep(observationDuration)
+		s.waitForMembers(s.machines...)
+	})
+}

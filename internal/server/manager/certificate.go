@@ -14,7 +14,8 @@ const (
 	certificateCheckInterval = time.Second
 	// handshakeTimeout is short, because a handshake delays the heartbeat that caused it.
 	// It excludes the two round trips of TCP and TLS.
-	handshakeTimeout = 300 * time.Millisecond
+	handshakeTimeout    = 300 * time.Millisecond
+	maxHandshakeTimeout = 2 * time.Second
 )
 
 // certificateState is the result of the last check of this server's certificate.
@@ -55,7 +56,7 @@ func (v *certificateVerifier) verifyIfChanged(id string, roundTrip time.Duration
 	if id == v.verifiedID {
 		return nil
 	}
-	conn, err := v.network.Dial(v.address, min(handshakeTimeout+2*roundTrip, firstHeartbeatTimeout))
+	conn, err := v.network.Dial(v.address, min(handshakeTimeout+2*roundTrip, maxHandshakeTimeout))
 	if platform.IsCertificateError(err) {
 		return err
 	}

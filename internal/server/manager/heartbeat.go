@@ -21,8 +21,6 @@ import (
 
 const (
 	heartbeatInterval = 330 * time.Millisecond
-	// firstHeartbeatTimeout applies to a silent peer, whose heartbeat may also need the TCP and TLS handshakes.
-	firstHeartbeatTimeout = 2 * membership.AnswerTimeout
 	// minimumHeartbeatInterval bounds the heartbeats that events trigger.
 	minimumHeartbeatInterval = 5 * time.Millisecond
 	probeInterval            = 500 * time.Millisecond
@@ -164,12 +162,13 @@ func (m *Manager) runHeartbeats(peer *topology.Peer, signal platform.Signal) {
 func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
 	m.mutex.Lock()
 	request := m.buildHeartbeat(m.Epochs.View())
+	timeout := membership.AnswerTimeout
+	if peer.IsSilent() {
+		timeout = m.monitor.ComputeFirstHeartbeatTimeout(peer.Name)
+	}
 	m.mutex.Unlock()
 
-	response, start, timeout := &protocol.Heartbeat{}, m.Runtime.Now(), membership.AnswerTimeout
-	if peer.IsSilent() {
-		timeout = firstHeartbeatTimeout
-	}
+	response, start := &protocol.Heartbeat{}, m.Runtime.Now()
 	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, timeout)
 	roundTrip := m.Runtime.Now().Sub(start)
 	if err == nil && response.Name != peer.Name {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// AnswerTimeout is how long a reply shows that a server is answering. A gap
-	// of that length between calls of Monitor.Tick is a pause of this process.
+	// AnswerTimeout is how long a reply shows that a server is answering, beyond the round trip of the
+	// next. A gap of that length between calls of Monitor.Tick is a pause of this process.
 	AnswerTimeout = time.Second
 	// removalTimeout is how long a member may be silent or have a hung disk.
 	removalTimeout = 5 * time.Second
@@ -148,7 +148,7 @@ func (m *Monitor) RecordFailure(name string, isRefused bool) {
 // FindHeartbeat returns a server's last heartbeat, and whether it is answering.
 func (m *Monitor) FindHeartbeat(name string) (heartbeat protocol.Heartbeat, isAnswering bool) {
 	o := m.findObservation(name)
-	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout
+	return o.heartbeat, !o.hasFailure && m.now.Sub(o.lastReply) < AnswerTimeout+o.roundTrip
 }
 
 // isUsable reports whether a server answers and its disk makes progress.
