@@ -74,6 +74,9 @@ func (s *Server) Status() protocol.ServerStatus {
 		}
 		status.Alarms = append(status.Alarms, alarm)
 	}
+	for _, name := range s.manager.ListFailedLinks() {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("the link to %s carries heartbeats, but no new connection or large message; check firewalls and the MTU", name))
+	}
 	for _, disk := range health.Disks {
 		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {
 			status.Alarms = append(status.Alarms, fmt.Sprintf("disk %s at %s is %s", disk.ID, disk.Path, disk.State))

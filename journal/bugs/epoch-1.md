@@ -9,5 +9,8 @@ chain and a handover proceed with two linked members. The failed link alone caus
 
 **Test.** `TestP5FailedLinkDoesNotBlockTheDrainOfItsServer` and `TestFailedLinkIsNoReasonButBlocksNoAddedChain`. The script's drain took 1.1 s.
 
-**Cost.** Such a change leaves two copies until the link passes its test. The end of a repair still waits for the link, because it does not
-justify the loss of a copy. `status` still does not show a failed link.
+**Cost.** Such a change leaves two copies until the link passes its test.
+
+**Second fix.** The end of a repair still waited for the link. A member that reaches all others now proposes the same members in the same order,
+which needs only the links between neighbors. A member raises an alarm for a link that has failed its tests for 5 s.
+`TestFailedLinkBetweenHeadAndTailIsReportedAndDelaysNoEndOfRepair` shows both. With several repairing members the change still waits, since their order could change.

@@ -114,3 +114,29 @@ func TestP5ChainWithLongRoundTripsSurvivesACrash(t *testing.T) {
 		s.waitForMembers(s.machines...)
 	})
 }
+
+func TestFailedLinkBetweenHeadAndTailIsReportedAndDelaysNoEndOfRepair(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		var missed protocol.Receipt
+		resumeRepair := s.runWithoutC(func() { missed = s.appendBlob("missed") })
+		s.a.filterFrame = func(_ protocol.Type, address string, body []byte) bool {
+			return address != s.c.host.Address || len(body) <= 1500
+		}
+		// A stalled commit starts the link tests.
+		s.b.isSyncBlocked = true
+		s.sendWrite(s.newAppend("during the stall")).expectPending()
+		s.sleep(1500 * time.Millisecond)
+		s.b.isSyncBlocked = false
+		s.sleep(observationDuration)
+		expectEqual(s, "role of c", s.readLatestProjection().Role(2), "repairing")
+
+		resumeRepair()
+		s.waitUntil("c is the tail", func() bool { return s.readLatestProjection().Tail().Name == s.c.name })
+		s.expectRecovery(s.a, s.b, s.c)
+		s.sendRead(missed).expectData("missed")
+		expectEqual(s, "a names the link", strings.Contains(strings.Join(s.a.getStatus().Alarms, ""), "the link to c"), true)
+		s.a.filterFrame = nil
+		s.waitUntil("a has no alarm", func() bool { return len(s.a.getStatus().Alarms) == 0 })
+	})
+}

@@ -12,6 +12,13 @@ import (
 // linkTestBytes exceed a jumbo frame, and stay within the size limit of a heartbeat request.
 const linkTestBytes = 16 << 10
 
+// ListFailedLinks returns the members that keep failing this member's link tests.
+func (m *Manager) ListFailedLinks() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.monitor.ListFailedLinks()
+}
+
 // testLink sends heartbeat with padding to peer over a new connection, and gives the monitor the result.
 func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat, timeout time.Duration) {
 	heartbeat.Padding = strings.Repeat(" ", linkTestBytes)

@@ -139,3 +139,24 @@ func (m *Monitor) areLinksVerified(names []string) bool {
 		return name != m.name && (!m.isLinkVerified(name) || slices.ContainsFunc(m.findObservation(name).heartbeat.UnverifiedLinks, isListed))
 	})
 }
+
+// areNeighborsVerified is areLinksVerified for only the links between consecutive names.
+func (m *Monitor) areNeighborsVerified(names []string) bool {
+	for index := 1; index < len(names); index++ {
+		if !m.areLinksVerified(names[index-1 : index+1]) {
+			return false
+		}
+	}
+	return true
+}
+
+// ListFailedLinks returns the members that answer this member's heartbeats, but have failed its link tests for removalTimeout.
+func (m *Monitor) ListFailedLinks() (names []string) {
+	for _, heartbeat := range m.listMemberHeartbeats() {
+		link := &m.findObservation(heartbeat.Name).link
+		if m.isMember(m.name) && link.hasFailed && m.MeasureSince(link.pendingSince) >= removalTimeout {
+			names = append(names, heartbeat.Name)
+		}
+	}
+	return names
+}

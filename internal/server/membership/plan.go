@@ -54,13 +54,15 @@ type State struct {
 
 // Plan is an epoch change that this server should propose now.
 type Plan struct {
-	// Members are in the map's order and include this server.
+	// Members include this server. They are in the map's order, unless keepsOrder is true.
 	Members []string
 	// Reporters are the servers to seal, a superset of Members.
 	Reporters []string
 	Reason    string
 	// IsOptional is true if the current epoch works.
 	IsOptional bool
+	// keepsOrder is true if Members are those of the current epoch, in its order, and only neighbors are linked.
+	keepsOrder bool
 }
 
 // Decide returns the change that is due, or nil. The caller has recorded this
@@ -97,7 +99,7 @@ func (m *Monitor) Decide(state State) *Plan {
 		return nil
 	}
 	// The next epoch needs new connections, which the working one does not.
-	if plan.IsOptional && !m.areLinksVerified(plan.Members) {
+	if plan.keepsOrder && !m.areNeighborsVerified(plan.Members) || plan.IsOptional && !plan.keepsOrder && !m.areLinksVerified(plan.Members) {
 		return nil
 	}
 	return plan
@@ -343,9 +345,8 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 			return "the disk of " + member.Name + " is much slower than its peers'"
 		case !isKept && (!hasFailedLink || state.Chain.FindServer(member.Name).State == cluster.ServerDrained):
 			return member.Name + " is drained"
-		case hasFailedLink:
-			// The end of a repair does not justify the loss of a copy.
-		case member.Repairing && heartbeat.MissingBytes != nil && leastMissing != ^uint64(0) && *heartbeat.MissingBytes <= leastMissing:
+		case !member.Repairing || heartbeat.MissingBytes == nil || leastMissing == ^uint64(0) || *heartbeat.MissingBytes > leastMissing:
+		case !hasFailedLink || m.keepMemberOrder(plan):
 			return member.Name + " finished repair"
 		}
 	}
@@ -369,4 +370,20 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 		return "names and keys pass to other chains"
 	}
 	return ""
+}
+
+// keepMemberOrder makes plan repeat the current members in their order, if this server reaches all and neighbors
+// are linked. The end of a repair does not justify the loss of a copy, and needs no link between head and tail.
+func (m *Monitor) keepMemberOrder(plan *Plan) (isKept bool) {
+	var names []string
+	for index, member := range m.projection.Members {
+		// Of several repairing members, the one that has finished would pass the others.
+		mayMove := member.Repairing && index < len(m.projection.Members)-1
+		if mayMove || !m.areLinked(m.name, member.Name) || index > 0 && !m.areLinked(names[index-1], member.Name) {
+			return false
+		}
+		names = append(names, member.Name)
+	}
+	plan.Members, plan.Reporters, plan.keepsOrder = names, names, true
+	return true
 }
