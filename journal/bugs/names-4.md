@@ -6,4 +6,9 @@
 - **Test.** `TestReferralsShareOneFetchOfTheOwnersMap`.
 - **Cost.** While it refers clients, a server sends each server of that chain up to two small requests per second.
 
-What remains, from the code: if the registry fails between a freeze and its publication, the frozen slots wait for the registry.
+What remains: if the registry fails between a freeze and its publication, the frozen slots wait for the registry. In both runs of
+`names_frozen_slots_wait_for_registry.py`, 10 of 12 keyed appends failed, and none in its control.
+
+Rejected, not built: the recipient could start once the old owner reports that every member has stored the freeze. The map would then not name
+every chain that holds names of a slot. If the old owner were destroyed before the publication, those objects would read as absent and could
+be written again. A safe version first commits the intended grants to the map, which needs a new map format.

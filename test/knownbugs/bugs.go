@@ -42,7 +42,7 @@ var openBugs = []bug{
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
-	{id: "names-4", unreproduced: "this remainder was found by reading the code"},
+	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "names-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
