@@ -118,6 +118,7 @@ func New(config Config) (*Server, error) {
 		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
 		Handovers: s.handovers, LastAcceptTime: s.transport.LastAcceptTime,
 	})
+	s.manager.IsFetching = s.repairer.IsFetching
 	s.head = head.New(head.Config{
 		Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Epochs: s.epochs, Finder: s.finder, Appends: &s.appends,
 		SpaceLevel: s.manager.SpaceLevel, HasForwardSpace: s.manager.HasForwardSpace, FillMembers: s.fillMembers, PatchMembers: s.patchMembers,

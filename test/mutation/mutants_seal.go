@@ -37,6 +37,9 @@ var _ = registerMutants([]mutant{
 	{"R11", "A full member refuses the extension", nameScript("TestR11FullMembersTakeTheExtensionOfASeal"), []edit{
 		{"server/repair/transfer.go", "Store.WriteIntoMargin", "Store.WriteInBackground"},
 	}},
+	{"R11", "A restarted member shortens the seal like a witness", nameScript("TestP5SealWaitsForTheSlowFillOfItsSecondMember"), []edit{
+		{"server/manager/extension.go", "; log.IsWitness {", "; true {"},
+	}},
 	{"R11", "The seal takes the shortest log", nameScript("TestR11LongestLogIsCopiedBeforeTheEpochIsCommitted"), []edit{
 		{"server/seal/seal.go", "extension.End = held.ContiguousEnd(seal.Length)", "extension.End = held.ContiguousEnd(seal.Length); for _, report := range reports { extension.End = min(extension.End, report.Logs[index].Held.ContiguousEnd(seal.Length)) }"},
 	}},

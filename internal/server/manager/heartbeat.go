@@ -63,6 +63,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
+	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()
 	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
 	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))
 	heartbeat.IngestLimit = health.IngestLimit

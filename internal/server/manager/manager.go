@@ -31,6 +31,8 @@ const (
 // Manager is safe for concurrent use.
 type Manager struct {
 	Config
+	// IsFetching, unless nil, reports whether a fill makes progress. It is set before the first use of the manager.
+	IsFetching func() bool
 	// tickSignal makes Run decide at once.
 	tickSignal         platform.Signal
 	probes             stats.DiskTimer

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -247,6 +248,10 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 			return seal.Resolution{}, errors.New("no second server could join")
 		}
 		resolution := seal.Resolve(p.base.History, p.reports, p.chain, len(p.members))
+		if p.omitUncommittedBatches(resolution) {
+			p.Logger.Info("the seal omits batches that a witness lacks")
+			continue
+		}
 		failed, err := p.copyExtensions(resolution)
 		if err != nil && p.omitOtherReports() {
 			p.Logger.Warn("only the members' reports are used", "error", err)
@@ -286,16 +291,20 @@ func listNames(reports []protocol.SealResponse) (names []string) {
 // returns an error if a source failed, because the reports are then out of date.
 func (p *proposal) copyExtensions(resolution seal.Resolution) (failed []string, err error) {
 	errs := make([]error, len(p.members))
+	var completeCount atomic.Int64
 	fillMember := func(index int) {
 		member := p.members[index]
 		for logIndex, extension := range resolution.Extensions {
 			for _, part := range resolution.Corrupt[logIndex].Gaps(extension) {
 				if errs[index] == nil && !member.Logs[logIndex].Held.Contains(part) {
 					log := p.base.History.FindID(resolution.Seals[logIndex].Epoch)
-					errs[index] = p.Repairer.FillServer(member.Name, protocol.LogRange{Log: log, Range: part})
+					errs[index] = p.copyToMember(member.Name, protocol.LogRange{Log: log, Range: part}, &completeCount)
 					p.Logger.Debug("seal extension copied", "epoch", log.Number, "server", member.Name, "error", errs[index])
 				}
 			}
+		}
+		if errs[index] == nil {
+			completeCount.Add(1)
 		}
 	}
 	platform.RunParallel(p.Runtime, len(p.members), len(p.members), fillMember)
