@@ -50,7 +50,7 @@ func (s *Store) Write(batches []*batch.Batch) error {
 	if slices.ContainsFunc(batches, hasDataRecord) {
 		marginBytes = s.disks.MarginBytes()
 	}
-	return s.write(diskqueue.Live, batches, marginBytes)
+	return s.write(diskqueue.Live, batches, marginBytes, true)
 }
 
 func hasDataRecord(b *batch.Batch) bool {
@@ -60,22 +60,29 @@ func hasDataRecord(b *batch.Batch) bool {
 // WriteInBackground is Write for repair, which takes turns with reads.
 func (s *Store) WriteInBackground(batches []*batch.Batch) error {
 	s.waitForLogSpace()
-	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes())
+	return s.write(diskqueue.Repair, batches, s.disks.MarginBytes(), false)
 }
 
 // WriteIntoMargin is Write that may use the free space that Write leaves. It is for the
 // bounded copies that an epoch change needs.
 func (s *Store) WriteIntoMargin(batches []*batch.Batch) error {
-	return s.write(diskqueue.Live, batches, 0)
+	return s.write(diskqueue.Live, batches, 0, false)
 }
 
-func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64) error {
+// WriteForReceipt is Write for the copy that a repeated request waits for. Clients can cause any
+// number of those, so together they get only a quarter of the margin.
+func (s *Store) WriteForReceipt(batches []*batch.Batch) error {
+	return s.write(diskqueue.Live, batches, s.disks.MarginBytes()*3/4, false)
+}
+
+// write uses a spare file only if isLiveLog is true, since a short copy would waste one.
+func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64, isLiveLog bool) error {
 	if len(batches) == 0 {
 		return nil
 	}
 	log := batches[0].Log
 	written := rangeset.Range{Start: batches[0].Offset, End: batches[len(batches)-1].Range().End}
-	err := s.appendMissing(class, batches, marginBytes)
+	err := s.appendMissing(class, batches, marginBytes, isLiveLog)
 	if err == nil {
 		err = s.restoreFromBatches(class, batches, written)
 	}
@@ -94,12 +101,12 @@ func (s *Store) write(class diskqueue.Class, batches []*batch.Batch, marginBytes
 
 // appendMissing stores the batches that are not Indexed. After an error it tries
 // again in a new segment, never in the same one.
-func (s *Store) appendMissing(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64) error {
+func (s *Store) appendMissing(class diskqueue.Class, batches []*batch.Batch, marginBytes uint64, isLiveLog bool) error {
 	s.waitForIndexing()
 	table := s.lockLog(batches[0].Log)
 	defer table.writeLock.Release()
 	for failureCount := 0; len(batches) > 0; {
-		count, err := s.appendToSegment(class, table, batches, marginBytes)
+		count, err := s.appendToSegment(class, table, batches, marginBytes, isLiveLog)
 		if err != nil {
 			failureCount++
 			if failureCount == disk.AttemptCount || errors.Is(err, ErrNoSpace) {
@@ -112,10 +119,8 @@ func (s *Store) appendMissing(class diskqueue.Class, batches []*batch.Batch, mar
 }
 
 // appendToSegment stores or skips the first count batches with one write and one sync.
-func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches []*batch.Batch, marginBytes uint64) (count int, err error) {
+func (s *Store) appendToSegment(class diskqueue.Class, table *logTable, batches []*batch.Batch, marginBytes uint64, isLiveLog bool) (count int, err error) {
 	var writer *segmentWriter
-	// The short copies of an epoch change would waste a spare file.
-	isLiveLog := class == diskqueue.Live && marginBytes > 0
 	s.withMutex(func() { writer, count, err = s.reserveWriter(table, batches, marginBytes, isLiveLog) })
 	if writer == nil {
 		return count, err

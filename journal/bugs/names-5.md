@@ -6,4 +6,6 @@
 - **Test.** `TestR4RetryOmitsTheCopyOfAFullMember`.
 - **Cost.** None.
 
-What remains: the fill of a repeat can still write into the member's reserve.
+The fill of a repeat could still use the member's whole margin, and then its reserve. It now leaves three quarters of the margin, which is above
+the level that releases the reserve (`TestR4RetryLeavesTheMarginOfAFullMember`). The cost: if the full member would be the record's second copy, the
+repeat gets `unavailable` until a member has space.

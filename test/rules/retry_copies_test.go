@@ -55,3 +55,15 @@ func TestR4RetryOmitsTheCopyOfAFullMember(t *testing.T) {
 		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 2)
 	})
 }
+
+func TestR4RetryLeavesTheMarginOfAFullMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		original := s.newKeyedAppend("key", strings.Repeat("x", reserveBytes/4))
+		resumeRepair := s.runWithoutC(func() { s.sendWrite(original).expectReceipt() })
+		s.leaveOnlyMargin(s.a, s.b, s.c)
+		resumeRepair()
+		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 2)
+		expectEqual(s, "c holds the blob", s.c.holdsPayload(original.payload), false)
+	})
+}

@@ -77,6 +77,7 @@ type LogReader interface {
 // LogWriter is the part of Store that adds missing ranges and replaces damaged ones.
 type LogWriter interface {
 	WriteInBackground(batches []*batch.Batch) error
+	WriteForReceipt(batches []*batch.Batch) error
 	WriteIntoMargin(batches []*batch.Batch) error
 	HasSeekLimitedWriter(log cluster.EpochID) bool
 	CloseSegments(log cluster.EpochID)

@@ -42,6 +42,8 @@ type fillMode struct {
 	// waitsForLastSource gives packTimeout to a source after which no other has the missing bytes, which
 	// isLastSource marks. Asking that one again would only lengthen the queue of its disk.
 	waitsForLastSource, isLastSource bool
+	// isForReceipt leaves most of the margin to epoch changes.
+	isForReceipt bool
 	// onFetchError, unless nil, receives each failure to fetch an unverified copy.
 	onFetchError func(peer *topology.Peer, request protocol.FetchRequest, err error)
 }
@@ -106,7 +108,7 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 	if !request.IsForReceipt {
 		defer r.registerFill(request.LogRange)()
 	}
-	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: request.IsForReceipt})
+	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: request.IsForReceipt, isForReceipt: request.IsForReceipt})
 }
 
 // registerFill waits while another fill of target makes progress. Proposers repeat the request

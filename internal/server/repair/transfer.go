@@ -151,6 +151,9 @@ func (t *transfer) abandonFetches() {
 }
 
 func (t *transfer) writeBatches(batches []*batch.Batch) error {
+	if t.mode.isForReceipt {
+		return t.Store.WriteForReceipt(batches)
+	}
 	if t.mode.class == diskqueue.Live {
 		return t.Store.WriteIntoMargin(batches)
 	}
