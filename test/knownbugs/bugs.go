@@ -32,18 +32,15 @@ var openBugs = []bug{
 	// Registry, servers and upgrades
 	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
-	{id: "upgrade-12", script: "upgrade_full_chain_fails_old_clients", isDeterministic: true, needs: "tmpfs 40110fd"},
 	{id: "K8", unreproduced: "no script has been written"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 
 	// Availability
-	{id: "epoch-1", unreproduced: "this remainder was found by reading the code"},
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
-	{id: "names-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
 	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
