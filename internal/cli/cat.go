@@ -111,6 +111,8 @@ type blobOutput struct {
 	// unwritten has the blobs that end after writtenBytes, and completeBytes is the end of the last other one.
 	unwritten                   []unwrittenBlob
 	writtenBytes, completeBytes int64
+	// endOffset is where storedFile ended after the last write. No other writer's bytes follow the first sharedBytes of this run.
+	endOffset, sharedBytes int64
 
 	// mutex guards the other fields. It is not held during a write, which a consumer can block.
 	mutex    sync.Mutex
@@ -159,6 +161,13 @@ func (o *blobOutput) loadPosition() error {
 		if _, err := io.WriteString(o.stdout, "\n"); err != nil {
 			return err
 		}
+	}
+	if o.storedFile != nil {
+		info, err := o.storedFile.Stat()
+		if err != nil {
+			return err
+		}
+		o.endOffset = info.Size()
 	}
 	return o.savePosition()
 }
@@ -216,6 +225,13 @@ func (o *blobOutput) writeBlob(blob client.Blob) error {
 func (o *blobOutput) Write(data []byte) (int, error) {
 	count, err := o.stdout.Write(data)
 	o.writtenBytes += int64(count)
+	if o.storedFile != nil && o.positionPath != "" && count > 0 {
+		offset, seekError := o.storedFile.Seek(0, io.SeekCurrent)
+		if seekError != nil || offset != o.endOffset+int64(count) {
+			o.sharedBytes = o.writtenBytes
+		}
+		o.endOffset = offset
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	completeCount := 0
@@ -259,20 +275,20 @@ func (o *blobOutput) close() error {
 }
 
 // truncateOutput removes from the end of a file what this run wrote after its first keptBytes, since the next run writes that again.
+// It removes nothing if that could include the bytes of another writer.
 func (o *blobOutput) truncateOutput(keptBytes int64) error {
 	removedBytes := o.writtenBytes - keptBytes
-	if o.storedFile == nil || o.positionPath == "" || removedBytes == 0 {
+	if o.storedFile == nil || o.positionPath == "" || removedBytes == 0 || keptBytes < o.sharedBytes {
 		return nil
 	}
-	offset, seekError := o.storedFile.Seek(0, io.SeekCurrent)
 	info, err := o.storedFile.Stat()
-	if err := cmp.Or(seekError, err); err != nil || info.Size() != offset {
+	if err != nil || info.Size() != o.endOffset {
 		return err
 	}
-	if err := o.storedFile.Truncate(offset - removedBytes); err != nil {
+	if err := o.storedFile.Truncate(o.endOffset - removedBytes); err != nil {
 		return err
 	}
-	o.writtenBytes = keptBytes
+	o.writtenBytes, o.endOffset = keptBytes, o.endOffset-removedBytes
 	// The next run may inherit the same descriptor.
 	_, err = o.storedFile.Seek(0, io.SeekEnd)
 	return err

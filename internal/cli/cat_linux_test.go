@@ -123,6 +123,25 @@ func TestOutputEndsWithTheSavedPositionIfSavingFails(t *testing.T) {
 	}
 }
 
+func TestFailedSaveKeepsTheBytesOfAnotherWriter(t *testing.T) {
+	const foreignText = "another stream"
+	path := filepath.Join(t.TempDir(), "output")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	output := openTestOutput(t, file, false)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Dir(output.positionPath)))
+	testutil.RequireNoError(t, errors.Join(output.writeBlob(newOutputBlob(0)), output.buffered.Flush()))
+	_, err = file.WriteString(foreignText)
+	testutil.RequireNoError(t, errors.Join(err, output.writeBlob(newOutputBlob(1))))
+	if err := output.close(); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("close = %v, expected the failure to save the position", err)
+	}
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Contains(actual, []byte(foreignText)) {
+		t.Errorf("the output has %d bytes, %v; expected it to contain %q", len(actual), err, foreignText)
+	}
+}
+
 func TestResumedJSONStartsOnANewLine(t *testing.T) {
 	for _, earlier := range []string{`{"file":"came`, "{}\n"} {
 		path := filepath.Join(t.TempDir(), "output")
