@@ -76,6 +76,12 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 	}
 	header, err := o.reader.RecoverHeader()
 	if errors.Is(err, pack.ErrCorrupt) {
+		if err := o.repairEnd(fetch); err != nil {
+			return err
+		}
+		header, err = o.reader.RecoverHeader()
+	}
+	if errors.Is(err, pack.ErrCorrupt) {
 		return errors.Join(errNoValidBlock, err)
 	} else if err != nil {
 		return err
@@ -110,6 +116,22 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 		return newNoValidBlockError(o.reader.ID, invalid)
 	}
 	return nil
+}
+
+// repairEnd repairs the blocks from which a lost header is derived. Only the header states
+// the file's size, so it goes on past the local end for as long as fetch has blocks.
+func (o *packOverwriter) repairEnd(fetch FetchPack) error {
+	blocks, err := o.reader.LocateEnd()
+	if err != nil {
+		return err
+	}
+	for {
+		unavailable, err := o.repairBlocks(rangeset.Set{blocks}, fetch)
+		if err != nil || blocks.Length() == seekBytes && unavailable.Contains(blocks) {
+			return err
+		}
+		blocks = rangeset.Range{Start: blocks.End, End: blocks.End + seekBytes}
+	}
 }
 
 // addRecoveredRows gives the catalog the records of a partial pack that repaired blocks have made known.

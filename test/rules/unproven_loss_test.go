@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -95,4 +96,29 @@ func TestPacksWithADamagedHeaderOrTableAreMerged(t *testing.T) {
 		}
 		s.expectReadableExcept(shared)
 	})
+}
+
+func TestEndOfAPackWithoutAHeaderIsRepaired(t *testing.T) {
+	t.Parallel()
+	for name, damageEnd := range map[string]func(m *machine, path string, sizeBytes int64){
+		"flipped bit": func(m *machine, path string, sizeBytes int64) { m.disks.FlipBit(path, sizeBytes-1) },
+		"zeros": func(m *machine, path string, sizeBytes int64) {
+			m.disks.Overwrite(path, sizeBytes-pack.BlockBytes, make([]byte, pack.BlockBytes))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.addArchiveDisks(testPackBytes, s.machines...)
+				shared := s.appendSharedBatch()
+				for _, m := range s.machines {
+					m.disks.Overwrite(m.listLogFiles(shared.epoch, ".pack")[0], 0, make([]byte, pack.BlockBytes))
+				}
+				path := s.a.listLogFiles(shared.epoch, ".pack")[0]
+				expected := slices.Clone(s.a.disks.Content(path))
+				damageEnd(s.a, path, int64(len(expected)))
+				s.a.verifyReplica()
+				s.waitUntil("a has the end of its pack again", func() bool { return slices.Equal(s.a.disks.Content(path), expected) })
+			})
+		})
+	}
 }

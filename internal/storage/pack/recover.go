@@ -44,6 +44,13 @@ func (r Reader) RecoverHeader() (Header, error) {
 	return Header{}, headerErr
 }
 
+// LocateEnd returns the blocks that RecoverHeader may read. Those of a truncated or zeroed end follow them.
+func (r Reader) LocateEnd() (rangeset.Range, error) {
+	blockCount, err := r.countBlocks()
+	end := blockCount * blockContentBytes
+	return LocateBlocks(rangeset.Range{Start: end - min(maxRecoveredBytes, end), End: end}), err
+}
+
 // countBlocks finds the end of the file by bisection, because a valid block is not all zeros.
 func (r Reader) countBlocks() (uint64, error) {
 	block := buffer.Get(BlockBytes)
