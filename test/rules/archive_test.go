@@ -254,3 +254,26 @@ func TestServerWithoutAWorkingArchiveDiskFetchesNoPackUnlessAllFit(t *testing.T)
 		})
 	}
 }
+
+func TestR4RetryOmitsAMemberWithoutSpaceForItsMissingPack(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.a, s.b)
+		s.c.restartWithArchiveDirectories(archiveDirectories[:1])
+		s.waitForMembers(s.machines...)
+		original := s.newKeyedAppend("key", "keyed content")
+		s.sendWrite(original).expectReceipt()
+		s.appendNumbered(1, 30)
+		s.archiveEverything()
+		s.c.kill()
+		s.c.disks.Delete(archiveDirectories[0])
+		for _, directory := range diskDirectories {
+			s.c.disks.SetCapacity(directory, 2*testPackBytes)
+		}
+		s.waitForMembers(s.a, s.b)
+		s.c.start()
+		s.waitForMembers(s.machines...)
+		s.sleep(2 * time.Second)
+		expectEqual(s, "copies", s.sendWrite(original.asRetry()).expectReceipt().Copies, 2)
+	})
+}

@@ -140,3 +140,20 @@ func TestFailedLinkBetweenHeadAndTailIsReportedAndDelaysNoEndOfRepair(t *testing
 		s.waitUntil("a has no alarm", func() bool { return len(s.a.getStatus().Alarms) == 0 })
 	})
 }
+
+func TestR1ReadWaitsForACommitRecordBehindASlowBatch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		next := locateNext(s.appendBlob("first"), "second")
+		s.b.isSyncBlocked = true
+		s.sendWrite(s.newAppend("second")).expectPending()
+		s.startSlowAppend(s.machines...)
+		s.b.isSyncBlocked = false
+		s.sleep(time.Second)
+		read := s.sendRead(next)
+		s.waitUntil("the read is answered", read.pending.IsDone)
+		read.expectData("second")
+	})
+}

@@ -199,7 +199,10 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 	if sourceCount > 1 {
 		r.Logger.Debug("log repaired from several sources", "epoch", log.Number)
 	}
-	_ = r.restoreRanges(log, ranges, peers, mode) // It has logged each failure, which concerns only one extent.
+	// It has logged each failure, which concerns only one extent. A receipt need not wait for a full member.
+	if err := r.restoreRanges(log, ranges, peers, mode); mode.isForReceipt && errors.Is(err, storage.ErrNoSpace) {
+		return err
+	}
 	return nil
 }
 
