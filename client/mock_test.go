@@ -259,6 +259,8 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response = transport.EncodeJSON(chain.projection.Chain)
 		if chain.isFull {
 			err = protocol.Errorf(ErrNoSpace, "the chain is full")
+		} else if !chain.projection.IsWritable() {
+			err = protocol.Errorf(ErrUnavailable, "the epoch has one member")
 		}
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)
