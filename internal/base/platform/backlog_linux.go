@@ -1,6 +1,11 @@
 package platform
 
-import "golang.org/x/sys/unix"
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // MeasureBacklog returns the bytes that were written to conn and that its peer's kernel has not
 // acknowledged, or 0 if conn is closed or is no socket. It is safe beside a read or write.
@@ -14,6 +19,28 @@ func LimitBacklog(conn Conn, sizeBytes int) {
 	// The kernel doubles the value.
 	controlSocket(conn, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, sizeBytes/2)
+	})
+}
+
+// MeasureSendState returns the zero value if s is closed.
+func (s Socket) MeasureSendState() (state SendState) {
+	s.controlDescriptor(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = SendState{AcknowledgedBytes: info.Bytes_acked, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, IsWindowOpen: info.Snd_wnd > 0}
+		}
+		state.BacklogBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	})
+	return state
+}
+
+// LimitSendRate makes the kernel pace s, including the bytes that were already written.
+// A bytesPerSecond of 0 removes the limit. It is only a hint.
+func (s Socket) LimitSendRate(bytesPerSecond int) {
+	if bytesPerSecond == 0 || bytesPerSecond > math.MaxInt32 {
+		bytesPerSecond = -1
+	}
+	s.controlDescriptor(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, bytesPerSecond)
 	})
 }
 

@@ -7,3 +7,9 @@ func MeasureBacklog(Conn) (sizeBytes int) { return 0 }
 
 // LimitBacklog does nothing.
 func LimitBacklog(Conn, int) {}
+
+// MeasureSendState returns the zero value.
+func (Socket) MeasureSendState() (state SendState) { return SendState{} }
+
+// LimitSendRate does nothing.
+func (Socket) LimitSendRate(int) {}

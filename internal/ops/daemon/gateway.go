@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/monitoring/metrics"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // startGateways binds the addresses of the enabled interfaces, and passes their servers to serve.
@@ -36,7 +38,7 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 			listener = tls.NewListener(listener, config.Credentials.ServerTLS())
 		}
 		httpServer := gateway.NewServer(handler)
-		httpServer.ConnState = limitConnections(descriptors)
+		httpServer.ConnState = paceConnections(storageServer.Congestion(), limitConnections(descriptors))
 		serve(func() error { return httpServer.Serve(listener) })
 		return nil
 	}
@@ -61,6 +63,18 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 		startServer("--s3", config.S3Address, s3api.NewHandler(s3Config)),
 		startServer("--http", config.HTTPAddress, httpapi.NewHandler(httpConfig)),
 	)
+}
+
+// paceConnections returns an http.Server.ConnState that registers each connection with congestion, and then calls next.
+func paceConnections(congestion *transport.CongestionController, next func(net.Conn, http.ConnState)) func(net.Conn, http.ConnState) {
+	return func(conn net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			congestion.AddClient(platform.NewSocket(conn))
+		} else if state == http.StateClosed || state == http.StateHijacked {
+			congestion.RemoveSocket(platform.NewSocket(conn))
+		}
+		next(conn, state)
+	}
 }
 
 // newGatewayClient returns a client with connections of its own, which it opens on first use.

@@ -40,7 +40,8 @@ type serverConn struct {
 	announcedInterval time.Duration
 	observeWait       admission.WaitObserver
 	// isDetached ends the reader, because another task may still be reading the closed connection.
-	isDetached bool
+	isDetached  bool
+	socketClass socketClass
 }
 
 func (s *Server) newConn(stream platform.Conn, session Session) *serverConn {
@@ -139,6 +140,7 @@ func (c *serverConn) serveRequest() error {
 	}
 	receivedBytes := 0
 	if refusal == nil {
+		c.classifySocket(header)
 		receivedBytes, err = c.receiveBody(request, isUrgent)
 	}
 	if _, isOverload := errors.AsType[*admission.OverloadError](err); isOverload {

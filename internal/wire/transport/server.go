@@ -50,13 +50,17 @@ type ExpiringSession interface {
 // Server accepts connections and bounds the memory of their requests.
 type Server struct {
 	// Admission may be replaced before Serve.
-	Admission *admission.Controller
+	Admission  *admission.Controller
+	Congestion *CongestionController
 
 	runtime                platform.Runtime
 	logger                 *slog.Logger
 	connectionCount        atomic.Int64
 	refusedConnectionCount atomic.Uint64
 	notices                noticePacer
+	congestionStart        sync.Once
+	// closed ends the task that congestionStart has started.
+	closed platform.Signal
 
 	mutex sync.Mutex
 	// conns holds each connection that is open or has unanswered requests.
@@ -69,7 +73,10 @@ type Server struct {
 
 // NewServer returns a server with unused memory pools.
 func NewServer(runtime platform.Runtime, logger *slog.Logger) *Server {
-	return &Server{Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}, lastAcceptTime: runtime.Now()}
+	return &Server{
+		Admission: admission.NewController(runtime, 1), runtime: runtime, logger: logger, conns: map[*serverConn]struct{}{}, lastAcceptTime: runtime.Now(),
+		Congestion: newCongestionController(), closed: runtime.NewSignal(),
+	}
 }
 
 // ConnectionCount returns the number of open connections.
@@ -141,6 +148,9 @@ func (s *Server) addConn(c *serverConn) bool {
 // removeConn waits until every request of c is answered.
 func (s *Server) removeConn(c *serverConn) {
 	c.outstanding.waitUntilEmpty()
+	if socket, isSocket := platform.FindConnSocket(c.stream); isSocket {
+		s.Congestion.RemoveSocket(socket)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.conns, c)
@@ -153,6 +163,7 @@ func (s *Server) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	s.closed.Notify()
 	// The order keeps the simulation deterministic.
 	for _, c := range slices.SortedFunc(maps.Keys(s.conns), func(a, b *serverConn) int { return cmp.Compare(a.id, b.id) }) {
 		c.Close()

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const testLinkBytesPerSecond = 12e6
+
+type fakeSocket struct {
+	state          platform.SendState
+	bytesPerSecond int
+}
+
+func (s *fakeSocket) MeasureSendState() platform.SendState { return s.state }
+func (s *fakeSocket) LimitSendRate(bytesPerSecond int)     { s.bytesPerSecond = bytesPerSecond }
+
+// fakeLink divides bytesPerSecond equally among readers that always have a backlog.
+type fakeLink struct {
+	controller      *CongestionController
+	readers         []*fakeSocket
+	heartbeat, idle fakeSocket
+	bytesPerSecond  float64
+}
+
+func newFakeLink(readerCount int) *fakeLink {
+	link := &fakeLink{controller: newCongestionController(), bytesPerSecond: testLinkBytesPerSecond}
+	link.controller.addHeartbeats(&link.heartbeat)
+	link.controller.AddClient(&link.idle)
+	for range readerCount {
+		reader := &fakeSocket{state: platform.SendState{BacklogBytes: 1 << 20, IsWindowOpen: true}}
+		link.readers = append(link.readers, reader)
+		link.controller.AddClient(reader)
+	}
+	return link
+}
+
+func (l *fakeLink) advanceTime(duration time.Duration) {
+	for range duration / congestionInterval {
+		for _, reader := range l.readers {
+			rate := l.bytesPerSecond / float64(len(l.readers))
+			if reader.bytesPerSecond > 0 {
+				rate = min(rate, float64(reader.bytesPerSecond))
+			}
+			reader.state.AcknowledgedBytes += uint64(rate * congestionInterval.Seconds())
+		}
+		l.controller.update(congestionInterval)
+	}
+}
+
+func (l *fakeLink) stallHeartbeat(duration time.Duration) {
+	l.heartbeat.state.BacklogBytes = 500
+	l.advanceTime(duration)
+	l.heartbeat.state.BacklogBytes = 0
+}
+
+// expectLimit checks the sum of the readers' limits, as a fraction of testLinkBytesPerSecond.
+func (l *fakeLink) expectLimit(t *testing.T, minFraction, maxFraction float64) {
+	t.Helper()
+	var actual float64
+	for _, reader := range l.readers {
+		actual += float64(reader.bytesPerSecond) / testLinkBytesPerSecond
+	}
+	if actual < minFraction || actual > maxFraction || l.idle.bytesPerSecond != 0 {
+		t.Errorf("reader_limit=%.3f idle_limit=%d, expected %.2f to %.2f and 0", actual, l.idle.bytesPerSecond, minFraction, maxFraction)
+	}
+}
+
+func TestStalledHeartbeatPacesReadersBelowTheLinkRate(t *testing.T) {
+	link := newFakeLink(200)
+	link.advanceTime(time.Minute)
+	link.expectLimit(t, 0, 0)
+	link.stallHeartbeat(time.Second)
+	link.expectLimit(t, 0.69, 0.75)
+	for range 5 {
+		link.advanceTime(congestionInterval)
+		link.stallHeartbeat(time.Second)
+	}
+	link.expectLimit(t, 0.49, 0.55)
+	link.advanceTime(2 * time.Minute)
+	link.expectLimit(t, 0, 0)
+}
+
+func TestStalledHeartbeatPacesNoReaderWithoutCongestion(t *testing.T) {
+	for name, prepare := range map[string]func() *fakeLink{
+		"few readers": func() *fakeLink { return newFakeLink(minReaderCount - 1) },
+		"long round trip": func() *fakeLink {
+			link := newFakeLink(200)
+			link.heartbeat.state.MinRoundTrip = time.Second
+			return link
+		},
+		"link is down": func() *fakeLink {
+			link := newFakeLink(200)
+			link.bytesPerSecond = 0
+			return link
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			link := prepare()
+			link.stallHeartbeat(time.Second)
+			link.expectLimit(t, 0, 0)
+		})
+	}
+}
+
+func TestPacingEnds(t *testing.T) {
+	t.Run("dead peer", func(t *testing.T) {
+		link := newFakeLink(200)
+		link.stallHeartbeat(2 * time.Minute)
+		link.expectLimit(t, 0, 0)
+	})
+	t.Run("readers finish", func(t *testing.T) {
+		link := newFakeLink(200)
+		link.stallHeartbeat(time.Second)
+		for _, reader := range link.readers[1:] {
+			reader.state.BacklogBytes = 0
+		}
+		link.advanceTime(congestionInterval)
+		link.expectLimit(t, 0, 0)
+	})
+	t.Run("short outage", func(t *testing.T) {
+		link := newFakeLink(200)
+		link.bytesPerSecond /= 10
+		link.stallHeartbeat(time.Second)
+		link.bytesPerSecond *= 10
+		link.advanceTime(30 * time.Second)
+		link.expectLimit(t, 1, maxRateMultiple)
+	})
+}
+
+func TestServerPacesOnlyConnectionsThatRead(t *testing.T) {
+	listener, err := platform.TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	address := listener.(interface{ Addr() net.Addr }).Addr().String()
+	server := NewServer(platform.System{}, slog.New(slog.DiscardHandler))
+	go func() { _ = server.Serve(listener, nil, func(platform.Conn) Session { return emptyReplySession{} }) }()
+	expectSocketCount := func(expected int) {
+		t.Helper()
+		c := server.Congestion
+		if clients, heartbeats := c.listHistories(c.clients), c.listHistories(c.heartbeats); len(clients) != expected || len(heartbeats) != expected {
+			t.Errorf("client_count=%d heartbeat_count=%d, expected %d each", len(clients), len(heartbeats), expected)
+		}
+	}
+	for _, requestType := range []protocol.Type{protocol.TypeRead, protocol.TypeHeartbeat, protocol.TypeWrite, protocol.TypeFetch} {
+		client := NewClient(platform.System{}, platform.TCP{}, address, "")
+		defer client.Disconnect()
+		if err := client.CallJSON(t.Context(), requestType, nil, nil, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+	gateway, done := NewClient(platform.System{}, platform.TCP{}, address, ""), platform.System{}.NewSignal()
+	defer gateway.Disconnect()
+	call := gateway.StartTagged(1, protocol.TypeRead, nil, nil, done)
+	call.Wait(t.Context(), time.Minute)
+	if _, err := call.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	expectSocketCount(1)
+	server.Close()
+	expectSocketCount(0)
+}

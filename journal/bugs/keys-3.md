@@ -1,0 +1,10 @@
+# keys-3: reads that congested a server's link removed healthy members
+
+- **Found by:** a model acting as a tester. With 100 Mbit/s and a queue of 100 packets per server, 200 readers caused 3 to 6 epoch changes in 70 s. 200 HTTP readers of the tail's gateway caused 6.
+- **Cause:** TCP keeps a few packets of every connection in flight, so more readers than the queue has packets overflow it all the time. Heartbeats, link tests and the log lost their packets with the readers'.
+- **Fix:** A server watches the sockets on which it answers heartbeats. If a response stalls while at least 24 connections have a backlog of reads, it has the kernel pace each of them (`SO_MAX_PACING_RATE`) to an equal share of 70% of their rate. The limit then grows until the next stall, or until it is 4 times the highest measured rate.
+- **Failed attempt:** The first version paced only the native protocol, and the HTTP readers still caused 6 epoch changes. The gateways now register their connections too.
+- **Not tried:** Longer heartbeat timeouts would leave the log and the link tests exposed. A limit on concurrent writes cannot hold back what is already in the sockets' buffers.
+- **Test:** `TestStalledHeartbeatPacesReadersBelowTheLinkRate` and the others in `congestion_test.go` use fake sockets. The real kernel is covered only by the two scripts, which need root. Both showed no epoch change with the fix.
+- **Cost:** In one traced run of the first version, the readers got about half of the link's rate right after the first stalls, and all of it 27 s later. The limit now grows faster. A stall for another reason, such as the loss of a peer, can pace many readers in the same way.
+- **Limits:** The fix reacts to loss, and sees only this server's readers. It does not help if other traffic fills a shared link.
