@@ -42,6 +42,7 @@ var openBugs = []bug{
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
+	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
 	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
 	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
 	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
