@@ -68,9 +68,10 @@ func startGateways(config Config, storageServer *server.Server, registryClient *
 // paceConnections returns an http.Server.ConnState that registers each connection with congestion, and then calls next.
 func paceConnections(congestion *transport.CongestionController, next func(net.Conn, http.ConnState)) func(net.Conn, http.ConnState) {
 	return func(conn net.Conn, state http.ConnState) {
-		if state == http.StateNew {
+		switch state {
+		case http.StateNew:
 			congestion.AddClient(platform.NewSocket(conn))
-		} else if state == http.StateClosed || state == http.StateHijacked {
+		case http.StateClosed, http.StateHijacked:
 			congestion.RemoveSocket(platform.NewSocket(conn))
 		}
 		next(conn, state)
