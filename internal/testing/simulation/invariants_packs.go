@@ -82,8 +82,13 @@ func (s *simulation) hasOnlyInheritedDamage(m *machine, path string, content []b
 			injected = injected.Union(other.ledger.damagedPackBlocks[parsePackStart(path)])
 		}
 	}
-	if len(intact.validBlocks.Subtract(copied.validBlocks).Subtract(injected)) > 0 {
+	invalid := intact.validBlocks.Subtract(copied.validBlocks)
+	if len(invalid.Subtract(injected)) > 0 {
 		return false
+	}
+	// The peer may copy the same damage back.
+	for _, blocks := range invalid {
+		m.ledger.addPackDamage(path, blocks)
 	}
 	s.counters["archive: damage copied with a pack"]++
 	s.tracef("%s copies the damage of a peer to %s", m.name, path)
@@ -139,7 +144,8 @@ func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
 			declared = declared.Add(lost.Range)
 		}
 	}
-	cause := rangeset.Range{Start: end, End: end + s.profile.segmentBytes}
+	// A segment's last batch starts at most segmentBytes after its first.
+	cause := rangeset.Range{Start: end, End: end + s.profile.segmentBytes + 1}
 	// Packs therefore also start at different offsets after it, and a server fills the gap before one that it received.
 	if len(s.monitor.packs[packStart{log, end}]) > 0 {
 		cause.Start = end - min(end, 2*s.profile.segmentBytes)

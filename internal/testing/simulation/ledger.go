@@ -34,7 +34,7 @@ type ledger struct {
 	damagedRanges map[string]rangeset.Set
 	// damagedBatches are those of which a fault corrupted a copy in a pack.
 	damagedBatches map[batchID]bool
-	// damagedPackBlocks holds, by pack, the blocks that a fault ever corrupted.
+	// damagedPackBlocks holds, by pack, the blocks that a fault ever corrupted here or in the source of a copy.
 	damagedPackBlocks map[packStart]rangeset.Set
 	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
 	removalEpochs map[batchID]uint64
