@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
@@ -105,6 +106,7 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 			validPair, err := os.ReadFile(path)
 			testutil.RequireNoError(t, err)
 			installCertificate(t, c, failed, testCase.edit)
+			removalDeadline := time.Now().Add(15 * time.Second) // P5
 
 			// A new client has no connection from before the failure.
 			store := c.NewClient(c.Directory.AdminTokenFile())
@@ -115,10 +117,14 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 				t.Errorf("Read = %q, %v; expected %q", actual, err, "data")
 			}
 			appendThroughGateway(t, c, members[1].Name)
-			status, err = store.Status(t.Context())
-			if err != nil || slices.ContainsFunc(status.Chains[0].Members, func(member client.MemberStatus) bool { return member.Name == failed }) {
-				t.Errorf("status = %+v, %v; expected a chain without %s", status.Chains, err, failed)
-			}
+			// The requests above can succeed before the tail is removed, because the other members answer them.
+			testutil.RequireNoError(t, platform.PollUntil(t.Context(), time.Until(removalDeadline), func() error {
+				status, err := store.Status(t.Context())
+				if err == nil && slices.ContainsFunc(status.Chains[0].Members, func(member client.MemberStatus) bool { return member.Name == failed }) {
+					return fmt.Errorf("status = %+v, expected a chain without %s", status.Chains, failed)
+				}
+				return err
+			}))
 			output, _ := c.TryProgram("chainstore", "status")
 			_, problem, _ := strings.Cut(output, "the certificate of "+failed+" is unusable")
 			if !strings.Contains(problem, testCase.expectedText) || !strings.Contains(problem, "renew-certificates "+failed) {
