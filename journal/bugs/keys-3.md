@@ -5,7 +5,7 @@
 - **Fix:** A server watches the sockets on which it answers heartbeats. If a response stalls while at least 24 connections have a backlog of reads, it has the kernel pace each of them (`SO_MAX_PACING_RATE`) to an equal share of 70% of their rate. The limit then grows until the next stall, or until it is 4 times the highest measured rate.
 - **Failed attempt:** The first version paced only the native protocol, and the HTTP readers still caused 6 epoch changes. The gateways now register their connections too.
 - **Not tried:** Longer heartbeat timeouts would leave the log and the link tests exposed. A limit on concurrent writes cannot hold back what is already in the sockets' buffers.
-- **Test:** `TestStalledHeartbeatPacesReadersBelowTheLinkRate` and the others in `congestion_test.go` use fake sockets. The real kernel is covered only by scripts, which need root. With pacing, the HTTP readers caused no epoch change in 1 run, and the native readers none in 1 run of the first version.
-- **Still open:** In 1 run of the final version, beside two test suites on the same 3 cores, the tail was removed for 3 s just after the readers started. No change followed in the remaining minute. The cause was not traced. The first stall may come before 24 readers have a backlog, and a peer that then cannot reconnect gives no further signal.
+- **Test:** `TestStalledHeartbeatPacesReadersBelowTheLinkRate` and the others in `congestion_test.go` use fake sockets. The real kernel is covered only by scripts, which need root. With pacing, the HTTP readers caused no epoch change in 1 run, and the native readers none in 3 runs that had the cores to themselves.
+- **Still open:** In 1 further run, beside two test suites on the same 3 cores, the tail was removed for 3 s just after the readers started. No change followed in the remaining minute. The cause was not traced. The first stall may come before 24 readers have a backlog, and a peer that then cannot reconnect gives no further signal.
 - **Cost:** In one traced run of the first version, the readers got about half of the link's rate right after the first stalls, and all of it 27 s later. The limit now grows faster. A stall for another reason, such as the loss of a peer, can pace many readers in the same way.
 - **Limits:** The fix reacts to loss, and sees only this server's readers. It does not help if other traffic fills a shared link.
