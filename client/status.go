@@ -111,7 +111,7 @@ type ProvisionalSeal struct {
 	PendingMembers []string `json:"unheard"`
 	// Commands make the seal final without them, if their data is permanently lost.
 	Commands []string `json:"commands"`
-	// IsLost is true if every member was declared lost before it reported. The appends after Length are then lost.
+	// IsLost is true if every member was declared lost, or lost a log disk, before it reported. The appends after Length are then lost.
 	IsLost bool `json:"lost,omitempty"`
 	// HasWitness is true if the chain's only member has run since that epoch. Any second server then makes the seal final.
 	HasWitness bool `json:"has_witness,omitempty"`
@@ -165,8 +165,9 @@ func describeSeal(chain *cluster.Chain, projection *cluster.Projection, seal clu
 	default:
 		described.Commands = listLossCommands(chain, seal.PendingMembers, reports)
 	}
-	// A lost member stays in the seal until another one reports, but nobody can start it.
-	if awaited := slices.DeleteFunc(slices.Clone(seal.PendingMembers), chain.IsLost); len(awaited) > 0 {
+	// A lost or emptied member stays in the seal until another one reports, but starting it does not help.
+	isIgnored := func(name string) bool { return chain.IsLost(name) || !described.IsLost && slices.Contains(seal.EmptiedMembers, name) }
+	if awaited := slices.DeleteFunc(slices.Clone(seal.PendingMembers), isIgnored); len(awaited) > 0 {
 		described.PendingMembers = awaited
 	}
 	return described

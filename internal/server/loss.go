@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
@@ -41,8 +43,29 @@ func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyR
 	if err := s.epochs.SynchronizeWithRegistry(); err != nil {
 		s.config.Logger.Warn("the verification uses the last known map and epoch", "error", err)
 	}
-	response.LostEpochs = s.listLostEpochs(s.epochs.View().History)
-	return response, nil
+	history := s.epochs.View().History
+	response.LostEpochs = s.listLostEpochs(history)
+	return response, s.checkDiskLossReported(history)
+}
+
+// checkDiskLossReported fails while this server has lost a log disk of an epoch, and the seal has neither
+// recorded that nor heard another member. listLostEpochs cannot tell yet whether that epoch is lost.
+func (s *Server) checkDiskLossReported(history *cluster.History) error {
+	chain, name := s.topology.Snapshot().Chain, s.config.Name
+	if chain == nil || chain.FindServer(name) == nil {
+		return nil
+	}
+	diskIDs, _ := protocol.ListDiskIDs(s.config.Store.Health().Disks)
+	// The store learns a declaration later than the topology does.
+	diskIDs = slices.DeleteFunc(diskIDs, func(id string) bool { return slices.Contains(chain.FindServer(name).LostDisks, id) })
+	for _, open := range seal.ListOpenSeals(history) {
+		epoch := history.Find(open.Epoch)
+		isUnreported := !open.IsFinal() && !chain.IsLogEndSettled(open, epoch) && !slices.Contains(open.EmptiedMembers, name)
+		if isUnreported && epoch.IsEmptied(name, diskIDs) && !epoch.HasProcess(name, s.incarnation) {
+			return protocol.Errorf(protocol.Unavailable, "%s has lost a log disk of epoch %d, whose seal does not have its report yet", name, open.Epoch)
+		}
+	}
+	return nil
 }
 
 // listLostEpochs returns the epochs whose seals can become final only through a waiver.

@@ -3,7 +3,10 @@ package main
 // Mutants of seals and epoch changes.
 var _ = registerMutants([]mutant{
 	{"R12", "A seal becomes final although no member was heard", nameScript("TestR12SealWithoutAnyHeardMemberNeedsAWaiver"), []edit{
-		{"format/cluster/map.go", "hasHeardMember := ", "hasHeardMember := true || "},
+		{"format/cluster/map.go", "return seal.HasHeardMember(epoch) || ", "return true || "},
+	}},
+	{"R12", "A member that lost its log disk shows where the log ends", nameScript("TestR12SealOfEmptiedMembersNeedsAWaiver"), []edit{
+		{"server/seal/seal.go", "delete(heard, name)", "_ = name"},
 	}},
 	{"R10", "A proposer seals without reading the registry", nameScript("TestR10NobodyIsSealedWhileTheRegistryIsUnreachable"), []edit{
 		{"server/manager/proposal.go", "p.Epochs.SynchronizeWithRegistry()", "error(nil)"},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -54,6 +55,9 @@ func TestR14RangeOfAReceivedPackIsNotLostWhileThatIsInstalled(t *testing.T) {
 		s.c.dropFrames(protocol.TypeHoldings)
 		s.c.startWithFormat()
 		s.waitUntil("c has received the pack", func() bool { return isReceived })
+		// Every member of the latest epoch is emptied, so only a waiver makes its seal final.
+		emptiedEpoch := s.readLatestProjection().Epoch
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaivedEpochs = []uint64{emptiedEpoch} })
 		for _, m := range []*machine{s.a, s.b} {
 			m.kill()
 			m.disks.Delete(dataDirectory)

@@ -105,13 +105,20 @@ func (c *Chain) HasDeparted(name string, epoch *Projection) bool {
 // IsExcused reports whether seal, which is that of epoch, can become final without its member called
 // name. Only a member knows where the log ends, so that needs another member's report, or a waiver.
 func (c *Chain) IsExcused(name string, seal Seal, epoch *Projection) bool {
-	hasHeardMember := len(seal.PendingMembers) < len(epoch.Members) || len(seal.BeyondGap) > 0
-	return c.HasDeparted(name, epoch) && (hasHeardMember || slices.Contains(c.WaivedEpochs, seal.Epoch))
+	return c.HasDeparted(name, epoch) && c.IsLogEndSettled(seal, epoch)
 }
 
-// NeedsWaiver reports whether every member of epoch has departed unheard, and its provisional seal has no waiver yet.
+// IsLogEndSettled reports whether seal, which is that of epoch, has heard a member or has a waiver.
+func (c *Chain) IsLogEndSettled(seal Seal, epoch *Projection) bool {
+	return seal.HasHeardMember(epoch) || slices.Contains(c.WaivedEpochs, seal.Epoch)
+}
+
+// NeedsWaiver reports whether every member of epoch is emptied or has departed unheard, and its provisional seal has no waiver yet.
 func (c *Chain) NeedsWaiver(seal Seal, epoch *Projection) bool {
-	return !slices.ContainsFunc(seal.PendingMembers, func(name string) bool { return !c.HasDeparted(name, epoch) || c.IsExcused(name, seal, epoch) })
+	mayKnowLogEnd := func(name string) bool {
+		return !c.HasDeparted(name, epoch) && !slices.Contains(seal.EmptiedMembers, name)
+	}
+	return !c.IsLogEndSettled(seal, epoch) && !slices.ContainsFunc(seal.PendingMembers, mayKnowLogEnd)
 }
 
 // IsLost reports whether the server called name was declared lost.

@@ -40,6 +40,14 @@ type Seal struct {
 	// BeyondGap lists those of PendingMembers that have reported batches beyond a gap at Length.
 	// Another member may fill the gap, so they must report again together with it.
 	BeyondGap []string `json:"beyond_gap,omitempty"`
+	// EmptiedMembers lists those of PendingMembers that have reported after they lost a log disk of Epoch.
+	// They do not know where its log ends, so they are heard only with another member, or with a waiver.
+	EmptiedMembers []string `json:"emptied,omitempty"`
+}
+
+// HasHeardMember reports whether s has used the report of a member of epoch, which is its own.
+func (s Seal) HasHeardMember(epoch *Projection) bool {
+	return len(s.PendingMembers) < len(epoch.Members) || len(s.BeyondGap) > 0
 }
 
 // IsFinal reports whether Length can no longer grow.
@@ -54,6 +62,8 @@ type Configuration struct {
 	Parent EpochID `json:"parent"`
 	// Members are in chain order. Repairing members come last.
 	Members []Member `json:"members"`
+	// LogDiskIDs holds, by member name, the disks that may get this epoch's log. Older releases omit it.
+	LogDiskIDs map[string][]string `json:"log_disks,omitempty"`
 	// Seals holds the parent's seal and every seal that was provisional in the
 	// parent, in epoch order.
 	Seals []Seal `json:"seals,omitempty"`
@@ -149,6 +159,12 @@ func (c *Configuration) Tail() Member {
 // IsWritable reports whether the epoch has enough members to take writes:
 // a receipt means at least two copies.
 func (c *Configuration) IsWritable() bool { return len(c.Members) >= 2 }
+
+// IsEmptied reports whether the member called name, whose disks are now diskIDs, has lost one
+// that may have held this epoch's log. It is false if either set of disks is unknown.
+func (c *Configuration) IsEmptied(name string, diskIDs []string) bool {
+	return len(diskIDs) > 0 && slices.ContainsFunc(c.LogDiskIDs[name], func(id string) bool { return !slices.Contains(diskIDs, id) })
+}
 
 // FindMember returns the index of the member called name, or -1. p may be nil.
 func (p *Projection) FindMember(name string) int {

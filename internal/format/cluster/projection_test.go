@@ -101,3 +101,23 @@ func FuzzDecodeProjection(f *testing.F) {
 		}
 	})
 }
+
+// An earlier release records no disks in a projection, and reports none for a seal.
+func TestEpochWithoutRecordedDisksHasNoEmptiedMember(t *testing.T) {
+	recorded := Configuration{LogDiskIDs: map[string][]string{"a": {"log0", "log1"}}}
+	for _, testCase := range []struct {
+		name     string
+		epoch    Configuration
+		diskIDs  []string
+		expected bool
+	}{
+		{"earlier proposer", Configuration{}, []string{"new"}, false},
+		{"earlier reporter", recorded, nil, false},
+		{"added disk", recorded, []string{"log0", "log1", "new"}, false},
+		{"replaced disk", recorded, []string{"log0", "new"}, true},
+	} {
+		if actual := testCase.epoch.IsEmptied("a", testCase.diskIDs); actual != testCase.expected {
+			t.Errorf("%s: IsEmptied = %t, expected %t", testCase.name, actual, testCase.expected)
+		}
+	}
+}

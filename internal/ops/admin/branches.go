@@ -109,7 +109,7 @@ func padHistory(history *cluster.History, length uint64) (padded *cluster.Histor
 		next.Parent = parent.ID()
 		next.Seals = seal.ListOpenSeals(padded)
 		next.Members = []cluster.Member{{Name: parent.Head().Name, Address: parent.Head().Address}}
-		next.Grants = nil
+		next.Grants, next.LogDiskIDs = nil, nil
 		next.Reason = "a discarded epoch had this number"
 		padded, err = padded.Extend([]*cluster.Projection{cluster.NewProjection(next)})
 	}

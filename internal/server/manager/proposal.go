@@ -98,6 +98,7 @@ func (p *proposal) changeEpoch() error {
 	next := cluster.NewProjection(cluster.Configuration{
 		ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
+		LogDiskIDs: seal.CollectLogDiskIDs(p.members),
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
 		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})

@@ -66,6 +66,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
+	response.DiskIDs, response.LogDiskIDs = protocol.ListDiskIDs(health.Disks)
 	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.FindID(missing.Epoch)) {
 			response.MissingBytes += missing.Ranges.Length()

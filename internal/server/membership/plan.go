@@ -353,7 +353,8 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	for _, provisional := range state.History.ProvisionalSeals() {
 		accounted := slices.DeleteFunc(slices.Clone(provisional.PendingMembers), func(name string) bool {
 			heartbeat, _ := m.FindHeartbeat(name)
-			canReport := slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks
+			needsWaiver := slices.Contains(provisional.EmptiedMembers, name) && !slices.Contains(state.Chain.WaivedEpochs, provisional.Epoch)
+			canReport := slices.Contains(plan.Reporters, name) && heartbeat.HasAllDisks && !needsWaiver
 			return !canReport && !state.Chain.IsExcused(name, provisional, state.History.Find(provisional.Epoch))
 		})
 		for _, name := range accounted {

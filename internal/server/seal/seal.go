@@ -99,6 +99,7 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		var held, corrupt rangeset.Set
 		hasWitness := false
 		heard := map[string]rangeset.Set{}
+		epoch := history.Find(seal.Epoch)
 		for _, report := range reports {
 			log := report.Logs[index]
 			held, hasWitness = held.Union(log.Held), hasWitness || log.IsWitness
@@ -112,13 +113,18 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		if memberCount >= 2 {
 			extension.End = held.ContiguousEnd(seal.Length)
 			seal.Length = extension.End
-			seal.PendingMembers = removeDeparted(seal, history.Find(seal.Epoch), chain, heard)
+			emptiedMembers := listEmptiedMembers(seal, epoch, chain, reports)
+			for _, name := range emptiedMembers {
+				delete(heard, name)
+			}
+			seal.PendingMembers = removeDeparted(seal, epoch, chain, heard)
 			seal = removeHeard(seal, heard)
+			seal.EmptiedMembers = emptiedMembers
 			if hasWitness {
-				seal.PendingMembers, seal.BeyondGap = nil, nil
+				seal.PendingMembers, seal.BeyondGap, seal.EmptiedMembers = nil, nil, nil
 			} else if seal.IsFinal() {
 				// No further copy can appear, so the log now extends across the corrupt batches.
-				corrupt = findCorruptRanges(history.Find(seal.Epoch), chain, reports, index).Subtract(held)
+				corrupt = findCorruptRanges(epoch, chain, reports, index).Subtract(held)
 				extension.End = held.Union(corrupt).ContiguousEnd(seal.Length)
 				seal.Length = extension.End
 			}
@@ -128,6 +134,35 @@ func Resolve(history *cluster.History, reports []protocol.SealResponse, chain *c
 		resolution.Corrupt = append(resolution.Corrupt, corrupt.Intersect(rangeset.Set{}.Add(extension)))
 	}
 	return resolution
+}
+
+// listEmptiedMembers returns the next Seal.EmptiedMembers. It is empty once a member that
+// has kept its log disks is heard, or the epoch is waived.
+func listEmptiedMembers(seal cluster.Seal, epoch *cluster.Projection, chain *cluster.Chain, reports []protocol.SealResponse) (names []string) {
+	if chain.IsLogEndSettled(seal, epoch) {
+		return nil
+	}
+	for _, name := range seal.PendingMembers {
+		index := slices.IndexFunc(reports, func(report protocol.SealResponse) bool { return report.Name == name && report.HasAllDisks })
+		if index >= 0 && !epoch.IsEmptied(name, reports[index].DiskIDs) {
+			return nil
+		}
+		if index >= 0 || slices.Contains(seal.EmptiedMembers, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// CollectLogDiskIDs returns the Configuration.LogDiskIDs of an epoch whose members have sent reports.
+func CollectLogDiskIDs(reports []protocol.SealResponse) map[string][]string {
+	logDiskIDs := map[string][]string{}
+	for _, report := range reports {
+		if len(report.LogDiskIDs) > 0 {
+			logDiskIDs[report.Name] = report.LogDiskIDs
+		}
+	}
+	return logDiskIDs
 }
 
 // removeDeparted returns the pending members of seal without those that have departed. While no

@@ -124,6 +124,9 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 	}
 	s.tracef("registry commits chain %d epoch %v: members %s seals %v: %s", next.Chain, next.ID(), formatMembers(next), next.Seals, next.Reason)
 	r.projections[next.ID()] = cmp.Or(r.projections[next.ID()], next)
+	if slices.ContainsFunc(next.Seals, func(seal cluster.Seal) bool { return len(seal.EmptiedMembers) > 0 }) {
+		s.control.Go(s.waiveEmptiedEpochs)
+	}
 	projections := r.histories[next.Chain]
 	switch {
 	case next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded):

@@ -143,6 +143,9 @@ type SealResponse struct {
 	Name        string `json:"name"`
 	Incarnation uint64 `json:"incarnation"`
 	HasAllDisks bool   `json:"has_all_disks"`
+	// DiskIDs are the disks that were not declared lost, and LogDiskIDs the log disks among them. Older releases omit both.
+	DiskIDs    []string `json:"disk_ids,omitempty"`
+	LogDiskIDs []string `json:"log_disk_ids,omitempty"`
 	// MapFormat is as in Heartbeat.
 	MapFormat int `json:"map_format,omitempty"`
 	// MissingBytes counts what the server lacks of the logs with a final seal.
