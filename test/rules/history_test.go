@@ -84,6 +84,28 @@ func TestR12SealWithoutAnyHeardMemberNeedsAWaiver(t *testing.T) {
 	})
 }
 
+func TestOnlyARunningSpareReplacesALostServer(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		stopped, started := s.addMachine("d"), s.addMachine("e")
+		s.sleep(settleDuration)
+		for _, m := range []*machine{s.c, stopped, started} {
+			m.kill()
+		}
+		s.changeMap(func(next *cluster.Map) {
+			next.SpareDelaySeconds = 3600
+			next.Spares = describeServers(stopped, started)
+			next.Spares[0].State, next.Spares[1].State = cluster.ServerActive, cluster.ServerActive
+			next.Chains[0].FindServer("c").State = cluster.ServerLost
+		})
+		s.sleep(observationDuration)
+		expectEqual(s, "spare count", len(s.readMap().Spares), 2)
+		started.start()
+		s.waitForMembers(s.a, s.b, started)
+		expectEqual(s, "remaining spare", s.readMap().Spares[0].Name, stopped.name)
+	})
+}
+
 func TestUndrainedServerIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -17,15 +17,12 @@ func (s Snapshot) checkUnused(server cluster.Server) error {
 		}
 		return refusef("server %s already belongs to chain %d", server.Name, chain.ID)
 	}
-	switch status := s.Statuses[server.Name]; {
-	case status == nil:
+	status := s.Statuses[server.Name]
+	if status == nil {
 		return refusef("server %s of cluster %s does not answer at %s: format its disks and start it", server.Name, s.Map.ClusterID, server.Address)
-	case status.Projection != nil:
-		return refusef("server %s holds data of chain %d: erase its disks and give it a new name", server.Name, status.Projection.Chain)
-	case slices.ContainsFunc(status.Disks, isDiskAbsent):
-		return refusef("server %s has a failed or missing disk; see `chainstore status --json`", server.Name)
-	case max(status.MapFormat, 1) < s.Map.SelectFormat():
-		return refusef("server %s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", server.Name, s.Map.SelectFormat())
+	}
+	if err := status.CheckUnused(s.Map); err != nil {
+		return refusef("%w", err)
 	}
 	return nil
 }

@@ -77,7 +77,7 @@ func PlanDeclareServersLost(s Snapshot, names []string, acceptsDataLoss bool) (*
 			return nil, refusef("chain %d would have no server left", chain.ID)
 		}
 		remaining := s.listCompleteCopies(chain)
-		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), predictReplacement(predictedMap, name))
+		plan.addEffect("%s never joins again, and chain %d keeps %s; %s", name, chain.ID, formatCopies(remaining), s.predictReplacement(predictedMap, name))
 		if err := s.checkLastCopy(plan, chain, name, "server "+name, remaining, acceptsDataLoss); err != nil {
 			return nil, err
 		}
@@ -98,10 +98,11 @@ func (s Snapshot) checkStopped(server cluster.Server) error {
 
 // predictReplacement says how the chain of the lost server called name gets its next
 // server. If the chain takes a spare by itself, it assigns that spare in m.
-func predictReplacement(m *cluster.Map, name string) string {
+func (s Snapshot) predictReplacement(m *cluster.Map, name string) string {
 	chain := m.FindChain(name)
 	staying := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return server.State == cluster.ServerRetiring })
-	switch spares := m.SelectSpares(chain, name); {
+	spares := slices.DeleteFunc(m.SelectSpares(chain, name), func(spare cluster.Server) bool { return s.checkUnused(spare) != nil })
+	switch {
 	case len(staying) >= cluster.ReplicaCount:
 		return "it already has a replacement"
 	case m.SpareDelaySeconds == 0:
@@ -109,7 +110,7 @@ func predictReplacement(m *cluster.Map, name string) string {
 	case len(spares) > 0 && m.ReplaceServer(name, spares[0]) == nil:
 		return fmt.Sprintf("spare %s replaces it automatically", spares[0].Name)
 	}
-	return "no spare is on a host outside the chain: one that `chainstore admin add-spare` adds replaces it automatically"
+	return "no spare is running on a host outside the chain: one that starts, or that `chainstore admin add-spare` adds, replaces it automatically"
 }
 
 // PlanDeclareDiskLost abandons a failed or missing disk of the server called

@@ -59,6 +59,7 @@ type Store interface {
 // Topology provides the server's chain and peers, and changes the cluster map.
 type Topology interface {
 	Snapshot() *topology.Snapshot
+	FindRemote(server cluster.Server) *topology.Peer
 	RefreshMap() error
 	CommitMap(next *cluster.Map) (bool, error)
 }

@@ -184,7 +184,7 @@ func (m *Manager) startMapChanges(snapshot *topology.Snapshot, view *epoch.View,
 		m.serverChangeTime = m.Runtime.Now()
 	}
 	if m.Runtime.Now().Sub(m.serverChangeTime).Abs() >= stagger {
-		m.startExclusive(&m.isChangingMap, func() { m.changeMap(next) })
+		m.startExclusive(&m.isChangingMap, func() { m.changeServers(snapshot.Map, next) })
 	}
 }
 

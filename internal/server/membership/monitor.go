@@ -69,12 +69,14 @@ type Monitor struct {
 	// changeReason and commitStall are from the last Decide. See protocol.Heartbeat.
 	changeReason string
 	commitStall  time.Duration
-	transfer     transferState
+	// spareFailureTimes holds, by name, when a spare last failed its check.
+	spareFailureTimes map[string]time.Time
+	transfer          transferState
 }
 
 // NewMonitor returns the monitor of the server called name.
 func NewMonitor(name string, now time.Time) *Monitor {
-	return &Monitor{name: name, observations: map[string]*observation{}, now: now, resumedAt: now}
+	return &Monitor{name: name, observations: map[string]*observation{}, now: now, resumedAt: now, spareFailureTimes: map[string]time.Time{}}
 }
 
 // Tick sets the time for the calls that follow.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,12 +44,32 @@ func (m *Monitor) PlanMapChange(current *cluster.Map, history *cluster.History) 
 			continue
 		}
 		if spares := current.SelectSpares(chain, server.Name); len(spares) > 0 {
-			if next := current.Next(); next.ReplaceServer(server.Name, spares[0]) == nil {
+			if next := current.Next(); next.ReplaceServer(server.Name, m.selectSpare(spares)) == nil {
 				return next
 			}
 		}
 	}
 	return nil
+}
+
+// spareFailureLifetime is how long, per candidate, a spare that failed its check follows the others.
+const spareFailureLifetime = time.Minute
+
+// RecordSpareFailure makes PlanMapChange prefer the other spares to the one called name.
+// isRepeated is true if it has also failed within the last spareFailureLifetime.
+func (m *Monitor) RecordSpareFailure(name string) (isRepeated bool) {
+	isRepeated = m.now.Sub(m.spareFailureTimes[name]).Abs() < spareFailureLifetime
+	m.spareFailureTimes[name] = m.now
+	return isRepeated
+}
+
+// selectSpare returns the first of spares that has not failed recently. Those that have are tried in turn.
+func (m *Monitor) selectSpare(spares []cluster.Server) cluster.Server {
+	lifetime := spareFailureLifetime * time.Duration(len(spares))
+	measureAge := func(spare cluster.Server) time.Duration {
+		return min(m.now.Sub(m.spareFailureTimes[spare.Name]).Abs(), lifetime)
+	}
+	return slices.MaxFunc(spares, func(a, b cluster.Server) int { return cmp.Compare(measureAge(a), measureAge(b)) })
 }
 
 // observeDrains keeps the time that a server is drained from counting toward the spare delay.

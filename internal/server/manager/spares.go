@@ -1,0 +1,49 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// spareTimeout covers the handshakes of a new connection on a slow link.
+	spareTimeout    = 5 * time.Second
+	spareRetryDelay = time.Second
+)
+
+// changeServers commits next, the successor of current, unless it assigns a spare that cannot join a chain.
+func (m *Manager) changeServers(current, next *cluster.Map) {
+	for _, spare := range current.Spares {
+		if next.FindChain(spare.Name) == nil {
+			continue
+		}
+		if err := m.checkSpare(current, spare); err != nil {
+			m.mutex.Lock()
+			isRepeated := m.monitor.RecordSpareFailure(spare.Name)
+			m.mutex.Unlock()
+			if !isRepeated {
+				m.Logger.Warn("a spare is skipped", "spare", spare.Name, "error", err)
+			}
+			m.Runtime.Sleep(spareRetryDelay)
+			return
+		}
+	}
+	m.changeMap(next)
+}
+
+func (m *Manager) checkSpare(current *cluster.Map, spare cluster.Server) error {
+	client := m.Topology.FindRemote(spare).Control
+	defer client.Disconnect()
+	var status protocol.ServerStatus
+	if err := client.CallJSON(context.Background(), protocol.TypeStatus, nil, &status, spareTimeout); err != nil {
+		return err
+	}
+	if status.Name != spare.Name || status.ClusterID != m.ClusterID {
+		return fmt.Errorf("server %q of cluster %q answers at its address %s", status.Name, status.ClusterID, spare.Address)
+	}
+	return status.CheckUnused(current)
+}

@@ -1,0 +1,22 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+// CheckUnused returns why the server that sent s cannot join a chain of m, or nil.
+func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
+	isFailed := func(disk DiskStatus) bool { return disk.State == DiskFailed || disk.State == DiskMissing }
+	switch {
+	case s.Projection != nil:
+		return fmt.Errorf("server %s holds data of chain %d: erase its disks and give it a new name", s.Name, s.Projection.Chain)
+	case max(s.MapFormat, 1) < m.SelectFormat():
+		return fmt.Errorf("server %s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", s.Name, m.SelectFormat())
+	case slices.ContainsFunc(s.Disks, isFailed):
+		return fmt.Errorf("server %s has a failed or missing disk; see `chainstore status --json`", s.Name)
+	}
+	return nil
+}
