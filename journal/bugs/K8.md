@@ -2,6 +2,10 @@
 
 Partly fixed.
 
-- **Nodes that disagree:** Each node now compares its keys with the others. It rejoins if a majority differs from it, and otherwise logs a warning.
-  The test damages a database (upgrade-9.md); no test shows this with a rolled-back majority. `status` does not show a disagreement.
-- **Forked epochs:** Open (record-7.md). A one-member epoch confirms reads through the registry alone, and cannot see that the registry has forgotten its successor.
+- **Nodes that disagree:** Each node compares its keys with the others. It rejoins if a majority differs from it. Otherwise it adds an error to its etcd
+  status, and `status` warns. The tests damage a database (upgrade-9.md, `TestNodesThatDisagreeWithoutAMajorityReportIt`); none shows this with a rolled-back majority.
+- **P4 with a one-member epoch:** Open. The script registry_rollback_revives_one_member_epoch shows it, and its control does not. Server C is the only member
+  of epoch 2, A and B commit epoch 3 without reaching C and stop, and the registry returns to epoch 2. C then serves a read in epoch 2. Its bytes are correct.
+- **Why no fix keeps the other promises:** C and the registry then have exactly the state of a run in which A and B never started, and in which R13
+  requires C to serve. To tell the runs apart, epoch 3 would have to seal C first. A and B could then take no append while C is down, which breaks P5.
+- **Forked epochs:** See record-7.md.

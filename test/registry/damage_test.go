@@ -79,6 +79,22 @@ func TestDamagedNodeIsBypassedAndThenRejoins(t *testing.T) {
 	}
 }
 
+func TestNodesThatDisagreeWithoutAMajorityReportIt(t *testing.T) {
+	t.Parallel()
+	const serverName = "damaged-server"
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	g.kill(2)
+	g.flipLastBit(0, serverName)
+	testutil.WaitUntil(t, "both nodes report the difference", func() error {
+		if nodes := g.client.ListNodes(callTimeout); !nodes[0].HasDifferentKeys || !nodes[1].HasDifferentKeys {
+			return fmt.Errorf("nodes = %+v", nodes)
+		}
+		return nil
+	})
+}
+
 func TestAnotherRegistryAtTheAddressOfANodeIsIgnored(t *testing.T) {
 	t.Parallel()
 	g := startNodeGroup(t, 3)

@@ -12,11 +12,12 @@ func TestRegistryProblems(t *testing.T) {
 		node     client.RegistryNode
 		expected string
 	}{
-		"unknown quota": {client.RegistryNode{SizeBytes: 100}, ""},
-		"below 80%":     {client.RegistryNode{SizeBytes: 79, QuotaBytes: 100}, ""},
-		"at 80%":        {client.RegistryNode{SizeBytes: 80, QuotaBytes: 100}, "near its quota: r (80 B of 100 B)"},
-		"full":          {client.RegistryNode{SizeBytes: 100, QuotaBytes: 100, IsFull: true}, "has reached its quota"},
-		"no leader":     {client.RegistryNode{IsLeaderless: true}, "no registry quorum"},
+		"unknown quota":  {client.RegistryNode{SizeBytes: 100}, ""},
+		"below 80%":      {client.RegistryNode{SizeBytes: 79, QuotaBytes: 100}, ""},
+		"at 80%":         {client.RegistryNode{SizeBytes: 80, QuotaBytes: 100}, "near its quota: r (80 B of 100 B)"},
+		"different keys": {client.RegistryNode{HasDifferentKeys: true}, "have different keys"},
+		"full":           {client.RegistryNode{SizeBytes: 100, QuotaBytes: 100, IsFull: true}, "has reached its quota"},
+		"no leader":      {client.RegistryNode{IsLeaderless: true}, "no registry quorum"},
 	} {
 		testCase.node.Name = "r"
 		testCase.node.Role = "voter"

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/logqueue"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/wire/audit"
 )
 
@@ -49,6 +50,9 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 			_ = grpc.SetHeader(callContext, metadata.MD{peersHeader: n.listPeerAddresses()}) // Without it the prober uses the membership.
 		}
 		response, err := handler(callContext, request)
+		if status, isStatus := response.(*etcdserverpb.StatusResponse); isStatus && err == nil && n.hasDifferentKeys.Load() {
+			status.Errors = append(status.Errors, etcdregistry.DifferentKeysError)
+		}
 		auditWrite(callContext, auditLog, request, response, err)
 		return response, err
 	}

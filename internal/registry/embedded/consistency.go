@@ -31,6 +31,7 @@ var errOutvoted = errors.New("its database differs from that of a majority")
 // errOutvoted, or the error of ctx. Raft notices neither a damaged database, nor a majority that has
 // forgotten entries and committed others at their indexes.
 func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdServer) error {
+	defer n.hasDifferentKeys.Store(false)
 	for pause := minComparisonPause; platform.SleepContext(ctx, pause) == nil; {
 		peers := slices.DeleteFunc(n.probePeers(ctx), func(peer peerState) bool { return peer.committedMembers == nil })
 		if len(peers) == 0 {
@@ -70,9 +71,11 @@ func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, p
 		}
 		if own.countEqual(others) < len(others) {
 			n.Logger.Warn("registry nodes have different keys; if that lasts, rebuild the registry", "start_key", string(startKey))
+			n.hasDifferentKeys.Store(true)
 			return nil
 		}
 		if len(own) < comparisonPageLength {
+			n.hasDifferentKeys.Store(false)
 			return nil
 		}
 		startKey = append(slices.Clone(own[len(own)-1].Key), 0)

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -50,6 +51,8 @@ type node struct {
 	// unusedLearnerID is a learner that this process added and that has never
 	// run, or zero. No other member may be started from an empty directory.
 	unusedLearnerID uint64
+	// hasDifferentKeys is the result of the running member's last comparison with the other nodes.
+	hasDifferentKeys atomic.Bool
 }
 
 // Run serves until ctx ends, which returns nil, or until a fatal error. It

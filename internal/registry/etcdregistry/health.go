@@ -14,6 +14,9 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
+// DifferentKeysError is the error that an embedded node adds to etcd's status while it disagrees with another node.
+const DifferentKeysError = "chainstore: registry nodes have different keys"
+
 // ProbeQuorum returns the state of one node, without its name. It fails unless a
 // linearizable read proves a quorum. Unlike ListNodes it normally needs one connection.
 func (c *Client) ProbeQuorum(timeout time.Duration) (protocol.RegistryNode, error) {
@@ -46,7 +49,8 @@ func convertStatus(name string, status *etcdserverpb.StatusResponse) protocol.Re
 	isSpaceAlarm := func(text string) bool { return strings.Contains(text, etcdserverpb.AlarmType_NOSPACE.String()) }
 	node := protocol.RegistryNode{
 		Name: name, Role: "voter", IsLeaderless: status.Leader == 0, IsFull: slices.ContainsFunc(status.Errors, isSpaceAlarm),
-		SizeBytes: uint64(status.DbSize), QuotaBytes: uint64(max(status.DbSizeQuota, 0)),
+		HasDifferentKeys: slices.Contains(status.Errors, DifferentKeysError),
+		SizeBytes:        uint64(status.DbSize), QuotaBytes: uint64(max(status.DbSizeQuota, 0)),
 	}
 	if status.IsLearner {
 		node.Role = "learner"

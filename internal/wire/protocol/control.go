@@ -146,6 +146,8 @@ type RegistryNode struct {
 	IsLeaderless bool `json:"is_leaderless,omitempty"`
 	// IsFull is true while etcd's NOSPACE alarm refuses every write.
 	IsFull bool `json:"is_full,omitempty"`
+	// HasDifferentKeys is true if the node's last comparison showed that another node has other keys.
+	HasDifferentKeys bool `json:"has_different_keys,omitempty"`
 	// SizeBytes is the size of the node's database, and QuotaBytes its limit. Each is zero if unknown.
 	SizeBytes  uint64 `json:"size_bytes,omitempty"`
 	QuotaBytes uint64 `json:"quota_bytes,omitempty"`
