@@ -166,7 +166,9 @@ func describeSeal(chain *cluster.Chain, projection *cluster.Projection, seal clu
 		described.Commands = listLossCommands(chain, seal.PendingMembers, reports)
 	}
 	// A lost or emptied member stays in the seal until another one reports, but starting it does not help.
-	isIgnored := func(name string) bool { return chain.IsLost(name) || !described.IsLost && slices.Contains(seal.EmptiedMembers, name) }
+	isIgnored := func(name string) bool {
+		return chain.IsLost(name) || !described.IsLost && slices.Contains(seal.EmptiedMembers, name)
+	}
 	if awaited := slices.DeleteFunc(slices.Clone(seal.PendingMembers), isIgnored); len(awaited) > 0 {
 		described.PendingMembers = awaited
 	}
