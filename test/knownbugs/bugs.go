@@ -26,11 +26,9 @@ var openBugs = []bug{
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
 
 	// Verification and declared losses
-	{id: "runbook-18", unreproduced: "no script has been written for this remainder"},
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
 
 	// Registry, servers and upgrades
-	{id: "runbook-12", script: "runbook_dead_spare_is_chosen", isDeterministic: true},
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
