@@ -110,7 +110,10 @@ type observedDisks struct {
 
 func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.File, error) {
 	written := d.machine.overwrites[path]
-	isWriter := flags&filesystem.Create != 0 || written != nil && !written.isOpened && flags&filesystem.Update != 0
+	isWriter := flags&filesystem.Create != 0 || written != nil && !written.hasWriter && flags&filesystem.Update != 0
+	if isWriter && written != nil {
+		written.hasWriter = true
+	}
 	file, err := d.FileSystem.Open(path, flags)
 	if err == nil && classifyFile(path) == "temporary pack" {
 		return temporaryPack{file}, nil

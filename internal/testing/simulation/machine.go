@@ -174,7 +174,7 @@ func (s *simulation) startServer(m *machine) {
 	m.replicatedLogs = map[cluster.EpochID]bool{}
 	clear(m.lostDuplicates)
 	for _, written := range m.overwrites {
-		written.isOpened = true
+		written.hasWriter, written.isOpened = true, true
 	}
 	sockets := m.host.Attach(process)
 	exit := func(err error) {
@@ -262,7 +262,7 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 	switch {
 	case operation == memoryfilesystem.OperationCreate && classifyFile(path) == "segment":
 		m.newestSegments[filepath.Dir(path)] = path
-	case operation == memoryfilesystem.OperationOpen && m.overwrites[path] != nil && !m.overwrites[path].isOpened:
+	case operation == memoryfilesystem.OperationOpen && m.overwrites[path] != nil && m.overwrites[path].hasWriter && !m.overwrites[path].isOpened:
 		m.overwrites[path].isOpened = true
 		m.newestSegments[filepath.Dir(path)] = path
 	case operation == memoryfilesystem.OperationRename && err == nil && isSpare(path):

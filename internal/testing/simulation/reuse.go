@@ -52,8 +52,8 @@ var (
 type overwrite struct {
 	// writtenBytes covers every write that was attempted, and syncedBytes those whose sync succeeded.
 	writtenBytes, syncedBytes uint64
-	// isOpened is set once the writer has opened the file.
-	isOpened bool
+	// hasWriter is set when the writer starts to open the file, which a reader may do first. isOpened is set once it has.
+	hasWriter, isOpened bool
 }
 
 func isSpare(path string) bool { return filepath.Base(filepath.Dir(path)) == "spare" }
