@@ -133,6 +133,11 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 				return nil, err
 			}
 			size, err := segment.MeasureFile(d, filepath.Join(directory, name))
+			// Another task has deleted or renamed the file since the listing.
+			if disk.IsAbsent(err) {
+				segments = segments[:len(segments)-1]
+				continue
+			}
 			if err != nil {
 				return nil, err
 			}

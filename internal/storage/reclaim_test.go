@@ -120,3 +120,23 @@ func TestRestoresThatCannotWriteAnIndexKeepOneFile(t *testing.T) {
 		m.checkComplete(expected)
 	})
 }
+
+// Two jobs of the archiver can reclaim the segments of one directory at once.
+func TestReclamationContinuesAfterAConcurrentDeletion(t *testing.T) {
+	runMachine(t, 1, func(m *machine) {
+		_, log := m.startWithLog()
+		used := m.findFiles(`\.log$`)[0]
+		prefix := filepath.Join(filepath.Dir(used), filepath.Base(used)[:17])
+		deleted := prefix + "0000000000000001.log"
+		m.disks.Restore(deleted, m.disks.Snapshot(used))
+		m.disks.Restore(prefix+"0000000000000002.log", m.disks.Snapshot(used))
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationOpen && path == deleted {
+				m.disks.Delete(deleted)
+			}
+			return nil
+		})
+		waitForReclamation()
+		m.checkNoUnusedFiles(log)
+	})
+}
