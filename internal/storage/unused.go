@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
 
@@ -30,6 +31,33 @@ func (s *Store) addUnusedSegments(fetch Fetch, damaged segment.Segment) Fetch {
 					return
 				}
 			}
+		}
+	}
+}
+
+// SubstituteUnusedBatches overwrites the Damaged ranges of packs in data, which ReadRaw read at start, with the intact
+// batches of other files. A pack is restored only as a whole, so they may stay outside the catalog while a peer needs them.
+func (s *Store) SubstituteUnusedBatches(class diskqueue.Class, log cluster.EpochID, start uint64, data []byte) {
+	r := rangeset.Range{Start: start, End: start + uint64(len(data))}
+	var damagedParts []segment.Slice
+	s.withMutex(func() {
+		for _, e := range s.logs[log].listExtentsIn(r) {
+			if damage := e.listDamage().Intersect(rangeset.Set{r}); e.isPack && len(damage) > 0 {
+				damagedParts = append(damagedParts, segment.Slice{Range: rangeset.Range{Start: damage[0].Start, End: damage[len(damage)-1].End}, Segment: e.segment})
+			}
+		}
+	})
+	for _, damaged := range damagedParts {
+		segments, _ := s.listCandidateSegments(log, damaged.Range) // The result proves no absence.
+		for _, g := range slices.DeleteFunc(segments, func(g segment.Segment) bool { return g == damaged.Segment }) {
+			part := rangeset.Range{Start: max(g.Start, damaged.Start), End: damaged.End}
+			scanner := segment.NewScanner(segment.Slice{Range: part, Segment: g, IsReadable: true, Requester: diskqueue.Requester{Class: class}})
+			for found := range scanner.ScanRange(part) {
+				if found.IsIntact {
+					copy(data[found.Start-start:], found.Batch.Bytes)
+				}
+			}
+			scanner.Close()
 		}
 	}
 }

@@ -2,8 +2,15 @@ package rules
 
 import (
 	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -57,5 +64,79 @@ func TestP1ReadMergesABlockThatIsDamagedInEveryPack(t *testing.T) {
 			m.disks.FlipBit(m.listFiles(dataDirectory, ".pack")[0], int64(index+1)*numberedPayloadBytes/4)
 		}
 		s.sendRead(receipt).expectData(newNumberedPayload(1))
+	})
+}
+
+// destroyPacksOf archives payloads in one pack, stops the servers and empties its copies. It returns
+// the content of the log, and a function that gives a server a part of it as an unused segment.
+func (s *script) destroyPacksOf(payloads ...string) (content []byte, addSegment func(m *machine, start int, data []byte)) {
+	s.addArchiveDisks(4*record.MaxBlobBytes, s.machines...)
+	epoch := s.readLatestProjection().Epoch
+	for _, payload := range payloads {
+		s.appendBlob(payload)
+	}
+	s.sleep(settleDuration)
+	paths := s.a.listLogFiles(epoch, ".log")
+	slices.SortFunc(paths, func(a, b string) int { return strings.Compare(filepath.Base(a), filepath.Base(b)) })
+	for _, path := range paths {
+		content = append(content, s.a.disks.Content(path)...)
+	}
+	s.archiveEverything()
+	s.killAll()
+	for _, m := range s.machines {
+		packs := m.listLogFiles(epoch, ".pack")
+		expectEqual(s, "pack count", len(packs), 1)
+		m.disks.Truncate(packs[0], 0)
+		for _, leftover := range m.listLogFiles(epoch, ".log") {
+			m.disks.Delete(leftover)
+		}
+	}
+	return content, func(m *machine, start int, data []byte) {
+		directory := filepath.Dir(m.listLogFiles(epoch, ".pack")[0])
+		s.requireNoError(filesystem.WriteFileAtomically(m.disks, fmt.Sprintf("%s/%016x-%016x.log", directory, start, 1), data))
+	}
+}
+
+func (s *script) expectRestoredPacks(lastNumber int) {
+	s.Helper()
+	s.restartAll()
+	for _, m := range s.machines {
+		m.verifyReplica()
+	}
+	for _, m := range s.machines {
+		s.waitUntilComplete(m)
+		s.expectIntact(m, lastNumber)
+	}
+}
+
+func TestP1DestroyedPacksAreRestoredFromLeftoversOfDifferentRanges(t *testing.T) {
+	t.Parallel()
+	for _, sizeBytes := range []int{numberedPayloadBytes, record.MaxBlobBytes - 100} {
+		runScript(t, func(s *script) {
+			padding := strings.Repeat(".", sizeBytes)
+			content, addSegment := s.destroyPacksOf(formatMarker(1)+padding, formatMarker(2)+padding, formatMarker(3)+padding)
+			findBatchStart := func(number int) int {
+				return bytes.Index(content, []byte(formatMarker(number))) / batch.Alignment * batch.Alignment
+			}
+			bounds := []int{0, findBatchStart(2), findBatchStart(3), len(content)}
+			for index, start := range bounds[:3] {
+				addSegment(s.machines[index%2], start, content[start:bounds[index+1]])
+			}
+			s.expectRestoredPacks(3)
+		})
+	}
+}
+
+// A server's two copies of the batch, in its pack and in its leftover, do not fit in one frame.
+func TestP1DestroyedPacksAreRestoredFromDamagedLeftoversOfTheLargestBlob(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		content, addSegment := s.destroyPacksOf(formatMarker(1) + strings.Repeat(".", record.MaxBlobBytes-len(formatMarker(1))))
+		for index, m := range s.machines[:2] {
+			damaged := bytes.Clone(content)
+			copy(damaged[(index+1)*len(damaged)/3:], "damage")
+			addSegment(m, 0, damaged)
+		}
+		s.expectRestoredPacks(1)
 	})
 }

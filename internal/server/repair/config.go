@@ -70,6 +70,7 @@ type LogReader interface {
 	Verify(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (next uint64, err error)
 	ReadAt(requester diskqueue.Requester, log cluster.EpochID, position uint64, destination []byte) error
 	ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.Range) (*buffer.Buffer, error)
+	SubstituteUnusedBatches(class diskqueue.Class, log cluster.EpochID, start uint64, data []byte)
 	ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error)
 	ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buffer.Buffer, error)
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -218,16 +217,15 @@ func (r *Repairer) listSources() []*topology.Peer {
 // copy, nor are the batches that an incomplete restore of a pack has collected, so their other files follow.
 func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, mode fillMode) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		fetchFrom := func(peer *topology.Peer) (*buffer.Buffer, error) {
-			body, err := peer.Fetch(request, mode.selectTimeout())
+		reportError := func(peer *topology.Peer, err error) {
 			if err != nil && mode.onFetchError != nil {
 				mode.onFetchError(peer, request, err)
 			}
-			return body, err
 		}
 		var answering []*topology.Peer
 		for _, peer := range peers {
-			body, err := fetchFrom(peer)
+			body, err := peer.Fetch(request, mode.selectTimeout())
+			reportError(peer, err)
 			if err == nil && !yield(body.Bytes) {
 				return
 			}
@@ -238,17 +236,43 @@ func fetchUnverified(peers []*topology.Peer, request protocol.FetchRequest, mode
 		request.Mode = protocol.FetchCopies
 		request.Range.End = min(request.Range.End, request.Range.Start+batch.MaxBytes)
 		for _, peer := range answering {
-			body, err := fetchFrom(peer)
-			if err != nil {
-				continue
-			}
-			for data := range slices.Chunk(body.Bytes, int(request.Range.Length())) {
+			copies, err := fetchAllCopies(peer, request, mode.selectTimeout())
+			reportError(peer, err)
+			for _, data := range copies {
 				if !yield(data) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// fetchAllCopies sends request, whose mode is FetchCopies. It fetches the range in halves if the copies exceed a frame.
+func fetchAllCopies(peer *topology.Peer, request protocol.FetchRequest, timeout time.Duration) ([][]byte, error) {
+	body, err := peer.Fetch(request, timeout)
+	if err == nil {
+		return slices.Collect(slices.Chunk(body.Bytes, int(request.Range.Length()))), nil
+	}
+	middle := request.Range.Start + request.Range.Length()/2/batch.Alignment*batch.Alignment
+	if !errors.Is(err, protocol.TooLarge) || middle == request.Range.Start {
+		return nil, err
+	}
+	first, second := request, request
+	first.Range.End, second.Range.Start = middle, middle
+	prefixes, err := fetchAllCopies(peer, first, timeout)
+	if err != nil || len(prefixes) == 0 {
+		return nil, err
+	}
+	suffixes, err := fetchAllCopies(peer, second, timeout)
+	if err != nil || len(suffixes) == 0 {
+		return prefixes, err
+	}
+	// A file may have only one half. The consumer merges by block, so the halves of different files may be joined.
+	copies := make([][]byte, max(len(prefixes), len(suffixes)))
+	for index := range copies {
+		copies[index] = slices.Concat(prefixes[index%len(prefixes)], suffixes[index%len(suffixes)])
+	}
+	return copies, nil
 }
 
 // newFetch returns a paced source of the copies that peers have of log.

@@ -53,9 +53,9 @@ func (r *Repairer) answerFetch(reader diskqueue.Requester, fetch protocol.FetchR
 	case fetch.Mode == protocol.FetchAdopt:
 		err = r.Store.AdoptCorrupt(fetch.Log, fetch.Range)
 	case fetch.IsUrgent:
-		data, err = r.Store.ReadRaw(diskqueue.Live, fetch.Log, fetch.Range)
+		data, err = r.readBatches(diskqueue.Live, fetch.LogRange)
 	default:
-		data, err = r.Store.ReadRaw(diskqueue.Repair, fetch.Log, fetch.Range)
+		data, err = r.readBatches(diskqueue.Repair, fetch.LogRange)
 	}
 	return data, err
 }
@@ -65,6 +65,14 @@ func checkAligned(r rangeset.Range) error {
 		return protocol.Errorf(protocol.InvalidArgument, "range %v is empty or not aligned to %d", r, batch.Alignment)
 	}
 	return nil
+}
+
+func (r *Repairer) readBatches(class diskqueue.Class, batches protocol.LogRange) (*buffer.Buffer, error) {
+	data, err := r.Store.ReadRaw(class, batches.Log, batches.Range)
+	if err == nil {
+		r.Store.SubstituteUnusedBatches(class, batches.Log, batches.Range.Start, data.Bytes)
+	}
+	return data, err
 }
 
 func (r *Repairer) readBlocks(reader diskqueue.Requester, blocks protocol.LogRange) (*buffer.Buffer, error) {
@@ -80,6 +88,9 @@ func (r *Repairer) readCopies(reader diskqueue.Requester, block protocol.LogRang
 	copies, err := r.Store.ReadCopies(reader, block.Log, block.Range)
 	if err != nil {
 		return nil, err
+	}
+	if len(copies) > transport.MaxBodyBytes {
+		return nil, protocol.Errorf(protocol.TooLarge, "the copies of range %v have %d bytes, the limit is %d", block.Range, len(copies), transport.MaxBodyBytes)
 	}
 	return buffer.Copy(copies), nil
 }
