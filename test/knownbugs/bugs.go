@@ -25,9 +25,6 @@ var openBugs = []bug{
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
 	{id: "receipt-2", script: "receipt_flipped_commit_record_is_skipped"},
-	{id: "seed-1", unreproduced: "seed 9110122 of TestSeeds showed it at commit afe4fc8"},
-	{id: "seed-2", unreproduced: "seed 9102261 of TestSeeds showed it at commit afe4fc8"},
-	{id: "seed-3", unreproduced: "seed 7700036 of TestSeeds showed it near commit ac13353, and no longer does"},
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
