@@ -18,6 +18,9 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	if next.Tail() != next.Members[len(next.Members)-1] {
 		s.counters["projection: repairing member"]++
 	}
+	if err := s.checkLogDiskIDs(next); err != nil {
+		return err
+	}
 	if parent == nil {
 		return nil
 	}
@@ -30,6 +33,9 @@ func (s *simulation) checkProjection(next *cluster.Projection) error {
 	for index, seal := range next.Seals {
 		s.countSeal(openSeals[index], seal)
 		sealed := s.registry.histories[next.Chain][seal.Epoch-1]
+		if err := s.checkEmptiedMembers(seal, sealed); err != nil {
+			return err
+		}
 		added := rangeset.Range{Start: openSeals[index].Length, End: seal.Length}
 		uncommitted := s.findMissing(sealed, sealed.ID(), added, 0)
 		uncopied := s.findMissing(next, sealed.ID(), added, parent.Epoch)

@@ -262,7 +262,7 @@ var listedDiskPattern = regexp.MustCompile(`\{"id":"(\w+)","path":"([^"]+)"\}`)
 // recordStaleIdentity notes the replaced disks that directory lists, when a fault keeps it from recording their loss.
 func (m *machine) recordStaleIdentity(directory string) {
 	for _, match := range listedDiskPattern.FindAllSubmatch(m.disks.Content(directory+"/identity"), -1) {
-		if !bytes.Contains(m.disks.Content(string(match[2])+"/identity"), fmt.Appendf(nil, `"server":%q,"disk_id":%q`, m.name, match[1])) {
+		if !m.hasDisk(string(match[2]), string(match[1])) {
 			m.staleDiskIDs[string(match[1])] = true
 		}
 	}
@@ -376,4 +376,9 @@ func (s *simulation) checkEpochCounts(faultPhaseCount int) error {
 		return fmt.Errorf("%d faults caused %d epochs", s.injection.faultCount, faultPhaseCount)
 	}
 	return nil
+}
+
+// hasDisk reports whether directory has the identity of the disk diskID of m.
+func (m *machine) hasDisk(directory, diskID string) bool {
+	return bytes.Contains(m.disks.Content(directory+"/identity"), fmt.Appendf(nil, `"server":%q,"disk_id":%q`, m.name, diskID))
 }

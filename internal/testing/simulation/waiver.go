@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
@@ -43,12 +44,52 @@ func (s *simulation) waiveLostEpochs() error {
 func (s *simulation) waiveEmptiedEpochs() {
 	for _, chain := range s.registry.clusterMap.Chains {
 		for _, projection := range s.registry.histories[chain.ID] {
-			if seal, _ := s.registry.findSeal(chain.ID, projection.Epoch); len(seal.EmptiedMembers) > 0 && chain.NeedsWaiver(seal, projection) {
+			seal, _ := s.registry.findSeal(chain.ID, projection.Epoch)
+			mayKnowLogEnd := func(member cluster.Member) bool {
+				return !slices.Contains(seal.EmptiedMembers, member.Name) && !chain.HasDeparted(member.Name, projection)
+			}
+			if len(seal.EmptiedMembers) > 0 && !slices.ContainsFunc(projection.Members, mayKnowLogEnd) && !slices.Contains(chain.WaivedEpochs, seal.Epoch) {
 				s.counters["recovery: emptied epoch waived"]++
 				s.waiveEpoch(chain.ID, projection.Epoch)
 			}
 		}
 	}
+}
+
+// checkEmptiedMembers fails if seal, which is that of sealed, lists a member as emptied that still has all its log disks.
+// A waiver would hide that error.
+func (s *simulation) checkEmptiedMembers(seal cluster.Seal, sealed *cluster.Projection) error {
+	for _, name := range seal.EmptiedMembers {
+		s.counters["seal: emptied member"]++
+		m, diskIDs := s.findMachine(name), sealed.LogDiskIDs[name]
+		if m.countDisks(m.directories, diskIDs) == len(diskIDs) {
+			return fmt.Errorf("R12: seal %v lists %s as emptied, but it has all its log disks %v", seal, name, diskIDs)
+		}
+	}
+	return nil
+}
+
+// checkLogDiskIDs fails if projection records an archive disk, whose loss must not need a waiver.
+func (s *simulation) checkLogDiskIDs(projection *cluster.Projection) error {
+	for _, member := range projection.Members {
+		m, diskIDs := s.findMachine(member.Name), projection.LogDiskIDs[member.Name]
+		// Any other directory may have been a log disk when its server reported.
+		directories := slices.DeleteFunc(slices.Clone(m.archiveDirectories), func(path string) bool { return !strings.HasPrefix(path, archivePrefix) })
+		if m.countDisks(directories, diskIDs) > 0 {
+			return fmt.Errorf("R12: the log disks %v of %s in epoch %d include an archive disk", diskIDs, m.name, projection.Epoch)
+		}
+	}
+	return nil
+}
+
+// countDisks returns the number of diskIDs that are in directories.
+func (m *machine) countDisks(directories, diskIDs []string) (diskCount int) {
+	for _, diskID := range diskIDs {
+		if slices.ContainsFunc(directories, func(directory string) bool { return m.hasDisk(directory, diskID) }) {
+			diskCount++
+		}
+	}
+	return diskCount
 }
 
 func (s *simulation) waiveEpoch(chainID uint32, epoch uint64) {
