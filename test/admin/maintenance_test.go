@@ -138,6 +138,7 @@ func checkDiskReplacement(t *testing.T, waitsForRepair bool) {
 		expectText(t, c.Run(append(declaration, "--wait", "1m")...), "3 complete copies (h0-s0, h1-s0, h2-s0)")
 	} else {
 		// The repair runs meanwhile, so only a later status shows that the plan preceded its end.
+		// TestR14MemberWithAFailedDiskIsNoCopyUntilItIsRepaired in test/rules blocks the repair, and so checks that in every run.
 		plan := c.Run(append(declaration, "--dry-run")...)
 		if fetchStatus().Counters.RepairedBytes == before.Counters.RepairedBytes {
 			expectText(t, plan, "2 complete copies (h0-s0, h2-s0)")

@@ -2,9 +2,14 @@ package rules
 
 import (
 	"encoding/json"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -49,6 +54,50 @@ func TestR14MemberThatLacksBytesIsNoCopy(t *testing.T) {
 		expectEqual(s, "copies during the repair", s.countCopies(), 2)
 		resumeRepair()
 		s.waitUntil("3 copies are counted", func() bool { return s.countCopies() == 3 })
+	})
+}
+
+// planDiskLoss returns the effects of declaring the disk of m at directory lost.
+func (s *script) planDiskLoss(m *machine, directory string) string {
+	snapshot := admin.Snapshot{Map: s.readMap(), Statuses: map[string]*protocol.ServerStatus{}}
+	for _, member := range s.machines {
+		snapshot.Statuses[member.name] = new(member.getStatus())
+	}
+	plan, err := admin.PlanDeclareDiskLost(snapshot, m.name, directory, false)
+	s.requireNoError(err)
+	return strings.Join(plan.Effects, "\n")
+}
+
+func TestR14MemberWithAFailedDiskIsNoCopyUntilItIsRepaired(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.appendBlob("first")
+		path, _ := member.findPayload("first")
+		directory, _, _ := strings.Cut(path, "/logs/")
+		expectCopies := func(expected string) {
+			if actual := s.planDiskLoss(member, directory); !strings.Contains(actual, expected) {
+				s.Fatalf("effects = %q, expected %q in them", actual, expected)
+			}
+		}
+		resumeRepair := member.dropFrames(protocol.TypeHoldings)
+		member.dropFrames(protocol.TypeFetch)
+		member.injectDiskError = func(_ memoryfilesystem.Operation, path string) error {
+			if strings.HasPrefix(path, directory) {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.waitUntil("the disk is failed", func() bool {
+			s.appendBlob("later")
+			return slices.ContainsFunc(member.getStatus().Disks, func(disk protocol.DiskStatus) bool { return disk.State == protocol.DiskFailed })
+		})
+		expectCopies("2 complete copies")
+		s.sleep(observationDuration)
+		expectCopies("2 complete copies")
+		resumeRepair()
+		s.waitUntilComplete(member)
+		expectCopies("3 complete copies")
+		expectEqual(s, "epoch", s.readLatestProjection().Epoch, 1)
 	})
 }
 
