@@ -91,9 +91,11 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 		memberIndex  int
 		edit         func(*x509.Certificate)
 		expectedText string
+		// removalTimeout is 0 if no append succeeds before the removal, and else the limit of P5.
+		removalTimeout time.Duration
 	}{
-		"expired head":         {0, func(c *x509.Certificate) { c.NotAfter = time.Now().Add(shortLifetime) }, "certificate has expired"},
-		"tail of another host": {2, func(c *x509.Certificate) { c.IPAddresses, c.DNSNames = nil, []string{"other.invalid"} }, "127.0.0.1"},
+		"expired head":         {0, func(c *x509.Certificate) { c.NotAfter = time.Now().Add(shortLifetime) }, "certificate has expired", 0},
+		"tail of another host": {2, func(c *x509.Certificate) { c.IPAddresses, c.DNSNames = nil, []string{"other.invalid"} }, "127.0.0.1", 15 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -106,7 +108,7 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 			validPair, err := os.ReadFile(path)
 			testutil.RequireNoError(t, err)
 			installCertificate(t, c, failed, testCase.edit)
-			removalDeadline := time.Now().Add(15 * time.Second) // P5
+			removalDeadline := time.Now().Add(testCase.removalTimeout)
 
 			// A new client has no connection from before the failure.
 			store := c.NewClient(c.Directory.AdminTokenFile())
@@ -120,10 +122,11 @@ func TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable(t *testing.T) {
 			// The requests above can succeed before the tail is removed, because the other members answer them.
 			testutil.RequireNoError(t, platform.PollUntil(t.Context(), time.Until(removalDeadline), func() error {
 				status, err := store.Status(t.Context())
-				if err == nil && slices.ContainsFunc(status.Chains[0].Members, func(member client.MemberStatus) bool { return member.Name == failed }) {
+				testutil.RequireNoError(t, err)
+				if slices.ContainsFunc(status.Chains[0].Members, func(member client.MemberStatus) bool { return member.Name == failed }) {
 					return fmt.Errorf("status = %+v, expected a chain without %s", status.Chains, failed)
 				}
-				return err
+				return nil
 			}))
 			output, _ := c.TryProgram("chainstore", "status")
 			_, problem, _ := strings.Cut(output, "the certificate of "+failed+" is unusable")
