@@ -257,10 +257,10 @@ func (s *mockServer) serve(request *transport.Request) (err error) {
 		response = transport.EncodeJSON(protocol.CopiesResponse{CopyCount: len(chain.projection.Members) - chain.incompleteCount, MapVersion: m.Version})
 	case protocol.TypeSpace:
 		response = transport.EncodeJSON(chain.projection.Chain)
-		if chain.isFull {
-			err = protocol.Errorf(ErrNoSpace, "the chain is full")
-		} else if !chain.projection.IsWritable() {
+		if !chain.projection.IsWritable() {
 			err = protocol.Errorf(ErrUnavailable, "the epoch has one member")
+		} else if chain.isFull {
+			err = protocol.Errorf(ErrNoSpace, "the chain is full")
 		}
 	case protocol.TypeRead:
 		response, err = s.serveRead(request.Body.Bytes)

@@ -57,6 +57,7 @@ func TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite(t *testing.T) {
 		s.b.kill()
 		s.waitForMembers(s.a)
 		s.sendWrite(s.newAppend("third")).expectError(protocol.Unavailable)
+		s.sendJSON(s.a, protocol.TypeSpace, s.readLatestProjection().ID()).expectError(protocol.Unavailable)
 	})
 }
 
