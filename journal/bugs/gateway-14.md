@@ -4,4 +4,5 @@
 - **Cause.** net/http answered that request itself.
 - **Fix.** It reaches the handlers, which close the connection of a caller without a token.
 - **Test.** `TestSecureCluster/GeneralOptions` in test/s3. The script exits with 0. No cost.
-- **Not done** (from the code). A refused request that announces a body and sends none may hold its connection for 60 s, not 15 s.
+- **Second fix.** A refused request that announced a body and sent none held its connection for 60 s, while net/http waited to discard that body.
+  Without a token, that wait is now 5 s (`TestAnonymousRequestWithAnUnsentBodyLosesItsConnection`).

@@ -22,6 +22,9 @@ const (
 	// The token is checked before each writeStepBytes of a response.
 	writeStepBytes = 1 << 20
 
+	// anonymousBodyTimeout bounds the time in which net/http discards the body of a caller without a token.
+	anonymousBodyTimeout = 5 * time.Second
+
 	// inertPolicy keeps a browser from running, framing or loading anything.
 	inertPolicy = "default-src 'none'; frame-ancestors 'none'; sandbox"
 )
@@ -154,6 +157,9 @@ func (x *Exchange) commitResponse() {
 		// A caller without a token could otherwise hold a descriptor for ever.
 		if x.IsAnonymous || x.isReadInterrupted.Load() {
 			x.CloseAfterResponse()
+		}
+		if x.IsAnonymous && !x.isBodyRead {
+			_ = x.controller.SetReadDeadline(time.Now().Add(min(x.stallTimeout, anonymousBodyTimeout))) // Fails only on a closed connection.
 		}
 		x.writer.WriteHeader(x.Status)
 	}
