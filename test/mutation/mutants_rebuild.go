@@ -28,6 +28,8 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R18", "A transfer waits for a hung archive disk", nameScript("TestHungArchiveDiskDoesNotStopARebuild"), []edit{
 		{"storage/packreceive.go", "return s.disks.RunOnDisks([]*disk.Disk{file.Disk}, func(*disk.Disk) error {", "return func(run func() error) []error { return []error{run()} }(func() error {"},
+		// Either guard alone ends the wait.
+		{"storage/disk/monitor.go", "if d.isStalled() && d.isHung {", "if false {"},
 	}},
 	{"R14", "The scrubber forgets its position", nameScript("TestScrubberResumesAfterARestart"), []edit{
 		{"server/repair/scrub.go", "state := s.Store.LoadScrubState(s.diskID)", "state := storage.ScrubState{}"},
