@@ -118,6 +118,25 @@ func (m *machine) hangAtOperation(trigger memoryfilesystem.Operation, substring 
 	return sync.OnceFunc(func() { close(released) })
 }
 
+func TestStoreStartsIfADiskHangsWhileItsCatalogIsOpened(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		content, _ := m.startWithLog()
+		m.kill()
+		release := m.hangAtOperation(memoryfilesystem.OperationOpen, "catalog-")
+		defer release()
+		timer := time.AfterFunc(2*time.Minute, release)
+		m.start()
+		time.Sleep(20 * time.Second)
+		if !timer.Stop() || !m.Health().IsCatalogReady || m.Health().HasAllDisks {
+			m.t.Errorf("health = %+v, expected a ready catalog while one disk hangs", m.Health())
+		}
+		release()
+		waitForBackgroundTasks()
+		m.checkDiskStates(true, protocol.DiskHealthy, protocol.DiskHealthy)
+		m.checkComplete(content)
+	})
+}
+
 func TestWritesAndRepairContinueBesideAHungLogDisk(t *testing.T) {
 	for _, testCase := range []struct {
 		operation memoryfilesystem.Operation

@@ -8,5 +8,6 @@
   so each is equivalent to a call that took effect and then failed. A read that lasts 10 s also counts as a hang.
 - **Test:** `TestWritesAndRepairContinueBesideAHungLogDisk`.
 - **Cost:** On those disks, a task switch for each call, and a copy of each write and uncached read. Not measured. A server's only log disk has neither.
-- **Not covered:** A disk that starts to hang while a catalog is being opened on it delays that rebuild.
+- **Second fix:** A disk that started to hang while a catalog was being opened on it blocked the start, or that rebuild. The open is now such a call too
+  (`TestStoreStartsIfADiskHangsWhileItsCatalogIsOpened`). It has no time limit, because a large catalog opens slowly: the monitor's own calls detect the hang.
 - **Failed attempts:** A first draft was not finished in time. It left the catalog's reads attached, and they kept their turns in the queue.

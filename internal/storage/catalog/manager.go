@@ -185,7 +185,10 @@ func (m *Manager) FinishRecovery(handle *Handle) {
 // open makes the catalog called name on d the current one.
 func (m *Manager) open(d *disk.Disk, name string) (_ *Handle, err error) {
 	handle := &Handle{Directory: filepath.Join(d.Path, name), manager: m, disk: d}
-	handle.catalog, err = m.config.Open(handle.Directory, d.Queue, func(err error) { _ = handle.checkError(err) })
+	// RunRead would take the slow open of a large catalog for a hang.
+	handle.catalog, err = filesystem.OpenDetached(d.Queue.RunCall, func() (Catalog, error) {
+		return m.config.Open(handle.Directory, d.Queue, func(err error) { _ = handle.checkError(err) })
+	})
 	if filesystem.IsNoSpace(err) {
 		d.ReleaseMainReserve()
 	}
