@@ -39,12 +39,7 @@ func TestP5MemberWithASlowLinkIsRemoved(t *testing.T) {
 		first := s.appendBlob("first")
 		start := s.scheduler.Elapsed()
 		s.startSlowAppend(member)
-		// The link between the head and the middle member is slow in either case.
-		removed := member
-		if member == s.b {
-			removed = s.a
-		}
-		s.waitForMembers(s.listOthers(removed)...)
+		expectEqual(s, "epoch", s.waitForMembers(s.listOthers(member)...).Epoch, 2)
 		s.appendBlob("small")
 		if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
 			s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)

@@ -48,7 +48,7 @@ type observation struct {
 	admittedAt, lastMemberAt  time.Time
 	removalCount              int
 	link                      linkState
-	// wasBottleneck is true from a removal for a slow transfer until the next admission.
+	// wasBottleneck is true from a slow transfer to or from this server that ends an epoch, until a later epoch includes it.
 	wasBottleneck bool
 }
 
@@ -211,9 +211,10 @@ func (m *Monitor) observeEpoch(next *cluster.Projection, chain *cluster.Chain) {
 		}
 	}
 	for _, member := range next.Members {
+		o := m.findObservation(member.Name)
+		o.wasBottleneck = false
 		if m.projection.FindMember(member.Name) < 0 {
-			o := m.findObservation(member.Name)
-			o.admittedAt, o.wasBottleneck = m.now, false
+			o.admittedAt = m.now
 		}
 	}
 	m.epochTimes = append(slices.DeleteFunc(m.epochTimes, func(at time.Time) bool { return m.now.Sub(at) > recentEpochPeriod }), m.now)

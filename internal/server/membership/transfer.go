@@ -13,6 +13,9 @@ const (
 	arrivalTimeout = 3 * time.Second
 	// transferCommitTimeout is how long a batch may take to commit after its transfer has ended.
 	transferCommitTimeout = 2 * time.Second
+	// A link is slower than another if its test takes over slowLinkTestDuration, and over slowLinkFactor times as long.
+	slowLinkTestDuration = 50 * time.Millisecond
+	slowLinkFactor       = 4
 )
 
 // transferState is what a monitor knows about the batches in transfer in the current epoch.
@@ -53,16 +56,43 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 	}
 	t.delayedAt = m.now
 	// Either end of the link may be slow. Two members that have the batch are known to have a fast link.
-	// If only the head has it, its successor becomes the head, which receives no batches.
-	suspect := m.projection.Members[receiverIndex]
-	if receiverIndex == 1 {
-		suspect = m.projection.Head()
+	sender, receiver := m.projection.Members[receiverIndex-1], m.projection.Members[receiverIndex]
+	suspect := receiver
+	if receiverIndex == 1 && !m.isReceiverSuspect(sender.Name, receiver.Name) {
+		suspect = sender
 	}
 	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool { return name == suspect.Name || !m.isMember(name) })
 	if stall >= commitTimeout && m.hasLinkedPair(others) {
 		t.bottleneck = suspect.Name
-		m.findObservation(suspect.Name).wasBottleneck = true
+		// The proposer may suspect the other end.
+		m.findObservation(sender.Name).wasBottleneck = true
+		m.findObservation(receiver.Name).wasBottleneck = true
 	}
+}
+
+// isReceiverSuspect reports whether this server's link tests blame receiver for a slow transfer from head.
+// Without such evidence, a third member proposes to omit head: receiver then becomes the head, which receives no batches.
+func (m *Monitor) isReceiverSuspect(head, receiver string) bool {
+	tail := m.projection.Members[len(m.projection.Members)-1].Name
+	switch m.name {
+	case head:
+		return m.isLinkSlower(receiver, tail)
+	case receiver:
+		// If both of its links are slow, only the others can tell whether theirs is faster.
+		return !m.isLinkSlower(head, tail)
+	}
+	return m.isLinkSlower(receiver, head)
+}
+
+// isLinkSlower reports whether this server's link to the peer called name is much slower than that to other.
+func (m *Monitor) isLinkSlower(name, other string) bool {
+	return m.measureLinkTest(name) > max(slowLinkTestDuration, slowLinkFactor*m.measureLinkTest(other))
+}
+
+// measureLinkTest returns the duration of the last passed test of the link to a peer, or the wait for the next if that is longer.
+func (m *Monitor) measureLinkTest(name string) time.Duration {
+	link := &m.findObservation(name).link
+	return max(link.passedDuration, m.MeasureSince(link.pendingSince))
 }
 
 // isRecent reports whether at is set and less than lifetime ago.
