@@ -13,6 +13,8 @@ type Health struct {
 	Disks []protocol.DiskStatus
 	// IsFull is true if no disk has space for new blobs. While an archive disk works, only those count.
 	IsFull bool
+	// LacksLogDisk is true once the last usable log disk is declared lost. That does not set IsFull.
+	LacksLogDisk bool
 	// IngestLimit is nil unless the archive has space. It is then the number of bytes per second that
 	// the log disks can take until the archiver frees space.
 	IngestLimit *uint64
@@ -55,7 +57,7 @@ func (s *Store) Health() Health {
 	defer s.mutex.Unlock()
 	disks := s.disks.Health()
 	health := Health{
-		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks,
+		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks, LacksLogDisk: disks.LacksLogDisk,
 		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
 	}

@@ -196,13 +196,12 @@ func (s *Server) listUnusableDisks() (paths, unformatted []string) {
 	return paths, unformatted
 }
 
-// hasOnlyUnusableLogDisks reports whether the server's disks keep it from rejoining.
+// hasOnlyUnusableLogDisks reports whether the server's disks keep it from rejoining. Its report omits lost disks.
 func (s *Server) hasOnlyUnusableLogDisks() bool {
-	paths, _ := s.listUnusableDisks()
 	isUsableLogDisk := func(disk protocol.DiskStatus) bool {
 		return !disk.IsArchive && (disk.State == protocol.DiskHealthy || disk.State == protocol.DiskFull)
 	}
-	return len(paths) > 0 && !slices.ContainsFunc(s.Report.Disks, isUsableLogDisk)
+	return s.Report != nil && !slices.ContainsFunc(s.Report.Disks, isUsableLogDisk)
 }
 
 func (c *Chain) hasUnformattedDisk() bool {

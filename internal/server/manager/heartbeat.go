@@ -48,7 +48,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		ClusterID: m.ClusterID, Chain: snapshot.Chain.ID, Name: m.Name, Incarnation: m.Incarnation,
 		MapVersion: snapshot.Map.Version, Epoch: view.Projection.ID(), IsServing: view.IsServing(),
 		DiskLatency:  measureLatency(probes),
-		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
+		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || health.LacksLogDisk || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
 		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
 		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),

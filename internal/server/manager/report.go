@@ -65,7 +65,8 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	health := m.Store.Health()
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
-	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll
+	// Empty DiskIDs mean an older release, so they could not show the loss of the last log disk.
+	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll && !health.LacksLogDisk
 	response.DiskIDs, response.LogDiskIDs = protocol.ListDiskIDs(health.Disks)
 	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {
 		if !slices.Contains(request.Logs, view.History.FindID(missing.Epoch)) {

@@ -122,15 +122,16 @@ func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 
 // Health is a summary of the disks. storage.Health describes its fields.
 type Health struct {
-	Disks                            []protocol.DiskStatus
-	IsFull, IsExhausted, HasAllDisks bool
+	Disks                                          []protocol.DiskStatus
+	IsFull, IsExhausted, HasAllDisks, LacksLogDisk bool
 }
 
 // Health does no I/O.
 func (s *Set) Health() Health {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	health := Health{IsExhausted: s.isExhausted(), IsFull: true, HasAllDisks: s.hasAllDisks()}
+	hasLogDisk := slices.ContainsFunc(s.disks, (*Disk).isUsableLogDisk)
+	health := Health{IsExhausted: s.isExhausted(), IsFull: hasLogDisk, HasAllDisks: s.hasAllDisks(), LacksLogDisk: !hasLogDisk}
 	for _, d := range s.disks {
 		state := protocol.DiskHealthy
 		switch {

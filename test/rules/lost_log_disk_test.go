@@ -1,0 +1,24 @@
+package rules
+
+import (
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func TestP5MemberWithoutALogDiskIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		first := s.appendBlob("first")
+		_, logDiskIDs := protocol.ListDiskIDs(member.getStatus().Disks)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer(member.name).LostDisks = logDiskIDs })
+		expected := s.waitForMembers(s.listOthers(member)...).Epoch
+		expectEqual(s, "the server is full", member.getStatus().IsFull, false)
+		s.appendBlob("second")
+		s.sendRead(first).expectData("first")
+		s.expectPendingMembers(1)
+		s.sleep(observationDuration)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
+	})
+}
