@@ -77,6 +77,9 @@ func (s *Server) Status() protocol.ServerStatus {
 	for _, name := range s.manager.ListFailedLinks() {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("the link to %s carries heartbeats, but no new connection or large message; check firewalls and the MTU", name))
 	}
+	if health.LacksLogDisk {
+		status.Alarms = append(status.Alarms, "no usable log disk remains; stop the server, mount a new disk, and run `chainstore server --config FILE --format-only`")
+	}
 	for _, disk := range health.Disks {
 		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {
 			status.Alarms = append(status.Alarms, fmt.Sprintf("disk %s at %s is %s", disk.ID, disk.Path, disk.State))

@@ -15,6 +15,7 @@ func TestP5MemberWithoutALogDiskIsRemoved(t *testing.T) {
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer(member.name).LostDisks = logDiskIDs })
 		expected := s.waitForMembers(s.listOthers(member)...).Epoch
 		expectEqual(s, "the server is full", member.getStatus().IsFull, false)
+		expectEqual(s, "alarm count", len(member.getStatus().Alarms), 1)
 		s.appendBlob("second")
 		s.sendRead(first).expectData("first")
 		s.expectPendingMembers(1)

@@ -163,10 +163,10 @@ func (c *Chain) listAdvice() []string {
 		switch {
 		case server.Condition == ServerDrained:
 			drained = append(drained, server.Name)
-		case server.Condition == ServerReturning && server.hasOnlyUnusableLogDisks():
-			others = append(others, server.Name+" answers, but needs a working log disk to rejoin.")
 		case server.Condition == ServerReturning && len(c.Members) > 0 && !hasRunningMember:
 			others = append(others, fmt.Sprintf("%s answers, but needs a member of epoch %d to rejoin.", server.Name, c.Epoch))
+		case server.Condition == ServerReturning && server.hasOnlyUnusableLogDisks():
+			others = append(others, server.Name+" answers, but needs a working log disk to rejoin.")
 		case server.Condition == ServerReturning:
 			others = append(others, fmt.Sprintf("%s answers, and rejoins by itself. If it stays out for over a minute, read its log on host %s.", server.Name, server.Host))
 		}
