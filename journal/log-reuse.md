@@ -43,7 +43,7 @@ imitate a batch of a future position. And members reuse identical segments, so t
 
 The rejected options were not built. With the checksums, one procedure, *trimming*, turns the file into what appending would have left. It runs
 before anything uses the file's size, so no other code knows of old content. Imitations are excluded separately, so that safety does not rest on an intact footer.
-If damage destroys the footer of an open segment, its old content counts as a torn write, and a seal may send it to another server of the chain.
+If damage destroys the checksums of an open segment, or both copies of its footer, its old content counts as a torn write, and a seal may send it to another server of the chain.
 
 Two of the first 12,000 seeds showed a case that trimming misses. Damage hit the old sector just after the log's end on two members, so it no longer looked old.
 The two copies matched, and the seal added a batch that had never existed, as corrupt. Without valid metadata, a copy now counts only if its header names

@@ -209,6 +209,19 @@ func TestOpenSegmentOffersNoOldContent(t *testing.T) {
 	})
 }
 
+func TestSegmentWithADestroyedFooterOffersNoOldContent(t *testing.T) {
+	runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+		log := newFilledLog(2, 2, 'n')
+		m.writeLog(log)
+		m.losePower(nil)
+		path := m.findFiles(newLogPattern)[0]
+		m.disks.Overwrite(path, int64(len(m.disks.Content(path))-batch.Alignment), make([]byte, batch.Alignment))
+		m.start()
+		m.checkHeld(log, log.length())
+		m.checkNoOldContent(log)
+	})
+}
+
 // New bytes can equal the old ones. Trimming must not take them from a batch that was synced and then damaged.
 func TestTrimmingKeepsCorruptBatches(t *testing.T) {
 	const lastStart = 2 * reuseBatchBytes

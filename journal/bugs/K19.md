@@ -1,10 +1,12 @@
-# K19: without its footer, a reused segment keeps its old content (open)
+# K19: after damage to its end, a reused segment keeps its old content (open)
 
 - **Found by:** reading the code ([log reuse](../log-reuse.md)).
 - **How it showed:** With the footers of the open segments zeroed, recovery reported about 1 MB of old content as invalid log bytes. In that run the chain became healthy, and every blob was readable.
   From the code, a seal fetches those bytes for its merge. They are archived data of the same chain.
-- **Cause:** Only the footer says that a file has old content, and where its checksums are.
-- **Fix:** None.
-- **Test:** `storage_lost_footer_keeps_old_content.py`, which is expected to fail.
-- **Rejected designs, none of them built:** Deriving the footer from the table of checksums, or recognizing old batches, rests on bytes that a payload can imitate. Either could then cut off an
-  acknowledged batch, which is worse than this bug. A second footer changes the format, and only doubles the damage that is needed.
+- **Cause:** Only the footer said that a file has old content, and only the table of checksums says which sectors are old.
+- **Fix:** Partial. A recycled file has a copy of its footer before the table, at an offset that follows from the file's size. The format version stays 1, because the table lists the copy as old content.
+  Damage to the table, or a truncation, still leaves old content.
+- **Test:** `TestSegmentWithADestroyedFooterOffersNoOldContent`. `storage_lost_checksums_keep_old_content.py` shows the rest, and is expected to fail.
+- **Cost:** A recycled file grows by 4 KiB and the checksums of its zeros. Trimming a file without a footer reads one more block.
+- **Rejected designs, none of them built:** Deriving the footer from the table, or recognizing old batches, rests on bytes that a payload can imitate. Either could then cut off an
+  acknowledged batch, which is worse than this bug. Zeroing each freed segment would fix the rest, but a hard disk has no bandwidth for it.

@@ -23,7 +23,7 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
-	{id: "K19", script: "storage_lost_footer_keeps_old_content", isSlow: true},
+	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "receipt-2", script: "receipt_flipped_commit_record_is_skipped"},
 
 	// Verification and declared losses

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sort"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -27,6 +28,9 @@ import (
 //	4 per 512 bytes recycled   the CRC-32C of each sector of that segment, padded with zeros to a multiple of 4,096
 //	4,096                      the footer: "CSRU", the format version 1 (4 bytes), the segment's ID, capacity and
 //	                           recycled (8 each), the CRC-64/NVME of all that (8), and zeros
+//
+// The last block of a recycled file's capacity takes no batch. It is a copy of the footer, and counts as
+// recycled, like the zeros before it. Earlier releases wrote no copy, and trim one as old content.
 //
 // No payload can imitate the footer, because the ID is random. Invariant: no block of the old content
 // starts like a batch, except a batch of the archived segment at its own offset.
@@ -50,11 +54,34 @@ var (
 
 func computeFingerprint(sector []byte) uint32 { return crc32.Checksum(sector, castagnoliTable) }
 
+func appendFingerprints(table, data []byte) []byte {
+	for sector := range slices.Chunk(data, batch.SectorBytes) {
+		table = binary.LittleEndian.AppendUint32(table, computeFingerprint(sector))
+	}
+	return table
+}
+
 // footer is the last block of a spare file.
 type footer struct{ id, capacityBytes, recycledBytes uint64 }
 
 func (f footer) computeTableBytes() uint64 {
 	return alignUp(f.recycledBytes / batch.SectorBytes * fingerprintBytes)
+}
+
+func (f footer) computeFileBytes() uint64 {
+	return f.capacityBytes + f.computeTableBytes() + footerBytes
+}
+
+// newCopiedFooter returns the footer of a recycled file whose copy of it is at copyOffset.
+func newCopiedFooter(id, copyOffset uint64) footer {
+	return footer{id: id, capacityBytes: copyOffset + footerBytes, recycledBytes: copyOffset + footerBytes}
+}
+
+// locateFooterCopy returns the offset of the footer's copy in a recycled file of fileBytes.
+func locateFooterCopy(fileBytes uint64) uint64 {
+	return batch.Alignment * uint64(sort.Search(int(fileBytes/batch.Alignment), func(blockIndex int) bool {
+		return newCopiedFooter(0, uint64(blockIndex)*batch.Alignment).computeFileBytes() >= fileBytes
+	}))
 }
 
 func alignUp(sizeBytes uint64) uint64 {
@@ -73,7 +100,7 @@ func (f footer) encode() []byte {
 func decodeFooter(block []byte, id, fileBytes uint64) (f footer, isValid bool) {
 	decoder := codec.NewDecoder(block[len(footerMagicAndVersion)+8:])
 	f = footer{id: id, capacityBytes: decoder.ReadUint64(), recycledBytes: decoder.ReadUint64()}
-	isConsistent := f.recycledBytes <= f.capacityBytes && f.capacityBytes < fileBytes && f.capacityBytes+f.computeTableBytes()+footerBytes == fileBytes
+	isConsistent := f.recycledBytes <= f.capacityBytes && f.capacityBytes < fileBytes && f.computeFileBytes() == fileBytes
 	return f, isConsistent && bytes.HasPrefix(block, f.encode())
 }
 
@@ -165,33 +192,49 @@ func (w SpareWriter) computeFingerprints(old Slice) (table []byte, err error) {
 			if batch.IsMisplacedHeader(block, old.Segment.Log, offset) {
 				return nil, fmt.Errorf("offset %d of log %v: %w", offset, old.Segment.Log, ErrImitation)
 			}
-			for sector := range slices.Chunk(block, batch.SectorBytes) {
-				table = binary.LittleEndian.AppendUint32(table, computeFingerprint(sector))
-			}
+			table = appendFingerprints(table, block)
 			offset += batch.Alignment
 		}
 	}
 	return table, nil
 }
 
+// encodeTrailer returns what follows the space for batches. table has the fingerprints of the first recycledBytes.
+func (w SpareWriter) encodeTrailer(recycledBytes uint64, table []byte) *buffer.Buffer {
+	f := footer{id: w.Spare.ID, capacityBytes: w.Spare.CapacityBytes}
+	if recycledBytes > 0 {
+		f = newCopiedFooter(w.Spare.ID, w.Spare.CapacityBytes)
+	}
+	trailer := buffer.Get(int(f.computeFileBytes() - w.Spare.CapacityBytes))
+	clear(trailer.Bytes)
+	lastBlock := trailer.Bytes[len(trailer.Bytes)-footerBytes:]
+	copy(lastBlock, f.encode())
+	if recycledBytes > 0 {
+		for range (w.Spare.CapacityBytes - recycledBytes) / batch.SectorBytes {
+			table = binary.LittleEndian.AppendUint32(table, zeroFingerprint)
+		}
+		copy(trailer.Bytes, lastBlock)
+		copy(trailer.Bytes[footerBytes:], appendFingerprints(table, lastBlock))
+	}
+	return trailer
+}
+
 // completeFile writes and syncs everything that follows the first recycledBytes.
 func (w SpareWriter) completeFile(file filesystem.File, chunkBytes, recycledBytes uint64, table []byte) error {
-	f := footer{w.Spare.ID, w.Spare.CapacityBytes, recycledBytes}
-	zeros := buffer.Get(int(max(batch.Alignment, min(chunkBytes, f.capacityBytes-recycledBytes))))
+	capacityBytes := w.Spare.CapacityBytes
+	zeros := buffer.Get(int(max(batch.Alignment, min(chunkBytes, capacityBytes-recycledBytes))))
 	defer zeros.Release()
 	clear(zeros.Bytes)
-	trailer := buffer.Get(int(f.computeTableBytes() + footerBytes))
+	trailer := w.encodeTrailer(recycledBytes, table)
 	defer trailer.Release()
-	clear(trailer.Bytes[copy(trailer.Bytes, table):])
-	copy(trailer.Bytes[f.computeTableBytes():], f.encode())
-	for offset := recycledBytes; offset <= f.capacityBytes; {
+	for offset := recycledBytes; offset <= capacityBytes; {
 		var buffers [][]byte
-		sizeBytes := min(chunkBytes, f.capacityBytes-offset)
+		sizeBytes := min(chunkBytes, capacityBytes-offset)
 		// A direct write refuses an empty buffer, whose address is not aligned.
 		if sizeBytes > 0 {
 			buffers = append(buffers, zeros.Bytes[:sizeBytes])
 		}
-		if offset+sizeBytes == f.capacityBytes {
+		if offset+sizeBytes == capacityBytes {
 			buffers = append(buffers, trailer.Bytes)
 			sizeBytes += uint64(len(trailer.Bytes))
 		}

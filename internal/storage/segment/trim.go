@@ -36,19 +36,18 @@ func (g Segment) Truncate(end uint64) error {
 }
 
 // Trim removes the old content from g, which has fileBytes and no writer. Its bytes below the log
-// offset syncedEnd are known to be new. It does nothing to a file without a footer.
+// offset syncedEnd are known to be new. It does nothing to a file without a footer or its copy.
 func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
 	if fileBytes < footerBytes || fileBytes%batch.Alignment != 0 {
 		return nil
 	}
-	block, err := g.Read(rangeset.Range{Start: g.Start + fileBytes - footerBytes, End: g.Start + fileBytes})
-	if err != nil {
-		return err
+	f, isValid, err := g.readFooter(fileBytes-footerBytes, fileBytes)
+	if copyOffset := locateFooterCopy(fileBytes); err == nil && !isValid && g.Start+copyOffset >= syncedEnd {
+		// Most files without a footer have a batch there, whose read error must not fail the trimming.
+		f, isValid, _ = g.readFooter(copyOffset, fileBytes)
 	}
-	f, isValid := decodeFooter(block.Bytes, g.ID, fileBytes)
-	block.Release()
 	if !isValid {
-		return nil
+		return err
 	}
 	file, err := g.openRaw(diskqueue.Live, filesystem.Update|filesystem.Direct)
 	if err != nil {
@@ -77,6 +76,17 @@ func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
 		return err
 	}
 	return g.Truncate(end)
+}
+
+// readFooter decodes the block at fileOffset of g, which has fileBytes.
+func (g Segment) readFooter(fileOffset, fileBytes uint64) (f footer, isValid bool, err error) {
+	block, err := g.Read(rangeset.Range{Start: g.Start + fileOffset, End: g.Start + fileOffset + footerBytes})
+	if err != nil {
+		return footer{}, false, err
+	}
+	defer block.Release()
+	f, isValid = decodeFooter(block.Bytes, g.ID, fileBytes)
+	return f, isValid, nil
 }
 
 // isOld reports whether sector, which was read at offset, still has the content of the spare file.

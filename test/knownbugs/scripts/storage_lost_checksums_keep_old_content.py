@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Without its footer, an open reused segment keeps its old content as a torn write, which a seal fetches.
+"""Without its table of checksums, an open reused segment keeps its old content as a torn write, which a seal fetches.
 
-The script observes that recovery reports those bytes as invalid log bytes. --control leaves the footers intact.
+The script observes that recovery reports those bytes as invalid log bytes. --control leaves the tables intact.
 """
 import contextlib, glob, os, sys, time, traceback
 
@@ -49,8 +49,9 @@ def run_scenario(is_control: bool) -> int:
         cluster.kill_nodes(*SERVERS)
         for path in [] if is_control else list_reused_segments(cluster):
             with open(path, "r+b") as file:
-                file.seek(-BLOCK_BYTES, os.SEEK_END)
-                file.write(bytes(BLOCK_BYTES))
+                table_end = file.seek(-BLOCK_BYTES, os.SEEK_END)
+                table_start = file.seek(int.from_bytes(file.read()[16:24], "little"))
+                file.write(bytes(table_end - table_start))
         cluster.start_nodes(*SERVERS)
         time.sleep(1)
         harness.wait_until(lambda: is_healthy(cluster))
