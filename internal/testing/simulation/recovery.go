@@ -134,7 +134,8 @@ func (s *simulation) checkBesideHaltedChains() error {
 // Only the appends that need a proof of absence may wait for that.
 func (s *simulation) declarePendingLosses() error {
 	const attemptTimeout = time.Second
-	if len(s.listLostEpochs()) == 0 && !slices.ContainsFunc(s.machines, func(m *machine) bool { return len(s.listReplacedDisks(m)) > 0 }) {
+	needsDeclaration := len(s.listLostEpochs()) > 0 || slices.ContainsFunc(s.machines, func(m *machine) bool { return len(s.listReplacedDisks(m)) > 0 })
+	if !needsDeclaration && !slices.ContainsFunc(s.machines, (*machine).awaitsFormat) {
 		return nil
 	}
 	// A first attempt needs no proof, and this client soon abandons a retry.
@@ -145,10 +146,17 @@ func (s *simulation) declarePendingLosses() error {
 	if err := errors.Join(s.probeChains([]*clientHost{c})...); err != nil {
 		return fmt.Errorf("before the operator's declarations: %w", err)
 	}
+	blocksSeal := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.awaitsFormat() && s.isPendingInSeal(m) })
+	if !needsDeclaration && !blocksSeal {
+		return nil
+	}
 	if err := s.waiveLostEpochs(); err != nil {
 		return err
 	}
 	s.declareReplacedDisks()
+	if blocksSeal {
+		s.formatEmptyDisks()
+	}
 	s.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
 	return nil
 }
@@ -218,12 +226,25 @@ func isHalted(m *machine) bool {
 // its server was started to format it: start that server with --format-empty again.
 func (s *simulation) formatEmptyDisks() {
 	for _, m := range s.machines {
-		if m.server != nil && m.needsFormat && m.hasUnformattedDisk() {
+		if m.awaitsFormat() {
 			s.counters["recovery: restart to format a disk"]++
 			s.killServer(m)
 			s.startServer(m)
 		}
 	}
+}
+
+func (m *machine) awaitsFormat() bool {
+	return m.server != nil && m.needsFormat && m.hasUnformattedDisk()
+}
+
+// isPendingInSeal reports whether a provisional seal waits for the report of m.
+func (s *simulation) isPendingInSeal(m *machine) bool {
+	chain := s.findChain(m)
+	return chain != nil && slices.ContainsFunc(s.registry.histories[chain.ID], func(projection *cluster.Projection) bool {
+		seal, _ := s.registry.findSeal(chain.ID, projection.Epoch)
+		return slices.Contains(seal.PendingMembers, m.name)
+	})
 }
 
 // declareReplacedDisks does what an operator does about a disk that stays missing because its
