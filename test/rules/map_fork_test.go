@@ -75,3 +75,58 @@ func TestR16ForkedMapKeepsTheRevocationsOfBothBranches(t *testing.T) {
 		}
 	}
 }
+
+func TestR16ForkedMapKeepsAnAddedChain(t *testing.T) {
+	t.Parallel()
+	// The branch with the added chain has 2 changes.
+	for _, registryChangeCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprintf("registry_change_count=%d", registryChangeCount), func(t *testing.T) {
+			t.Parallel()
+			runScript(t, func(s *script) {
+				added := describeServers(s.addMachine("d"), s.addMachine("e"), s.addMachine("f"))
+				s.changeMap(func(next *cluster.Map) {
+					next.Spares = []cluster.Server{{Name: added[0].Name, Address: added[0].Address, State: cluster.ServerActive}}
+				})
+				common := s.registry.streams[registry.MapStream]
+				s.changeMap(func(next *cluster.Map) { next.AddChain(added) })
+				s.publishSpareDelay(1000)
+				s.waitUntil("the added chain serves", func() bool { return s.machines[3].getStatus().IsServing })
+				s.registry.streams[registry.MapStream] = common
+				for range registryChangeCount {
+					s.changeMap(func(next *cluster.Map) { next.SpareDelaySeconds++ })
+				}
+				s.waitUntil("the registry has the added chain", func() bool { return len(s.readMap().Chains) == 2 })
+				s.publishSpareDelay(2000)
+			})
+		})
+	}
+}
+
+func TestR16RestoredMapKeepsAChainOfTheShorterBranch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		common := s.registry.streams[registry.MapStream]
+		s.publishSpareDelay(1000)
+		s.publishSpareDelay(2000)
+		restoredVersion := s.readMap().Version
+		s.registry.streams[registry.MapStream] = common
+		s.changeMap(func(next *cluster.Map) {
+			next.AddChain(describeServers(s.addMachine("d"), s.addMachine("e"), s.addMachine("f")))
+		})
+		s.waitUntil("the registry has the servers' branch", func() bool { return s.readMap().SpareDelaySeconds == 2000 })
+		expectEqual(s, "chain count", len(s.readMap().Chains), 2)
+		s.waitUntil("chain 0 refuses listings that omit the added chain", func() bool { return s.readLatestProjection().MapVersion > restoredVersion })
+		s.publishSpareDelay(3000)
+	})
+}
+
+// publishSpareDelay commits a map with delaySeconds, and waits until every server has installed it.
+func (s *script) publishSpareDelay(delaySeconds uint64) {
+	s.Helper()
+	s.changeMap(func(next *cluster.Map) { next.SpareDelaySeconds = delaySeconds })
+	for _, m := range s.machines {
+		s.waitUntil(m.name+" has the latest map", func() bool {
+			return m.getStatus().MapVersion > 0 && m.server.ClusterMap().SpareDelaySeconds == delaySeconds
+		})
+	}
+}

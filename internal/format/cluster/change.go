@@ -28,6 +28,28 @@ func (m *Map) AddChain(servers []Server) *Chain {
 	return chain
 }
 
+// CanMergeChains reports whether other, a map of another branch or nil, has further chains that m can take.
+// It cannot if one of their servers is in a chain of m.
+func (m *Map) CanMergeChains(other *Map) bool {
+	if other == nil || len(other.Chains) <= len(m.Chains) {
+		return false
+	}
+	next := m.Next()
+	next.MergeChains(other)
+	return next.Validate() == nil
+}
+
+// MergeChains appends the further chains of other, for which CanMergeChains must be true. They
+// count as added by this version, because the earlier maps of its branch omit them.
+func (m *Map) MergeChains(other *Map) {
+	m.ChainsVersion = m.Version
+	for _, chain := range other.Chains[len(m.Chains):] {
+		chain.SinceVersion = m.Version
+		m.Chains = append(m.Chains, chain)
+		m.Spares = slices.DeleteFunc(m.Spares, func(spare Server) bool { return chain.FindServer(spare.Name) != nil })
+	}
+}
+
 // ReplaceServer adds replacement to the chain of the server called name, and
 // marks that server as retiring unless it is lost.
 func (m *Map) ReplaceServer(name string, replacement Server) error {

@@ -12,7 +12,12 @@ import (
 // comparisonInterval separates the reads of a map whose version is already known.
 const comparisonInterval = 10 * time.Second
 
-var errRevocationsMissing = errors.New("it lacks revocations of this server's map")
+var errMergeRequired = errors.New("it lacks revocations or chains of this server's map")
+
+// requiresMerge reports whether other, which may be nil, has revocations or chains that commitMergedMap would add to base.
+func requiresMerge(base, other *cluster.Map) bool {
+	return !base.HasRevocationsOf(other) || base.CanMergeChains(other)
+}
 
 // startComparisonIfDue runs resolveMapFork in the background, so that it delays no proposal.
 func (t *Tracker) startComparisonIfDue() {
@@ -38,7 +43,7 @@ func (t *Tracker) resolveMapFork() error {
 	return t.commitMergedMap(committed, known)
 }
 
-// commitMergedMap commits the successor of base that also has the revocations of other. One of the
+// commitMergedMap commits the successor of base that also has the revocations and chains of other. One of the
 // two is this server's map, and the other one the registry's. It fails if another change takes that version.
 func (t *Tracker) commitMergedMap(base, other *cluster.Map) error {
 	base, _, err := t.attachRevocationLists(base, t.listAllSources())
@@ -49,11 +54,14 @@ func (t *Tracker) commitMergedMap(base, other *cluster.Map) error {
 		return err
 	}
 	merged := base.MergeRevocations(other)
+	if merged.CanMergeChains(other) {
+		merged.MergeChains(other)
+	}
 	isCommitted, err := t.appendMap(merged)
 	if err != nil || !isCommitted {
 		return errors.Join(fmt.Errorf("cluster map version %d, which merges two branches, was not committed", merged.Version), err)
 	}
-	t.Logger.Warn("a rollback of the registry has forked the cluster map; of the abandoned branch only the revocations remain",
+	t.Logger.Warn("a rollback of the registry has forked the cluster map; of the abandoned branch only the revocations and added chains remain",
 		"version", merged.Version, "abandoned_version", other.Version)
 	return t.installMap(merged, t.listAllSources()...)
 }

@@ -85,10 +85,10 @@ func (t *Tracker) Close() {
 
 // InstallMap makes a committed map current and stores it, unless it is not newer. It
 // first obtains the map's revocation lists, so no request is checked against a part of them.
-// A map that lacks a revocation of the current one is never installed: the registry gets a merged one.
+// A map that lacks a revocation or chain of the current one is never installed: the registry gets a merged one.
 func (t *Tracker) InstallMap(next *cluster.Map) error {
 	err := t.installMap(next, t.listAllSources()...)
-	if errors.Is(err, errRevocationsMissing) {
+	if errors.Is(err, errMergeRequired) {
 		return t.RefreshMap()
 	}
 	return err
@@ -137,8 +137,8 @@ func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool, err error) {
 	switch {
 	case next.Version <= previous.MapVersion():
 		return false, nil
-	case !next.HasRevocationsOf(previous.Map):
-		return false, fmt.Errorf("cluster map version %d: %w", next.Version, errRevocationsMissing)
+	case requiresMerge(next, previous.Map):
+		return false, fmt.Errorf("cluster map version %d: %w", next.Version, errMergeRequired)
 	case previous.Map != nil && len(next.Chains) < len(previous.Map.Chains):
 		return false, nil
 	}
@@ -183,7 +183,7 @@ func (t *Tracker) RefreshMap() error {
 		return t.restoreMap(known.Map, committed)
 	}
 	err = t.installMap(committed, t.listAllSources()...)
-	if errors.Is(err, errRevocationsMissing) {
+	if errors.Is(err, errMergeRequired) {
 		return t.commitMergedMap(committed, t.Snapshot().Map)
 	}
 	return err
@@ -200,7 +200,7 @@ func (t *Tracker) readMap(version uint64) (*cluster.Map, error) {
 
 // restoreMap stores known in a registry that was rolled back, and whose latest map is committed.
 func (t *Tracker) restoreMap(known, committed *cluster.Map) error {
-	if !known.HasRevocationsOf(committed) {
+	if requiresMerge(known, committed) {
 		return t.commitMergedMap(known, committed)
 	}
 	if err := t.restoreRevocationLists(known); err != nil {
