@@ -26,6 +26,8 @@ const (
 	catBufferBytes = 64 << 10
 	// positionSaveDelay bounds the output that is repeated after SIGKILL or a power loss.
 	positionSaveDelay = time.Second
+	// hangupGracePeriod covers the two SIGHUPs of a closed terminal, from the shell and from the kernel.
+	hangupGracePeriod = 2 * positionSaveDelay
 )
 
 type catCommand struct {
@@ -86,13 +88,16 @@ func (c *catCommand) Run(env *environment) error {
 }
 
 // handleHangup keeps a closed terminal or pipe from ending the process before it saves its position.
-// The result ends on SIGHUP, unless that is ignored, as under nohup.
+// The result ends on SIGHUP, unless that is ignored, as under nohup. A consumer can block the cleanup,
+// which must not tear a blob, so another SIGHUP after hangupGracePeriod ends the process.
 func handleHangup(ctx context.Context) (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
 	if signal.Ignored(syscall.SIGHUP) {
 		return context.WithCancel(ctx)
 	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGHUP)
+	context.AfterFunc(ctx, func() { time.AfterFunc(hangupGracePeriod, stop) })
+	return ctx, stop
 }
 
 // blobOutput writes blobs to stdout.

@@ -22,6 +22,7 @@ func TestReaders(t *testing.T) {
 		"ls selects by time":      testListSelectsByTime,
 		"cat resumes":             testCatResumes,
 		"position follows output": testPositionFollowsOutput,
+		"repeated SIGHUP":         testRepeatedHangupEndsBlockedOutput,
 		"position after SIGHUP":   testPositionAfterHangup,
 		"position after SIGPIPE":  testPositionAfterClosedPipe,
 		"bad times and positions": testBadTimesAndPositions,
@@ -114,11 +115,15 @@ func testCatResumes(s *shell) {
 	checkEqual(s, "output after SIGKILL", s.run(cat...), "e")
 }
 
-func testPositionAfterHangup(s *shell) {
-	// A child inherits an ignored signal, but not a handled one.
+// catchHangup gives children the default action for SIGHUP: they inherit an ignored signal, but not a handled one.
+func catchHangup() (stop func()) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
-	defer signal.Stop(signals)
+	return func() { signal.Stop(signals) }
+}
+
+func testPositionAfterHangup(s *shell) {
+	defer catchHangup()()
 	cat := []string{"cat", "hangup", "--position-file", "position"}
 	s.appendBlob("a", "hangup")
 	follower := s.followUntil("a", cat...)
@@ -137,6 +142,28 @@ func testPositionAfterHangup(s *shell) {
 		s.appendBlob("b", "hangup")
 		_, err := io.ReadFull(output, make([]byte, 1))
 		testutil.RequireNoError(s, errors.Join(err, follower.Process.Signal(syscall.SIGHUP)))
+	}
+}
+
+func testRepeatedHangupEndsBlockedOutput(s *shell) {
+	defer catchHangup()()
+	s.appendBlob(strings.Repeat("a", 2<<20), "blocked")
+	follower := s.newCommand("cat", "blocked", "--position-file", "position", "--follow")
+	follower.Stdout = nil
+	output, err := follower.StdoutPipe()
+	testutil.RequireNoError(s, errors.Join(err, follower.Start()))
+	_, err = io.ReadFull(output, make([]byte, 1))
+	testutil.RequireNoError(s, err)
+	timeout := time.AfterFunc(testutil.WaitTimeout, func() { _ = follower.Process.Kill() })
+	defer timeout.Stop()
+	go func() {
+		for follower.Process.Signal(syscall.SIGHUP) == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	err = follower.Wait()
+	if actual := follower.ProcessState.Sys().(syscall.WaitStatus).Signal(); actual != syscall.SIGHUP {
+		s.Errorf("cat ended with %v, expected SIGHUP", err)
 	}
 }
 
