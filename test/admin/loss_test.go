@@ -193,3 +193,19 @@ func TestRegistryIsRebuiltWithoutLostServer(t *testing.T) {
 	endFault()
 	load.Finish()
 }
+
+func TestDiskOfASpareIsDeclaredLost(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 4, SpareCount: 1, DiskCount: 2})
+	m := c.FetchClusterMap()
+	name := m.Spares[0].Name
+	directory := c.FindNode(name).ListDataDirectories()[1]
+	c.WaitForStatus(name, "a cluster map", func(s protocol.ServerStatus) bool { return s.MapVersion > 0 })
+	c.Kill(name)
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	c.Restart(name)
+	c.WaitForStatus(name, "a missing disk", func(s protocol.ServerStatus) bool { return s.CheckUnused(m) != nil })
+	expectText(t, c.Run("admin", "declare-lost", "disk", name, directory, "--wait", "1m"), "no chain's copies change")
+	c.Run("admin", "replace", m.Chains[0].Servers[0].Name)
+	c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+}

@@ -262,3 +262,11 @@ func (m *Map) FindChain(name string) *Chain {
 	}
 	return nil
 }
+
+// FindServer returns the chain server or spare called name, or nil.
+func (m *Map) FindServer(name string) *Server {
+	if chain := m.FindChain(name); chain != nil {
+		return chain.FindServer(name)
+	}
+	return (&Chain{Servers: m.Spares}).FindServer(name)
+}

@@ -116,12 +116,18 @@ func (s Snapshot) predictReplacement(m *cluster.Map, name string) string {
 // PlanDeclareDiskLost abandons a failed or missing disk of the server called
 // name. diskName is the disk's ID, its data directory, or the parent of that.
 func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool) (*Plan, error) {
-	chain, server, err := findServer(s.Map, name)
-	if err != nil {
+	plan := &Plan{Next: s.Map.Next()}
+	server := plan.Next.FindServer(name)
+	chain, _, err := findServer(s.Map, name)
+	switch {
+	case server == nil:
 		return nil, err
+	case chain == nil:
+		plan.describePending = func(s Snapshot) string { return s.describePendingDiskLoss(server) }
+	default:
+		plan.watchedChains = []uint32{chain.ID}
+		plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
 	}
-	plan := &Plan{Next: s.Map.Next(), watchedChains: []uint32{chain.ID}}
-	plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
 	status := s.Statuses[name]
 	if slices.Contains(server.LostDisks, diskName) {
 		plan.addEffect("disk %s of %s is already lost", diskName, name)
@@ -140,14 +146,34 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	if !isDiskAbsent(disk) {
 		return nil, refusef("disk %s (%q) of %s is %s: restart the server without it first", disk.ID, disk.Path, name, disk.State)
 	}
-	nextServer := plan.Next.FindChain(name).FindServer(name)
-	nextServer.LostDisks = append(nextServer.LostDisks, disk.ID)
+	server.LostDisks = append(server.LostDisks, disk.ID)
+	if chain == nil {
+		if status.Projection != nil {
+			return nil, refusef("spare %s holds data of chain %d, so disk %s may hold a last copy", name, status.Projection.Chain, disk.ID)
+		}
+		plan.addEffect("spare %s abandons disk %s (%q); no chain's copies change", name, disk.ID, disk.Path)
+		return plan.finish(s.Map)
+	}
 	remaining := s.listCompleteCopies(chain)
 	plan.addEffect("%s abandons disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
 	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
 		return nil, err
 	}
 	return plan.finish(s.Map)
+}
+
+// describePendingDiskLoss returns "" once the status of spare omits each of its LostDisks.
+func (s Snapshot) describePendingDiskLoss(spare *cluster.Server) string {
+	status := s.Statuses[spare.Name]
+	if status == nil {
+		return spare.Name + " does not answer"
+	}
+	for _, disk := range status.Disks {
+		if slices.Contains(spare.LostDisks, disk.ID) {
+			return fmt.Sprintf("disk %s of %s is still %s", disk.ID, spare.Name, disk.State)
+		}
+	}
+	return ""
 }
 
 func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStatus, error) {

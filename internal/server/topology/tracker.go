@@ -120,8 +120,8 @@ func (t *Tracker) installMap(next *cluster.Map, sources ...listSource) error {
 	// Storing waits for the disks, which must not delay the caller.
 	t.Runtime.Go(func() {
 		err := errors.Join(t.storeRevocationLists(unstored), t.Store.PutClusterMap(next.Version, next.Encode()))
-		if chain := next.FindChain(t.Name); chain != nil {
-			err = errors.Join(err, t.Store.DeclareDisksLost(chain.FindServer(t.Name).LostDisks))
+		if server := next.FindServer(t.Name); server != nil {
+			err = errors.Join(err, t.Store.DeclareDisksLost(server.LostDisks))
 		}
 		if err != nil {
 			t.Logger.Warn("storing the cluster map failed", "version", next.Version, "error", err)
