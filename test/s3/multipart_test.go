@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -119,6 +121,35 @@ func testMultipart(t *testing.T, c caller, bucket string) {
 	target = c.createUpload(t, bucket+"/empty")
 	c.completeUpload(t, target, c.putPart(t, target, 1, nil)).expect(t, "200")
 	c.expectContent(t, bucket+"/empty", nil)
+}
+
+// An upload with more parts takes longer between the check of its condition and its write.
+func testExclusiveCompletion(t *testing.T, c caller, bucket string) {
+	partCounts := []int{1, 20, 60}
+	for round := range 10 {
+		var completions []func() response
+		for index, partCount := range partCounts {
+			target := c.createUpload(t, fmt.Sprint(bucket, "/", round))
+			var elements strings.Builder
+			for number := range partCount {
+				elements.WriteString(c.putPart(t, target, number+1, []byte("A")))
+			}
+			completions = append(completions, func() response {
+				return c.withServer(index).completeUpload(t, target, elements.String(), "If-None-Match", "*")
+			})
+		}
+		outcomes := make([]string, len(completions))
+		var group sync.WaitGroup
+		for index, complete := range completions {
+			group.Go(func() { outcomes[index] = complete().formatOutcome() })
+			time.Sleep(time.Duration(round) * time.Millisecond)
+		}
+		group.Wait()
+		slices.Sort(outcomes)
+		if expected := []string{"200", "412 PreconditionFailed", "412 PreconditionFailed"}; !slices.Equal(outcomes, expected) {
+			t.Errorf("outcomes = %q, expected %q", outcomes, expected)
+		}
+	}
 }
 
 func testMultipartChecksums(t *testing.T, c caller, bucket string) {

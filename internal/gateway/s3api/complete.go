@@ -165,7 +165,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 		return client.Object{}, err
 	}
 	if existing.Name != "" && (existing.Checksum != digest.checksum || !existing.SHA256.IsZero() && existing.SHA256 != digest.computeSHA256()) {
-		return client.Object{}, newOtherBytesError(existing)
+		return client.Object{}, x.newOtherBytesError(existing)
 	}
 	if err := x.CheckToken(); err != nil {
 		return client.Object{}, err
@@ -203,7 +203,7 @@ func (h *handler) checkPartsChecksum(x *exchange, c *completion, existing client
 	}
 	actual, err := h.PartReader.ComputePartsChecksum(x.Context, x.Name, c.parts)
 	if err == nil && actual != existing.Checksum {
-		return newOtherBytesError(existing)
+		return x.newOtherBytesError(existing)
 	}
 	return frontend.ClassifyReadError(err)
 }

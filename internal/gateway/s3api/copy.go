@@ -133,7 +133,7 @@ func (h *handler) copyObject(x *exchange) error {
 		return err
 	}
 	if existing.Name != "" && existing.Checksum != reader.Checksum {
-		return newOtherBytesError(existing)
+		return x.newOtherBytesError(existing)
 	}
 	algorithm := cmp.Or(stated.Algorithm, findChecksum(reader).Algorithm)
 	return x.sendSlowResult(func() (document any, err error) {

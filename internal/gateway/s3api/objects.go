@@ -232,11 +232,12 @@ func (h *handler) findExisting(x *exchange, sizeBytes int64) (client.Object, err
 	case errors.Is(err, protocol.NotFound):
 		return client.Object{}, nil
 	case err == nil && existing.Size != sizeBytes:
-		return client.Object{}, newOtherBytesError(existing)
+		return client.Object{}, x.newOtherBytesError(existing)
 	}
 	return existing, err
 }
 
-func newOtherBytesError(existing client.Object) error {
-	return protocol.Errorf(protocol.Written, "object %q exists with other bytes (size=%d checksum=%v)", existing.Name, existing.Size, existing.Checksum)
+// newOtherBytesError also covers an object that was created after checkWriteConditions.
+func (x *exchange) newOtherBytesError(existing client.Object) error {
+	return x.ClassifyConflict(protocol.Errorf(protocol.Written, "object %q exists with other bytes (size=%d checksum=%v)", existing.Name, existing.Size, existing.Checksum))
 }
