@@ -122,6 +122,32 @@ func TestBackupFromBeforeInitializationCannotResetTheCluster(t *testing.T) {
 	c.ExpectFailure("rebuild-registry", "admin", "init-registry")
 }
 
+func TestVerifyRestoresDeletedMetadataFiles(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{DiskCount: 2, ArchiveDiskCount: 2})
+	node := c.FindNode("h2-s0")
+	for _, directory := range []string{node.ListDataDirectories()[1], node.ListArchiveDirectories()[0]} {
+		for _, file := range []string{"cluster-map", "projections/0000000001", "identity.copy"} {
+			path := filepath.Join(directory, file)
+			c.WaitUntil(func() error { return os.Remove(path) })
+			// A file does not count as missing until its write has returned.
+			c.WaitUntil(func() error {
+				if output := c.Run("verify"); !strings.Contains(output, "repaired") {
+					return fmt.Errorf("output without %s = %q, expected a repair", path, output)
+				}
+				return nil
+			})
+			c.WaitUntil(func() error {
+				_, err := os.Stat(path)
+				return err
+			})
+		}
+	}
+	if output := c.Run("verify"); strings.Contains(output, "repaired") {
+		t.Errorf("output with 3 copies on 4 disks = %q, expected no repair", output)
+	}
+}
+
 func TestVerifyRepairsTheMetadataFiles(t *testing.T) {
 	t.Parallel()
 	const name = "h2-s0"

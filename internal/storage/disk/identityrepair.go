@@ -11,9 +11,19 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 )
 
-// CheckMetadataFile reads the file called name behind the live log. A file that cannot be
-// read is damaged. An absent one, or one on a hung disk, is neither valid nor damaged.
-func (d *Disk) CheckMetadataFile(name string) (isValid, isDamaged bool) {
+// MetadataState is the result of CheckMetadataFile.
+type MetadataState int
+
+// A file on a hung disk is unknown, and one that cannot be read is damaged.
+const (
+	MetadataUnknown MetadataState = iota
+	MetadataValid
+	MetadataDamaged
+	MetadataAbsent
+)
+
+// CheckMetadataFile reads the file called name behind the live log.
+func (d *Disk) CheckMetadataFile(name string) MetadataState {
 	var readError error
 	err := d.Queue.RunUnlessHung(func() {
 		var data []byte
@@ -21,21 +31,26 @@ func (d *Disk) CheckMetadataFile(name string) (isValid, isDamaged bool) {
 			_, _, readError = DecodeMetadata(data)
 		}
 	})
-	if err != nil || IsAbsent(readError) || diskqueue.IsRefusal(readError) || filesystem.IsResourceShortage(readError) {
-		return false, false
+	switch {
+	case err != nil || diskqueue.IsRefusal(readError) || filesystem.IsResourceShortage(readError):
+		return MetadataUnknown
+	case IsAbsent(readError):
+		return MetadataAbsent
+	case readError != nil:
+		return MetadataDamaged
 	}
-	return readError == nil, readError != nil
+	return MetadataValid
 }
 
 // RepairIdentities rewrites each identity file that is damaged or absent, and returns their size.
 func (s *Set) RepairIdentities() (damagedBytes uint64, err error) {
 	for _, d := range s.ListUsable() {
 		for _, name := range identityNames {
-			isValid, isDamaged := d.CheckMetadataFile(name)
-			if isValid {
+			state := d.CheckMetadataFile(name)
+			if state == MetadataValid {
 				continue
 			}
-			if isDamaged {
+			if state != MetadataUnknown {
 				s.withMutex(func() { damagedBytes += uint64(len(d.savedIdentity)) })
 			}
 			result := s.RunOnDisks([]*Disk{d}, func(d *Disk) error { return s.rewriteIdentity(d, name) })[0]

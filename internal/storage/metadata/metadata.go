@@ -31,10 +31,11 @@ var ErrProjectionConflict = errors.New("another projection is stored for this ep
 
 // Files is safe for concurrent use. Its lock precedes those of the disks.
 type Files struct {
-	runtime platform.Runtime
-	tasks   *task.Group
-	disks   *disk.Set
-	backlog archiveBacklog
+	runtime       platform.Runtime
+	tasks         *task.Group
+	disks         *disk.Set
+	backlog       archiveBacklog
+	pendingWrites pendingWrites
 	// lock serializes access to the files, and changes of nextProjection.
 	lock platform.Lock
 	// nextProjection is the first epoch that was neither loaded nor stored, or 0 before LoadProjections.
@@ -46,13 +47,14 @@ type Files struct {
 
 // NewFiles does no I/O.
 func NewFiles(runtime platform.Runtime, tasks *task.Group, disks *disk.Set) *Files {
-	return &Files{runtime: runtime, tasks: tasks, disks: disks}
+	return &Files{runtime: runtime, tasks: tasks, disks: disks, pendingWrites: pendingWrites{counts: map[string]int{}}}
 }
 
 // writeCopies writes the file called name to disks until the holders, which have it
 // already, and those number targetCopyCount. It fails if there is then no copy. It waits
 // for an archive disk only if no other disk has a copy.
 func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) error {
+	defer f.pendingWrites.add(name)()
 	var logDisks, archiveDisks []*disk.Disk
 	for _, d := range f.disks.ListUsable() {
 		switch {
@@ -70,7 +72,11 @@ func (f *Files) writeCopies(holders []*disk.Disk, name string, data []byte) erro
 	case copyCount == 0:
 		_, err = f.addCopies(0, archiveDisks, name, data)
 	default:
-		f.backlog.add(f.tasks, func() { _, _ = f.addCopies(copyCount, archiveDisks, name, data) }) // The next start adds missing copies.
+		finish := f.pendingWrites.add(name)
+		f.backlog.add(f.tasks, func() {
+			defer finish()
+			_, _ = f.addCopies(copyCount, archiveDisks, name, data) // The next start adds missing copies.
+		})
 	}
 	return err
 }

@@ -2,15 +2,18 @@ package metadata
 
 import (
 	"path/filepath"
+	"sync"
+
+	"github.com/rivenmoor/chainstore/internal/storage/disk"
 )
 
 // CopyState describes the stored copies of one file.
-type CopyState struct{ HasValidCopy, HasDamagedCopy bool }
+type CopyState struct{ HasValidCopy, HasDamagedCopy, HasMissingCopy bool }
 
-// Repair calls store unless the file is intact, and returns sizeBytes if a copy was damaged.
+// Repair calls store unless the file is intact, and returns sizeBytes if a copy was damaged or missing.
 func (c CopyState) Repair(sizeBytes int, store func() error) (damagedBytes uint64, err error) {
 	switch {
-	case c.HasDamagedCopy:
+	case c.HasDamagedCopy || c.HasMissingCopy:
 		return uint64(sizeBytes), store()
 	case !c.HasValidCopy: // Its first write may still be in progress.
 		return 0, store()
@@ -43,10 +46,42 @@ func (f *Files) CheckRevocationList(name string) CopyState {
 
 // checkCopies takes no lock, so that a slow disk delays no epoch change. Files are replaced atomically.
 func (f *Files) checkCopies(name string) (state CopyState) {
-	for _, d := range f.disks.ListUsable() {
-		isValid, isDamaged := d.CheckMetadataFile(name)
-		state.HasValidCopy = state.HasValidCopy || isValid
-		state.HasDamagedCopy = state.HasDamagedCopy || isDamaged
+	wasPending := f.pendingWrites.contains(name)
+	disks := f.disks.ListUsable()
+	presentCount := 0
+	for _, d := range disks {
+		fileState := d.CheckMetadataFile(name)
+		state.HasValidCopy = state.HasValidCopy || fileState == disk.MetadataValid
+		state.HasDamagedCopy = state.HasDamagedCopy || fileState == disk.MetadataDamaged
+		if fileState != disk.MetadataAbsent {
+			presentCount++
+		}
 	}
+	state.HasMissingCopy = presentCount < min(targetCopyCount, len(disks)) && !wasPending && !f.pendingWrites.contains(name)
 	return state
+}
+
+// pendingWrites counts, by file name, the writes whose copies are not all made yet. Its mutex precedes no other lock.
+type pendingWrites struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (p *pendingWrites) add(name string) (finish func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.counts[name]++
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.counts[name]--; p.counts[name] == 0 {
+			delete(p.counts, name)
+		}
+	}
+}
+
+func (p *pendingWrites) contains(name string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.counts[name] > 0
 }
