@@ -48,6 +48,8 @@ func TestSync(t *testing.T) {
 		"damaged state is harmless":     testDamagedState,
 		"marker of another run":         testMarkerOfAnotherRun,
 		"finished run under used name":  testFinishedRunUnderUsedName,
+		"other run with equal paths":    testOtherRunWithEqualPaths,
+		"other run after the start":     testOtherRunAfterTheStart,
 		"unusable state directory":      testUnusableState,
 	})
 }
@@ -408,6 +410,38 @@ func testUnusableState(s *shell) {
 	s.newCommand("sync", "run", "unusable", "--marker", "done", "--settle", "0s", "--state-dir", "state").requireFailure("error", "cannot save the progress")
 	s.newCommand("sync", "run", "unusable", "--state-dir", filepath.Join("state", "uploads")).requireFailure("error", "--state-dir")
 	s.run("put", "run/large", "unusable/large", "--state-dir", "state")
+}
+
+func testOtherRunWithEqualPaths(s *shell) {
+	s.writeFiles(map[string]string{"first/done": "", "first/a": "1", "second/done": "", "second/a": "2"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
+	s.run("sync", "first", "equal-paths", "--marker", "done", "--settle", "0s")
+	expected := s.listNames("-r", "equal-paths")
+	s.newCommand("sync", "second", "equal-paths", "--marker", "done", "--settle", "0s").requireExit("written", "another NAME")
+	checkEqual(s, "names", s.listNames("-r", "equal-paths"), expected)
+}
+
+func testOtherRunAfterTheStart(s *shell) {
+	store := s.connect()
+	large := generateContent(1, 5<<20)
+	s.writeFiles(map[string]string{"first/done-1": ""})
+	for name, storeOtherRun := range map[string]func(){
+		"late-marker": func() { s.run("put", "-r", "first", "late-marker") },
+		"late-reservation": func() {
+			_, err := store.Append(s.Context(), "late-reservation/.sync-marker", []byte("done-1"), client.WithIdempotencyKey("marker"))
+			testutil.RequireNoError(s, err)
+		},
+	} {
+		s.writeFiles(map[string]string{name + "/large": large})
+		watch := s.startCommand("sync", name, name, "--marker", "done-*", "--settle", "0s", "--watch")
+		testutil.WaitUntilTrue(s, "the file is staged", func() bool { return s.countBlobBytes(store, name+"/large") == len(large) })
+		storeOtherRun()
+		s.writeFiles(map[string]string{name + "/done-2": ""})
+		watch.requireExit("written", "choose another NAME")
+		if _, err := store.StatObject(s.Context(), name+"/large"); !errors.Is(err, client.ErrNotFound) {
+			s.Errorf("StatObject of the second run's file under %q = %v, expected ErrNotFound", name, err)
+		}
+	}
 }
 
 func testFinishedRunUnderUsedName(s *shell) {

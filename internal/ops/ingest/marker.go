@@ -29,8 +29,6 @@ import (
 type markerGate struct {
 	*syncer
 	pattern string
-	// isListingDenied is true if findForeignMarker could not list the stored markers.
-	isListingDenied bool
 	// candidate is the last marker that was seen, or pattern itself.
 	candidate atomic.Pointer[string]
 
@@ -202,8 +200,7 @@ func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err er
 	}
 	for object, err := range g.Copier.Client.ListObjects(ctx, g.formatName(g.pattern[:wildcardIndex])) {
 		if errors.Is(err, protocol.PermissionDenied) {
-			g.isListingDenied = true // See reserveName.
-			return "", nil
+			return "", nil // See reserveName.
 		}
 		if err != nil {
 			return "", err
@@ -218,8 +215,8 @@ func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err er
 	return name, nil
 }
 
-// reserveName binds the name of the run to a marker that a wildcard matches, for the tokens that cannot
-// list the stored ones. With such a token it fails if the tree has neither the bound marker nor a stored one.
+// reserveName binds the name of the run to a marker that a wildcard matches, since a listing shows no unfinished
+// run, and some tokens cannot list. It fails if the tree has neither the bound marker nor a stored one.
 func (g *markerGate) reserveName(ctx context.Context) error {
 	prefix := g.formatName(reservationPath)
 	if !strings.ContainsAny(g.pattern, wildcardCharacters) || protocol.ValidateName(prefix) != nil {
@@ -235,9 +232,6 @@ func (g *markerGate) reserveName(ctx context.Context) error {
 			return err
 		}
 		// The key is bound to another marker.
-		if !g.isListingDenied {
-			return nil
-		}
 		if _, err := g.Copier.Client.StatObject(ctx, g.formatName(match)); !isAbsentOrUnstorable(err) {
 			return err
 		}
@@ -366,6 +360,10 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	for path := range maps.Clone(s.problems) {
 		s.forgetProblem(path)
 	}
+	// Another run may have finished since connect.
+	if err := s.checkName(ctx); err != nil {
+		return fmt.Errorf("the marker is not stored: %w", err)
+	}
 	if err := s.checkSameRun(ctx, s.tree.Stat(*s.gate.candidate.Load())); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
@@ -437,6 +435,14 @@ func (s *syncer) checkSameRun(ctx context.Context, marker transfer.Entry) error 
 			return protocol.Errorf(protocol.Written, "object %q marks a finished run without %q, and has another modification time than the local marker; choose another NAME", stored.Name, entry.Path)
 		case err != nil && !isAbsentOrUnstorable(err):
 			return err
+		case entry.Err == nil && err == nil:
+			err := s.checkStorable(ctx, []transfer.Entry{entry})
+			if errors.Is(err, protocol.Written) {
+				return protocol.Errorf(protocol.Written, "object %q marks a finished run with other bytes in %q, and has another modification time than the local marker; choose another NAME", stored.Name, entry.Path)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -447,9 +453,9 @@ func isAbsentOrUnstorable(err error) bool {
 	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) || errors.Is(err, client.ErrInvalidArgument)
 }
 
-// checkStorable fails if the name of one of markers is invalid or holds other bytes, before another one is stored.
-func (s *syncer) checkStorable(ctx context.Context, markers []transfer.Entry) error {
-	for _, entry := range markers {
+// checkStorable fails if the name of one of entries is invalid or holds other bytes, before another one is stored.
+func (s *syncer) checkStorable(ctx context.Context, entries []transfer.Entry) error {
+	for _, entry := range entries {
 		entry.SeenTime = s.gate.quietStart
 		switch _, err := s.Copier.CompareEntry(ctx, s.tree, entry, s.formatName(entry.Path)); {
 		// An upload can restore lost bytes.
