@@ -133,13 +133,18 @@ func (d *destination) replaceEmptyFile(source *partialFile, target string, expec
 	}
 	defer file.Close()
 	// The lock excludes another download to the same file.
-	isInUse := errors.Is(lockFile(file), errLocked) || probeWriters(file) == WritersPresent
+	isLocked := errors.Is(lockFile(file), errLocked)
+	writers := probeWriters(file)
 	current, err := d.Lstat(target)
 	if err != nil {
 		return err
 	}
-	if isInUse || current.Size() > 0 || !os.SameFile(current, expected) {
+	if isLocked || writers == WritersPresent || current.Size() > 0 || !os.SameFile(current, expected) {
 		return protocol.Errorf(protocol.Written, "%q was empty, but another program is writing it or has done so; use --overwrite to replace it", filepath.Join(d.Name(), target))
+	}
+	if writers == WritersHidden {
+		return protocol.Errorf(protocol.Written, "%q is empty, but may have a writer: it belongs to another account, or its filesystem, such as NFS, does not say; use --overwrite to replace it",
+			filepath.Join(d.Name(), target))
 	}
 	if runtime.GOOS == "windows" {
 		file.Close() // Windows may refuse to replace an open file.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // mountFilesystem returns the mount point. It skips the test without the privilege to mount.
@@ -23,6 +26,54 @@ func mountFilesystem(t *testing.T, filesystemType, options string) string {
 	}
 	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
 	return directory
+}
+
+// mountShare returns a FUSE view of directory, which stands for a file server. It skips the test without bindfs.
+func mountShare(t *testing.T, directory, options string) string {
+	share := t.TempDir()
+	if os.Geteuid() != 0 {
+		t.Skip("unmounting needs root")
+	}
+	if err := exec.Command("bindfs", "-o", options, directory, share).Run(); err != nil {
+		t.Skipf("bindfs: %v", err)
+	}
+	t.Cleanup(func() { testutil.RequireNoError(t, unix.Unmount(share, unix.MNT_DETACH)) })
+	return share
+}
+
+func TestVersionBypassesTheAttributeCache(t *testing.T) {
+	t.Parallel()
+	path := createSource(t, 1)
+	writer := openFile(t, path, os.O_WRONLY|os.O_APPEND)
+	tree, err := OpenTree(mountShare(t, filepath.Dir(path), "ro,attr_timeout=3600,entry_timeout=3600"))
+	testutil.RequireNoError(t, err)
+	reader, err := newStableReader(openFile(t, tree.LocalPath("source"), os.O_RDONLY), true)
+	testutil.RequireNoError(t, err)
+	defer reader.Close()
+	testutil.RequireNoError(t, writer.Truncate(2))
+	if _, err := io.Copy(io.Discard, reader); !errors.Is(err, ErrSourceChanged) {
+		t.Errorf("error = %v, expected ErrSourceChanged", err)
+	}
+	testutil.RequireNoError(t, writer.Truncate(3))
+	if actual := tree.Stat("source").Version.SizeBytes; actual != 3 {
+		t.Errorf("listed size = %d, expected 3", actual)
+	}
+}
+
+func TestEmptyFileWithHiddenWritersIsNotReplaced(t *testing.T) {
+	path := createSource(t, 0)
+	openFile(t, path, os.O_WRONLY)
+	root, err := openDestination(mountShare(t, filepath.Dir(path), "rw"))
+	testutil.RequireNoError(t, err)
+	defer root.Close()
+	info, err := root.Lstat("source")
+	testutil.RequireNoError(t, err)
+	partial, err := openPartialFile(root.Root, "source", client.Object{})
+	testutil.RequireNoError(t, err)
+	defer partial.Close()
+	if err := root.replaceEmptyFile(partial, "source", info); !errors.Is(err, protocol.Written) {
+		t.Errorf("error = %v, expected Written", err)
+	}
 }
 
 func TestMappedWriterOnOverlayIsFound(t *testing.T) {

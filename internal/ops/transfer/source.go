@@ -43,11 +43,11 @@ const (
 	WritersAbsent
 	// WritersPresent is proven.
 	WritersPresent
-	// WritersHidden holds on a network filesystem, and for a user who does not own the file.
+	// WritersHidden holds on a network filesystem, for a read-write descriptor, and for a user who does not own the file.
 	WritersHidden
 )
 
-var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it belongs to another account or its filesystem, such as NFS, does not say; "+
+var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it belongs to another account, stdin is not read-only, or its filesystem, such as NFS, does not say; "+
 	"run the command on its host as its owner or root, or add --assume-closed if no writer can be idle", ErrSourceOpen)
 
 // resolveHidden takes hidden writers for unknown ones if assumesClosed, and otherwise fails.

@@ -112,6 +112,14 @@ func TestStableReaderWaitsForWriterToClose(t *testing.T) {
 	}
 }
 
+func TestStableReaderRefusesReadWriteDescriptor(t *testing.T) {
+	path := createSource(t, 8)
+	openFile(t, path, os.O_WRONLY)
+	if _, err := newStableReader(openFile(t, path, os.O_RDWR), false); !errors.Is(err, ErrSourceOpen) {
+		t.Errorf("error = %v, expected %v", err, ErrSourceOpen)
+	}
+}
+
 // A read-write descriptor gets no lease, like a file of another owner or on NFS.
 func TestStableReaderWithoutLease(t *testing.T) {
 	for _, expected := range []error{nil, ErrSourceChanged} {
@@ -120,7 +128,7 @@ func TestStableReaderWithoutLease(t *testing.T) {
 			creationTime := time.Now()
 			path := createSource(t, minWatchedBytes)
 			mapping := mapFile(t, path)
-			reader, err := newStableReader(openFile(t, path, os.O_RDWR), false)
+			reader, err := newStableReader(openFile(t, path, os.O_RDWR), true)
 			testutil.RequireNoError(t, err)
 			defer reader.Close()
 			if age := time.Since(creationTime); age < quietPeriod-timestampResolution {

@@ -11,30 +11,42 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func newFileVersion(status *unix.Stat_t) FileVersion {
-	return FileVersion{status.Size, convertToUnixNanos(time.Unix(status.Mtim.Unix())), status.Ctim.Nano(), status.Ino}
+// readCachedStatus returns the version and the mode of name in the directory descriptor, or of descriptor itself if name is empty.
+func readCachedStatus(descriptor int, name string) (version FileVersion, mode uint64, err error) {
+	var status unix.Stat_t
+	if name == "" {
+		err = unix.Fstat(descriptor, &status)
+	} else {
+		err = unix.Fstatat(descriptor, name, &status, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	return FileVersion{status.Size, convertToUnixNanos(time.Unix(status.Mtim.Unix())), status.Ctim.Nano(), status.Ino}, uint64(status.Mode), err
+}
+
+// readStatus repeats readCurrentStatus after an interruption.
+func readStatus(descriptor int, name string) (FileVersion, uint64, error) {
+	for {
+		if version, mode, err := readCurrentStatus(descriptor, name); !errors.Is(err, unix.EINTR) {
+			return version, mode, err
+		}
+	}
 }
 
 func readVersion(file *os.File) (FileVersion, error) {
-	var status unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+	version, _, err := readStatus(int(file.Fd()), "")
+	if err != nil {
 		return FileVersion{}, &os.PathError{Op: "stat", Path: file.Name(), Err: err}
 	}
-	return newFileVersion(&status), nil
+	return version, nil
 }
 
 // readChildVersion follows no symbolic link. Any special file has the type fs.ModeIrregular.
 func readChildVersion(parent *os.File, name string) (FileVersion, fs.FileMode, error) {
-	var status unix.Stat_t
-	err := unix.Fstatat(getDirectoryDescriptor(parent), name, &status, unix.AT_SYMLINK_NOFOLLOW)
-	for errors.Is(err, unix.EINTR) {
-		err = unix.Fstatat(getDirectoryDescriptor(parent), name, &status, unix.AT_SYMLINK_NOFOLLOW)
-	}
+	version, mode, err := readStatus(getDirectoryDescriptor(parent), name)
 	if err != nil {
 		return FileVersion{}, 0, &os.PathError{Op: "lstat", Path: formatChildPath(parent, name), Err: err}
 	}
 	fileType := fs.ModeIrregular
-	switch status.Mode & unix.S_IFMT {
+	switch mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		fileType = 0
 	case unix.S_IFDIR:
@@ -42,5 +54,5 @@ func readChildVersion(parent *os.File, name string) (FileVersion, fs.FileMode, e
 	case unix.S_IFLNK:
 		fileType = fs.ModeSymlink
 	}
-	return newFileVersion(&status), fileType, nil
+	return version, fileType, nil
 }

@@ -89,7 +89,7 @@ func probeWriters(file *os.File) WriterState {
 	descriptor := file.Fd()
 	// An inherited read-write descriptor would count as a writer itself.
 	if flags, err := unix.FcntlInt(descriptor, unix.F_GETFL, 0); err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY {
-		return WritersUnknown
+		return WritersHidden
 	}
 	err := takeReadLease(descriptor)
 	if err == nil {
