@@ -130,3 +130,26 @@ func TestAnotherRegistryAtTheAddressOfANodeIsIgnored(t *testing.T) {
 		t.Errorf("the other registry has latest number %d, error %v; expected 0", actual, err)
 	}
 }
+
+func TestNodeWithADamagedKeyIsBypassed(t *testing.T) {
+	t.Parallel()
+	g := startNodeGroup(t, 3)
+	for number := range uint64(2) {
+		_, err := g.client.Append("other", registry.Entry{Number: 10 * (number + 1)}, callTimeout)
+		testutil.RequireNoError(t, err)
+	}
+	// The flip turns entry 20 into entry 30. A node indexes its keys only when it starts.
+	keyPrefix := fmt.Sprintf("/entries/other/%019d", 2)
+	g.waitForDatabase(0, keyPrefix)
+	g.kill(0, 1, 2)
+	g.flipLastBit(0, keyPrefix)
+	g.start(0, 1)
+	g.appendEntries()
+
+	// Each client starts at a random node.
+	for range 30 {
+		if actual, err := g.openClient(0, 1, 2).Read("other", 1, 10, callTimeout); err != nil || len(actual) != 2 || actual[1].Number != 20 {
+			t.Fatalf("Read = %v, %v; expected the entries 10 and 20", actual, err)
+		}
+	}
+}

@@ -140,7 +140,7 @@ func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, s
 		}
 		for _, counted := range response.Responses[1:] {
 			if counted.GetResponseRange().GetCount() != int64(len(pairs)) {
-				return latest, fmt.Errorf("its latest number is %d, which is not that of its last entry", latest.number)
+				return latest, newLatestNumberError(latest.number)
 			}
 		}
 		return latest, c.checkOrigin(response.Header, len(pairs) == 0)
@@ -153,7 +153,7 @@ func (c *Client) Read(stream string, from uint64, limit int, timeout time.Durati
 		return nil, nil
 	}
 	start, end := c.formatEntryRange(stream, from)
-	response, err := c.readRange(&etcdserverpb.RangeRequest{Key: start, RangeEnd: end, Limit: int64(limit)}, timeout)
+	response, err := c.readRange(stream, &etcdserverpb.RangeRequest{Key: start, RangeEnd: end, Limit: int64(limit)}, timeout)
 	if err != nil {
 		return nil, fmt.Errorf("read registry stream %s from %d: %w", stream, from, err)
 	}
@@ -234,14 +234,19 @@ func (c *Client) ListNodes(timeout time.Duration) []protocol.RegistryNode {
 }
 
 // readRange performs a linearizable read, which is etcd's default.
-func (c *Client) readRange(request *etcdserverpb.RangeRequest, timeout time.Duration) (*etcdserverpb.RangeResponse, error) {
+func (c *Client) readRange(stream string, request *etcdserverpb.RangeRequest, timeout time.Duration) (*etcdserverpb.RangeResponse, error) {
 	response, _, err := callHedged(c, timeout,
 		func(ctx context.Context, conn *grpc.ClientConn) (*etcdserverpb.RangeResponse, error) {
-			response, err := etcdserverpb.NewKVClient(conn).Range(ctx, request)
+			response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{
+				newRangeOperation(request),
+				newRangeOperation(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}),
+			}})
 			if err != nil {
 				return nil, err
 			}
-			return response, c.checkEntries(response)
+			page := response.Responses[0].GetResponseRange()
+			page.Header = response.Header
+			return page, c.checkEntries(page, c.checkLastEntry(stream, request, page, response.Responses[1].GetResponseRange()))
 		})
 	if err == nil {
 		c.registryID.Store(response.Header.GetClusterId())

@@ -1,6 +1,8 @@
 package etcdregistry
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -39,13 +41,36 @@ func (c *Client) checkOrigin(header *etcdserverpb.ResponseHeader, isEmpty bool) 
 
 // checkEntries fails a node that returns a damaged entry: etcd does not checksum its database.
 // If every node does so, the caller gets the entry, and its decoder reports the cause.
-func (c *Client) checkEntries(response *etcdserverpb.RangeResponse) error {
+// damage is nil, or what the caller has already found.
+func (c *Client) checkEntries(response *etcdserverpb.RangeResponse, damage error) error {
 	for _, pair := range response.Kvs {
-		if err := ValidatePair(pair); err != nil {
-			return &unconfirmedError{err, confirmationGroup{response.Header.GetClusterId(), len(c.endpoints)}}
-		}
+		damage = cmp.Or(damage, ValidatePair(pair))
+	}
+	if damage != nil {
+		return &unconfirmedError{damage, confirmationGroup{response.Header.GetClusterId(), len(c.endpoints)}}
 	}
 	return c.checkOrigin(response.Header, len(response.Kvs) == 0)
+}
+
+// checkLastEntry fails if page, the answer to request, reaches the end of stream without the entry
+// that latest names. A damaged key removes its entry from the range.
+func (c *Client) checkLastEntry(stream string, request *etcdserverpb.RangeRequest, page, latest *etcdserverpb.RangeResponse) error {
+	if page.More || len(latest.Kvs) == 0 {
+		return nil
+	}
+	number, err := parseNumber(stream, string(latest.Kvs[0].Value))
+	if err != nil {
+		return err
+	}
+	key, _ := c.formatEntryRange(stream, number)
+	if bytes.Compare(key, request.Key) < 0 || len(page.Kvs) > 0 && bytes.Equal(page.Kvs[len(page.Kvs)-1].Key, key) {
+		return nil
+	}
+	return newLatestNumberError(number)
+}
+
+func newLatestNumberError(number uint64) error {
+	return fmt.Errorf("its latest number is %d, which is not that of its last entry", number)
 }
 
 // ValidatePair applies registry.ValidateEntry if pair is an entry of any cluster.
