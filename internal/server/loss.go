@@ -48,14 +48,15 @@ func (s *Server) verifyReplica(request protocol.VerifyRequest) (protocol.VerifyR
 	return response, s.checkDiskLossReported(history)
 }
 
-// checkDiskLossReported fails while this server has lost a log disk of an epoch, and the seal has neither
+// checkDiskLossReported fails while this server has lost or lacks a disk of an epoch, and the seal has neither
 // recorded that nor heard another member. listLostEpochs cannot tell yet whether that epoch is lost.
 func (s *Server) checkDiskLossReported(history *cluster.History) error {
 	chain, name := s.topology.Snapshot().Chain, s.config.Name
 	if chain == nil || chain.FindServer(name) == nil {
 		return nil
 	}
-	diskIDs, _ := protocol.ListDiskIDs(s.config.Store.Health().Disks)
+	health := s.config.Store.Health()
+	diskIDs, _ := protocol.ListDiskIDs(health.Disks)
 	// The store learns a declaration later than the topology does.
 	diskIDs = slices.DeleteFunc(diskIDs, func(id string) bool { return slices.Contains(chain.FindServer(name).LostDisks, id) })
 	for _, open := range seal.ListOpenSeals(history) {
@@ -63,6 +64,9 @@ func (s *Server) checkDiskLossReported(history *cluster.History) error {
 		isUnreported := !open.IsFinal() && !chain.IsLogEndSettled(open, epoch) && !slices.Contains(open.EmptiedMembers, name)
 		if isUnreported && epoch.IsEmptied(name, diskIDs) && !epoch.HasProcess(name, s.incarnation) {
 			return protocol.Errorf(protocol.Unavailable, "%s has lost a log disk of epoch %d, whose seal does not have its report yet", name, open.Epoch)
+		}
+		if isUnreported && !health.HasAllDisks && slices.Contains(open.PendingMembers, name) && !epoch.HasProcess(name, s.incarnation) {
+			return protocol.Errorf(protocol.Unavailable, "the end of epoch %d is unknown, and may be on a missing or failed disk of %s; see 'chainstore status'", open.Epoch, name)
 		}
 	}
 	return nil

@@ -96,3 +96,22 @@ func TestVerificationWaitsForTheReportOfAnEmptiedMember(t *testing.T) {
 		s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectError(protocol.Unavailable)
 	})
 }
+
+func TestVerificationFailsWhileEveryMemberLacksALogDisk(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		receipt := s.appendBlob("unmounted payload")
+		for _, m := range []*machine{s.a, s.b} {
+			m.kill()
+			m.unmountDisk("unmounted payload")
+		}
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.waitForMembers(s.a, s.b, s.c)
+		s.sendRead(receipt).expectError(protocol.Unavailable)
+		s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectError(protocol.Unavailable)
+	})
+}
