@@ -65,6 +65,9 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 			problems = append(problems, Problem{Condition{"spare", SeverityWarning}, fmt.Sprintf(
 				"the spare %s cannot use %s\nCheck that it is mounted on host %s, and restart %[1]s.%[4]s If the disk is broken, stop the spare and run:\nchainstore admin declare-lost server %[1]s",
 				spare.Name, joinNames(paths), spare.Host, server.formatUnformattedAdvice(unformatted))})
+		} else if server.Report != nil && server.Report.LacksSpace() {
+			problems = append(problems, Problem{Condition{"spare", SeverityWarning}, fmt.Sprintf(
+				"the spare %s is full, so it replaces no server\nFree space on its disks on host %s.", spare.Name, spare.Host)})
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {

@@ -83,3 +83,11 @@ func TestFailedDiskOfASpareIsAProblem(t *testing.T) {
 		t.Errorf("problem = %q, expected the spare's disk and a remedy", actual)
 	}
 }
+
+func TestFullSpareIsAProblem(t *testing.T) {
+	disks := []protocol.DiskStatus{{ID: "1", State: protocol.DiskFull}, {ID: "2", State: protocol.DiskHealthy, IsArchive: true}}
+	status := client.Status{Spares: []client.MapServer{{Name: "s", Host: "h4"}}, Servers: []client.ServerStatus{{Name: "s", Disks: disks}}}
+	if actual := FindClusterProblems(status); len(actual) == 0 || !strings.HasPrefix(actual[0].Text, "the spare s is full") {
+		t.Errorf("problems = %v, expected a full spare", actual)
+	}
+}

@@ -57,6 +57,7 @@ func (p *proposal) changeEpoch() error {
 	// Sealing without a reachable registry would stop a chain that could go on.
 	start := p.Runtime.Now()
 	if err := p.Epochs.SynchronizeWithRegistry(); err != nil {
+		p.recordRegistryFailure()
 		// Later proposers wait longer, so that a registry that returns gets one proposal per chain.
 		rank := time.Duration(slices.Index(p.plan.Members, p.Name))
 		p.Runtime.Sleep(min(rank, 2)*registryRetryStagger + epoch.DrawBackoff(p.Runtime, start)/4)
@@ -71,6 +72,7 @@ func (p *proposal) changeEpoch() error {
 		return err
 	}
 	if err := p.checkRegistryWrite(); err != nil {
+		p.recordRegistryFailure()
 		return err
 	}
 	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
@@ -114,6 +116,12 @@ func (p *proposal) changeEpoch() error {
 		p.Runtime.Go(func() { _ = peer.Control.CallJSON(context.Background(), protocol.TypeAdopt, next, nil, adoptTimeout) })
 	}
 	return p.Epochs.Adopt([]*cluster.Projection{next})
+}
+
+func (p *proposal) recordRegistryFailure() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.monitor.RecordRegistryFailure(p.plan)
 }
 
 func (p *proposal) appendProjection(projection *cluster.Projection) (isStored bool, err error) {

@@ -81,6 +81,13 @@ func (m *Monitor) observeDrains(chain *cluster.Chain) {
 	}
 }
 
+// RecordRegistryFailure restarts the spare delay of the members of plan, which only the registry keeps out of the chain.
+func (m *Monitor) RecordRegistryFailure(plan *Plan) {
+	for _, name := range plan.Members {
+		m.findObservation(name).lastMemberAt = m.now
+	}
+}
+
 // isReplaced reports whether the chain no longer needs the server called name: no provisional
 // seal lists it, and the servers that stay are ReplicaCount or more complete copies. A drained
 // server stays, so the removal waits for its return.

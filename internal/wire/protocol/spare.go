@@ -17,6 +17,16 @@ func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
 		return fmt.Errorf("server %s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", s.Name, m.SelectFormat())
 	case slices.ContainsFunc(s.Disks, isFailed):
 		return fmt.Errorf("server %s has a failed or missing disk; see `chainstore status --json`", s.Name)
+	case s.LacksSpace():
+		return fmt.Errorf("server %s is full, so its chain would refuse appends: free space on its disks", s.Name)
 	}
 	return nil
+}
+
+// LacksSpace reports whether the server that sent s is full, or each of its log disks is.
+func (s *ServerStatus) LacksSpace() bool {
+	hasLogDisk := func(state DiskState) bool {
+		return slices.ContainsFunc(s.Disks, func(disk DiskStatus) bool { return !disk.IsArchive && disk.State == state })
+	}
+	return s.IsFull || hasLogDisk(DiskFull) && !hasLogDisk(DiskHealthy)
 }
