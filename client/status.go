@@ -30,6 +30,9 @@ type Status struct {
 	Unreachable []string `json:"unreachable,omitempty"`
 	// CertificateErrors says, by name, why the certificate of an unreachable server was refused.
 	CertificateErrors map[string]string `json:"certificate_errors,omitempty"`
+	// SimultaneousPeaks holds the cluster's highest write rate in bytes per second, by day since the Unix epoch.
+	// It has only days on which the sum of the chains' peaks would need more chains.
+	SimultaneousPeaks map[int64]uint64 `json:"simultaneous_peaks,omitempty"`
 }
 
 // MapServer is a server as the cluster map lists it.

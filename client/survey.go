@@ -158,6 +158,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		status.Chains = append(status.Chains, summarizeChain(chain, c.topology.findChain(chain.ID).projection.Load(), reports))
 	}
 	addSlots(status.Chains, m)
+	status.SimultaneousPeaks = o.measurePeaks(m, status)
 	return status, nil
 }
 

@@ -44,7 +44,9 @@ type Config struct {
 	ScrubBytesPerSecond uint64
 	// CountsUsage starts the background count. Without it every answer about usage is incomplete.
 	CountsUsage bool
-	Sizes       replication.Sizes
+	// SavesRates keeps the recent write rates across restarts.
+	SavesRates bool
+	Sizes      replication.Sizes
 	// BundleEpochCount is that of epoch.Config.
 	BundleEpochCount int
 	// MemoryDivisor, unless zero, shrinks the memory pools of the clients, so that a test can fill them.

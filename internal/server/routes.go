@@ -176,9 +176,13 @@ func (s *Server) handleStatus(_ *session, request *transport.Request) error {
 	}
 	if query.ConfirmsEpoch {
 		s.config.Runtime.Go(func() { request.ReplyJSON(s.confirmStatus(), nil) })
-	} else {
-		request.ReplyJSON(s.Status(), nil)
+		return nil
 	}
+	status := s.Status()
+	if query.RateDay != nil {
+		status.WindowRates = s.manager.Peaks.ListWindowRates(*query.RateDay)
+	}
+	request.ReplyJSON(status, nil)
 	return nil
 }
 

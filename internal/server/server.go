@@ -152,6 +152,9 @@ func (s *Server) Run() error {
 	if rate := s.config.ScrubBytesPerSecond; rate > 0 {
 		s.repairer.StartScrubbers(rate)
 	}
+	if s.config.SavesRates {
+		s.tasks.Go(s.runRateCheckpoints)
+	}
 	if s.config.CountsUsage {
 		s.tasks.Go(s.usage.Run)
 	}

@@ -45,7 +45,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		Projection: view.Projection, IsServing: view.IsServing(), IsFull: health.IsFull, UnarchivedBytes: s.config.Store.UnarchivedBytes(),
 		StoredBytes: deficit.VisibleBytes, Missing: deficit.Missing[:min(len(deficit.Missing), maxReportedLogs)],
 		RepairBytesPerSecond: s.repairer.BytesPerSecond(), Disks: health.Disks, ConnectionCount: s.transport.ConnectionCount(),
-		Memory: s.Admission().Status(), PeakRates: s.manager.ListPeakRates(), CountsFailedDisks: true,
+		Memory: s.Admission().Status(), PeakRates: s.manager.Peaks.ListPeaks(), CountsFailedDisks: true,
 		Counters: protocol.Counters{
 			Overloads: s.transport.OverloadCount(), Wedges: s.epochs.WedgeCount(), ChecksumErrors: health.ChecksumErrors, ArchivedBytes: health.ArchivedBytes,
 			ReusedSegments: health.ReusedSegmentCount,

@@ -9,6 +9,7 @@ import (
 const (
 	usageCheckpointName   = "usage"
 	salvageCheckpointName = "salvage"
+	rateCheckpointName    = "rates"
 )
 
 // LoadUsageCheckpoint returns the latest totals of the usage counter, or nil.
@@ -30,6 +31,16 @@ func (s *Store) LoadSalvageCheckpoint() (number uint64, checkpoint []byte) {
 // SaveSalvageCheckpoint supersedes the checkpoints with a lower number.
 func (s *Store) SaveSalvageCheckpoint(number uint64, checkpoint []byte) error {
 	return s.saveCheckpoint(salvageCheckpointName, number, checkpoint)
+}
+
+// LoadRateCheckpoint returns the latest record of the chain's write rates, or nil.
+func (s *Store) LoadRateCheckpoint() (number uint64, checkpoint []byte) {
+	return s.loadCheckpoint(rateCheckpointName)
+}
+
+// SaveRateCheckpoint supersedes the checkpoints with a lower number.
+func (s *Store) SaveRateCheckpoint(number uint64, checkpoint []byte) error {
+	return s.saveCheckpoint(rateCheckpointName, number, checkpoint)
 }
 
 // loadCheckpoint returns the valid checkpoint with the highest number, or nil.

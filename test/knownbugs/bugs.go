@@ -56,7 +56,4 @@ var openBugs = []bug{
 
 	// Tokens
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
-
-	// Status and usage
-	{id: "status-7", script: "status_restart_forgets_peak", isDeterministic: true},
 }

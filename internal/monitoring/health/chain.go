@@ -9,13 +9,14 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/client/capacity"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 const (
 	// lowSpaceFraction is the disk usage at which a server is reported.
-	lowSpaceFraction = 0.9
+	lowSpaceFraction = capacity.LowSpaceFraction
 	// lowLogSpaceFraction applies to log disks that an archiver should keep emptying.
 	lowLogSpaceFraction = 0.75
 )

@@ -178,7 +178,7 @@ func startServices(config Config, serve func(task func() error)) error {
 func openServer(config Config, registryClient *etcdregistry.Client, descriptors *semaphore.Weighted) (*server.Server, error) {
 	serverConfig := server.Config{
 		ClusterID: config.ClusterID, Name: config.Name, Runtime: platform.System{}, Network: config.network(), Logger: config.Logger,
-		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond, Audit: config.auditLog, CountsUsage: true,
+		Registry: registryClient, Descriptors: descriptors, ScrubBytesPerSecond: config.ScrubBytesPerSecond, Audit: config.auditLog, CountsUsage: true, SavesRates: true,
 	}
 	if config.Credentials != nil {
 		serverConfig.Authenticate = config.Credentials.Authenticate

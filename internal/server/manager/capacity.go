@@ -57,10 +57,3 @@ func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View,
 	}
 	return nil
 }
-
-// ListPeakRates returns the recent daily peaks of the chain's log.
-func (m *Manager) ListPeakRates() []protocol.PeakRate {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.peaks.ListPeaks()
-}

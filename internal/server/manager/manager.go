@@ -33,6 +33,9 @@ type Manager struct {
 	Config
 	// IsFetching, unless nil, reports whether a fill makes progress. It is set before the first use of the manager.
 	IsFetching func() bool
+	// Peaks has the rates of the chain's log. PeakSignal is notified when the peak of a day rises.
+	Peaks      stats.PeakMeter
+	PeakSignal platform.Signal
 	// tickSignal makes Run decide at once.
 	tickSignal         platform.Signal
 	probes             stats.DiskTimer
@@ -48,7 +51,6 @@ type Manager struct {
 	monitor *membership.Monitor
 	// heartbeatSignals wakes the heartbeat task of each watched peer.
 	heartbeatSignals map[*topology.Peer]platform.Signal
-	peaks            stats.PeakMeter
 	// usageChangeTime is since when the map's UsedPercent has been out of date, or zero.
 	usageChangeTime time.Time
 	// serverChangeTime is since when a change of the chain's servers has been due, or zero.
@@ -59,7 +61,7 @@ type Manager struct {
 // New returns a manager that answers peers. Run makes it act.
 func New(config Config) *Manager {
 	return &Manager{
-		Config: config, tickSignal: config.Runtime.NewSignal(),
+		Config: config, tickSignal: config.Runtime.NewSignal(), PeakSignal: config.Runtime.NewSignal(),
 		monitor: membership.NewMonitor(config.Name, config.Runtime.Now()), heartbeatSignals: map[*topology.Peer]platform.Signal{},
 	}
 }
@@ -162,7 +164,9 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 			m.Runtime.Go(func() { m.testLink(peer, own, timeout) })
 		}
 	}
-	m.peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark)
+	if m.Peaks.Observe(m.Runtime.Now(), own.Epoch.Number, own.Watermark) {
+		m.PeakSignal.Notify()
+	}
 	if view.IsServing() {
 		m.startMapChanges(snapshot, view, own)
 	}

@@ -33,3 +33,25 @@ func TestPeakMeter(t *testing.T) {
 		}
 	}
 }
+
+func TestRateCheckpointOfVersion1(t *testing.T) {
+	// Day 100 has 513 bytes per second in its window 1.
+	fixture := make([]byte, 34569)
+	copy(fixture, "\x01\x64\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x02\x00\x00")
+	var meter, restored PeakMeter
+	meter.Observe(time.Unix(100*secondsPerDay+19, 0), 1, 0)
+	meter.Observe(time.Unix(100*secondsPerDay+20, 0), 1, 5130)
+	if !slices.Equal(meter.EncodeCheckpoint(), fixture) {
+		t.Error("the checkpoint differs from the fixture")
+	}
+	for _, invalid := range [][]byte{nil, fixture[:100], append([]byte{2}, fixture[1:]...)} {
+		restored.MergeCheckpoint(invalid)
+	}
+	if actual := restored.ListPeaks(); actual != nil {
+		t.Errorf("peaks of invalid checkpoints = %v, expected none", actual)
+	}
+	restored.MergeCheckpoint(fixture)
+	if actual, expected := restored.ListPeaks(), []protocol.PeakRate{{Day: 100, BytesPerSecond: 513}}; !slices.Equal(actual, expected) {
+		t.Errorf("peaks = %v, expected %v", actual, expected)
+	}
+}

@@ -59,6 +59,12 @@ type PeakRate struct {
 	BytesPerSecond uint64 `json:"bytes_per_s"`
 }
 
+// A rate is averaged over RateWindow. Windows count from the Unix epoch, so all servers use the same ones.
+const (
+	RateWindow        = 10 * time.Second
+	RateWindowsPerDay = int64(24 * time.Hour / RateWindow)
+)
+
 // MaxHistoryPage bounds the projections of one HistoryResponse.
 const MaxHistoryPage = 256
 
@@ -228,6 +234,8 @@ type LatencyHistogram struct {
 type StatusRequest struct {
 	// ConfirmsEpoch makes the server try, for up to a second, to set IsEpochConfirmed.
 	ConfirmsEpoch bool `json:"confirms_epoch,omitempty"`
+	// RateDay asks for the WindowRates of that day. ConfirmsEpoch takes precedence.
+	RateDay *int64 `json:"rate_day,omitempty"`
 }
 
 // ServerStatus is one server's view of itself.
@@ -265,8 +273,10 @@ type ServerStatus struct {
 	WitnessedEpochs []uint64 `json:"witnessed_epochs,omitempty"`
 	// UnarchivedBytes are committed and not in a pack yet. It is nil without archive disks.
 	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
-	// PeakRates holds the highest rate of the chain's log that this process saw on each recent day.
+	// PeakRates holds the highest rate of the chain's log that this server saw on each recent day.
 	PeakRates []PeakRate `json:"peak_rates,omitempty"`
+	// WindowRates holds the bytes per second in each RateWindow of StatusRequest.RateDay. Older releases omit it.
+	WindowRates []uint32 `json:"window_rates,omitempty"`
 	// Memory has the usage of each pool of requests or responses.
 	Memory []admission.PoolStatus `json:"memory,omitempty"`
 	// HandoverObstacle is why the server, as head, cannot hand over slots that it should.
