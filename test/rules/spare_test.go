@@ -49,3 +49,16 @@ func TestRegistryOutageReplacesNoRunningServer(t *testing.T) {
 		s.waitForMembers(s.a, s.b, s.c)
 	})
 }
+
+func TestSpareWithoutTheRegistryJoinsItsChain(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		spare := s.addMachine("d")
+		s.addSpares(spare)
+		s.waitUntil("d has a map", func() bool { return spare.getStatus().MapVersion > 0 })
+		spare.isRegistryUnreachable = true
+		s.c.kill()
+		s.sleep(observationDuration)
+		s.waitForMembers(s.a, s.b, spare)
+	})
+}

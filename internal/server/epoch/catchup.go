@@ -54,6 +54,8 @@ func (t *Tracker) RunRegistryPolling() {
 		hasFailed = err != nil
 		if hasFailed && t.Topology.Snapshot().Map == nil {
 			t.fetchMapFromMembers()
+		} else if hasFailed {
+			t.fetchMapAsSpare()
 		}
 		if !hadChain {
 			t.NotifySubscribers()
@@ -88,6 +90,19 @@ func (t *Tracker) fetchMapFromMembers() {
 	if err := t.Topology.FetchMapFrom(servers); err != nil {
 		t.Logger.Warn("fetching the cluster map from former members failed", "error", err)
 	}
+}
+
+// fetchMapAsSpare asks a random server for the map if this one is in no chain. It gets no
+// heartbeats, so without the registry it would not learn that a chain has taken it.
+func (t *Tracker) fetchMapAsSpare() {
+	snapshot := t.Topology.Snapshot()
+	if snapshot.Map == nil || snapshot.Chain != nil {
+		return
+	}
+	chains := snapshot.Map.Chains
+	servers := chains[t.Runtime.Uint64()%uint64(len(chains))].UsableServers()
+	server := servers[t.Runtime.Uint64()%uint64(len(servers))]
+	_ = t.Topology.FetchMapFrom([]cluster.Server{server}) // It also fails if the map is current.
 }
 
 // waitForPoll returns after RequestCatchUp, or after half to all of interval, which
