@@ -153,3 +153,23 @@ func TestNodeWithADamagedKeyIsBypassed(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedMajorityCopiesTheIntactNode(t *testing.T) {
+	t.Parallel()
+	const serverName = "damaged-server"
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
+	g.flipLastBit(0, serverName)
+	g.flipLastBit(1, serverName)
+	for index := range 2 {
+		waitForLog(t, g.formatLogPath(index), "its database")
+		client := g.openClient(index)
+		testutil.WaitUntil(t, "the node has the intact map", func() error {
+			_, err := client.ReadClusterMap(callTimeout)
+			return err
+		})
+	}
+	g.checkEntries()
+}

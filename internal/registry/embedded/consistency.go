@@ -27,8 +27,11 @@ const (
 // errOutvoted reports that the other nodes are a majority, and agree on other keys than this node has.
 var errOutvoted = errors.New("its database differs from that of a majority")
 
+// errDamaged reports that this node has damaged entries, which the leader has intact.
+var errDamaged = errors.New("its database is damaged, and that of the leader is not")
+
 // waitForDivergence compares the member's keys with those of the other nodes periodically. It returns
-// errOutvoted, or the error of ctx. Raft notices neither a damaged database, nor a majority that has
+// errOutvoted, errDamaged, or the error of ctx. Raft notices neither a damaged database, nor a majority that has
 // forgotten entries and committed others at their indexes.
 func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdServer) error {
 	defer n.hasDifferentKeys.Store(false)
@@ -39,7 +42,7 @@ func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdSer
 		}
 		startTime := time.Now()
 		err := n.compareKeys(ctx, server, peers)
-		if errors.Is(err, errOutvoted) {
+		if errors.Is(err, errOutvoted) || errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil {
 			n.Logger.Debug("the comparison with the other nodes failed", "error", err)
@@ -72,7 +75,7 @@ func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, p
 		if own.countEqual(others) < len(others) {
 			n.Logger.Warn("registry nodes have different keys; if that lasts, rebuild the registry", "start_key", string(startKey))
 			n.hasDifferentKeys.Store(true)
-			return nil
+			return n.startRepair(ctx, server, peers, own, others)
 		}
 		if len(own) < comparisonPageLength {
 			n.hasDifferentKeys.Store(false)
@@ -80,6 +83,34 @@ func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, p
 		}
 		startKey = append(slices.Clone(own[len(own)-1].Key), 0)
 	}
+}
+
+// startRepair handles damage that a snapshot has spread to a majority. own is this node's page, and others
+// are those of peers. A joining node copies the leader, so a damaged leader passes its role to an intact
+// node. The damaged nodes then get errDamaged one at a time, in the order of their names.
+func (n *node) startRepair(ctx context.Context, server *etcdserver.EtcdServer, peers peerStates, own keyPage, others []keyPage) error {
+	if own.countDamaged() == 0 {
+		return nil
+	}
+	ownID, leaderID := uint64(server.MemberID()), uint64(server.Leader())
+	mayRejoin := len(peers) > len(n.Peers)/2
+	var intactIDs []uint64
+	for index, peer := range peers {
+		if others[index].countDamaged() > 0 {
+			mayRejoin = mayRejoin && n.Name < peer.Name
+		} else if memberIndex := slices.IndexFunc(peer.committedMembers, peer.ownsMember); memberIndex >= 0 && len(others[index]) == len(own) {
+			intactIDs = append(intactIDs, peer.committedMembers[memberIndex].ID)
+		}
+	}
+	switch {
+	case leaderID == ownID && len(intactIDs) > 0:
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		return server.MoveLeader(ctx, ownID, intactIDs[0])
+	case mayRejoin && slices.Contains(intactIDs, leaderID):
+		return errDamaged
+	}
+	return nil
 }
 
 // keyPage is a sequence of consecutive keys of one node.
