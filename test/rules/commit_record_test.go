@@ -78,6 +78,33 @@ func TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten(t *testing.T) {
 	}
 }
 
+func TestR1DamagedCommitRecordIsFoundAfterALostHeader(t *testing.T) {
+	t.Parallel()
+	const logOffsetStart = 32
+	for name, damageRecord := range map[string]func(w recordedWrite, m *machine, index int){
+		"every copy has the same flipped bit": func(w recordedWrite, m *machine, _ int) { w.flipBit(m, w.recordStart+logOffsetStart) },
+		"each copy has other damage":          func(w recordedWrite, m *machine, index int) { w.flipTwoBits(m, w.recordStart+index*logOffsetStart/2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				w := s.crashAfterWriteReceipt()
+				for index, m := range s.machines {
+					damageRecord(w, m, index)
+					w.replaceSector(m, w.findBatchStart(m), make([]byte, sectorBytes))
+				}
+				s.startMembers(s.machines...)
+				for range 2 {
+					s.waitForFinalSeals()
+					s.sendRead(w.locateBlock(1)).expectError(protocol.DataLost)
+					s.sendWrite(s.newWrite(record.KindWrite, w.receipt.File, w.receipt.Offset, "other bytes")).expectError(protocol.DataLost)
+					s.appendBlob("later")
+					s.restartAll()
+				}
+			})
+		})
+	}
+}
+
 // blockSyncsAfterNext lets m sync one more batch of its open segment.
 func (m *machine) blockSyncsAfterNext() {
 	m.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {

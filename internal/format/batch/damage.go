@@ -46,14 +46,31 @@ func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 			metadata.expected = header.checksum
 		}
 	}
-	for _, source := range copies {
-		for next := Alignment; next < min(length, len(source)); next += Alignment {
-			if _, err := PeekLength(source[next:], log, offset+uint64(next)); err == nil {
-				length = next
-			}
+	for next := Alignment; next < length; next += Alignment {
+		if hasHeaderAt(copies, next, log, offset+uint64(next)) {
+			length = next
 		}
 	}
 	return Damage{Length: length, invalid: []region{metadata}, position: codec.AppendUint64(record.AppendLog(nil, log), offset)}
+}
+
+// hasHeaderAt reports whether copies have the header for offset of log at index start: as it is in
+// one of them, or in metadata that a merge or the correction of one bit makes valid.
+func hasHeaderAt(copies [][]byte, start int, log cluster.EpochID, offset uint64) bool {
+	var suffixes [][]byte
+	for _, source := range copies {
+		suffix := source[min(start, len(source)):]
+		suffixes = append(suffixes, suffix)
+		if !slices.Contains(listCandidateOffsets(suffix, log), offset) {
+			continue
+		}
+		if _, err := PeekLength(suffix, log, offset); err == nil || correctMetadata(bytes.Clone(suffix), log, offset) {
+			return true
+		}
+	}
+	_, storage, err := mergeMetadata(suffixes, log, offset)
+	storage.Release()
+	return err == nil
 }
 
 // CorrectFlippedBits modifies copies of the batch at offset of log, so that they supply its metadata and
@@ -153,9 +170,10 @@ func (b *Batch) ListTornRanges() (torn rangeset.Set) {
 	return torn.Add(rangeset.Range{Start: offset, End: b.Range().End})
 }
 
-// IsMisplacedHeader reports whether block, which is at offset of log, starts like a batch of any other position.
+// IsMisplacedHeader reports whether block, which is at offset of log, starts like a batch of any other position,
+// or would after CorrectFlippedBits.
 func IsMisplacedHeader(block []byte, log cluster.EpochID, offset uint64) bool {
-	if !bytes.HasPrefix(block, []byte(magicAndVersion)) {
+	if len(block) < HeaderBytes || countWrongMagicBits(block) > 1 {
 		return false
 	}
 	_, err := decodeFixedHeader(block, log, offset)

@@ -33,3 +33,34 @@ func TestOnlyAHeaderOfThePositionCanBeCorrupt(t *testing.T) {
 		}
 	}
 }
+
+// encodeEmptyBatch returns a commit record for the block at blockIndex after sampleHeader.Offset.
+func encodeEmptyBatch(blockIndex int) []byte {
+	header := sampleHeader
+	header.Offset += uint64(blockIndex) * Alignment
+	b, _ := Build(header, nil)
+	return b.Bytes
+}
+
+func TestDamageEndsAtAHeaderWithAFlippedBit(t *testing.T) {
+	for bit := range 8 * HeaderBytes {
+		damaged := append(make([]byte, Alignment), encodeEmptyBatch(1)...)
+		damaged[Alignment+bit/8] ^= 1 << (bit % 8)
+		if actual := LocateDamage([][]byte{damaged}, sampleHeader.Log, sampleHeader.Offset).Length; actual != Alignment {
+			t.Fatalf("bit=%d: length = %d, expected %d", bit, actual, Alignment)
+		}
+	}
+}
+
+func TestDamageDoesNotEndAtAnImitationWithAFlippedBit(t *testing.T) {
+	for bit := range 8 * HeaderBytes {
+		b := &Batch{Header: sampleHeader, Bytes: append(make([]byte, Alignment), encodeEmptyBatch(1)...)}
+		b.Bytes[Alignment+bit/8] ^= 1 << (bit % 8)
+		if actual := LocateDamage([][]byte{b.Bytes}, b.Log, b.FindSafeOffset()).Length; actual != len(b.Bytes) {
+			t.Fatalf("bit=%d: length = %d, expected %d", bit, actual, len(b.Bytes))
+		}
+		if !IsMisplacedHeader(b.Bytes[Alignment:], b.Log, b.Offset+3<<40) {
+			t.Fatalf("bit=%d: IsMisplacedHeader = false, expected true", bit)
+		}
+	}
+}

@@ -1,27 +1,52 @@
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
 
-// offsetStart is the offset of the log offset in a header.
-const offsetStart = 32
+	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+)
 
-// FindSafeOffset returns the lowest aligned log offset, from b.Offset on, at which no block of b
-// after the first passes PeekLength. A scan resumes at such a block after a damaged header,
-// so it would take a client's bytes for a batch.
+// countWrongMagicBits compares the start of block, which has at least HeaderBytes, with magicAndVersion.
+func countWrongMagicBits(block []byte) int {
+	return bits.OnesCount64(binary.LittleEndian.Uint64(block) ^ binary.LittleEndian.Uint64([]byte(magicAndVersion)))
+}
+
+// listCandidateOffsets returns the offsets of log whose header has the magic, log and offset of block, apart from
+// at most one bit. It ignores the checksum, which can cover sectors that a torn write would replace with zeros.
+func listCandidateOffsets(block []byte, log cluster.EpochID) []uint64 {
+	if len(block) < HeaderBytes || countWrongMagicBits(block) > 1 {
+		return nil
+	}
+	decoder := codec.NewDecoder(block[checksumStart:HeaderBytes])
+	namedLog := record.ReadLog(decoder)
+	namedOffset := decoder.ReadUint64()
+	wrongBitCount := countWrongMagicBits(block) + bits.OnesCount64(namedLog.Number^log.Number) + bits.OnesCount64(namedLog.Checksum^log.Checksum)
+	if wrongBitCount > 1 {
+		return nil
+	}
+	offsets := []uint64{namedOffset}
+	if wrongBitCount == 0 {
+		for bit := range 64 {
+			offsets = append(offsets, namedOffset^1<<bit)
+		}
+	}
+	return offsets
+}
+
+// FindSafeOffset returns the lowest aligned log offset, from b.Offset on, at which no block of b after
+// the first is at one of its listCandidateOffsets. A scan or a merge can resume at such a block after a
+// damaged header, so it would take a client's bytes for a batch.
 //
-// Those blocks do not depend on the offset of b, and each excludes at most one offset. The
-// result therefore exceeds b.Offset by less than the length of b.
+// Those blocks do not depend on the offset of b, and each excludes about log2(n) of n consecutive
+// offsets. The result therefore exceeds b.Offset by at most about 17 times the length of b.
 func (b *Batch) FindSafeOffset() uint64 {
 	isExcluded := map[uint64]bool{}
 	for start := Alignment; start < len(b.Bytes); start += Alignment {
-		block := b.Bytes[start:]
-		// Most blocks end here, without the cost of an error.
-		if string(block[:len(magicAndVersion)]) != magicAndVersion {
-			continue
-		}
-		namedOffset := binary.LittleEndian.Uint64(block[offsetStart:])
-		if _, err := PeekLength(block, b.Log, namedOffset); err == nil {
-			isExcluded[namedOffset-uint64(start)] = true
+		for _, candidate := range listCandidateOffsets(b.Bytes[start:], b.Log) {
+			isExcluded[candidate-uint64(start)] = true
 		}
 	}
 	offset := b.Offset

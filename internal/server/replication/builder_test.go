@@ -47,7 +47,8 @@ func TestNoPayloadBlockIsABatchOfItsPosition(t *testing.T) {
 		{"no imitation", nil, 0},
 		{"imitation for a later offset", []int{1}, 0},
 		{"one imitation", []int{0}, 1},
-		{"imitations for the next offsets too", []int{2, 0, 4, 1, 0}, 3},
+		{"imitation with one wrong bit in its offset", []int{2}, 3},
+		{"imitations for the next offsets too", []int{2, 0, 4, 1, 0}, 5},
 		{"every block", []int{0, 1, 2, 3, 4, 5, 6}, 7},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
