@@ -68,7 +68,7 @@ func (c *Client) StageObject(ctx context.Context, name string, r io.Reader, chec
 	if u.isExhausted {
 		return nil
 	}
-	if _, err := c.OpenObject(ctx, name); !errors.Is(err, ErrNotFound) {
+	if _, err := u.openExisting(ctx); !errors.Is(err, ErrNotFound) {
 		return err
 	}
 	return u.appendContent(ctx, func(manifest.BlobPointer) error { return nil })

@@ -77,11 +77,15 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	defer checks.close()
 	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) {
 		b.addBlobChain(pointer.File.Chain)
-		return b.existing.loadIndexToCompare(ctx, pointer)
+		read := func() ([]byte, error) { return b.existing.loadIndexToCompare(ctx, pointer) }
+		if b.isReadOnly {
+			return read()
+		}
+		return readWithCorrection(read, func() error { return b.correctIndex(ctx, pointer) })
 	}
 	err := b.existing.walkBlobs(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
 		b.addBlobChain(pointer.File.Chain)
-		blob := recheckedBlob{stored: protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}}
+		blob := recheckedBlob{stored: b.locateBlob(pointer)}
 		if b.hasSource && !b.existing.SHA256.IsZero() && pointer.Length > uint64(b.bufferBytes/2) {
 			// The blob exceeds the buffer, so its bytes are held only to restore it.
 			err := b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
@@ -104,6 +108,18 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 		return err
 	}
 	return checks.drain()
+}
+
+func (b *blobRecheck) locateBlob(pointer manifest.BlobPointer) protocol.Receipt {
+	return protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}
+}
+
+// correctIndex restores an index blob with one damaged byte.
+func (b *blobRecheck) correctIndex(ctx context.Context, pointer manifest.BlobPointer) error {
+	correction := newBlobComparison(b.locateBlob(pointer), nil)
+	correction.Target = protocol.CompareCorrectedBlob
+	_, err := b.client.startOperation(ctx).callChain(pointer.File.Chain, correction)
+	return err
 }
 
 // readSourcePart returns the source's bytes for pointer, or errOtherContent if they evidently differ.

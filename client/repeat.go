@@ -13,6 +13,28 @@ import (
 
 var errOtherContent = errors.New("the object has other content")
 
+// openExisting is OpenObject that restores a manifest with one damaged byte. A manifest names the
+// blobs of the first upload, so the source cannot supply it.
+func (u *upload) openExisting(ctx context.Context) (*ObjectReader, error) {
+	return readWithCorrection(func() (*ObjectReader, error) { return u.client.OpenObject(ctx, u.name) }, func() error {
+		r := &compareRequest{}
+		r.Target = protocol.CompareCorrectedManifest
+		r.Name = u.name
+		_, _, err := u.client.startOperation(ctx).callSlot(cluster.ComputeSlot([]byte(u.name)), r)
+		return err
+	})
+}
+
+// readWithCorrection repeats a read that failed with ErrDataLost if correct succeeds. Otherwise the
+// loss stands, as with a head of an older version.
+func readWithCorrection[Result any](read func() (Result, error), correct func() error) (Result, error) {
+	result, err := read()
+	if errors.Is(err, ErrDataLost) && correct() == nil {
+		return read()
+	}
+	return result, err
+}
+
 // confirmTaken ends an upload whose manifest was refused because the name is taken.
 func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 	existing, err := u.client.OpenObject(ctx, u.name)
@@ -27,6 +49,9 @@ func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 		case errors.Is(comparison, errOtherContent):
 			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
 		}
+	}
+	if errors.Is(err, ErrDataLost) {
+		existing, err = u.openExisting(ctx)
 	}
 	if err != nil {
 		return Object{}, err

@@ -58,7 +58,7 @@ func (c *Client) PutObject(ctx context.Context, name string, r io.Reader, option
 			return object, err
 		}
 	}
-	switch existing, err := c.OpenObject(ctx, name); {
+	switch existing, err := u.openExisting(ctx); {
 	case err == nil && u.requiresNew:
 		return Object{}, u.newExistsError()
 	case err == nil:

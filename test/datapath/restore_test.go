@@ -2,16 +2,19 @@ package datapath
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
@@ -101,6 +104,44 @@ func TestRepeatedPutRestoresAnObjectWithMetadata(t *testing.T) {
 		checkError(t, name+": get before the restoration", err, client.ErrDataLost)
 
 		testutil.RequireNoError(t, putObject(name, content))
+		if actual, err := f.readObject(t, name); err != nil || !bytes.Equal(actual, content) {
+			t.Errorf("%s: get after a successful put = %d bytes, %v; expected the content", name, len(actual), err)
+		}
+	}
+}
+
+func TestRepeatedPutRestoresOneByteOfAManifestOrAnIndexBlob(t *testing.T) {
+	f := newDamageFixture(t)
+	// The pointers of partCount parts do not fit into a manifest.
+	const partCount = 70
+	for _, testCase := range []struct {
+		name         string
+		damagesIndex bool
+		damagedBytes int
+	}{{"manifest-1", false, 1}, {"index-1", true, 1}, {"manifest-2", false, 2}, {"index-2", true, 2}} {
+		name, partContent := testCase.name, generateData(300, 2000)
+		content, note := bytes.Repeat(partContent, partCount), name+" has metadata that is longer than the pattern of a search"
+		part, err := f.store.PutPart(t.Context(), name, bytes.NewReader(partContent))
+		testutil.RequireNoError(t, err)
+		describe := func() client.Attributes { return client.Attributes{Metadata: map[string]string{"note": note}} }
+		_, err = f.store.ComposeObject(t.Context(), name, slices.Repeat([]client.Part{part}, partCount), checksum.Compute(content), sha256.Sum256(content), client.WithAttributes(describe))
+		testutil.RequireNoError(t, err)
+		pattern := []byte(note)
+		if testCase.damagesIndex {
+			node, err := part.MarshalBinary()
+			testutil.RequireNoError(t, err)
+			pattern = slices.Concat([]byte{node[0], partCount}, node[2:], node[2:])
+		}
+		f.damageEveryCopy(t, pattern, 0, testCase.damagedBytes)
+		_, err = f.store.CompareObject(t.Context(), name, bytes.NewReader(content))
+		checkError(t, name+": comparison before the restoration", err, client.ErrDataLost)
+
+		_, err = f.store.PutObject(t.Context(), name, bytes.NewReader(content))
+		if testCase.damagedBytes > 1 {
+			checkError(t, name+": put", err, client.ErrDataLost)
+			continue
+		}
+		testutil.RequireNoError(t, err)
 		if actual, err := f.readObject(t, name); err != nil || !bytes.Equal(actual, content) {
 			t.Errorf("%s: get after a successful put = %d bytes, %v; expected the content", name, len(actual), err)
 		}

@@ -94,13 +94,14 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		requests = append(requests, frameRequest{protocol.TypeIndex, classDescribe, encodeJSON(stored), isOutsideScope})
 		for compareClass, comparisons := range map[class][]protocol.CompareRequest{
 			classWrite: {{Name: file, Length: 1}, {Target: protocol.CompareReadability, Name: file, Length: 1}, {Target: protocol.CompareInline, Name: prefix + "/object", Length: 1},
-				{Target: protocol.CompareOutcome, Name: prefix + "/object/.object-blobs", Length: 1}},
+				{Target: protocol.CompareOutcome, Name: prefix + "/object/.object-blobs", Length: 1},
+				{Target: protocol.CompareCorrectedBlob, Name: file, Length: 1}, {Target: protocol.CompareCorrectedManifest, Name: prefix + "/object"}},
 			classAdmin: {{Name: file, Length: 1, IsDigestVerified: true}},
 		} {
 			for _, compare := range comparisons {
 				compare.Epoch = epoch
 				body := compare.Append(nil)
-				if compare.Target != protocol.CompareReadability && compare.Target != protocol.CompareOutcome {
+				if compare.Target.HasPayload() {
 					body = append(body, 0)
 				}
 				requests = append(requests, frameRequest{protocol.TypeCompare, compareClass, body, isOutsideScope})

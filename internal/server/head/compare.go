@@ -39,6 +39,10 @@ func (h *Head) Compare(origin lookup.Request, request *protocol.CompareRequest, 
 	switch request.Target {
 	case protocol.CompareInline:
 		entry, err = h.compareInline(origin, view, request.Name, payload)
+	case protocol.CompareCorrectedManifest:
+		if entry, err = h.findExistingObject(view, request.Name); err == nil {
+			missingCount, err = h.correctPayload(origin, view, entry)
+		}
 	case protocol.CompareOutcome:
 		entry, missingCount, err = h.findOutcome(origin, view, request)
 	default:
@@ -90,6 +94,9 @@ func (h *Head) compareBlob(origin lookup.Request, view *epoch.View, request *pro
 		return nil, 0, err
 	case request.Target == protocol.CompareReadability:
 		return blob, 0, h.Finder.CheckPayload(origin, blob)
+	case request.Target == protocol.CompareCorrectedBlob:
+		missingCount, err = h.correctPayload(origin, view, blob)
+		return blob, missingCount, err
 	case !mayRead && !isRepeatable(blob, request.Key):
 		return nil, 0, protocol.Errorf(protocol.PermissionDenied, "only a token that may read can compare the blob of %d bytes at offset %d of %q", blob.Length, blob.Offset, blob.Name)
 	}
@@ -108,13 +115,33 @@ func isRepeatable(blob *record.Entry, key record.Digest) bool {
 	return manifest.IsBlobPrefix(prefix) || blob.Length >= record.BlockBytes
 }
 
-func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name string, content []byte) (*record.Entry, error) {
+// correctPayload restores entry, whose bytes no caller can repeat, from its damaged copies alone.
+// The result needs the same proof as the bytes of a caller.
+func (h *Head) correctPayload(origin lookup.Request, view *epoch.View, entry *record.Entry) (missingCount int, err error) {
+	reservation, err := origin.ReserveMemory(int(entry.PayloadBytes()))
+	if err != nil {
+		return 0, err
+	}
+	defer reservation.Release()
+	payload, err := h.Finder.CompletePayload(origin, entry, nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	return h.confirmStored(origin, view, entry, payload, false)
+}
+
+func (h *Head) findExistingObject(view *epoch.View, name string) (*record.Entry, error) {
 	object, err := h.findObject(view, name)
+	if object == nil && err == nil {
+		return nil, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	}
+	return object, err
+}
+
+func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name string, content []byte) (*record.Entry, error) {
+	object, err := h.findExistingObject(view, name)
 	if err != nil {
 		return nil, err
-	}
-	if object == nil {
-		return nil, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
 	}
 	summary, err := manifest.DecodeSummary(object.Attributes)
 	if err != nil {

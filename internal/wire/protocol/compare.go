@@ -22,7 +22,15 @@ const (
 	// CompareOutcome has no payload. It returns the readable blob with Length and Checksum that
 	// the append Request has stored under the prefix Name, or else NotFound. Offset is ignored.
 	CompareOutcome
+	// CompareCorrectedBlob has no payload. It is CompareReadability that first restores the
+	// lost blocks, if a copy of each has only one damaged byte.
+	CompareCorrectedBlob
+	// CompareCorrectedManifest is CompareCorrectedBlob for the manifest of the object Name. Offset and Length are ignored.
+	CompareCorrectedManifest
 )
+
+// HasPayload reports whether Length bytes follow a request for t.
+func (t CompareTarget) HasPayload() bool { return t == CompareBlob || t == CompareInline }
 
 // CompareRequest asks the head whether it stores the payload, which follows the request in
 // the frame, and to restore lost blocks from it. Written means that it stores other bytes,
@@ -48,7 +56,7 @@ type CompareRequest struct {
 
 // NamesFile reports whether Name is a file, instead of an object or a prefix.
 func (r *CompareRequest) NamesFile() bool {
-	return r.Target == CompareBlob || r.Target == CompareReadability
+	return r.Target == CompareBlob || r.Target == CompareReadability || r.Target == CompareCorrectedBlob
 }
 
 // Append appends the binary form of r, without the payload, to data.
@@ -77,14 +85,14 @@ func (r *CompareRequest) Decode(body []byte) (payload []byte, err error) {
 		copy(r.Request.Writer[:], decoder.ReadBytes(uint64(len(r.Request.Writer))))
 		r.Request.Sequence = decoder.ReadVarint()
 		r.Checksum = checksum.Sum(decoder.ReadUint64())
-	} else if r.Target != CompareReadability {
+	} else if r.Target.HasPayload() {
 		payload = decoder.ReadBytes(r.Length)
 	}
 	if err := finishDecoding(decoder, "compare request"); err != nil {
 		return nil, err
 	}
 	switch {
-	case r.Target > CompareOutcome:
+	case r.Target > CompareCorrectedManifest:
 		return nil, Errorf(InvalidArgument, "compare target %d is unknown", r.Target)
 	case !r.NamesFile():
 		return payload, ValidateName(r.Name)

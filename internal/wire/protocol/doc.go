@@ -53,7 +53,7 @@
 //	compare        epoch, CompareTarget (1), flags (1: bit 0 digest is verified), key (16),
 //	               name (string), offset and length (varints), payload; the reply is a receipt
 //	               with checksum 0, or written for other bytes. For CompareOutcome, the payload is
-//	               replaced by writer (16), sequence (varint), checksum (8)
+//	               replaced by writer (16), sequence (varint), checksum (8). See also HasPayload
 //	patch          epoch, start and end of the batch and position in the log (varints), bytes
 //	list reply     per entry: record, the head's time in Unix nanoseconds (8)
 //	confirm        epoch; the reply is one byte: superseded, not sealed or serving
