@@ -14,13 +14,21 @@ import (
 // this server alone, so a waiver covers only the blocks that were confirmed to be invalid in every server's copy.
 
 // ListUnconfirmedPacks returns the Damaged packs of log that overlap ranges and need ConfirmLostBlocks. It does no I/O.
-func (s *Store) ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) (packs []pack.ID) {
+func (s *Store) ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID {
+	return s.selectDamagedPacks(log, ranges, func(e *extent) bool { return len(e.lostBlocks) == 0 || e.hasNewDamage })
+}
+
+// ListDamagedPacks is ListUnconfirmedPacks that includes the confirmed ones.
+func (s *Store) ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID {
+	return s.selectDamagedPacks(log, ranges, func(*extent) bool { return true })
+}
+
+func (s *Store) selectDamagedPacks(log cluster.EpochID, ranges rangeset.Set, isSelected func(*extent) bool) (packs []pack.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, r := range ranges {
 		for _, e := range s.logs[log].listExtentsIn(r) {
-			isUnconfirmed := len(e.lostBlocks) == 0 || e.hasNewDamage
-			if e.isPack && isUnconfirmed && len(e.damaged) > 0 && !e.needsRestoredIndex && e.segment.Disk.IsUsable() {
+			if e.isPack && isSelected(e) && len(e.damaged) > 0 && !e.needsRestoredIndex && e.segment.Disk.IsUsable() {
 				packs = append(packs, e.segment.PackID())
 			}
 		}
@@ -31,6 +39,17 @@ func (s *Store) ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) (
 // ConfirmLostBlocks repairs the pack id in place. If isExhaustive then reports that fetch has yielded
 // the copy of every other server each time, it durably records the blocks that stay invalid as lost.
 func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func() bool) error {
+	return s.overwritePackByID(id, func(o *packOverwriter) error {
+		err := o.repairDamage(fetch)
+		if len(o.invalidBlocks) == 0 || !isExhaustive() {
+			return err
+		}
+		return o.recordLostBlocks()
+	})
+}
+
+// overwritePackByID is overwritePack that excludes transfers of the pack id. It does nothing if the pack is intact.
+func (s *Store) overwritePackByID(id pack.ID, repair func(*packOverwriter) error) error {
 	incoming := s.beginIncoming(id)
 	if incoming == nil {
 		return nil
@@ -40,15 +59,7 @@ func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func
 		s.endIncoming(incoming)
 		return errExtentsChanged
 	}
-	return s.runIncoming(incoming, view.Segment, func() error {
-		return s.overwritePack(view.extent, func(o *packOverwriter) error {
-			err := o.repairDamage(fetch)
-			if len(o.invalidBlocks) == 0 || !isExhaustive() {
-				return err
-			}
-			return o.recordLostBlocks()
-		})
-	})
+	return s.runIncoming(incoming, view.Segment, func() error { return s.overwritePack(view.extent, repair) })
 }
 
 // recordLostBlocks follows repairDamage, which has given the catalog the rows that the valid blocks yield.

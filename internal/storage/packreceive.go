@@ -158,7 +158,8 @@ func (s *Store) runIncoming(incoming *incomingPack, file segment.Segment, work f
 
 // fetchValidBlocks returns a range of a pack's file, with each block from the first peer whose copy is
 // valid. A block's checksum covers the log, the pack's range and its own offset. A block that is invalid in every
-// copy has the first bytes that are not all zeros, since records in it have their own checksums. The caller releases data.
+// copy is a substitute header, or has the first bytes that are not all zeros, since records in it have their own checksums.
+// The caller releases data.
 func fetchValidBlocks(id pack.ID, blocks rangeset.Range, fetch FetchPack) (data *buffer.Buffer, invalid rangeset.Set) {
 	invalid = rangeset.Set{blocks}
 	for copied := range fetch(blocks) {
@@ -173,7 +174,7 @@ func fetchValidBlocks(id pack.ID, blocks rangeset.Range, fetch FetchPack) (data 
 				for offset := r.Start; offset < r.End; offset += pack.BlockBytes {
 					current := data.Bytes[offset-blocks.Start:][:pack.BlockBytes]
 					candidate := copied.Bytes[offset-blocks.Start:][:pack.BlockBytes]
-					if len(id.FindInvalidBlocks(candidate, offset)) == 0 || bytes.Count(current, []byte{0}) == pack.BlockBytes {
+					if len(id.FindInvalidBlocks(candidate, offset)) == 0 || id.IsSubstituteHeader(candidate, offset) || bytes.Count(current, []byte{0}) == pack.BlockBytes {
 						copy(current, candidate)
 					}
 				}

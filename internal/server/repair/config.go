@@ -47,6 +47,8 @@ type PackStore interface {
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
 	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error
 	ConfirmLostBlocks(id pack.ID, fetch storage.FetchPack, isExhaustive func() bool) error
 	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
 }

@@ -249,6 +249,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
 	}
 	a.unpackPacks(a.listExamined(result.examined), mode)
+	a.substituteLostRows()
 	a.confirmPacks(a.listExamined(result.examined))
 	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
 	if a.err == nil {
@@ -269,6 +270,27 @@ func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
 	}
 }
 
+// substituteLostRows precedes this server's report that it has examined the ranges. A peer whose
+// catalog lacks the rows therefore finds the substitutes before it applies a waiver.
+func (a *salvageAttempt) substituteLostRows() {
+	for _, id := range a.Store.ListDamagedPacks(a.log, a.declared) {
+		fetcher := a.newPackFetcher(id)
+		if err := a.Store.SubstituteLostRows(id, fetcher.fetchCopies); err != nil || fetcher.hasFailed.Load() {
+			a.Logger.Warn("storing the catalog's rows in a damaged pack failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+			a.hasFailedPack = true
+		}
+	}
+}
+
+// newPackFetcher asks the peers that may have the pack id.
+func (a *salvageAttempt) newPackFetcher(id pack.ID) *packFetcher {
+	sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
+		report := a.reports[peer.Name]
+		return !report.isUnknown && !slices.ContainsFunc(report.listOffered(), id.Overlaps)
+	})
+	return &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
+}
+
 // confirmPacks has the blocks recorded that no server can supply, for the packs whose declared ranges are in examined.
 // A peer cannot stand for an absent one here, since its own copy may have been damaged after its salvage.
 func (a *salvageAttempt) confirmPacks(examined rangeset.Set) {
@@ -276,11 +298,7 @@ func (a *salvageAttempt) confirmPacks(examined rangeset.Set) {
 		if len(a.declared.Intersect(rangeset.Set{id.Range}).Subtract(examined)) > 0 {
 			continue
 		}
-		sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
-			report := a.reports[peer.Name]
-			return !report.isUnknown && !slices.ContainsFunc(report.listOffered(), id.Overlaps)
-		})
-		fetcher := &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
+		fetcher := a.newPackFetcher(id)
 		isExhaustive := func() bool { return !fetcher.hasFailed.Load() && !a.Runtime.IsStopped() }
 		if err := a.Store.ConfirmLostBlocks(id, fetcher.fetchCopies, isExhaustive); err != nil {
 			a.Logger.Warn("comparing a damaged pack with every peer's copy failed", "epoch", id.Log.Number, "range", id.Range, "error", err)

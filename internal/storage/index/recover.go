@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -29,8 +30,7 @@ func (s *Summary) FindRows(encoded []byte) iter.Seq[FoundRow] {
 			decoder := codec.NewDecoder(encoded[start:])
 			key, value := decoder.ReadBytes(decoder.ReadVarint()), decoder.ReadBytes(decoder.ReadVarint())
 			run, err := decodeDescriptor(value)
-			isOfPack := err == nil && run.Log == s.Log && run.ExtentStart == s.Range.Start && run.PackEnd == s.Range.End
-			if !isOfPack || !bytes.HasSuffix(key, appendRunID(nil, &run)) {
+			if err != nil || !run.isOfPack(s.Log, s.Range) || !bytes.HasSuffix(key, appendRunID(nil, &run)) {
 				continue
 			}
 			end := len(encoded) - len(decoder.Remaining())
@@ -41,6 +41,39 @@ func (s *Summary) FindRows(encoded []byte) iter.Seq[FoundRow] {
 		}
 	}
 }
+
+// PackRows is what a catalog has of one pack, without the rows of requests, which differ between servers.
+type PackRows struct {
+	// Encoded has the rows in the order of their keys.
+	Encoded [][]byte
+	// RunsEnd is the position after the last run and its payloads.
+	RunsEnd uint64
+}
+
+// CollectPackRows scans the catalog for the rows of the pack of packRange of log.
+func CollectPackRows(rows Iterator, log cluster.EpochID, packRange rangeset.Range) (found PackRows, err error) {
+	for isValid := rows.SeekGE([]byte{byte(tableChunks)}); isValid && table(rows.Key()[0]) < tableSequences; isValid = rows.Next() {
+		run, err := decodeDescriptor(rows.Value())
+		if err != nil {
+			return PackRows{}, err
+		}
+		if !run.isOfPack(log, packRange) {
+			continue
+		}
+		found.Encoded = append(found.Encoded, appendEncodedRow(nil, rows.Key(), rows.Value()))
+		found.RunsEnd = max(found.RunsEnd, run.Offset+run.Length)
+		if table(rows.Key()[0]).hasPayloads() {
+			found.RunsEnd = max(found.RunsEnd, run.LocatePayload(run.Range.End))
+		}
+	}
+	return found, rows.Error()
+}
+
+func (r *Run) isOfPack(log cluster.EpochID, packRange rangeset.Range) bool {
+	return r.Log == log && r.ExtentStart == packRange.Start && r.PackEnd == packRange.End
+}
+
+func (t table) hasPayloads() bool { return t == tableChunks || t == tableObjects }
 
 // AddRow adds an encoded row.
 func (s *Summary) AddRow(row []byte) { s.rows = append(s.rows, row...) }
@@ -125,7 +158,7 @@ func (s *Summary) ListRuns(logRange rangeset.Range) (runs []NamedRun, err error)
 			indexes[run.Offset] = len(runs)
 			runs = append(runs, NamedRun{Run: run})
 		}
-		if number := table(key[0]); number == tableChunks || number == tableObjects {
+		if number := table(key[0]); number.hasPayloads() {
 			name, _, _ := bytes.Cut(key[1:], []byte{0})
 			runs[indexes[run.Offset]] = NamedRun{run, string(name), number == tableObjects}
 		}

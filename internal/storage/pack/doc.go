@@ -29,6 +29,15 @@
 // The payloads of a run are contiguous and the blocks verify themselves. A catalog row therefore
 // suffices to read any range of a file with one request to the disk.
 //
+// # Substitutes
+//
+// After a declared loss, a substitute can take the place of an invalid block of the summary or the header. Its
+// checksum is the block's, extended by "CSSB", version 1 (4) and the summary's position (8), which is 0 for the
+// header. It therefore stays invalid for everything but the recovery of rows, and a valid copy replaces it.
+//
+// Substitutes for the summary have the catalog's rows at their original positions, and zeros for the rows of
+// requests. A substitute header locates a directory of zeros and such a summary after the file's former end.
+//
 // # Boundaries
 //
 // A pack ends after the first batch that reaches a multiple of the window size, or that makes

@@ -20,6 +20,8 @@ type Header struct {
 	Watermark uint64
 
 	tableStart, directoryStart, summaryStart, contentEnd uint64
+	// isSubstitute means that the pack has no directory, and that only tableStart is an original position.
+	isSubstitute bool
 }
 
 // FileBytes returns the size of the pack's file.

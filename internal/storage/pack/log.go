@@ -27,6 +27,9 @@ func (r Reader) readTable(header Header, logRange rangeset.Range) (batches []tab
 }
 
 func (r Reader) decodeTable(header Header, logRange rangeset.Range, readRange func(rangeset.Range) ([]byte, error)) (batches []tableBatch, err error) {
+	if header.isSubstitute {
+		return nil, r.ID.newCorruptError("the header and the directory are lost")
+	}
 	firstNumber := (logRange.Start - r.ID.Start) / directoryStrideBytes
 	lastNumber := (logRange.End-1-r.ID.Start)/directoryStrideBytes + 1
 	directory, err := readRange(rangeset.Range{

@@ -12,8 +12,8 @@ import (
 // maxRecoveredBytes bounds the search for the directory from the end of the file. It exceeds the summary of a full pack.
 const maxRecoveredBytes = 4 * MaxIndexBytes
 
-// RecoverHeader is ReadHeader that derives a damaged header from the valid blocks at the end of the file.
-// Its success therefore does not show that the first block is valid.
+// RecoverHeader is ReadHeader that derives a damaged header from the valid blocks at the end of the file,
+// or else reads its substitute. Its success therefore does not show that the first block is valid.
 func (r Reader) RecoverHeader() (Header, error) {
 	header, headerErr := r.ReadHeader()
 	if !errors.Is(headerErr, ErrCorrupt) {
@@ -41,7 +41,7 @@ func (r Reader) RecoverHeader() (Header, error) {
 			break
 		}
 	}
-	return Header{}, headerErr
+	return r.readSubstituteHeader(headerErr)
 }
 
 // LocateEnd returns the blocks that RecoverHeader may read. Those of a truncated or zeroed end follow them.

@@ -64,7 +64,7 @@ type summaryRecovery struct {
 	Reader
 	header  Header
 	summary *index.Summary
-	// listedRuns has what the remains of the summary say about a position, and validRows the rows in valid blocks.
+	// listedRuns has what the remains of the summary say about a position, and validRows the rows in valid blocks and substitutes.
 	listedRuns map[uint64][]index.Run
 	validRows  map[uint64][][]byte
 	// tableRuns has the positions of the index of each run that the remains of the batch table name.
@@ -85,10 +85,12 @@ func (r Reader) readWithDamage(positions rangeset.Range) (content []byte, invali
 
 func (s *summaryRecovery) findRows() error {
 	start := s.header.summaryStart
-	content, invalid, err := s.readWithDamage(rangeset.Range{Start: start, End: s.header.contentEnd})
+	stored, err := s.readSummaryBlocks(s.header)
 	if err != nil {
 		return err
 	}
+	stored.blocks.Release()
+	content, invalid := stored.content, stored.lost
 	s.listedRuns, s.validRows = map[uint64][]index.Run{}, map[uint64][][]byte{}
 	s.listedPositions = []uint64{s.header.tableStart}
 	for row := range s.summary.FindRows(content) {
@@ -114,7 +116,7 @@ func (s *summaryRecovery) findTableRuns() error {
 	content, err := s.readValidPrefix(rangeset.Range{Start: s.header.tableStart, End: s.header.directoryStart})
 	s.tableRuns = map[uint64]rangeset.Range{}
 	decoder := codec.NewDecoder(content)
-	for offset := s.ID.Start; len(decoder.Remaining()) > 0; {
+	for offset := s.ID.Start; offset < s.ID.End && len(decoder.Remaining()) > 0; {
 		entry := readTableBatch(decoder, s.ID.Log, offset)
 		if decoder.Err() != nil || slices.ContainsFunc(entry.records, s.header.isOutsideRuns) {
 			break

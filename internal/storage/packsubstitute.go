@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/storage/segment"
+)
+
+// SubstituteLostRows gives the pack id substitutes for the lost blocks of its header and its summary. The catalogs
+// then have the last copies of those rows, so a rebuild or a replacement could otherwise drop intact records.
+// If this catalog lacks some rows, the substitutes come from fetch.
+func (s *Store) SubstituteLostRows(id pack.ID, fetch FetchPack) error {
+	return s.overwritePackByID(id, func(o *packOverwriter) error {
+		header, err := o.reader.RecoverHeader()
+		hasHeader := err == nil
+		var lost rangeset.Set
+		if hasHeader {
+			lost, err = o.reader.ListLostSummaryBlocks(header)
+		}
+		if ignoreCorruption(err) != nil || hasHeader && len(lost) == 0 {
+			return err
+		}
+		if s.waitUntil(0, func() bool { return o.view.extent.isPartial }) {
+			return o.copySubstitutes(header, lost, fetch)
+		}
+		return o.writeSubstitutes()
+	})
+}
+
+func (o *packOverwriter) writeSubstitutes() error {
+	view := o.view.Slice
+	view.Requester.Class = diskqueue.Repair
+	// A rebuild then scans the batches, and a block that keeps its checksum can still be repaired by a patch.
+	if hasAllMetadata(view) {
+		return nil
+	}
+	rows, err := o.store.collectPackRows(o.reader.ID)
+	if err != nil {
+		return err
+	}
+	fileBytes, err := o.file.Size()
+	if err != nil {
+		return err
+	}
+	return o.reader.WriteSubstitutes(rows, uint64(fileBytes), o.writeAndSyncBlocks)
+}
+
+// collectPackRows scans the catalog. The pack id is locked, so no rebuild changes its rows meanwhile.
+func (s *Store) collectPackRows(id pack.ID) (index.PackRows, error) {
+	handle := s.catalog.AcquireReady()
+	if handle == nil {
+		return index.PackRows{}, catalog.ErrNotReady
+	}
+	defer handle.Release()
+	iterator, err := handle.NewIterator()
+	if err != nil {
+		return index.PackRows{}, err
+	}
+	rows, err := index.CollectPackRows(iterator, id.Log, id.Range)
+	return rows, errors.Join(err, iterator.Close())
+}
+
+func (o *packOverwriter) copySubstitutes(header pack.Header, lost rangeset.Set, fetch FetchPack) error {
+	for _, r := range lost {
+		for start := r.Start; start < r.End; start += receiveChunkBytes {
+			for data := range fetch(rangeset.Range{Start: start, End: min(start+receiveChunkBytes, r.End)}) {
+				substitutes := o.reader.ID.FindSubstitutes(header, data.Bytes, start).Intersect(lost)
+				err := o.writeAndSyncBlocks(data, start, substitutes)
+				data.Release()
+				if err != nil {
+					return err
+				}
+				lost = lost.Subtract(substitutes)
+			}
+		}
+	}
+	return o.addRecoveredRows()
+}
+
+func (o *packOverwriter) writeAndSyncBlocks(data *buffer.Buffer, fileOffset uint64, selected rangeset.Set) error {
+	if err := o.writeBlocks(data, fileOffset, selected); err != nil || len(selected) == 0 {
+		return err
+	}
+	defer o.store.files.Invalidate(segment.FileKey{Segment: o.view.Segment})
+	return o.sync()
+}
