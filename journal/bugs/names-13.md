@@ -7,5 +7,12 @@
 - **Test:** `TestRepeatedPutRestoresAnObjectWithMetadata`.
 - **Cost:** One more read of the manifest.
 - **Failed attempts:** None.
-- **Remaining:** The manifest or an index blob of a large object is not restored. It names the receipts of the first upload, so a repeat cannot supply its bytes, and fails with `data_lost`.
-  No fix was attempted: the servers would have to rewrite stored bytes on the evidence of a CRC alone.
+
+## Large objects
+
+- **How it showed:** One damaged byte in every copy of a manifest or an index blob made the object unreadable, and a repeat failed with `data_lost`.
+- **Cause:** Those bytes name the receipts of the first upload, so a repeat cannot supply them.
+- **Fix:** The repeat asks the head to correct one byte per block, with two new targets of the comparison. The head already accepted such a block from any writer
+  ([proof 1](../equal-content.md#restoring)), so the evidence is the same. More damage still gives `data_lost`, as does a head of 785233b.
+- **Test:** `TestRepeatedPutRestoresOneByteOfAManifestOrAnIndexBlob`.
+- **Cost:** One more request after `data_lost`. The completion of an S3 multipart upload does not send it; `put` does.

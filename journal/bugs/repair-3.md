@@ -7,6 +7,23 @@
 - **Test:** `TestSummaryIsRecoveredFromTheRuns`, `TestBatchTableLocatesTheRunsAfterALostOne`, `test/rules/packloss_test.go`.
 - **Cost:** One read of each run per rebuild. A partial extent has a new flag in its catalog row. The declared range is still the whole pack.
 - **Failed attempts:** None.
-- **Remaining:** From the code: a pack that loses both its header and its end in every copy cannot be indexed. If a run's index, the batch table and the later rows of the summary are all lost, the runs after it are not found (`repair_runs_after_lost_run_unwritten.py`).
-  A search for them was considered and not built. Only the lost bytes say where the run's payloads end, and a writer can choose payloads that are a valid sequence of runs.
-  A search would therefore serve forged records of other prefixes. Telling them apart needs a new pack format, which would not help existing packs.
+
+## Records that only the catalogs located
+
+- **How it showed:** A pack lost its end and also a run's index, or its header. The later blobs were readable after the waiver, and `unwritten` after a rebuild.
+  Without the header, repeats of their keys stayed `unavailable`.
+- **Cause:** The catalogs had the last copies of those rows, and were treated as derived data.
+- **Fix:** After a declaration, a server with every row writes them into the summary's lost blocks, under a checksum that leaves the blocks invalid. Without a header
+  it appends them, and writes a header in the same way. A server that lacks rows copies these substitutes from its peers.
+- **Test:** `TestRecordsThatOnlyACatalogLocatesOutlastARebuild`, `TestSubstitutesKeepEveryRow`, `TestSubstitutesOfVersion1AreRead`.
+  On real processes, both kinds of pack were waived on 785233b, and kept the blob after a rolling upgrade and a rebuild.
+- **Cost:** One scan of the catalog per such pack; not timed. A new kind of block.
+
+## Remaining (open)
+
+If every catalog is rebuilt before the declaration, the runs after the lost one are not found (`repair_runs_after_lost_run_unwritten.py`). They read as
+`data_lost` until a waiver, and then as absent. From the code: the same holds if a header is lost everywhere after the pack has become partial in every catalog.
+
+No search can find them safely. Take a log with a blob X and then a record R of a later name. Take another with one blob of X's file, whose bytes are X and then the run of R, and
+pad it with empty batches to the same length. The two packs differ only in the index of X's run, the header's positions, and the table, directory and summary.
+A writer who also matches the lengths of those sections leaves no difference outside the lost blocks. A search that serves R from the first pack serves a forged record from the second.

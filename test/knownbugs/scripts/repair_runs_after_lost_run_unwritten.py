@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pack loses one run and its whole batch table on every server. After a waiver and a rebuild of the catalogs, a later intact blob reads `unwritten`.
+"""A pack loses one run and its whole batch table on every server. After a rebuild of the catalogs and then a waiver, a later intact blob reads `unwritten`.
 
 --control leaves the run intact.
 """
@@ -60,15 +60,14 @@ def run_scenario(is_control: bool) -> int:
                     damage_blocks(path, file.read().index(b"lab/b-lost"))
             damage_blocks(path, os.path.getsize(path) - 3 * BLOCK_BYTES, 3)
         assert cluster.run_command("verify").returncode == 14
-        run_checked(cluster, "admin", "declare-lost", "range", 0, "--waive-proof")
-        harness.wait_until(lambda: is_healthy(cluster))
         command = ["read", receipt["file"], receipt["offset"], receipt["length"]]
         assert cluster.run_command(*command).stdout == content
         cluster.kill_nodes(*SERVERS)
         for path in glob.glob(f"{cluster.directory}/server-*/*/catalog-*"):
             shutil.rmtree(path)
         cluster.start_nodes(*SERVERS)
-        time.sleep(1)
+        harness.wait_until(lambda: cluster.run_command("verify").returncode == 14)
+        run_checked(cluster, "admin", "declare-lost", "range", 0, "--waive-proof")
         harness.wait_until(lambda: is_healthy(cluster))
         time.sleep(5)
         result = cluster.run_command(*command)
