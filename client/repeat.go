@@ -48,6 +48,8 @@ func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 			return u.client.StatObject(ctx, u.name)
 		case errors.Is(comparison, errOtherContent):
 			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
+		case !errors.Is(comparison, ErrNotFound):
+			return Object{}, err
 		}
 	}
 	if errors.Is(err, ErrDataLost) {

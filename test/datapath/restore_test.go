@@ -115,11 +115,11 @@ func TestRepeatedPutRestoresOneByteOfAManifestOrAnIndexBlob(t *testing.T) {
 	// The pointers of partCount parts do not fit into a manifest.
 	const partCount = 70
 	for _, testCase := range []struct {
-		name         string
-		damagesIndex bool
-		damagedBytes int
-	}{{"manifest-1", false, 1}, {"index-1", true, 1}, {"manifest-2", false, 2}, {"index-2", true, 2}} {
-		name, partContent := testCase.name, generateData(300, 2000)
+		name                    string
+		damagesIndex            bool
+		partBytes, damagedBytes int
+	}{{"manifest-1", false, 2000, 1}, {"small", false, 100, 1}, {"index-1", true, 2000, 1}, {"manifest-2", false, 2000, 2}, {"index-2", true, 2000, 2}} {
+		name, partContent := testCase.name, generateData(300, testCase.partBytes)
 		content, note := bytes.Repeat(partContent, partCount), name+" has metadata that is longer than the pattern of a search"
 		part, err := f.store.PutPart(t.Context(), name, bytes.NewReader(partContent))
 		testutil.RequireNoError(t, err)

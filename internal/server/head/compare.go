@@ -160,10 +160,14 @@ func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name strin
 	data := buffer.Get(int(object.Length))
 	defer data.Release()
 	stored := data.Bytes
+	notInline := protocol.Errorf(protocol.NotFound, "object %q has no inline content", name)
 	readError := h.Finder.ReadPayload(diskqueue.NewReader(origin.Caller(), object.Length), object, 0, stored)
 	if errors.Is(readError, protocol.DataLost) {
 		// The attributes and the content determine an inline manifest, apart from the metadata between them.
 		encoded := (&manifest.Manifest{Summary: summary, Inline: content}).Encode()
+		if uint64(len(encoded)) > object.Length {
+			return nil, notInline
+		}
 		if uint64(len(encoded)) < object.Length {
 			if encoded, err = h.Finder.CompletePayload(origin, object, summary.Append(nil), slices.Concat([]byte{0}, content)); err != nil {
 				return nil, err
@@ -180,7 +184,7 @@ func (h *Head) compareInline(origin lookup.Request, view *epoch.View, name strin
 	decoded, err := manifest.Decode(stored)
 	switch {
 	case err != nil || decoded.Root.Height > 0:
-		return nil, protocol.Errorf(protocol.NotFound, "object %q has no inline content", name)
+		return nil, notInline
 	case !bytes.Equal(decoded.Inline, content):
 		return nil, lookup.ErrOtherBytes
 	}
