@@ -21,10 +21,8 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
-	{id: "names-13", script: "names_manifest_of_large_object_not_restored", isDeterministic: true, needs: "curl"},
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
-	{id: "receipt-2", script: "receipt_flipped_commit_record_is_skipped"},
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
