@@ -118,9 +118,12 @@ func TestP1DestroyedPacksAreRestoredFromLeftoversOfDifferentRanges(t *testing.T)
 			findBatchStart := func(number int) int {
 				return bytes.Index(content, []byte(formatMarker(number))) / batch.Alignment * batch.Alignment
 			}
-			bounds := []int{0, findBatchStart(2), findBatchStart(3), len(content)}
-			for index, start := range bounds[:3] {
-				addSegment(s.machines[index%2], start, content[start:bounds[index+1]])
+			second, third := findBatchStart(2), findBatchStart(3)
+			addSegment(s.a, 0, content[:second])
+			addSegment(s.b, second, content[second:third])
+			// A server that fetched the last batch would write a file that covers the whole pack.
+			for _, m := range s.machines {
+				addSegment(m, third, content[third:])
 			}
 			s.expectRestoredPacks(3)
 		})
