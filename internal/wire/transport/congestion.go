@@ -21,11 +21,14 @@ const (
 	// minReaderBacklogBytes tells a reader from a client that gets small responses.
 	minReaderBacklogBytes = 16 << 10
 	// A stalled heartbeat sets the limit to rateDecrease times the measured rate, and at least to
-	// minRateFraction of the highest. It then grows by rateIncrease per interval, and ends at maxRateMultiple times the highest.
+	// minRateFraction of the highest. It then grows by rateIncrease per interval, and ends at maxRateMultiple times
+	// the highest rate before the last stall.
 	rateDecrease    = 0.7
 	minRateFraction = 0.5
 	rateIncrease    = 1.005
 	maxRateMultiple = 4
+	// minLimitBytesPerSecond keeps downloads alive after a rate was measured during packet loss.
+	minLimitBytesPerSecond = 1e6
 	// While the readers use saturatedFraction of the limit, its growth rises by rateAcceleration
 	// per interval, so that a limit that was measured during a short outage does not last.
 	saturatedFraction = 0.9
@@ -62,6 +65,8 @@ type CongestionController struct {
 	isDecreaseDue bool
 	// limit and peakRate are in bytes per second for all readers. They are 0 without pacing.
 	limit, peakRate float64
+	// maxLimit ends the pacing. Only a decrease sets it.
+	maxLimit float64
 	// saturatedCount counts the intervals since the last decrease in which the readers used the limit.
 	saturatedCount int
 }
@@ -160,7 +165,8 @@ func (c *CongestionController) adjustLimit(rate float64, readerCount int, should
 	c.peakRate = max(c.peakRate, rate)
 	switch {
 	case shouldDecrease:
-		c.limit = max(rateDecrease*rate, minRateFraction*c.peakRate)
+		c.limit = max(rateDecrease*rate, minRateFraction*c.peakRate, minLimitBytesPerSecond)
+		c.maxLimit = maxRateMultiple * c.peakRate
 		c.saturatedCount = 0
 	case rate >= saturatedFraction*c.limit:
 		c.saturatedCount++
@@ -168,7 +174,7 @@ func (c *CongestionController) adjustLimit(rate float64, readerCount int, should
 	default:
 		c.limit *= rateIncrease
 	}
-	if readerCount < minReaderCount/2 || c.limit > maxRateMultiple*c.peakRate {
+	if readerCount < minReaderCount/2 || c.limit > c.maxLimit {
 		c.limit, c.peakRate = 0, 0
 	}
 }

@@ -129,7 +129,13 @@ func TestPacingEnds(t *testing.T) {
 		link.stallHeartbeat(time.Second)
 		link.bytesPerSecond *= 10
 		link.advanceTime(30 * time.Second)
-		link.expectLimit(t, 1, maxRateMultiple)
+		link.expectLimit(t, 0, 0)
+	})
+	t.Run("loss of nearly all packets", func(t *testing.T) {
+		link := newFakeLink(40)
+		link.bytesPerSecond /= 1000
+		link.stallHeartbeat(2 * time.Second)
+		link.expectLimit(t, 0, 0)
 	})
 }
 
