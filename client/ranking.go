@@ -14,9 +14,16 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 	isPinned := isWrite && write.IsPinned
 	var fullChains []uint32
 	rankRemaining := func(current *cluster.Map) []uint32 {
-		return slices.DeleteFunc(slices.Clone(rank(current)), func(id uint32) bool { return slices.Contains(fullChains, id) })
+		remaining := rank(current)
+		if len(fullChains) > 0 {
+			remaining = slices.DeleteFunc(slices.Clone(remaining), func(id uint32) bool { return slices.Contains(fullChains, id) })
+		}
+		if isPinned {
+			return remaining[:min(len(remaining), 1)]
+		}
+		return remaining
 	}
-	for ranking := rank(m); ; {
+	for ranking := rankRemaining(m); ; {
 		if !isPinned {
 			o.route = route{m.Version, o.client.runtime.Now(), func(current *cluster.Map) bool {
 				return slices.ContainsFunc(rankRemaining(current), func(id uint32) bool { return !slices.Contains(ranking, id) })
@@ -45,11 +52,14 @@ func (o *operation) callChainWithSpace(m *cluster.Map, rank func(*cluster.Map) [
 		if !errors.Is(err, ErrNoSpace) || isPinned && isAmbiguous {
 			return isAmbiguous, err
 		}
+		fullChains = append(fullChains, ranking...)
+		if ranking = rankRemaining(m); len(ranking) > 0 {
+			continue
+		}
 		current, _, sampleError := o.sampleMap()
 		if sampleError != nil {
 			return isAmbiguous, sampleError
 		}
-		fullChains = append(fullChains, ranking...)
 		m, ranking = current, rankRemaining(current)
 		if len(ranking) == 0 {
 			return isAmbiguous, err

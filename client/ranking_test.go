@@ -2,9 +2,11 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // setWeights publishes a map with weights, which changes no epoch.
@@ -43,6 +45,38 @@ func TestAppendFindsAChainThatWasAddedWhileItsClientWasIdle(t *testing.T) {
 		m.addChain()
 		if actual, _ := m.appendText(c, "camera", "frame"); actual != 1 {
 			t.Errorf("chain = %d, expected 1", actual)
+		}
+	})
+}
+
+func TestPinnedAppendWaitsForTheFirstChainWithSpace(t *testing.T) {
+	runMock(t, 4, func(m *mockCluster, c *Client) {
+		ranking := m.rankChains()
+		m.chains[ranking[0]].isFull = true
+		m.chains[ranking[1]].isFull = true
+		expected := ranking[2]
+		m.chains[expected].intercept = interceptWrites(func() error { m.scheduler.Sleep(2 * time.Second); return nil })
+		if actual, _ := m.appendText(c, "camera", "frame", Pinned()); actual != expected || len(m.chains[ranking[3]].writes) > 0 {
+			t.Errorf("chain=%d later_writes=%d, expected chain %d and none", actual, len(m.chains[ranking[3]].writes), expected)
+		}
+	})
+}
+
+func TestPinnedAppendThatMayBeStoredStaysOnAFullChain(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		ranking := m.rankChains()
+		full, other := m.chains[ranking[0]], m.chains[ranking[1]]
+		full.isFull = true
+		full.intercept = interceptWrites(func() error {
+			if len(full.writes) == 1 {
+				return protocol.Errorf(ErrUnavailable, "the outcome is unknown")
+			}
+			return nil
+		})
+		_, err := c.Append(t.Context(), "camera", []byte("frame"), Pinned())
+		expectCode(t, err, ErrUnavailable)
+		if len(other.writes) > 0 {
+			t.Errorf("the other chain has %d writes, expected none", len(other.writes))
 		}
 	})
 }

@@ -34,7 +34,8 @@ type appendOptions struct {
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
 // another, so that it is never stored twice. A retry also waits while that chain
-// cannot prove that the first attempt is absent.
+// cannot prove that the first attempt is absent. It skips a full chain, unless that
+// may have stored an earlier attempt.
 func Pinned() AppendOption {
 	return func(o appendOptions) appendOptions { o.isPinned = true; return o }
 }
@@ -166,11 +167,7 @@ func (o *operation) routeWrite(r *writeRequest, settings appendOptions) (isAmbig
 		return o.appendKeyed(r)
 	}
 	return o.callChainWithSpace(m, func(m *cluster.Map) []uint32 {
-		ranking := o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
-		if settings.isPinned {
-			return ranking[:1]
-		}
-		return ranking
+		return o.client.router.rankChains(m, cmp.Or(settings.placementName, r.Name))
 	}, r)
 }
 

@@ -136,10 +136,9 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 		_, err := c.Client.ReadReceipt(t.Context(), expected)
 		testutil.RequireNoError(t, err)
 	}
-	// A pinned append may not move, so it alone is refused. The code is "unavailable"
-	// if an attempt before the last one crossed an epoch change.
+	// A pinned append may not move after an attempt that crossed an epoch change, so it alone is refused.
 	operations := slices.DeleteFunc(load.Finish(), func(o history.Operation) bool {
-		return o.IsPinned && strings.Contains(o.Message, protocol.NoSpace.Error())
+		return o.IsPinned && o.Error != protocol.NoSpace && strings.Contains(o.Message, protocol.NoSpace.Error())
 	})
 	deploymenttest.ExpectNoFailedAppend(t, operations)
 }

@@ -58,12 +58,19 @@ func startFixture(t *testing.T, kind string, smallServerCount int, config localc
 
 func generateBlob(number int) []byte { return bytes.Repeat(fmt.Appendf(nil, "%08d", number), 32<<10) }
 
+// errFirstChainFull reports a pinned append that another chain has stored, which needs a no_space from chain 0.
+var errFirstChainFull = fmt.Errorf("the pinned append has left chain 0: %w", client.ErrNoSpace)
+
 func (f *fixture) appendBlob() error {
 	receipt, err := f.store.Append(f.t.Context(), f.prefix, generateBlob(len(f.receipts)), client.Pinned())
-	if err == nil {
-		f.receipts = append(f.receipts, receipt)
+	if err != nil {
+		return err
 	}
-	return err
+	if name, _ := record.ParseFileName(receipt.File); name.Chain != 0 {
+		return errFirstChainFull
+	}
+	f.receipts = append(f.receipts, receipt)
+	return nil
 }
 
 func (f *fixture) appendBlobs(blobCount int) {
@@ -120,8 +127,8 @@ func (f *fixture) checkAppendsMoveOrAreRefused() {
 	if errors.Is(err, client.ErrUnavailable) {
 		err = f.appendBlob()
 	}
-	if !errors.Is(err, client.ErrNoSpace) {
-		f.t.Fatalf("pinned append %d: error = %v, expected no_space", len(f.receipts), err)
+	if !errors.Is(err, errFirstChainFull) {
+		f.t.Fatalf("pinned append %d: error = %v, expected %v", len(f.receipts), err, errFirstChainFull)
 	}
 	receipt, err := f.store.Append(f.t.Context(), f.prefix, generateBlob(0))
 	if name, _ := record.ParseFileName(receipt.File); err != nil || name.Chain != 1 {

@@ -28,6 +28,8 @@ type monitor struct {
 	packs map[packStart][]intactPack
 	// unfencedEpochs are the old ones in which a server answered because of a rollback or a fork.
 	unfencedEpochs map[serverEpoch]bool
+	// noSpaceCounts holds the number of no_space responses to writes, by name.
+	noSpaceCounts map[string]int
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }
@@ -37,7 +39,7 @@ func newMonitor() monitor {
 		writes: frameDecoder{}, arrivals: frameDecoder{},
 		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
 		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{}, packs: map[packStart][]intactPack{},
-		unfencedEpochs: map[serverEpoch]bool{},
+		unfencedEpochs: map[serverEpoch]bool{}, noSpaceCounts: map[string]int{},
 	}
 }
 
@@ -153,6 +155,9 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	}
 	if refusal.NextChain != nil && refusal.BoundBlob == nil {
 		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
+	}
+	if refusal.Code == protocol.NoSpace && request.write != nil {
+		s.monitor.noSpaceCounts[request.write.Name]++
 	}
 	if refusal.SlotChain != nil {
 		s.counters["protocol: referral to another chain"]++

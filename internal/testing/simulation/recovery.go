@@ -179,8 +179,12 @@ func (s *simulation) probeChains(clients []*clientHost) []error {
 			prefix = fmt.Sprint("probe-", number)
 		}
 		errs[index] = s.waitUntil(history.RecoveryTimeout, func() error {
+			noSpaceCount := s.monitor.noSpaceCounts[prefix]
 			if o := c.recorded.Append(context.Background(), prefix, s.Random.Uint64(), 100, true, ""); o.Error != "" {
 				return errors.New(o.Message)
+			}
+			if s.monitor.noSpaceCounts[prefix] > noSpaceCount {
+				return errors.New("the chain answered no_space, and another one took the append")
 			}
 			return nil
 		})
