@@ -7,4 +7,4 @@
   finished, and refuses an offline copy from before a rotation.
 - **Tests.** internal/ops/deployment/backup_test.go. The script exits with 0.
 - **Cost.** Two empty files, which earlier releases ignore.
-- **Remains.** A `first-map.json` that an earlier release deleted has no record, so a merged backup still brings it back.
+- **Remains.** A `first-map.json` that an earlier release deleted has no record, so a merged backup still brings it back. Since [admin-7](admin-7.md), `init` asks the cluster before it uses that file.

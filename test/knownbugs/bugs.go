@@ -23,6 +23,8 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
+	{id: "names-10", unreproduced: "this remainder was found by reading the code"},
+	{id: "storage-6", unreproduced: "the script that showed it on 785233b has no upgrade step"},
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
@@ -32,6 +34,7 @@ var openBugs = []bug{
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "quorum-8", unreproduced: "this remainder was found by reading the code"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
+	{id: "upgrade-12", unreproduced: "this remainder was found by reading the code"},
 
 	// Availability
 	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
@@ -45,6 +48,7 @@ var openBugs = []bug{
 	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
 	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
 	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
+	{id: "record-9", unreproduced: "this remainder was found by reading the code"},
 
 	// Clients and tools
 	{id: "reply-4", script: "reply_append_token_cannot_repeat_old_object", isDeterministic: true, needs: "b6cd9d4"},
@@ -52,7 +56,11 @@ var openBugs = []bug{
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K6", unreproduced: "it needs macOS"},
+	{id: "K5", unreproduced: "nothing distinguishes such a file from a finished one, so no release could pass a script"},
+	{id: "gateway-8", unreproduced: "this remainder was found by reading the code"},
 
 	// Tokens
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
+	{id: "input-5", unreproduced: "this remainder was found by reading the code"},
+	{id: "upgrade-2", unreproduced: "this remainder was found by reading the code"},
 }
