@@ -18,4 +18,6 @@ Letting the window wake its waiters when a receipt arrives, at most every 0.2 s,
 9 of 12 runs broke P5, against 10 of 12 without it.
 
 **Not tried.** Serving the oldest
-append first at the head needs its age in the request. `cpu-2s` has no new result: six runs were stopped unfinished after 110 s.
+append first at the head needs its age in the request.
+
+`load_pause_of_all_servers.py` runs `cpu-2s`, which broke P5 in 2 of 3 runs on 8 cores of a dedicated machine, with other cases on the rest.

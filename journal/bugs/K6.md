@@ -7,3 +7,4 @@
 - **Test:** `TestSources/hidden_writers` in test/cli. NFS was not tested. `TestResumption/unreadable_subdirectory` now gives its files to the account that runs the command, and the test on ramfs, which grants no lease here, assumes a closed file.
 - **Cost:** On NFS, FUSE and other filesystems without a usable lease, and for other accounts' files, every upload needs the flag or `CHAINSTORE_ASSUME_CLOSED=true`. An upgraded `sync` service on NFS reports each file as waiting until it gets it.
 - **Failed attempts:** None.
+- **Remainder:** `instrument_overlayfs_mapping_of_other_user.py` shows the case of overlayfs. That of macOS has no script.

@@ -19,6 +19,7 @@ answered. `TestP5ChainWithLongRoundTripsSurvivesACrash` has 0.9 s, on the simula
 
 **Remainder.** From 1 s on, heartbeats, read confirmations and the holdings of a fill all time out. Scaling them would exceed the budget of P5,
 since an epoch change and the next append take about ten round trips. That was not tried.
+`epoch_long_round_trips_stop_appends.py` shows it with real processes: at 1.2 s the chain becomes read-only without a crash.
 
 **Rejected, not tried.** A fallback to a pair that only exchanges heartbeats. If that pair cannot replicate, the commit timeout would replace
 its epoch every 10 s, as in record-12.

@@ -37,17 +37,17 @@ var openBugs = []bug{
 	{id: "upgrade-12", unreproduced: "this remainder was found by reading the code"},
 
 	// Availability
-	{id: "epoch-2", unreproduced: "this remainder was found by reading the code"},
+	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
-	{id: "K11", unreproduced: "`chainstore scenario pause-all cpu-2s` shows it, but needs a dedicated machine"},
-	{id: "K12", unreproduced: "it needs a hard disk under twice its sustainable load"},
-	{id: "K20", unreproduced: "it was seen once, in TestScenarioAtALimit with the race detector"},
-	{id: "K25", unreproduced: "`chainstore scenario repair steady` shows it, but needs a dedicated machine"},
+	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
+	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
+	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
+	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "record-9", unreproduced: "this remainder was found by reading the code"},
 
 	// Clients and tools
@@ -55,7 +55,7 @@ var openBugs = []bug{
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
-	{id: "K6", unreproduced: "it needs macOS"},
+	{id: "K6", script: "instrument_overlayfs_mapping_of_other_user", isDeterministic: true, needs: "overlay"},
 	{id: "K5", unreproduced: "nothing distinguishes such a file from a finished one, so no release could pass a script"},
 	{id: "gateway-8", unreproduced: "this remainder was found by reading the code"},
 

@@ -1,0 +1,21 @@
+# K20: With saturated processors, an append can take over 15 s (open)
+
+Found by `TestScenarioAtALimit` with the race detector, beside other packages' tests: an append took 16.5 s. Only its case `pause-all/links-2s`
+fails for that figure. With the detector on 4 or 8 cores, that case passed in 5 of 5 runs of the test. It fails with less processor time.
+These runs of the case alone shared their machine with other work. No append failed, and no epoch changed.
+
+| Build | Cores | Busy loops on them | Measured capacity, appends/s | Slowest append, s |
+| --- | --- | --- | --- | --- |
+| Race detector | 2 | 0 | 820 to 886 | 2.9 to 4.0 in 4 runs |
+| Race detector | 1 | 0 | 327 to 677 | 2.7 to 11.1 in 10 runs |
+| Race detector | 2 | 16 | 410 to 525 | 4.9, 7.4, 12.1, **34.0** |
+| Race detector | 1 | 8 | 134 to 190 | 12.7, 13.3, **29.4** |
+| Normal | 1 | 8 | 734, 772 | 3.6, 5.7 |
+
+`load_pause_with_saturated_processor.py` runs the fourth row.
+
+**Likely cause.** The links allow about 890 appends/s, so the processors set the capacity in the failed runs. The scenario offers 90% of one
+measurement, which varies by far more than the remaining 10%. That is the situation of [K11](K11.md). No profile was taken, and no fix was tried.
+
+**The race run still omits the test.** Its `neighbors` cases failed in 3 of the 5 runs: once with 1,138 MiB against a limit of 1,024,
+and twice, on 4 shared cores, because no server answered before a timeout.
