@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -20,6 +21,31 @@ func TestResumedUploadSendsABlobThatTheClusterLacks(t *testing.T) {
 		_, err := c.PutObject(t.Context(), "object", bytes.NewReader(content), WithCheckpoint(&checkpoint))
 		if isStored := slices.ContainsFunc(chain.entries, func(e record.Entry) bool { return isChunk(&e) }); err != nil || !isStored {
 			t.Errorf("PutObject: error=%v is_stored=%t, expected a new blob", err, isStored)
+		}
+	})
+}
+
+func TestResumedUploadReplacesTheBlobsOfAStoppedChain(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		c.objectLayout.InlineBytes, c.objectLayout.BlobBytes = 10, 100
+		content := bytes.Repeat([]byte("x"), 30_000)
+		var checkpoint bytes.Buffer
+		m.requireSuccess(c.StageObject(t.Context(), "object", bytes.NewReader(content), &checkpoint))
+		stopped := m.chains[0]
+		if cluster.ComputeSlot([]byte("object")) < cluster.SlotCount/2 {
+			stopped = m.chains[1]
+		}
+		if len(stopped.entries) == 0 {
+			t.Fatal("the chain that does not own the name has no blob")
+		}
+		for _, server := range stopped.servers {
+			server.kill()
+		}
+
+		start := c.runtime.Now()
+		_, err := c.PutObject(t.Context(), "object", bytes.NewReader(content), WithCheckpoint(&checkpoint))
+		if elapsed := c.runtime.Now().Sub(start); err != nil || elapsed >= 2*c.timeout {
+			t.Errorf("PutObject: error=%v elapsed=%v, expected success after one timeout", err, elapsed)
 		}
 	})
 }

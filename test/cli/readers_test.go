@@ -20,6 +20,7 @@ func TestReaders(t *testing.T) {
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"cat selects by time":     testCatSelectsByTime,
 		"ls selects by time":      testListSelectsByTime,
+		"position is locked":      testPositionIsLocked,
 		"cat resumes":             testCatResumes,
 		"position follows output": testPositionFollowsOutput,
 		"repeated SIGHUP":         testRepeatedHangupEndsBlockedOutput,
@@ -210,4 +211,13 @@ func testBadTimesAndPositions(s *shell) {
 	unwritable := s.newCommand("cat", "checked", "--position-file", "missing/position")
 	unwritable.requireFailure("error", "missing/position")
 	checkEqual(s, "output without a position", unwritable.stdout.String(), "")
+}
+
+func testPositionIsLocked(s *shell) {
+	cat := []string{"cat", "locked", "--position-file", "position"}
+	s.appendBlob("a", "locked")
+	follower := s.followUntil("a", cat...)
+	s.newCommand(cat...).requireExit("unavailable", "another process")
+	follower.interrupt().requireSuccess()
+	checkEqual(s, "output of the next run", s.run(cat...), "")
 }

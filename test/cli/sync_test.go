@@ -29,28 +29,30 @@ import (
 func TestSync(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
-		"finished tree":                 testSyncOfFinishedTree,
-		"incomplete files wait":         testIncompleteFilesWait,
-		"unsettled file waits":          testUnsettledFileWaits,
-		"changed file":                  testChangedFile,
-		"names wait for the marker":     testNamesWaitForMarker,
-		"false marker binds no name":    testFalseMarkerBindsNoName,
-		"open file delays every name":   testOpenFileDelaysNames,
-		"failure withholds the marker":  testFailureWithholdsMarker,
-		"late change delays the marker": testLateChangeDelaysMarker,
-		"wildcard in a directory":       testWildcardInDirectory,
-		"watch outlasts its directory":  testWatchOutlastsDirectory,
-		"compare refuses":               testCompareRefusals,
-		"compare sees a change":         testCompareSeesLateChange,
-		"vanished directory":            testVanishedDirectory,
-		"dry run and patterns":          testDryRunAndPatterns,
-		"bad flags":                     testBadSyncFlags,
-		"damaged state is harmless":     testDamagedState,
-		"marker of another run":         testMarkerOfAnotherRun,
-		"finished run under used name":  testFinishedRunUnderUsedName,
-		"other run with equal paths":    testOtherRunWithEqualPaths,
-		"other run after the start":     testOtherRunAfterTheStart,
-		"unusable state directory":      testUnusableState,
+		"finished tree":                  testSyncOfFinishedTree,
+		"incomplete files wait":          testIncompleteFilesWait,
+		"unsettled file waits":           testUnsettledFileWaits,
+		"changed file":                   testChangedFile,
+		"names wait for the marker":      testNamesWaitForMarker,
+		"false marker binds no name":     testFalseMarkerBindsNoName,
+		"open file delays every name":    testOpenFileDelaysNames,
+		"failure withholds the marker":   testFailureWithholdsMarker,
+		"late change delays the marker":  testLateChangeDelaysMarker,
+		"wildcard in a directory":        testWildcardInDirectory,
+		"watch outlasts its directory":   testWatchOutlastsDirectory,
+		"compare refuses":                testCompareRefusals,
+		"compare sees a change":          testCompareSeesLateChange,
+		"vanished directory":             testVanishedDirectory,
+		"dry run and patterns":           testDryRunAndPatterns,
+		"bad flags":                      testBadSyncFlags,
+		"damaged state is harmless":      testDamagedState,
+		"marker of another run":          testMarkerOfAnotherRun,
+		"finished run under used name":   testFinishedRunUnderUsedName,
+		"other run with equal paths":     testOtherRunWithEqualPaths,
+		"other run with several markers": testOtherRunWithSeveralMarkers,
+		"other run during the last pass": testOtherRunDuringTheLastPass,
+		"other run after the start":      testOtherRunAfterTheStart,
+		"unusable state directory":       testUnusableState,
 	})
 }
 
@@ -493,4 +495,28 @@ func TestAppendTokenFindsWildcardMarkerOfAnotherRun(t *testing.T) {
 	}
 	s.writeFiles(map[string]string{"first/done-0": ""})
 	newSync("first").requireSuccess()
+}
+
+func testOtherRunWithSeveralMarkers(s *shell) {
+	s.writeFiles(map[string]string{"first/done-1": "", "second/done-1": "", "second/done-2": "", "second/b": "2"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done-1"), time.Time{}, time.Unix(1e9, 0)))
+	s.run("sync", "first", "several-markers", "--marker", "done-*", "--settle", "0s")
+	expected := s.listNames("-r", "several-markers")
+	s.newCommand("sync", "second", "several-markers", "--marker", "done-*", "--settle", "0s").requireExit("written", "another NAME")
+	checkEqual(s, "names", s.listNames("-r", "several-markers"), expected)
+}
+
+func testOtherRunDuringTheLastPass(s *shell) {
+	store := s.connect()
+	s.writeFiles(map[string]string{"first/done": "", "second/done": "", "second/a": "", "second/large": generateContent(1, 5<<20)})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
+	second := s.startCommand("sync", "second", "overlapping", "--marker", "done", "--settle", "0s", "--bwlimit", "1M")
+	testutil.WaitUntilTrue(s, "the last pass has started", func() bool {
+		_, err := store.StatObject(s.Context(), "overlapping/a")
+		return err == nil
+	})
+	testutil.RequireNoError(s, second.Process.Signal(syscall.SIGSTOP))
+	s.run("sync", "first", "overlapping", "--marker", "done", "--settle", "0s")
+	testutil.RequireNoError(s, second.Process.Signal(syscall.SIGCONT))
+	second.requireExit("written", "another NAME")
 }

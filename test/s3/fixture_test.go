@@ -157,8 +157,8 @@ func formatMD5Tag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(co
 func TestOpenCluster(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, false), map[string]func(*testing.T, caller, string){
-		"ExclusiveCompletion": testExclusiveCompletion,
-		"RoundTrip":           testRoundTrip, "WriteOnce": testWriteOnce, "ExclusiveCreation": testExclusiveCreation, "RangesAndConditions": testRangesAndConditions,
+		"ExclusiveCompletion": testExclusiveCompletion, "RepeatedCompletion": testRepeatedExclusiveCompletion, "FailedCompletion": testFailedCompletion,
+		"RoundTrip": testRoundTrip, "WriteOnce": testWriteOnce, "ExclusiveCreation": testExclusiveCreation, "RangesAndConditions": testRangesAndConditions,
 		"Metadata": testMetadata, "InvalidNames": testInvalidNames, "Unsupported": testUnsupportedFeatures, "Copy": testCopy, "Buckets": testBuckets,
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongMarkers": testLongMarkers, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
@@ -219,4 +220,36 @@ func testStoredUploadRecords(t *testing.T, c caller, bucket string) {
 	c.completeUpload(t, target, elements).expect(t, "200")
 	c.send(t, "HEAD", bucket+"/a", nil, "X-Amz-Checksum-Mode", "ENABLED").
 		expectHeaders(t, "X-Amz-Meta-A", "b", "Content-Type", "text/plain", "X-Amz-Checksum-Crc32", minio.ChecksumCRC32.EncodeToString([]byte("ACGT")))
+}
+
+// recordCompletion leaves the state of a completion that failed before it created the object.
+func (c caller) recordCompletion(t *testing.T, target string) {
+	t.Helper()
+	_, uploadID, _ := strings.Cut(target, "uploadId=")
+	c.cluster.PutObject(t, client.SystemDirectory+"uploads/"+uploadID+"/end", []byte(`"completed"`))
+}
+
+func testFailedCompletion(t *testing.T, c caller, bucket string) {
+	target := c.createUpload(t, bucket+"/a")
+	elements := c.putPart(t, target, 1, []byte("AC"))
+	c.recordCompletion(t, target)
+	c.send(t, "GET", target, nil).expect(t, "200")
+	c.send(t, "DELETE", target, nil).expect(t, "409 OperationAborted")
+	c.completeUpload(t, target, elements+c.putPart(t, target, 2, []byte("GT"))).expect(t, "200")
+	c.expectContent(t, bucket+"/a", []byte("ACGT"))
+	c.send(t, "GET", target, nil).expect(t, "404 NoSuchUpload")
+}
+
+func testRepeatedExclusiveCompletion(t *testing.T, c caller, bucket string) {
+	first, second := c.createUpload(t, bucket+"/a"), c.createUpload(t, bucket+"/a")
+	elements := c.putPart(t, first, 1, []byte("AC"))
+	otherElements := c.putPart(t, first, 2, []byte("GT"))
+	c.putPart(t, second, 1, []byte("AC"))
+	c.recordCompletion(t, second)
+	for serverIndex := range 2 {
+		c.withServer(serverIndex).completeUpload(t, first, elements, "If-None-Match", "*").expect(t, "200")
+	}
+	c.completeUpload(t, first, otherElements, "If-None-Match", "*").expect(t, "412 PreconditionFailed")
+	c.completeUpload(t, first, elements, "If-Match", `"other"`).expect(t, "412 PreconditionFailed")
+	c.completeUpload(t, second, elements, "If-None-Match", "*").expect(t, "412 PreconditionFailed")
 }

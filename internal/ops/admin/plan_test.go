@@ -149,6 +149,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"lose disk by mount point", []fault{unmountDisk("a"), damageRange("a", 0, 1)}, loseDisk("/disk/"), "2 complete copies (b, c)", ""},
 		{"lose failed disk before its repair", []fault{failDisk("a", true), damageRange("a", 0, 1)}, loseDisk("1"), "2 complete copies (b, c)", ""},
 		{"lose failed disk after its repair", []fault{failDisk("a", true)}, loseDisk("1"), "3 complete copies (a, b, c)", ""},
+		{"lose only log disk", []fault{failDisk("a", true), damageRange("a", 0, 1)}, loseDisk("1"), "until it gets a new log disk", ""},
 		{"lose healthy disk", nil, loseDisk("1"), "", "is healthy"},
 		{"lose unknown disk", nil, loseDisk("2"), "", `expected one of: 1 ("/disk/a", healthy)`},
 		{"lose disk with last copy", []fault{unmountDisk("a"), damageRange("a", 0, 1), stopServer("b"), stopServer("c")}, loseDisk("1"), "", "last copy"},
@@ -251,5 +252,21 @@ func TestRepeatedPlanChangesNothing(t *testing.T) {
 		if second, err := plan(snapshot); err != nil || second.Next != nil {
 			t.Errorf("%s: second plan = %+v, %v; expected no change", name, second, err)
 		}
+	}
+}
+
+func TestWaiverOfAnEpochNeedsUpgradedServers(t *testing.T) {
+	s := buildSnapshot()
+	s.Statuses["a"].LostEpochs = []uint64{1}
+	for name, status := range s.Statuses {
+		status.CountsFailedDisks = name != "s"
+	}
+	const expected = "server s runs an earlier release"
+	if _, err := PlanDeclareRangesLost(s, 0, true); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error = %v, expected %q", err, expected)
+	}
+	s.Statuses["s"].CountsFailedDisks = true
+	if plan, err := PlanDeclareRangesLost(s, 0, true); err != nil || len(plan.Next.Chains[0].WaivedEpochs) != 1 {
+		t.Errorf("plan = %+v, %v; expected a waived epoch", plan, err)
 	}
 }
