@@ -22,6 +22,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -83,6 +84,8 @@ type checkpoint struct {
 	// blobs has the last line for each content offset, and offsets has its keys in order.
 	blobs   map[uint64]recordedBlob
 	offsets []uint64
+	// unavailableChains has as keys the IDs of the chains that isBlobReadable has waited for in vain.
+	unavailableChains sync.Map
 }
 
 // recordedBlob is one line of a checkpoint.
@@ -294,11 +297,21 @@ func (u *upload) findUnconfirmedBlob(ctx context.Context, requests []record.Requ
 	return pointer, false
 }
 
-// isBlobReadable has the blob's head read it. It is false if that head is too old to tell.
+// isBlobReadable has the blob's head read it. It is false if that head is too old to tell, or its chain is unavailable.
 func (u *upload) isBlobReadable(ctx context.Context, pointer manifest.BlobPointer) (bool, error) {
+	if _, isUnavailable := u.checkpoint.unavailableChains.Load(pointer.File.Chain); isUnavailable {
+		return false, nil
+	}
 	pointer.File.Prefix = manifest.FormatBlobPrefix(u.name)
 	request := newBlobComparison(protocol.Receipt{File: pointer.File.String(), Offset: pointer.Offset, Length: pointer.Length}, nil)
 	_, err := u.client.startOperation(ctx).callChain(pointer.File.Chain, request)
+	if errors.Is(err, ErrUnavailable) && u.client.findStopCause(ctx) == nil {
+		// Without the owner of the name, as in an outage of the whole cluster, new blobs would be of no use.
+		if _, nameError := u.client.StatObject(ctx, u.name); errors.Is(nameError, ErrNotFound) {
+			u.checkpoint.unavailableChains.Store(pointer.File.Chain, true)
+			return false, nil
+		}
+	}
 	if errors.Is(err, ErrDataLost) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnwritten) || errors.Is(err, ErrInvalidArgument) {
 		return false, nil
 	}

@@ -49,6 +49,11 @@ func (c *catCommand) Run(env *environment) error {
 	}
 	ctx := env.ctx
 	if positionPath != "" {
+		unlock, err := lockPosition(positionPath)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		var stop context.CancelFunc
 		ctx, stop = handleHangup(ctx)
 		defer stop()
@@ -85,6 +90,18 @@ func (c *catCommand) Run(env *environment) error {
 		err = errInterrupted
 	}
 	return cmp.Or(err, output.close())
+}
+
+// lockPosition keeps an overlapping run from writing the same blobs.
+func lockPosition(path string) (unlock func(), err error) {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "--position-file %q is a directory, link or special file", path)
+	}
+	unlock, err = transfer.LockStateFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("save --position-file %q: %w", path, err)
+	}
+	return unlock, nil
 }
 
 // handleHangup keeps a closed terminal or pipe from ending the process before it saves its position.
@@ -148,9 +165,6 @@ func newBlobOutput(stdout io.Writer, isJSON, isUnbuffered bool, positionPath str
 func (o *blobOutput) loadPosition() error {
 	if o.positionPath == "" {
 		return nil
-	}
-	if info, err := os.Lstat(o.positionPath); err == nil && !info.Mode().IsRegular() {
-		return protocol.Errorf(protocol.InvalidArgument, "--position-file %q is a directory, link or special file", o.positionPath)
 	}
 	encoded, err := os.ReadFile(o.positionPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

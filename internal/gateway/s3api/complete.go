@@ -57,7 +57,7 @@ func (h *handler) completeUpload(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := x.checkWriteConditions(); err != nil {
+	if _, err := h.findOwnObject(x, upload, x.checkWriteConditions()); err != nil {
 		return err
 	}
 	parts, err := h.resolveParts(x.Context, upload, request.Part)
@@ -75,9 +75,28 @@ func (h *handler) completeUpload(x *exchange) error {
 	}
 	return x.sendSlowResult(func() (any, error) {
 		object, err := h.createFromParts(x, c, existing)
+		if own, findError := h.findOwnObject(x, upload, err); findError != nil || own.Tag == c.tag {
+			object, err = own, findError
+		}
 		location := "/" + frontend.EscapePath(x.Name)
 		return completeResult{formatRootName("CompleteMultipartUploadResult"), location, x.bucket, x.key, formatEntityTag(object), c.checksum, c.checksum.formatType()}, err
 	})
+}
+
+// findOwnObject returns the object for which If-None-Match has failed with conflict, if an earlier
+// completion of upload created it. Otherwise it returns conflict, which may be nil.
+func (h *handler) findOwnObject(x *exchange, upload *multipartUpload, conflict error) (client.Object, error) {
+	if !errors.Is(conflict, frontend.PreconditionFailed) || frontend.HasHeader(x.Request, "If-Match") {
+		return client.Object{}, conflict
+	}
+	reader, err := h.Client.OpenObject(x.Context, x.Name)
+	switch {
+	case errors.Is(err, protocol.DataLost), err == nil && reader.Metadata()[uploadIDKey] != upload.id:
+		return client.Object{}, conflict
+	case err != nil:
+		return client.Object{}, err
+	}
+	return reader.Object, nil
 }
 
 // resolveParts returns, for each stated part, the last attempt that has its ETag. That need not be the
@@ -174,7 +193,12 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 		return client.Object{}, err
 	}
 	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
-		return newAttributes(c.tag, c.upload.Metadata, c.checksum, findPartSize(c.parts))
+		attributes := newAttributes(c.tag, c.upload.Metadata, c.checksum, findPartSize(c.parts))
+		attributes.Metadata[uploadIDKey] = c.upload.id
+		if attributes.Validate() != nil {
+			delete(attributes.Metadata, uploadIDKey)
+		}
+		return attributes
 	})}
 	options = x.AppendPutConditions(options)
 	if c.size > 0 && existing.Name == "" {

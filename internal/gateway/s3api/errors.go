@@ -29,6 +29,7 @@ const (
 	noSuchBucket           protocol.Code = "NoSuchBucket"
 	noSuchUpload           protocol.Code = "NoSuchUpload"
 	notImplemented         protocol.Code = "NotImplemented"
+	operationAborted       protocol.Code = "OperationAborted"
 	requestTimeTooSkewed   protocol.Code = "RequestTimeTooSkewed"
 	signatureDoesNotMatch  protocol.Code = "SignatureDoesNotMatch"
 )
@@ -58,6 +59,7 @@ var answerByCode = map[protocol.Code]errorAnswer{
 	noSuchBucket:           {status: http.StatusNotFound},
 	noSuchUpload:           {status: http.StatusNotFound},
 	notImplemented:         {status: http.StatusNotImplemented},
+	operationAborted:       {status: http.StatusConflict},
 	requestTimeTooSkewed:   {status: http.StatusForbidden},
 	signatureDoesNotMatch:  {status: http.StatusForbidden},
 

@@ -29,6 +29,8 @@ const (
 	checksumKey        = ":checksum"
 	// partSizeKey is set if all parts of a multipart upload have that size, except for a smaller last one.
 	partSizeKey = ":part-size"
+	// uploadIDKey names the multipart upload that created the object, unless the metadata has no room for it.
+	uploadIDKey = ":upload-id"
 	// markerRestKey is set for a marker with a shortened name.
 	markerRestKey = ":marker-rest"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
@@ -94,6 +96,7 @@ func newAttributes(tag string, metadata map[string]string, checksum objectChecks
 	delete(attributes.Metadata, checksumKey)
 	delete(attributes.Metadata, partSizeKey)
 	delete(attributes.Metadata, markerRestKey)
+	delete(attributes.Metadata, uploadIDKey)
 	if partBytes > 0 {
 		attributes.Metadata[partSizeKey] = strconv.FormatInt(partBytes, 10)
 	}

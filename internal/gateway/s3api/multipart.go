@@ -89,6 +89,9 @@ func (h *handler) abortUpload(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if upload.isCompleted {
+		return protocol.Errorf(operationAborted, "a completion of upload %s has started and may still create the object; repeat it", upload.id)
+	}
 	if err := h.endUpload(x.Context, upload, endAborted); err != nil {
 		return err
 	}

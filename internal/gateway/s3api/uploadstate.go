@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -134,13 +135,18 @@ func (h *handler) loadUpload(x *exchange) (*multipartUpload, error) {
 	return upload, nil
 }
 
-// loadOpenUpload is loadUpload for a request that a completed upload refuses.
+// loadOpenUpload is loadUpload for a request that a completed upload refuses. The record of a
+// completion precedes its object, so the upload stays open until that exists.
 func (h *handler) loadOpenUpload(x *exchange) (*multipartUpload, error) {
 	upload, err := h.loadUpload(x)
-	if err == nil && upload.isCompleted {
-		return nil, newNoSuchUploadError(upload.id)
+	if err != nil || !upload.isCompleted {
+		return upload, err
 	}
-	return upload, err
+	_, err = h.Client.StatObject(x.Context, upload.Name)
+	if errors.Is(err, protocol.NotFound) {
+		return upload, nil
+	}
+	return nil, cmp.Or(err, newNoSuchUploadError(upload.id))
 }
 
 // endUpload fails if the upload has ended in the other way.

@@ -155,7 +155,11 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 		return plan.finish(s.Map)
 	}
 	remaining := s.listCompleteCopies(chain)
-	plan.addEffect("%s abandons disk %s (%q) and copies its content to its other disks; without it chain %d has %s", name, disk.ID, disk.Path, chain.ID, formatCopies(remaining))
+	consequence := "copies its content to its other disks"
+	if !slices.ContainsFunc(status.Disks, func(other protocol.DiskStatus) bool { return !other.IsArchive && !isDiskAbsent(other) }) {
+		consequence = "leaves its chain until it gets a new log disk"
+	}
+	plan.addEffect("%s abandons disk %s (%q) and %s; without it chain %d has %s", name, disk.ID, disk.Path, consequence, chain.ID, formatCopies(remaining))
 	if err := s.checkLastCopy(plan, chain, name, fmt.Sprintf("disk %s of %s", disk.ID, name), remaining, acceptsDataLoss); err != nil {
 		return nil, err
 	}
@@ -216,6 +220,11 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 		}
 	}
 	lostEpochs := s.listLostEpochs(chain)
+	if waivesProof && len(lostEpochs) > 0 {
+		if err := s.checkWaiversPreserved(); err != nil {
+			return nil, err
+		}
+	}
 	if waivesProof {
 		chain.WaivedEpochs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(chain.WaivedEpochs, lostEpochs))))
 	} else {
@@ -236,6 +245,17 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 			lost.Range, lost.Epoch, chainID, lost.Range.Length(), describeConsequence(lost.WaiveProof))
 	}
 	return plan.finish(s.Map)
+}
+
+// checkWaiversPreserved refuses while a server runs that omits WaivedEpochs from each map that it commits or relays.
+func (s Snapshot) checkWaiversPreserved() error {
+	for _, server := range listUsableServers(s.Map) {
+		// The same release added both fields.
+		if status := s.Statuses[server.Name]; status != nil && !status.CountsFailedDisks {
+			return refusef("server %s runs an earlier release, which would drop the waiver from the cluster map: upgrade every server and spare first", server.Name)
+		}
+	}
+	return nil
 }
 
 func describeConsequence(isWaived bool) string {

@@ -56,6 +56,8 @@ const (
 	reservationKey  = "marker"
 )
 
+var errMarkerVanished = fmt.Errorf("%w: the marker has vanished", errTreeChanged)
+
 var errTreeNotSettled = errors.New("the marker exists, but the directory has changed within the settle time")
 
 func newMarkerGate(s *syncer) (*markerGate, error) {
@@ -215,6 +217,14 @@ func (g *markerGate) findForeignMarker(ctx context.Context) (name string, err er
 	return name, nil
 }
 
+// listMarkers returns the paths of the tree's markers, candidate first.
+func (g *markerGate) listMarkers() []string {
+	candidate := *g.candidate.Load()
+	matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
+	others := slices.DeleteFunc(matches, func(match string) bool { return match == candidate })
+	return slices.DeleteFunc(slices.Insert(others, 0, candidate), func(match string) bool { return !g.isMarkerFile(g.tree.Stat(match)) })
+}
+
 // reserveName binds the name of the run to a marker that a wildcard matches, since a listing shows no unfinished
 // run, and some tokens cannot list. It fails if the tree has neither the bound marker nor a stored one.
 func (g *markerGate) reserveName(ctx context.Context) error {
@@ -222,11 +232,7 @@ func (g *markerGate) reserveName(ctx context.Context) error {
 	if !strings.ContainsAny(g.pattern, wildcardCharacters) || protocol.ValidateName(prefix) != nil {
 		return nil
 	}
-	matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
-	for _, match := range append([]string{*g.candidate.Load()}, matches...) {
-		if !g.isMarkerFile(g.tree.Stat(match)) {
-			continue
-		}
+	for _, match := range g.listMarkers() {
 		_, err := g.Copier.Client.Append(ctx, prefix, []byte(match), client.WithIdempotencyKey(reservationKey))
 		if !errors.Is(err, client.ErrInvalidArgument) {
 			return err
@@ -237,7 +243,7 @@ func (g *markerGate) reserveName(ctx context.Context) error {
 		}
 	}
 	if !g.hasMarker() {
-		return fmt.Errorf("%w: the marker has vanished", errTreeChanged)
+		return errMarkerVanished
 	}
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
 }
@@ -364,14 +370,15 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	if err := s.checkName(ctx); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
-	if err := s.checkSameRun(ctx, s.tree.Stat(*s.gate.candidate.Load())); err != nil {
+	newMarkers, err := s.checkMarkers(ctx)
+	if err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	if err := s.gate.reserveName(ctx); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	var last []transfer.Entry
-	err := s.bindFiles(ctx, files, func(yield func(transfer.Entry) bool) {
+	err = s.bindFiles(ctx, files, func(yield func(transfer.Entry) bool) {
 		for entry := range s.walk(".", nil, nil) {
 			if entry.Err == nil && s.gate.isStoredLast(entry.Path) {
 				last = append(last, entry)
@@ -410,35 +417,74 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	_ = os.Remove(s.index.file.Name()) // An index that stays is harmless.
+	return s.checkOwnMarkers(ctx, slices.DeleteFunc(last, func(entry transfer.Entry) bool { return !newMarkers[entry.Path] }))
+}
+
+// checkMarkers applies checkSameRun to the stored markers of the tree, and returns the paths of the others.
+func (s *syncer) checkMarkers(ctx context.Context) (newMarkers map[string]bool, err error) {
+	markerPaths := s.gate.listMarkers()
+	if len(markerPaths) == 0 {
+		return nil, errMarkerVanished
+	}
+	newMarkers = map[string]bool{}
+	foreignName := ""
+	for _, markerPath := range markerPaths {
+		stored, err := s.Copier.Client.StatObject(ctx, s.formatName(markerPath))
+		if isAbsentOrUnstorable(err) {
+			newMarkers[markerPath] = errors.Is(err, client.ErrNotFound)
+			continue
+		}
+		marker := s.tree.Stat(markerPath)
+		if marker.Err != nil {
+			return nil, errMarkerVanished
+		}
+		if err == nil {
+			err = s.checkStorable(ctx, []transfer.Entry{marker})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if hasOtherModificationTime(stored, marker) {
+			foreignName = stored.Name
+		}
+	}
+	if foreignName == "" {
+		return newMarkers, nil
+	}
+	return newMarkers, s.checkSameRun(ctx, foreignName)
+}
+
+func hasOtherModificationTime(stored client.Object, marker transfer.Entry) bool {
+	return !stored.ModificationTime.IsZero() && stored.ModificationTime.UnixNano() != marker.Version.ModificationUnixNanos
+}
+
+// checkOwnMarkers fails if another run has stored one of markers since checkMarkers.
+func (s *syncer) checkOwnMarkers(ctx context.Context, markers []transfer.Entry) error {
+	for _, marker := range markers {
+		stored, err := s.Copier.Client.StatObject(ctx, s.formatName(marker.Path))
+		if err != nil {
+			return err
+		}
+		if hasOtherModificationTime(stored, marker) {
+			return protocol.Errorf(protocol.Written, "another run has stored the marker %q meanwhile, so its NAME holds the files of both; choose another NAME", stored.Name)
+		}
+	}
 	return nil
 }
 
 // checkSameRun fails if the tree would add files to another finished run. Many markers are empty,
 // so one with another modification time also counts as that of another run.
-func (s *syncer) checkSameRun(ctx context.Context, marker transfer.Entry) error {
-	if marker.Err != nil {
-		return fmt.Errorf("%w: %q: %w", errTreeChanged, marker.Path, marker.Err)
-	}
-	stored, err := s.Copier.Client.StatObject(ctx, s.formatName(marker.Path))
-	if isAbsentOrUnstorable(err) {
-		return nil
-	}
-	if err == nil {
-		err = s.checkStorable(ctx, []transfer.Entry{marker})
-	}
-	if err != nil || stored.ModificationTime.IsZero() || stored.ModificationTime.UnixNano() == marker.Version.ModificationUnixNanos {
-		return err
-	}
+func (s *syncer) checkSameRun(ctx context.Context, markerName string) error {
 	for entry := range s.walk(".", nil, nil) {
 		switch _, err := s.Copier.Client.StatObject(ctx, s.formatName(entry.Path)); {
 		case entry.Err == nil && errors.Is(err, client.ErrNotFound):
-			return protocol.Errorf(protocol.Written, "object %q marks a finished run without %q, and has another modification time than the local marker; choose another NAME", stored.Name, entry.Path)
+			return protocol.Errorf(protocol.Written, "object %q marks a finished run without %q, and has another modification time than the local marker; choose another NAME", markerName, entry.Path)
 		case err != nil && !isAbsentOrUnstorable(err):
 			return err
 		case entry.Err == nil && err == nil:
 			err := s.checkStorable(ctx, []transfer.Entry{entry})
 			if errors.Is(err, protocol.Written) {
-				return protocol.Errorf(protocol.Written, "object %q marks a finished run with other bytes in %q, and has another modification time than the local marker; choose another NAME", stored.Name, entry.Path)
+				return protocol.Errorf(protocol.Written, "object %q marks a finished run with other bytes in %q, and has another modification time than the local marker; choose another NAME", markerName, entry.Path)
 			}
 			if err != nil {
 				return err

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // checkpointDelay is how long the upload of a file below budgetBytes keeps its checkpoint in
@@ -149,6 +151,20 @@ func OpenStateFile(path string) (*os.File, error) {
 		syncDirectory(filepath.Dir(path))
 	}
 	return file, err
+}
+
+// LockStateFile fails if another process has locked path. The lock is on path+".lock", because ReplaceStateFile
+// changes the inode of path. On a filesystem without locks it excludes nobody.
+func LockStateFile(path string) (unlock func(), err error) {
+	file, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockFile(file); errors.Is(err, errLocked) {
+		file.Close()
+		return nil, protocol.Errorf(protocol.Unavailable, "%v %q", err, file.Name())
+	}
+	return func() { file.Close() }, nil
 }
 
 // ReplaceStateFile gives path the content durably and atomically, for its owner only.
