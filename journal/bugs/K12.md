@@ -1,7 +1,7 @@
 # K12: After a surge on a hard log disk, appends are late (open)
 
 Found by `diskbench no-ssd` with a second client that doubled the load of 7,500 appends/s for 8 s ([log-reuse.md](../log-reuse.md)).
-`load_surge_on_hard_log_disk.py` repeats that. On emulated disks, the slowest append took over 15 s in 6 of 6 runs while the log
+`load_surge_on_hard_log_disk.py` repeats that. On emulated disks, the slowest append took over 15 s in 7 of 7 runs while the log
 extended its files, and in none while it overwrote spare files. No append of the steady load failed.
 
 **Causes.** An extending log takes at most about 135 MB/s, so the backlog of the surge outlasts 15 s. The head also gives its clients
@@ -11,7 +11,7 @@ equal bytes, so those with more large blobs wait longest: about twice the highes
 
 | Change in the head's queue | Runs | Slowest append of the steady load, s: extending | Overwriting |
 | --- | --- | --- | --- |
-| None | 6 | 16.6 to 23.8 | 12.6 to 14.8 |
+| None | 7 | 16.6 to 23.8 | 12.6 to 14.8 |
 | A write counts as at most 32 KiB | 3 | 17.0 to 21.6 | 9.7 to 11.4 |
 | Arrival order once a write has waited 1 s | 3 | 15.2 to 15.9 | 8.9 to 10.1 |
 | The same after 0.3 s | 3 | 13.6 to 15.0 | 8.0 to 10.8 |

@@ -9,10 +9,10 @@ These runs of the case alone shared their machine with other work. No append fai
 | Race detector | 2 | 0 | 820 to 886 | 2.9 to 4.0 in 4 runs |
 | Race detector | 1 | 0 | 327 to 677 | 2.7 to 11.1 in 10 runs |
 | Race detector | 2 | 16 | 410 to 525 | 4.9, 7.4, 12.1, **34.0** |
-| Race detector | 1 | 8 | 134 to 190 | 12.7, 13.3, **29.4** |
+| Race detector | 1 | 8 | 126 to 190 | 5.4, 12.7, 13.3, **29.4** |
 | Normal | 1 | 8 | 734, 772 | 3.6, 5.7 |
 
-`load_pause_with_saturated_processor.py` runs the fourth row.
+`load_pause_with_saturated_processor.py` runs the fourth row, so most of its runs do not show the bug.
 
 **Likely cause.** The links allow about 890 appends/s, so the processors set the capacity in the failed runs. The scenario offers 90% of one
 measurement, which varies by far more than the remaining 10%. That is the situation of [K11](K11.md). No profile was taken, and no fix was tried.

@@ -18,8 +18,8 @@ Each row below has three runs under 100 MB/s, unless stated. They had 8 to 12 co
 | Three packs, the minimum; six runs | 16 to 36 | 9 to 26 |
 | A hard disk, in a modified case | 39, 25, 27 | 34, 21, 23 |
 
-`load_repair_with_small_log_disk.py` runs the second row.
-Runs without repair had only 4 cores and were late too, by 18 to 45 s, so they do not show how much of this repair causes.
+`load_repair_with_small_log_disk.py` runs the second row. In its one run, on 20 cores, the slowest append took 0.8 s without repair and 21 s with it.
+On 4 cores it took 18 to 45 s even without repair, for both kinds of log disk. So repair's part in the third row is not established.
 
 **Likely cause with three packs.** The head limits appends while a member's log disk is nearly full. In three timelines the returning server
 had the most unarchived data, up to 3.3 GB. `waitForLogSpace` lets repair take log space whenever the archiver has no job.
