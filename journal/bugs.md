@@ -213,3 +213,6 @@ The model that reviewed these again wrote none of them. Changes that only follow
 Two windows of the second kind remained: while a complete pack is being installed, and while the catalog has no space for it. See [K2](bugs/K2.md).
 
 Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. See [K14](bugs/K14.md).
+
+Seed 12400243 of `TestSeedsWithBackgroundFaults` fails at 5074420, and is not fixed. Ten concurrent runs of `verify` read about 690 packs of 16 KiB from one hard disk
+per server. They succeed 110 s after the workload, and the limit is 90 s. With a higher limit, every other check of that seed passes.

@@ -6,4 +6,5 @@
 - **Fix:** If a seal waits for such a server, the operator formats the disk when it makes its declarations, with their limits: each chain must take an append within 15 s before, and keyed and pinned ones within 15 s after.
 - **Test:** The seed.
 - **Cost:** None.
-- **Failed attempts:** None.
+- **Failed attempts:** The first version, like the declarations, missed a server that was still starting when the faults stopped: seed 12300971 of the same test at 3ae8508,
+  and seed 12200719 of `TestSeeds` at 6cfc6b8. The operator now looks again after the check of P5.

@@ -36,6 +36,10 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	}
 	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
 	probeErrors := s.probeChains(s.clients)
+	// A server that was starting when the faults stopped reports its disks only now.
+	if s.proofDeadline == 0 && (s.hasReplacedDisk() || s.isSealAwaitingFormat()) {
+		s.resolveMissingDisks()
+	}
 	s.Sleep(loadEnd - s.Now())
 	stopWorkload()
 	if err := s.waitUntil(convergenceTimeout, s.checkWorkersEnded); err != nil {
@@ -134,7 +138,7 @@ func (s *simulation) checkBesideHaltedChains() error {
 // Only the appends that need a proof of absence may wait for that.
 func (s *simulation) declarePendingLosses() error {
 	const attemptTimeout = time.Second
-	needsDeclaration := len(s.listLostEpochs()) > 0 || slices.ContainsFunc(s.machines, func(m *machine) bool { return len(s.listReplacedDisks(m)) > 0 })
+	needsDeclaration := len(s.listLostEpochs()) > 0 || s.hasReplacedDisk()
 	if !needsDeclaration && !slices.ContainsFunc(s.machines, (*machine).awaitsFormat) {
 		return nil
 	}
@@ -146,19 +150,31 @@ func (s *simulation) declarePendingLosses() error {
 	if err := errors.Join(s.probeChains([]*clientHost{c})...); err != nil {
 		return fmt.Errorf("before the operator's declarations: %w", err)
 	}
-	blocksSeal := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.awaitsFormat() && s.isPendingInSeal(m) })
-	if !needsDeclaration && !blocksSeal {
+	if !needsDeclaration && !s.isSealAwaitingFormat() {
 		return nil
 	}
 	if err := s.waiveLostEpochs(); err != nil {
 		return err
 	}
+	s.resolveMissingDisks()
+	return nil
+}
+
+func (s *simulation) hasReplacedDisk() bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return len(s.listReplacedDisks(m)) > 0 })
+}
+
+func (s *simulation) isSealAwaitingFormat() bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.awaitsFormat() && s.isPendingInSeal(m) })
+}
+
+// resolveMissingDisks declares or formats the disks that a seal may wait for, and sets proofDeadline. It follows a check of P5.
+func (s *simulation) resolveMissingDisks() {
 	s.declareReplacedDisks()
-	if blocksSeal {
+	if s.isSealAwaitingFormat() {
 		s.formatEmptyDisks()
 	}
 	s.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
-	return nil
 }
 
 // probeChains checks that an append of one of clients to each chain succeeds in time. It returns the errors by chain.
