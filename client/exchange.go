@@ -127,7 +127,7 @@ func (e *exchange) finishCall(now time.Time) {
 	call := e.call
 	e.call = pooledCall{}
 	if e.epoch == 0 {
-		e.progress.settleFailure()
+		e.progress.settleFailure(false)
 		// The connection stays open briefly, since the request most likely goes there next.
 		body, err := c.pool.finish(call, fallbackIdleTimeout)
 		if err == nil {
@@ -146,9 +146,9 @@ func (e *exchange) finishCall(now time.Time) {
 	}
 	if err != nil {
 		e.window.release(&e.slot, 0, now)
-		e.progress.settleFailure()
 		e.isAmbiguous = e.isAmbiguous || mayHaveStored(err)
 		e.recordFailure(err, now)
+		e.progress.settleFailure(e.hasNewerEpoch())
 		return
 	}
 	latency := max(now.Sub(call.sendTime), time.Nanosecond)

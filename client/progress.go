@@ -14,6 +14,8 @@ const (
 	// not count against the timeout either.
 	maxLongFailures = 3
 	minLongTransfer = time.Second
+	// Attempts that a newer epoch ends have their own limit, since a rolling restart takes up to 9 epochs.
+	maxEpochFailures = 32
 	// A queued write is sent only if deadlineMarginMultiple times the mean latency remains until
 	// its deadline, or two thirds of its time.
 	deadlineMarginMultiple = 3
@@ -24,8 +26,8 @@ type progressAccount struct {
 	// settled belongs to the attempts and waits that have ended, and current to the one that has not.
 	settled, current time.Duration
 	// transferTime is how long bytes have moved on the connection of the attempt in flight.
-	transferTime     time.Duration
-	longFailureCount int
+	transferTime                        time.Duration
+	longFailureCount, epochFailureCount int
 }
 
 func (a *progressAccount) settle() {
@@ -35,9 +37,14 @@ func (a *progressAccount) settle() {
 }
 
 // settleFailure keeps only the transfer time, so that endless failures still end in a timeout.
-func (a *progressAccount) settleFailure() {
+func (a *progressAccount) settleFailure(hasNewerEpoch bool) {
 	a.current = 0
-	if a.transferTime >= minLongTransfer && a.longFailureCount < maxLongFailures {
+	switch {
+	case a.transferTime < minLongTransfer:
+	case hasNewerEpoch && a.epochFailureCount < maxEpochFailures:
+		a.epochFailureCount++
+		a.current = a.transferTime
+	case a.longFailureCount < maxLongFailures:
 		a.longFailureCount++
 		a.current = a.transferTime
 	}

@@ -90,3 +90,31 @@ func TestDiscoveryFindsOneWorkingEndpointAmongManySilentOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowAppendOutlastsEpochChanges(t *testing.T) {
+	const blobBytes, bytesPerSecond, epochInterval = 8 << 20, 250_000, 15 * time.Second
+	for name, testCase := range map[string]struct {
+		epochCount        int
+		isSuccessExpected bool
+	}{"rolling restart": {9, true}, "endless changes": {2 * maxEpochFailures, false}} {
+		t.Run(name, func(t *testing.T) {
+			runMockWithLoad(t, 1, func(m *mockCluster, _ *Client) {
+				m.sockets = &slowNetwork{Network: m.sockets, mock: m, selectWriteDelay: func(_, sizeBytes int) time.Duration {
+					return time.Duration(sizeBytes) * time.Second / bytesPerSecond
+				}}
+				m.process.Go(func() {
+					for range testCase.epochCount {
+						m.scheduler.Sleep(epochInterval)
+						m.changeEpoch(0, 0, 1, 2)
+					}
+				})
+				_, err := m.newClient().Append(t.Context(), "camera", make([]byte, blobBytes))
+				if testCase.isSuccessExpected {
+					m.requireSuccess(err)
+				} else {
+					expectCode(t, err, ErrUnavailable)
+				}
+			})
+		})
+	}
+}
