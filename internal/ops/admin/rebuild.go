@@ -135,6 +135,7 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 			return nil, nil, err
 		}
 		plan.setFallbackEpochs(snapshot.Map, chain.ID, restorations[chainID].history)
+		plan.dropLossDeclarations(snapshot.Map, chain.ID, restorations[chainID].history.Length())
 		projectionCount += restorations[chainID].history.Length()
 		for _, b := range chainBranches {
 			if replacement := restorations[chainID].replacements[b.server.Name]; replacement != nil {
@@ -158,10 +159,29 @@ func (p *Plan) setFallbackEpochs(current *cluster.Map, chainID uint32, history *
 		if handover.FallbackEpoch == history.Length()+1 {
 			continue
 		}
-		if p.Next == current {
-			p.Next = current.Next()
-		}
+		p.ensureSuccessor(current)
 		p.Next.Handovers[index].FallbackEpoch = history.Length() + 1
+	}
+}
+
+// dropLossDeclarations removes a chain's lost ranges and waivers above lastEpoch, which ends its restored
+// history. The chain uses those epoch numbers again, for logs that no operator has given up.
+func (p *Plan) dropLossDeclarations(current *cluster.Map, chainID uint32, lastEpoch uint64) {
+	chain := p.Next.Chains[chainID]
+	lostRanges := slices.DeleteFunc(slices.Clone(chain.LostRanges), func(lost cluster.LostRange) bool { return lost.Epoch > lastEpoch })
+	waivedEpochs := slices.DeleteFunc(slices.Clone(chain.WaivedEpochs), func(epoch uint64) bool { return epoch > lastEpoch })
+	if len(lostRanges) == len(chain.LostRanges) && len(waivedEpochs) == len(chain.WaivedEpochs) {
+		return
+	}
+	p.addEffect("chain %d uses the epoch numbers from %d again, so its lost ranges and waivers for those are removed", chainID, lastEpoch+1)
+	p.ensureSuccessor(current)
+	p.Next.Chains[chainID].LostRanges, p.Next.Chains[chainID].WaivedEpochs = lostRanges, waivedEpochs
+}
+
+// ensureSuccessor makes p.Next a map that can be changed, if it is still current.
+func (p *Plan) ensureSuccessor(current *cluster.Map) {
+	if p.Next == current {
+		p.Next = current.Next()
 	}
 }
 
