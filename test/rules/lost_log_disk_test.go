@@ -23,3 +23,18 @@ func TestP5MemberWithoutALogDiskIsRemoved(t *testing.T) {
 		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
 	})
 }
+
+func TestR12MemberWithoutAnyDiskIsNeitherHeardNorVerified(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.appendBlob("lost payload")
+		diskIDs, _ := protocol.ListDiskIDs(s.a.getStatus().Disks)
+		s.killAll()
+		s.a.start()
+		s.waitForMembers(s.a)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].FindServer(s.a.name).LostDisks = diskIDs })
+		s.waitUntil("a has no disk", func() bool { return len(s.a.getStatus().Disks) == 0 })
+		expectEqual(s, "the report has all disks", s.sealServer(s.a).HasAllDisks, false)
+		s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectError(protocol.Unavailable)
+	})
+}

@@ -12,19 +12,34 @@ import (
 const (
 	slowLinkBytesPerSecond = 256 << 10
 	largeBlobBytes         = 4 << 20
+	// A medium blob commits within the timeout of a commit, and two do not.
+	mediumBlobBytes = 1536 << 10
 )
 
 // startSlowAppend sends a large append, and limits the links of machines once that has reached the head.
 func (s *script) startSlowAppend(machines ...*machine) (large write, pending *call) {
 	s.Helper()
+	s.limitLinksAtNextBatch(machines...)
+	large = s.newAppend(strings.Repeat("L", largeBlobBytes))
+	return large, s.sendWrite(large).expectPending()
+}
+
+// startTwoSlowAppends is startSlowAppend for two medium blobs.
+func (s *script) startTwoSlowAppends(machines ...*machine) (calls []*call) {
+	s.limitLinksAtNextBatch(machines...)
+	for range 2 {
+		calls = append(calls, s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes))))
+	}
+	return calls
+}
+
+func (s *script) limitLinksAtNextBatch(machines ...*machine) {
 	s.findHead().filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
 		if frameType == protocol.TypeBatch || frameType == protocol.TypeAnnouncePiece {
 			limitLinks(machines...)
 		}
 		return true
 	}
-	large = s.newAppend(strings.Repeat("L", largeBlobBytes))
-	return large, s.sendWrite(large).expectPending()
 }
 
 func limitLinks(machines ...*machine) {
@@ -47,6 +62,42 @@ func TestP5MemberWithASlowLinkIsRemoved(t *testing.T) {
 		s.expectPendingMembers(1)
 		s.sendRead(first).expectData("first")
 	})
+}
+
+func TestP5TailThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		start := s.scheduler.Elapsed()
+		s.startTwoSlowAppends(s.c)
+		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b).Epoch, 2)
+		s.appendBlob("small")
+		if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
+			s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)
+		}
+	})
+}
+
+func TestP5ReceiptOnASlowLinkPrecedesTheNextLargeBatch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		earlier := s.startTwoSlowAppends(s.b)
+		// One batch has committed by then, and the other is in transfer.
+		s.sleep(9 * time.Second)
+		last := s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes)))
+		s.waitForReceipts(earlier...)
+		s.sleep(time.Second)
+		s.waitForReceipts(last.expectPending())
+	})
+}
+
+func (s *script) waitForReceipts(calls ...*call) {
+	s.Helper()
+	for _, pending := range calls {
+		s.waitUntil("the append is answered", pending.pending.IsDone)
+		pending.expectReceipt()
+	}
 }
 
 func TestP5SealOmitsALargeBatchThatAWitnessLacks(t *testing.T) {

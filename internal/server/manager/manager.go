@@ -126,6 +126,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	state := membership.State{History: view.History, Chain: snapshot.Chain, ChainsVersion: snapshot.Map.ChainsVersion, SealedAt: m.Epochs.SealedAt()}
 	if view.IsServing() {
 		state.CommitPendingSince = view.Replica.Progress().PendingSince
+		state.ReceiptPendingSince = view.Replica.FindOldestPendingTime()
 		state.ArrivedBytes = view.Replica.MeasureArrivedBytes()
 	}
 

@@ -48,6 +48,8 @@ type State struct {
 	// CommitPendingSince is when the watermark last moved while batches were
 	// waiting for it, or zero.
 	CommitPendingSince time.Time
+	// ReceiptPendingSince is when the oldest batch that awaits its commit or its receipts was accepted, or zero.
+	ReceiptPendingSince time.Time
 	// ArrivedBytes is how much of the epoch's log has reached this member, including a part of a batch.
 	ArrivedBytes uint64
 }

@@ -7,6 +7,8 @@ import (
 
 // A large batch on a slow link commits late although nothing has failed. If two members can do
 // without that link, they do so after commitTimeout. Otherwise the epoch lasts while bytes arrive.
+// A receipt can also wait that long behind several batches that each commit sooner. The head then removes
+// the last member, but only if that has lagged behind the middle one for removalTimeout: all links may be equally slow.
 
 const (
 	// arrivalTimeout is how long the arrival of bytes shows that a batch is in transfer.
@@ -27,6 +29,10 @@ type transferState struct {
 	isReceiving bool
 	// delayedAt is the last time at which a commit had waited for a transfer for linkTestInterval.
 	delayedAt time.Time
+	// tailLagSince is since when the delayed batches have been on the first two members, or zero.
+	tailLagSince time.Time
+	// wasMiddleSlow is true once a commit has waited for a transfer to the middle member, or link tests have blamed it.
+	wasMiddleSlow bool
 	// bottleneck is the member that the next epoch omits for a slow transfer, or "".
 	bottleneck string
 }
@@ -54,6 +60,7 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 	if receiverIndex < 1 || stall < linkTestInterval {
 		return
 	}
+	m.observeTailLag(receiverIndex)
 	t.delayedAt = m.now
 	// Either end of the link may be slow. Two members that have the batch are known to have a fast link.
 	sender, receiver := m.projection.Members[receiverIndex-1], m.projection.Members[receiverIndex]
@@ -62,12 +69,23 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 		suspect = sender
 	}
 	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool { return name == suspect.Name || !m.isMember(name) })
-	if stall >= commitTimeout && m.hasLinkedPair(others) {
+	isDelayingReceipts := m.MeasureSince(state.ReceiptPendingSince) >= commitTimeout && m.MeasureSince(t.tailLagSince) >= removalTimeout
+	if (stall >= commitTimeout || isDelayingReceipts) && m.hasLinkedPair(others) {
 		t.bottleneck = suspect.Name
 		// The proposer may suspect the other end.
 		m.findObservation(sender.Name).wasBottleneck = true
 		m.findObservation(receiver.Name).wasBottleneck = true
 	}
+}
+
+// observeTailLag updates tailLagSince on the head, while a commit waits for a transfer to the member at receiverIndex.
+func (m *Monitor) observeTailLag(receiverIndex int) {
+	t, members := &m.transfer, m.projection.Members
+	if m.name != members[0].Name {
+		return
+	}
+	t.wasMiddleSlow = t.wasMiddleSlow || receiverIndex == 1 || m.isLinkSlower(members[1].Name, members[len(members)-1].Name)
+	m.runTimer(&t.tailLagSince, !t.wasMiddleSlow && m.isCommitAwaitingTransfer())
 }
 
 // isReceiverSuspect reports whether this server's link tests blame receiver for a slow transfer from head.

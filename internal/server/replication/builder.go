@@ -27,6 +27,10 @@ const (
 	// Beyond pipelineDepth, small writes get smallWindowMultiple times that much. The rest stay
 	// queued, where they can be canceled and a seal need not copy them.
 	smallWindowMultiple = 4
+	// After a large batch has taken slowCommitDuration to commit, the next one is alone in the window.
+	// It first waits up to receiptDrainTimeout for earlier receipts, whose commit record would otherwise follow it.
+	slowCommitDuration  = 5 * time.Second
+	receiptDrainTimeout = 500 * time.Millisecond
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
 	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
@@ -41,6 +45,9 @@ func (r *Replica) isReady(queue *writeQueue, isDue bool) bool {
 	switch {
 	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
+	case queue == &r.largeWrites && !r.slowCommitTime.IsZero():
+		isDrained := len(r.window)+len(r.unrecorded) == 0
+		return isDrained || r.largeBatchCount == 0 && r.Runtime.Now().Sub(r.slowCommitTime).Abs() >= receiptDrainTimeout
 	case queue == &r.largeWrites:
 		return r.fitsLargeBatchInGroup() || r.hasRoomForLargeBatch(int(uncommittedBytes))
 	case r.isPipelineFull():

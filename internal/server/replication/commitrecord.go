@@ -27,6 +27,19 @@ func (r *Replica) takeRecordedBatches() (recorded []pendingBatch) {
 	return recorded
 }
 
+// FindOldestPendingTime returns when the oldest batch that awaits its commit or its receipts was accepted, or zero.
+func (r *Replica) FindOldestPendingTime() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case len(r.unrecorded) > 0:
+		return r.unrecorded[0].acceptedAt
+	case len(r.window) > 0:
+		return r.window[0].acceptedAt
+	}
+	return time.Time{}
+}
+
 // WaitForCommitRecord reports whether the commit of the log below end is recorded
 // within timeout and before the replica is sealed.
 func (r *Replica) WaitForCommitRecord(end uint64, timeout time.Duration) bool {

@@ -130,6 +130,8 @@ type Replica struct {
 	largeBatchCount int
 	groups          groupSizer
 	commitRate      throughput.Window
+	// slowCommitTime is when the last large batch committed, if that took slowCommitDuration, or zero.
+	slowCommitTime time.Time
 	// smallLatency is the mean commit latency of small batches with no large one ahead.
 	smallLatency       time.Duration
 	lastSmallWriteTime time.Time
@@ -338,6 +340,10 @@ func (r *Replica) commitThrough(watermark uint64) (committed []pendingBatch) {
 		}
 		if pending.queue == &r.largeWrites {
 			r.largeBatchCount--
+			r.slowCommitTime = time.Time{}
+			if now.Sub(pending.acceptedAt) >= slowCommitDuration {
+				r.slowCommitTime = now
+			}
 		}
 		if pending.queue != nil {
 			r.unrecorded = append(r.unrecorded, pending)

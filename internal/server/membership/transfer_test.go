@@ -1,0 +1,34 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+func TestTailLagCountsOnlyBehindAFastMiddleMember(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		firstReceiverIndex           int
+		middleTestDuration, expected time.Duration
+	}{
+		"fast middle member":             {2, 0, removalTimeout},
+		"slow transfer to middle member": {1, 0, 0},
+		"slow test of middle member":     {2, time.Second, 0},
+	} {
+		m := NewMonitor("a", time.Unix(1, 0))
+		m.projection = cluster.NewProjection(cluster.Configuration{Epoch: 1, Members: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
+		observeDelay := func(receiverIndex int, middleTestDuration time.Duration) {
+			m.transfer.delayedAt, m.findObservation("b").link.passedDuration = m.now, middleTestDuration
+			m.observeTailLag(receiverIndex)
+		}
+		observeDelay(testCase.firstReceiverIndex, testCase.middleTestDuration)
+		for range 10 {
+			m.Tick(m.now.Add(removalTimeout / 10))
+			observeDelay(2, 0)
+		}
+		if actual := m.MeasureSince(m.transfer.tailLagSince); actual != testCase.expected {
+			t.Errorf("%s: lag = %v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}
