@@ -82,11 +82,13 @@ func TestP5ReceiptOnASlowLinkPrecedesTheNextLargeBatch(t *testing.T) {
 	runScript(t, func(s *script) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
-		earlier := s.startTwoSlowAppends(s.b)
-		// One batch has committed by then, and the other is in transfer.
-		s.sleep(9 * time.Second)
-		last := s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes)))
-		s.waitForReceipts(earlier...)
+		limitLinks(s.b)
+		payload := strings.Repeat("L", mediumBlobBytes)
+		s.waitForReceipts(s.sendWrite(s.newAppend(payload)))
+		earlier := s.sendWrite(s.newAppend(payload)).expectPending()
+		small := s.sendWrite(s.newAppend("small")).expectPending()
+		last := s.sendWrite(s.newAppend(payload))
+		s.waitForReceipts(earlier, small)
 		s.sleep(time.Second)
 		s.waitForReceipts(last.expectPending())
 	})
