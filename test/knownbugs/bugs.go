@@ -22,6 +22,7 @@ type bug struct {
 var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
+	{id: "audit-7", script: "audit_read_only_log_disk_fails_archive", isSlow: true, needs: "loop"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", unreproduced: "this remainder was found by reading the code"},
 	{id: "storage-6", unreproduced: "the script that showed it on 785233b has no upgrade step"},

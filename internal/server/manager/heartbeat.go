@@ -50,7 +50,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		DiskLatency:  measureLatency(probes),
 		HasFailed:    isWithin(writes.FailedAt, failureLifetime) || health.LacksLogDisk || m.Epochs.IsAdoptionFailing() || m.Epochs.HaltCause() != nil,
 		IsProbeValid: isWithin(probes.SucceededAt, latencyLifetime) && probes.SucceededAt.After(probes.FailedAt),
-		HasAllDisks:  health.HasAllDisks && !m.isRereading.Load(),
+		HasAllDisks:  health.HasAllDisks && health.IsCatalogReady && !m.isRereading.Load(),
 		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),
 	}
 	if certificate := m.certificate.Load(); certificate != nil {
