@@ -6,10 +6,12 @@ Models acting as testers wrote a black-box script for each bug that they showed 
 | --- | --- | --- | --- | --- |
 | f4a3257 | 134 for the bugs of 785233b | 130 | 1 | 3 |
 | f4a3257 | 10 for earlier bugs | 10 | 0 | 0 |
+| c1402c4 | The same 134 | 130 | 1 | 3 |
+| c1402c4 | The same 10 | 10 | 0 | 0 |
 
 ## Scripts that do not pass
 
-None is a regression.
+They are the same on both commits, and none is a regression.
 
 | Script | Exit | Reason | Adapted copy, with the same checks |
 | --- | --- | --- | --- |
@@ -23,4 +25,5 @@ None is a regression.
 | Script | Reason | Adapted copy |
 | --- | --- | --- |
 | runbook_read_error_counts_as_lost_range | The restarted server repairs its unreadable packs first | Deletes the other packs before that restart. Exit 0, and 1 on 785233b |
+| input_manifest_tree_hangs_files | The head refuses its manifest of 1 MB | Has 4,000 root pointers. Exit 0 on c1402c4 |
 | input_compare_memory_outside_pools | The head refuses the 8 MiB manifest of the second case. The first case applies | None |
