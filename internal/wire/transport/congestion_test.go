@@ -127,6 +127,7 @@ func TestPacingEnds(t *testing.T) {
 		link := newFakeLink(200)
 		link.bytesPerSecond /= 10
 		link.stallHeartbeat(time.Second)
+		link.expectLimit(t, 0.08, 0.1)
 		link.bytesPerSecond *= 10
 		link.advanceTime(30 * time.Second)
 		link.expectLimit(t, 0, 0)

@@ -60,6 +60,7 @@ func TestInvalidHistoryIsRejected(t *testing.T) {
 		{"failure without a fault", "P5", "failed", func(f *fixture) { f.firstAppend.Outcome = history.Unavailable }},
 		{"put fails without a fault", "P5", "failed", func(f *fixture) { f.put.Outcome = history.NoSpace }},
 		{"append waits too long", "P5", "was waiting", func(f *fixture) { f.probe.End = f.probe.Start.Add(16 * time.Second) }},
+		{"chain is full without a fault", "P5", "was full", func(f *fixture) { f.lastEpochReport.IsFull = true }},
 		{"probe resumes late", "P5", "no receipt", func(f *fixture) { f.probe.End = f.fault.End.Add(15*time.Second + time.Millisecond) }},
 
 		{"epoch change during scans", "R18", "epoch=3", func(f *fixture) { f.lastEpochReport.Epoch = 3 }},

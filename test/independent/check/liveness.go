@@ -18,17 +18,24 @@ func (x *index) checkLiveness(verdict *Verdict) {
 		if operation.IsProbe {
 			probes = append(probes, operation)
 		}
-		if operation.HasShortTimeout {
-			continue
-		}
-		faultEnd := x.findLastFaultEnd(operation.End)
-		if !x.isBefore(faultEnd.Add(resumeTimeout), operation.End) {
+		if operation.HasShortTimeout || !x.isAfterRecovery(operation.End) {
 			continue
 		}
 		verdict.require(!operation.Outcome.IsTransient(), "the write failed more than %s after any fault: %v", resumeTimeout, operation)
 		verdict.require(operation.End.Sub(operation.Start) <= resumeTimeout, "the write was waiting %s after any fault: %v", resumeTimeout, operation)
 	}
+	// A probe skips a full chain, and gets a receipt from another. No fault fills a disk.
+	for _, report := range x.byKind[history.EpochReport] {
+		if report.IsFull {
+			verdict.require(!x.isAfterRecovery(report.End), "the chain was full more than %s after any fault: %v", resumeTimeout, report)
+		}
+	}
 	x.checkProbes(verdict, groupByName(probes))
+}
+
+// isAfterRecovery reports whether instant is more than resumeTimeout after every earlier fault.
+func (x *index) isAfterRecovery(instant time.Time) bool {
+	return x.isBefore(x.findLastFaultEnd(instant).Add(resumeTimeout), instant)
 }
 
 // checkProbes requires a receipt from each chain within resumeTimeout after each fault,

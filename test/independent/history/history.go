@@ -132,6 +132,8 @@ type Operation struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// HasNoSlots is true in an EpochReport of a chain that owns no slot of names and keys.
 	HasNoSlots bool `json:"has_no_slots,omitempty"`
+	// IsFull is true in an EpochReport of a chain that has no space for blobs.
+	IsFull bool `json:"is_full,omitempty"`
 
 	// Receipt, Checksum and Copies are the response to an append, a reservation or a write.
 	Receipt  Range  `json:"receipt,omitzero"`

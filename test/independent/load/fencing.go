@@ -70,7 +70,7 @@ func reportEpochs(ctx context.Context, w *worker) {
 		for _, chain := range status.Chains {
 			w.recorder.Add(&history.Operation{
 				Kind: history.EpochReport, Start: start, End: time.Now(), Outcome: history.OK, Chain: chain.ID, Epoch: chain.Epoch,
-				HasNoSlots: chain.SlotCount == 0,
+				HasNoSlots: chain.SlotCount == 0, IsFull: chain.Full,
 			})
 			w.epochs.update(chain)
 		}
