@@ -75,8 +75,8 @@ class Deployment:
     def start_node(self, name, *arguments):
         self.processes[name] = subprocess.Popen([BINARY, *arguments], stdout=subprocess.DEVNULL, stderr=open(f"{self.root}/{name}.log", "ab"))
 
-    def start_registry(self):
-        for index in range(3):
+    def start_registry(self, indexes=range(3)):
+        for index in indexes:
             self.start_node(f"registry-{index}", "registry", "--config", f"{self.root}/deployment/hosts/localhost/registry-{index}/registry.toml")
 
     def kill_registry(self):
