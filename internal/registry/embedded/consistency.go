@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -98,7 +99,7 @@ func (n *node) startRepair(ctx context.Context, server *etcdserver.EtcdServer, p
 	for index, peer := range peers {
 		if others[index].countDamaged() > 0 {
 			mayRejoin = mayRejoin && n.Name < peer.Name
-		} else if memberIndex := slices.IndexFunc(peer.committedMembers, peer.ownsMember); memberIndex >= 0 && len(others[index]) == len(own) {
+		} else if memberIndex := slices.IndexFunc(peer.committedMembers, peer.ownsMember); memberIndex >= 0 && own.isContainedIn(others[index]) {
 			intactIDs = append(intactIDs, peer.committedMembers[memberIndex].ID)
 		}
 	}
@@ -153,6 +154,21 @@ func (p keyPage) countDamaged() (count int) {
 		}
 	}
 	return count
+}
+
+// isContainedIn reports whether other has the length of p, each of its valid pairs, and the key or the
+// value of each damaged one. If not, one of the pages has damage that ValidatePair does not detect.
+func (p keyPage) isContainedIn(other keyPage) bool {
+	for _, pair := range p {
+		isDamaged := etcdregistry.ValidatePair(pair) != nil
+		if !slices.ContainsFunc(other, func(candidate *mvccpb.KeyValue) bool {
+			hasKey, hasValue := bytes.Equal(pair.Key, candidate.Key), bytes.Equal(pair.Value, candidate.Value)
+			return hasKey && hasValue || isDamaged && (hasKey || hasValue)
+		}) {
+			return false
+		}
+	}
+	return len(p) == len(other)
 }
 
 // isOutvoted reports whether a majority of nodeCount nodes has another page. A snapshot

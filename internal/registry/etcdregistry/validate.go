@@ -73,10 +73,13 @@ func newLatestNumberError(number uint64) error {
 	return fmt.Errorf("its latest number is %d, which is not that of its last entry", number)
 }
 
-// ValidatePair applies registry.ValidateEntry if pair is an entry of any cluster.
+// ValidatePair applies registry.ValidateEntry if pair is an entry of any cluster. Any other pair must be a latest number.
 func ValidatePair(pair *mvccpb.KeyValue) error {
 	_, suffix, isEntry := strings.Cut(string(pair.GetKey()), "/entries/")
 	if !isEntry {
+		if !bytes.Contains(pair.GetKey(), []byte("/latest/")) {
+			return fmt.Errorf("key %q names neither an entry nor a latest number", pair.GetKey())
+		}
 		return nil
 	}
 	stream, streamError := url.PathUnescape(path.Dir(suffix))
