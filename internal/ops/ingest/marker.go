@@ -503,7 +503,7 @@ func isAbsentOrUnstorable(err error) bool {
 func (s *syncer) checkStorable(ctx context.Context, entries []transfer.Entry) error {
 	for _, entry := range entries {
 		entry.SeenTime = s.gate.quietStart
-		switch _, err := s.Copier.CompareEntry(ctx, s.tree, entry, s.formatName(entry.Path)); {
+		switch _, err := s.Copier.CompareContent(ctx, s.tree, entry, s.formatName(entry.Path)); {
 		// An upload can restore lost bytes.
 		case err == nil, errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrDataLost):
 		case isIncomplete(err):

@@ -103,12 +103,18 @@ func (c *Copier) StageEntry(ctx context.Context, tree Tree, entry Entry, name st
 	})
 }
 
-// CompareEntry is client.CompareObject for entry.
+// CompareEntry is CompareContent that also counts the copies, and fails if a chain cannot count them.
 func (c *Copier) CompareEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
 	result.IsSkipped = true
+	result.Object, err = c.CompareContent(ctx, tree, entry, name, client.ReportCopies(&result.Copies))
+	return result, err
+}
+
+// CompareContent is client.CompareObject for entry.
+func (c *Copier) CompareContent(ctx context.Context, tree Tree, entry Entry, name string, options ...client.PutOption) (object client.Object, err error) {
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {
-		result.Object, err = c.Client.CompareObject(ctx, name, c.trackProgress(ctx, content), client.ReportCopies(&result.Copies))
+		object, err = c.Client.CompareObject(ctx, name, c.trackProgress(ctx, content), options...)
 		return err
 	})
-	return result, err
+	return object, err
 }
