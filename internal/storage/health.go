@@ -75,6 +75,9 @@ func (s *Store) Health() Health {
 // succeeds on a full disk, as long as that can store a projection.
 func (s *Store) Probe() error { return s.disks.Probe() }
 
+// StartProbes starts a test write on each idle disk. Health shows the results.
+func (s *Store) StartProbes() { s.disks.StartProbes() }
+
 // DeclareDisksLost stops using the disks with these IDs permanently. Their extents are
 // Damaged until they are restored. Unknown IDs are ignored.
 func (s *Store) DeclareDisksLost(ids []string) error { return s.disks.DeclareLost(ids) }

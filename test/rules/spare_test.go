@@ -1,9 +1,13 @@
 package rules
 
 import (
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 // addSpares lets spares replace a server that is away for observationDuration.
@@ -29,6 +33,53 @@ func TestFullSpareIsSkipped(t *testing.T) {
 		s.sleep(observationDuration)
 		s.waitForMembers(s.a, s.b, empty)
 		s.appendBlob("stored")
+	})
+}
+
+// runScriptPerSpareDiskKind expects that a spare is skipped after breakDisks has run for its log disks, or for its archive disks.
+func runScriptPerSpareDiskKind(t *testing.T, breakDisks func(s *script, spare *machine, isArchive bool)) {
+	t.Parallel()
+	for name, isArchive := range map[string]bool{"log": false, "archive": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(s *script) {
+				broken, healthy := s.addMachine("d"), s.addMachine("e")
+				s.sleep(settleDuration)
+				broken.restartWithArchiveDirectories(archiveDirectories[:1])
+				s.addSpares(broken, healthy)
+				s.sleep(observationDuration)
+				s.requireNoError(new(broken.getStatus()).CheckUnused(s.readMap()))
+				breakDisks(s, broken, isArchive)
+				s.sleep(time.Minute)
+				s.c.kill()
+				s.sleep(observationDuration)
+				s.waitForMembers(s.a, s.b, healthy)
+				expectEqual(s, "spare count", len(s.readMap().Spares), 1)
+			})
+		})
+	}
+}
+
+func TestSpareWhoseDisksFailWhileIdleIsSkipped(t *testing.T) {
+	runScriptPerSpareDiskKind(t, func(_ *script, spare *machine, isArchive bool) {
+		spare.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationSync && strings.HasPrefix(path, archiveDirectories[0]) == isArchive {
+				return syscall.EIO
+			}
+			return nil
+		}
+	})
+}
+
+func TestSpareWhoseDisksWereDeclaredLostIsSkipped(t *testing.T) {
+	runScriptPerSpareDiskKind(t, func(s *script, spare *machine, isArchive bool) {
+		s.changeMap(func(next *cluster.Map) {
+			server := next.FindServer(spare.name)
+			for _, disk := range spare.getStatus().Disks {
+				if disk.IsArchive == isArchive {
+					server.LostDisks = append(server.LostDisks, disk.ID)
+				}
+			}
+		})
 	})
 }
 

@@ -68,6 +68,10 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 		} else if server.Report != nil && server.Report.LacksSpace() {
 			problems = append(problems, Problem{Condition{"spare", SeverityWarning}, fmt.Sprintf(
 				"the spare %s is full, so it replaces no server\nFree space on its disks on host %s.", spare.Name, spare.Host)})
+		} else if server.Report != nil && server.Report.FindAbsentDiskKind() != "" {
+			problems = append(problems, Problem{Condition{"spare", SeverityWarning}, fmt.Sprintf(
+				"the spare %s has no %s disk left, so it replaces no server\nStop it, mount a new disk on host %s, and run:\nchainstore server --config FILE --format-only",
+				spare.Name, server.Report.FindAbsentDiskKind(), spare.Host)})
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(status.CertificateErrors)) {

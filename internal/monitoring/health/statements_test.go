@@ -84,6 +84,13 @@ func TestFailedDiskOfASpareIsAProblem(t *testing.T) {
 	}
 }
 
+func TestSpareWithoutALogDiskIsAProblem(t *testing.T) {
+	status := client.Status{Spares: []client.MapServer{{Name: "s", Host: "h4"}}, Servers: []client.ServerStatus{{Name: "s"}}}
+	if actual := FindClusterProblems(status); len(actual) == 0 || !strings.HasPrefix(actual[0].Text, "the spare s has no log disk") {
+		t.Errorf("problems = %v, expected a spare without a log disk", actual)
+	}
+}
+
 func TestFullSpareIsAProblem(t *testing.T) {
 	disks := []protocol.DiskStatus{{ID: "1", State: protocol.DiskFull}, {ID: "2", State: protocol.DiskHealthy, IsArchive: true}}
 	status := client.Status{Spares: []client.MapServer{{Name: "s", Host: "h4"}}, Servers: []client.ServerStatus{{Name: "s", Disks: disks}}}

@@ -49,6 +49,7 @@ type Registry interface {
 type Store interface {
 	Health() storage.Health
 	Probe() error
+	StartProbes()
 	State(log cluster.EpochID) storage.LogState
 	VerifyFrom(log cluster.EpochID, start uint64) (held rangeset.Set, err error)
 	ListFragments(log cluster.EpochID, bounds rangeset.Range, excluded rangeset.Set) ([]protocol.Fragment, error)

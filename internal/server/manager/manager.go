@@ -108,9 +108,14 @@ func (m *Manager) Run() {
 	if network, isCertified := m.Network.(platform.CertifiedNetwork); isCertified {
 		m.Runtime.Go(func() { m.runCertificateChecks(network) })
 	}
+	lastProbeTime := m.Runtime.Now()
 	for !m.Runtime.IsStopped() {
 		interval := tickInterval
 		snapshot := m.Topology.Snapshot()
+		if snapshot.Chain == nil && m.Runtime.Now().Sub(lastProbeTime).Abs() >= spareProbeInterval {
+			lastProbeTime = m.Runtime.Now()
+			m.Store.StartProbes()
+		}
 		if snapshot.Chain != nil && m.tick(snapshot) {
 			interval = stableTickInterval
 		}

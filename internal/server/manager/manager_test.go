@@ -63,6 +63,7 @@ type fakeStore struct {
 
 func (s *fakeStore) Health() storage.Health                              { return s.health }
 func (s *fakeStore) IsDamageProven(cluster.EpochID, rangeset.Range) bool { return s.isDamageProven }
+func (*fakeStore) StartProbes()                                          {}
 func (*fakeStore) Probe() error                                          { return nil }
 func (*fakeStore) VerifyFrom(cluster.EpochID, uint64) (rangeset.Set, error) {
 	return rangeset.Set{{End: heldBytes}}, nil

@@ -13,6 +13,8 @@ const (
 	// spareTimeout covers the handshakes of a new connection on a slow link.
 	spareTimeout    = 5 * time.Second
 	spareRetryDelay = time.Second
+	// spareProbeInterval separates the test writes of a server in no chain, which has no other writes.
+	spareProbeInterval = 30 * time.Second
 )
 
 // changeServers commits next, the successor of current, unless it assigns a spare that cannot join a chain.

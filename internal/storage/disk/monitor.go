@@ -123,7 +123,7 @@ func (s *Set) monitorDisk(d *Disk) {
 			}
 			isFailing := d.isFailed || d.failureCount > 0
 			if isFailing && d.writeCount == 0 && !isQueueHung && tickCount%probeTickCount == 0 {
-				s.tasks.Start(func() { _ = s.probeDisk(d) }) // TrackWrite records the result.
+				s.startProbe(d)
 			}
 			isIdle = !d.isActive && !isQueueHung && d.writeCount == 0 && d.readTickCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
 			d.isActive = false
@@ -189,6 +189,20 @@ func (s *Set) Probe() error {
 	}
 	return err
 }
+
+// StartProbes starts a test write on each usable disk that has no write in progress.
+func (s *Set) StartProbes() {
+	s.withMutex(func() {
+		for _, d := range s.disks {
+			if !s.isStopped && d.isUsable() && d.writeCount == 0 {
+				s.startProbe(d)
+			}
+		}
+	})
+}
+
+// startProbe needs the mutex. TrackWrite records the result.
+func (s *Set) startProbe(d *Disk) { s.tasks.Start(func() { _ = s.probeDisk(d) }) }
 
 func (s *Set) probeDisk(d *Disk) error {
 	d.probeLock.Acquire(s.runtime)

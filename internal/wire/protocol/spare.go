@@ -17,10 +17,26 @@ func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
 		return fmt.Errorf("server %s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", s.Name, m.SelectFormat())
 	case slices.ContainsFunc(s.Disks, isFailed):
 		return fmt.Errorf("server %s has a failed or missing disk; see `chainstore status --json`", s.Name)
+	case s.FindAbsentDiskKind() != "":
+		return fmt.Errorf("server %s has no %s disk left: mount and format a new one", s.Name, s.FindAbsentDiskKind())
 	case s.LacksSpace():
 		return fmt.Errorf("server %s is full, so its chain would refuse appends: free space on its disks", s.Name)
 	}
 	return nil
+}
+
+// FindAbsentDiskKind returns "log" or "archive" if every configured disk of that kind was declared lost, or else "".
+func (s *ServerStatus) FindAbsentDiskKind() string {
+	hasDisk := func(isArchive bool) bool {
+		return slices.ContainsFunc(s.Disks, func(disk DiskStatus) bool { return disk.IsArchive == isArchive })
+	}
+	switch {
+	case !hasDisk(false):
+		return "log"
+	case s.UnarchivedBytes != nil && !hasDisk(true):
+		return "archive"
+	}
+	return ""
 }
 
 // LacksSpace reports whether the server that sent s is full, or each of its log disks is.
