@@ -4,7 +4,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
@@ -41,15 +40,15 @@ func runScriptPerSpareDiskKind(t *testing.T, breakDisks func(s *script, spare *m
 	t.Parallel()
 	for name, isArchive := range map[string]bool{"log": false, "archive": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runScript(t, func(s *script) {
 				broken, healthy := s.addMachine("d"), s.addMachine("e")
 				s.sleep(settleDuration)
 				broken.restartWithArchiveDirectories(archiveDirectories[:1])
 				s.addSpares(broken, healthy)
-				s.sleep(observationDuration)
-				s.requireNoError(new(broken.getStatus()).CheckUnused(s.readMap()))
+				s.waitUntil("d is a usable spare", func() bool { return broken.server != nil && new(broken.getStatus()).CheckUnused(s.readMap()) == nil })
 				breakDisks(s, broken, isArchive)
-				s.sleep(time.Minute)
+				s.sleep(2 * observationDuration)
 				s.c.kill()
 				s.sleep(observationDuration)
 				s.waitForMembers(s.a, s.b, healthy)
