@@ -27,7 +27,7 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 			var result FileResult
 			err := r.recordDigest(groupContext, entry)
 			if err == nil {
-				result, err = r.compareFile(groupContext, entry)
+				result, err = r.compareFile(groupContext, entry, r.Copier.CompareEntry)
 			}
 			if group.StopUnlessFileError(err) {
 				return
@@ -61,12 +61,15 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 	return r.summary, err
 }
 
+// entryComparator has the signature of transfer.Copier.CompareEntry.
+type entryComparator func(ctx context.Context, tree transfer.Tree, entry transfer.Entry, name string) (transfer.Result, error)
+
 // compareFile looks for the bytes of entry under its name, and then under its derived name.
-func (r *run) compareFile(ctx context.Context, entry transfer.Entry) (FileResult, error) {
+func (r *run) compareFile(ctx context.Context, entry transfer.Entry, compareEntry entryComparator) (FileResult, error) {
 	if entry.Err != nil {
 		return FileResult{}, entry.Err
 	}
-	stored, difference := r.Copier.CompareEntry(ctx, r.tree, entry, r.formatName(entry.Path))
+	stored, difference := compareEntry(ctx, r.tree, entry, r.formatName(entry.Path))
 	if !errors.Is(difference, client.ErrWritten) {
 		return newResult(entry, StatusEqual, stored), difference
 	}
@@ -74,7 +77,7 @@ func (r *run) compareFile(ctx context.Context, entry transfer.Entry) (FileResult
 	if err != nil {
 		return FileResult{}, err
 	}
-	stored, err = r.Copier.CompareEntry(ctx, r.tree, entry, r.formatDerivedName(entry.Path, digest))
+	stored, err = compareEntry(ctx, r.tree, entry, r.formatDerivedName(entry.Path, digest))
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalidArgument) {
 		err = difference
 	}

@@ -207,12 +207,21 @@ func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry) (FileResul
 	return newResult(entry, StatusChanged, stored), err
 }
 
+// compareWithOptionalCount omits the number of copies if a chain cannot count them, as an upload does.
+func (s *syncer) compareWithOptionalCount(ctx context.Context, tree transfer.Tree, entry transfer.Entry, name string) (transfer.Result, error) {
+	result, err := s.Copier.CompareEntry(ctx, tree, entry, name)
+	if errors.Is(err, client.ErrUnavailable) {
+		result.Object, err = s.Copier.CompareContent(ctx, tree, entry, name)
+	}
+	return result, err
+}
+
 // plan reports what is left to store, without waiting for anything.
 func (s *syncer) plan(ctx context.Context) error {
 	group, ctx := transfer.NewGroup(ctx)
 	for entry := range transfer.ListAhead(s.walk(".", nil, nil)) {
 		isStarted := group.Go(entry.Version.SizeBytes, func() {
-			result, err := s.compareFile(ctx, entry)
+			result, err := s.compareFile(ctx, entry, s.compareWithOptionalCount)
 			isMissing := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrWritten)
 			switch {
 			case err == nil:
