@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -361,4 +362,45 @@ func TestSegmentWithAnUncommittedEndIsRestoredWithAnIndex(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestR2SalvagedReservationOutlastsTheOtherCopies(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.isSyncBlocked = true
+		for range 3 { // The head queues small records while 3 batches are uncommitted.
+			s.sendWrite(s.newAppend("filler")).expectPending()
+		}
+		reservation := s.newWrite(record.KindReserve, "prefix", 0, "")
+		reservation.Length = 100
+		appending, reserving := s.sendWrite(s.newAppend(formatMarker(0))).expectPending(), s.sendWrite(reservation).expectPending()
+		s.c.isSyncBlocked = false
+		lost, reserved := appending.expectReceipt(), reserving.expectReceipt()
+		s.sleep(settleDuration)
+		s.restartAll()
+		for _, m := range s.machines {
+			m.corruptPayload(formatMarker(0))
+		}
+		s.declareCommonLosses(1, false)
+		deleteLog := func(machines ...*machine) {
+			s.killAll()
+			for _, m := range machines {
+				for _, path := range slices.Concat(m.listLogFiles(1, ".log"), m.listLogFiles(1, ".idx")) {
+					m.disks.Delete(path)
+				}
+				m.deleteCatalog()
+			}
+			s.startMembers(s.machines...)
+			for _, m := range machines {
+				s.waitUntilComplete(m)
+			}
+		}
+		deleteLog(s.c)
+		expectEqual(s, "copies", s.sendWrite(reservation.asRetry()).expectReceipt().Copies, 3)
+
+		deleteLog(s.a, s.b)
+		s.sendRead(lost).expectError(protocol.DataLost)
+		expectEqual(s, "receipt of the reservation", s.sendWrite(reservation.asRetry()).expectReceipt(), reserved)
+		s.sendRead(s.sendWrite(s.newWrite(record.KindWrite, reserved.File, reserved.Offset, "blob")).expectReceipt()).expectData("blob")
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -113,6 +114,28 @@ func holdsBatch(m *machine, id batchID) (isHeld bool) {
 				_, err := batch.Decode(data[id.logRange.Start-start:], id.log, id.logRange.Start)
 				isHeld = err == nil
 			}
+		})
+	}
+	return isHeld
+}
+
+// holdsSalvagedRecord reports whether a segment of m has the metadata of batch id and the payload of its
+// record expected intact. Salvage writes such a batch although the payloads of other records are invalid.
+// The remains of a torn write do not count, since the server has never synced them.
+func holdsSalvagedRecord(m *machine, id batchID, expected receiptKey) (isHeld bool) {
+	for _, directory := range m.directories {
+		m.disks.VisitDurable(formatLogPath(directory, id.log), func(path string, data []byte) {
+			if isHeld || classifyFile(path) != "segment" {
+				return
+			}
+			_, start := parseSegmentPath(path)
+			if start > id.logRange.Start || id.logRange.End > start+min(uint64(len(data)), m.ledger.syncedLengths[path]) {
+				return
+			}
+			b, err := batch.DecodeMetadata(data[id.logRange.Start-start:], id.log, id.logRange.Start)
+			isHeld = err == nil && slices.ContainsFunc(b.Entries, func(entry record.Entry) bool {
+				return newReceiptKey(&entry.Record) == expected && (!entry.Kind.HasPayload() || checksum.Compute(b.Payload(&entry)) == entry.Checksum)
+			})
 		})
 	}
 	return isHeld

@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/network"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -192,11 +191,12 @@ func describeWrite(write *protocol.WriteRequest) string {
 
 // checkCopies verifies that the record of a receipt is synced on as many servers as it claims.
 func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
-	batches := s.records.byReceipt[history.Descriptor{Name: receipt.File, Offset: receipt.Offset, Length: receipt.Length}]
+	key := receiptKey{receipt.File, receipt.Offset, receipt.Length, receipt.Checksum}
+	batches := s.records.byReceipt[key]
 	var holders []string
 	for _, m := range s.machines {
 		isHeld := func(id batchID) bool {
-			return s.registry.projections[id.log].Chain == request.chain && (holdsBatch(m, id) || m.ledger.isLost(id, request.epoch))
+			return s.registry.projections[id.log].Chain == request.chain && (holdsBatch(m, id) || m.ledger.isLost(id, request.epoch) || holdsSalvagedRecord(m, id, key))
 		}
 		if slices.ContainsFunc(batches, isHeld) {
 			holders = append(holders, m.name)

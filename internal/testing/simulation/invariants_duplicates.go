@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -23,7 +22,7 @@ type recordIndex struct {
 	// byIdentity holds the appends, reservations, redirects and forwards.
 	byIdentity map[recordIdentity][]loggedRecord
 	// byReceipt holds the batches of the records that a receipt can describe.
-	byReceipt map[history.Descriptor][]batchID
+	byReceipt map[receiptKey][]batchID
 	// arrivals holds the time at which a request first reached a server in an epoch.
 	arrivals map[attemptID]time.Duration
 	// forwardedKeys maps the digest of a forward to its idempotency key.
@@ -34,10 +33,22 @@ type recordIndex struct {
 
 func newRecordIndex() recordIndex {
 	return recordIndex{
-		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[history.Descriptor][]batchID{},
+		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[receiptKey][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
 		pinnedRequests: map[record.RequestID]bool{},
 	}
+}
+
+// receiptKey is what a receipt states about its record. Only checksum distinguishes a
+// reservation from a write of its whole range.
+type receiptKey struct {
+	name           string
+	offset, length uint64
+	checksum       checksum.Sum
+}
+
+func newReceiptKey(r *record.Record) receiptKey {
+	return receiptKey{r.Name, r.Offset, r.Length, r.Checksum}
 }
 
 // recordIdentity is equal for the records of one key on one chain, or else of one request.
@@ -79,7 +90,7 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	s.records.batches[id] = checksum.Compute(b.Bytes)
 	s.imitation.observeBatch(b)
 	for _, entry := range b.Entries {
-		receipt := history.Descriptor{Name: entry.Name, Offset: entry.Offset, Length: entry.Length}
+		receipt := newReceiptKey(&entry.Record)
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
 		s.checkOwnedRecord(&entry.Record, id)
 		if entry.Kind == record.KindWrite || entry.Kind == record.KindObject {

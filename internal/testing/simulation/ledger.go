@@ -30,6 +30,8 @@ type batchID struct {
 type ledger struct {
 	// copies holds each copy whose write and sync succeeded, oldest first.
 	copies map[batchID][]syncedCopy
+	// syncedLengths holds, by segment path, the end of the last write whose sync succeeded.
+	syncedLengths map[string]uint64
 	// damagedRanges holds, by segment path, the file ranges that a fault corrupted.
 	damagedRanges map[string]rangeset.Set
 	// damagedBatches are those of which a fault corrupted a copy in a pack.
@@ -49,7 +51,7 @@ type syncedCopy struct {
 func newLedger() ledger {
 	return ledger{
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
-		damagedPackBlocks: map[packStart]rangeset.Set{},
+		damagedPackBlocks: map[packStart]rangeset.Set{}, syncedLengths: map[string]uint64{},
 	}
 }
 
@@ -191,6 +193,7 @@ func (g *observedSegment) Sync() error {
 	}
 	g.unsynced = nil
 	g.written.syncedBytes = g.written.writtenBytes
+	g.disks.machine.ledger.syncedLengths[g.path] = g.written.syncedBytes
 	return nil
 }
 

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// addMachineWithSegment adds a machine whose server has written and synced data at the start of log.
+func (s *simulation) addMachineWithSegment(t *testing.T, log cluster.EpochID, data []byte) *machine {
+	t.Helper()
+	const root = "/disk-0"
+	m := &machine{disks: memoryfilesystem.New(), directories: []string{root}, ledger: newLedger()}
+	s.machines = append(s.machines, m)
+	logPath := formatLogPath(root, log)
+	for _, directory := range []string{root, filepath.Dir(logPath), logPath} {
+		if err := errors.Join(m.disks.MakeDirectory(directory), m.disks.SyncDirectory(filepath.Dir(directory))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	disks := &observedDisks{FileSystem: m.disks, simulation: s, machine: m}
+	file, err := disks.Open(logPath+"/0000000000000000-0000000000000001.log", filesystem.Create)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(file.WriteBuffers([][]byte{data}, 0), file.Sync(), file.Close(), disks.SyncDirectory(logPath)); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
+	payload := []byte("payload")
+	sum, blockChecksums := record.ComputeChecksums(payload)
+	reservation := batch.Item{Record: record.Record{Kind: record.KindReserve, Name: "prefix/file", Length: uint64(len(payload))}}
+	write := batch.Item{Record: reservation.Record, BlockChecksums: blockChecksums, Payload: payload}
+	write.Record.Kind, write.Record.Checksum = record.KindWrite, sum
+	otherWrite := write
+	otherWrite.Record.Name = "prefix/other"
+	b, storage := batch.Build(batch.Header{Log: cluster.EpochID{Number: 1}}, []batch.Item{reservation, write, otherWrite})
+	defer storage.Release()
+	writePosition, otherPosition := b.Entries[1].Location.Position, b.Entries[2].Location.Position
+
+	testCases := []struct {
+		name               string
+		record             record.Record
+		corruptPosition    uint64
+		isSynced, expected bool
+	}{
+		{"reservation beside a corrupt payload", reservation.Record, otherPosition, true, true},
+		{"write beside a corrupt payload", write.Record, otherPosition, true, true},
+		{"corrupt write beside its reservation", write.Record, writePosition, true, false},
+		{"corrupt metadata", reservation.Record, batch.HeaderBytes, true, false},
+		{"torn write", reservation.Record, otherPosition, false, false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			s := &simulation{Scheduler: scheduler.New(0), records: newRecordIndex()}
+			s.registry = &registryStore{projections: map[cluster.EpochID]*cluster.Projection{b.Log: {}}}
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			corrupt := append([]byte(nil), b.Bytes...)
+			corrupt[testCase.corruptPosition] ^= 1
+			third := s.addMachineWithSegment(t, b.Log, corrupt)
+			if !testCase.isSynced {
+				third.ledger = newLedger()
+			}
+			r := testCase.record
+			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Offset: r.Offset, Length: r.Length, Checksum: r.Checksum, Copies: 3})
+			if actual := err == nil; actual != testCase.expected {
+				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
+			}
+		})
+	}
+}
