@@ -498,28 +498,32 @@ func TestDamagedOrLostPackIsRestoredFromLogRanges(t *testing.T) {
 
 func TestIdentityHasVersion2BeforeTheFirstPack(t *testing.T) {
 	runArchiveMachine(t, 1, func(m *archiveMachine) {
-		listVersions := func() (versions []byte) {
-			for _, path := range m.findFiles(`identity(\.copy)?$`) {
+		listVersions := func(diskName string) (versions []byte) {
+			for _, path := range m.findFiles(diskName + `/identity(\.copy)?$`) {
 				versions = append(versions, m.disks.Content(path)[4])
 			}
 			return versions
 		}
 		m.writeUnarchived()
-		if actual := listVersions(); !bytes.Equal(actual, []byte{1, 1, 1, 1}) {
+		if actual := listVersions(""); !bytes.Equal(actual, []byte{1, 1, 1, 1}) {
 			t.Fatalf("versions without a pack = %v, expected 1", actual)
 		}
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
-			if operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, ".pack.tmp") && slices.Min(listVersions()) < 2 {
-				t.Errorf("versions at the creation of %s = %v, expected at least 2", path, listVersions())
+			if operation == memoryfilesystem.OperationCreate && strings.HasSuffix(path, ".pack.tmp") && slices.Min(listVersions("")) < 2 {
+				t.Errorf("versions at the creation of %s = %v, expected at least 2", path, listVersions(""))
 			}
-			if operation == memoryfilesystem.OperationRead && strings.Contains(path, "/spare/") && !bytes.Equal(listVersions(), []byte{3, 3, 3, 3}) {
-				t.Errorf("versions at the recycling of %s = %v, expected 3", path, listVersions())
+			// Only a log disk has recycled files. A concurrent job may still be raising the archive disk's version.
+			if operation == memoryfilesystem.OperationRead && strings.Contains(path, "/spare/") && !bytes.Equal(listVersions("disk0"), []byte{3, 3}) {
+				t.Errorf("versions at the recycling of %s = %v, expected 3", path, listVersions("disk0"))
 			}
 			return nil
 		})
 		m.sealLog()
 		waitForBackgroundTasks()
 		m.checkArchived()
+		if actual := listVersions(""); !bytes.Equal(actual, []byte{3, 3, 3, 3}) {
+			t.Errorf("versions after the recycling = %v, expected 3", actual)
+		}
 	})
 }
 
