@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// The pause after a comparison is comparisonPauseFactor times its duration, within these bounds.
+	// The pause after a comparison is comparisonPausePerByte for each byte that it has read from one node, within
+	// these bounds. It does not depend on the comparison's duration, which one stalled request can multiply.
 	minComparisonPause, maxComparisonPause = 5 * time.Second, time.Hour
-	comparisonPauseFactor                  = 100
+	comparisonPausePerByte                 = 5 * time.Microsecond
 	comparisonPageLength                   = 1000
 	comparisonPageTimeout                  = 10 * time.Second
 )
@@ -41,26 +42,25 @@ func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdSer
 		if len(peers) == 0 {
 			continue
 		}
-		startTime := time.Now()
-		err := n.compareKeys(ctx, server, peers)
+		sizeBytes, err := n.compareKeys(ctx, server, peers)
 		if errors.Is(err, errOutvoted) || errors.Is(err, errDamaged) {
 			return err
 		} else if err != nil {
 			n.Logger.Debug("the comparison with the other nodes failed", "error", err)
 			continue
 		}
-		pause = min(max(comparisonPauseFactor*time.Since(startTime), minComparisonPause), maxComparisonPause)
+		pause = min(max(comparisonPausePerByte*time.Duration(sizeBytes), minComparisonPause), maxComparisonPause)
 	}
 	return ctx.Err()
 }
 
-// compareKeys compares all keys with those of peers, page by page.
-func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, peers peerStates) error {
+// compareKeys compares all keys with those of peers, page by page. sizeBytes is the size of the own pages that it has read.
+func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, peers peerStates) (sizeBytes int, err error) {
 	var clients []etcdserverpb.KVClient
 	for _, peer := range peers {
 		conn, err := etcdregistry.Dial(peer.clientURL, n.buildClientTLS(peer.Peer))
 		if err != nil {
-			return err
+			return sizeBytes, err
 		}
 		defer conn.Close()
 		clients = append(clients, etcdserverpb.NewKVClient(conn))
@@ -68,19 +68,22 @@ func (n *node) compareKeys(ctx context.Context, server *etcdserver.EtcdServer, p
 	for startKey := []byte{0}; ; {
 		own, others, err := readPages(ctx, server, clients, startKey)
 		if err != nil {
-			return err
+			return sizeBytes, err
+		}
+		for _, pair := range own {
+			sizeBytes += proto.Size(pair)
 		}
 		if own.isOutvoted(others, len(n.Peers)) {
-			return errOutvoted
+			return sizeBytes, errOutvoted
 		}
 		if own.countEqual(others) < len(others) {
 			n.Logger.Warn("registry nodes have different keys; if that lasts, rebuild the registry", "start_key", string(startKey))
 			n.hasDifferentKeys.Store(true)
-			return n.startRepair(ctx, server, peers, own, others)
+			return sizeBytes, n.startRepair(ctx, server, peers, own, others)
 		}
 		if len(own) < comparisonPageLength {
 			n.hasDifferentKeys.Store(false)
-			return nil
+			return sizeBytes, nil
 		}
 		startKey = append(slices.Clone(own[len(own)-1].Key), 0)
 	}
