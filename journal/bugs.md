@@ -214,8 +214,4 @@ Two windows of the second kind remained: while a complete pack is being installe
 
 Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. See [K14](bugs/K14.md).
 
-Seed 12400243 of `TestSeedsWithBackgroundFaults` fails at 5074420, and is not fixed. Ten concurrent runs of `verify` read about 690 packs of 16 KiB from one hard disk
-per server. They succeed 110 s after the workload, and the limit is 90 s. With a higher limit, every other check of that seed passes.
-
-Seed 12401426 of `TestSeeds` fails at c1402c4, and is not fixed. Two appends succeed 15.04 and 15.14 s after the last fault (P5). The chain served after 1.8 s,
-and then drained a backlog of retries on hard log disks without a page cache, beside two repairs. That resembles the [known miss on a hard log disk](../docs/guarantees.md); it was not analyzed further.
+The failures of seeds 12400243 and 12401426 are not fixed. See [seed-6](bugs/seed-6.md) and [seed-7](bugs/seed-7.md).

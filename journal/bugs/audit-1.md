@@ -7,3 +7,4 @@
 - **Test:** `TestP5MemberWithASlowLinkIsRemoved/middle` in test/rules, which had expected the head's removal. The tester's append took 11 s in 3 of 3 runs.
 - **Cost:** None measured. If the tests show no difference, the head is removed as before, on the tail's proposal.
 - **Failed attempts:** None.
+- **Remainder:** If only the middle server's egress is slow, the healthy tail is removed: `observeTransfer` always blames the tail for a slow transfer to it. No script shows this.

@@ -7,4 +7,4 @@
 - **Test:** `TestPacingEnds` in internal/wire/transport. In the tester's script, the readers had half of their rate after 6 s in 9 of 10 losses and after 18 s in one, and no download failed. The script of keys-3 passed its one run.
 - **Cost:** Pacing no longer protects the heartbeats on a link under 8 Mbit/s.
 - **Failed attempts:** None.
-- **Remainder:** While pacing lasts, a fast reader gets no more than a slow one.
+- **Remainder:** While pacing lasts, a fast reader gets no more than a slow one. Each has an equal share of the limit. No script shows this.

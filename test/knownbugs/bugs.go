@@ -23,12 +23,14 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "audit-7", script: "audit_read_only_log_disk_fails_archive", isSlow: true, needs: "loop"},
+	{id: "status-11", unreproduced: "it was seen during the tests of other bugs, and no script checks it"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", unreproduced: "this remainder was found by reading the code"},
 	{id: "storage-6", unreproduced: "the script that showed it on 785233b has no upgrade step"},
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
+	{id: "seed-6", unreproduced: "seed 12400243 fails at 5074420, but passes at d5933cc without a fix"},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
@@ -42,15 +44,18 @@ var openBugs = []bug{
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
 	{id: "audit-5", script: "audit_slow_first_link_delays_append", isSlow: true, needs: "nft tc"},
+	{id: "audit-1", unreproduced: "no script was written for this remainder"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
+	{id: "audit-2", unreproduced: "no script was written for this remainder"},
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
 	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
+	{id: "seed-7", unreproduced: "seed 12401426 fails at c1402c4, but passes at d5933cc without a fix"},
 	{id: "record-9", unreproduced: "this remainder was found by reading the code"},
 
 	// Clients and tools
