@@ -205,7 +205,13 @@ func TestServerOutlivesTheDiskOfItsCatalog(t *testing.T) {
 				f.appendBlobs(30)
 				catalogDisk := slices.IndexFunc(f.mounts, func(mount string) bool { return len(listFiles(t, mount, "catalog-*")) > 0 })
 				injectFault(f, f.mounts[catalogDisk])
-				f.appendBlobs(30)
+				for range 30 {
+					f.appendBlobs(1)
+					if name == "full" {
+						// XFS frees blocks in the background, and a few suffice for the catalog's flushes.
+						consumeSpace(t, f.mounts[catalogDisk], 0)
+					}
+				}
 				waitForLogMessage(t, f.Cluster, "server-0", "rebuilding the catalog")
 				f.checkHealthy()
 				history, err := f.store.Epochs(t.Context(), 0)
