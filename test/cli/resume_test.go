@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -185,9 +186,8 @@ func testUnreadableDirectory(s *shell) {
 
 // prepareUnprivilegedCommands returns a newCommand that runs as another account if this one is root.
 func (s *shell) prepareUnprivilegedCommands() func(arguments ...string) *command {
-	executable, err := os.ReadFile(clustertest.BuildExecutable(s))
-	testutil.RequireNoError(s, err)
-	testutil.RequireNoError(s, os.WriteFile(s.resolvePath("chainstore"), executable, 0o755))
+	// If this process wrote the copy, a concurrent fork could inherit the descriptor, and exec would fail with ETXTBSY.
+	testutil.RequireNoError(s, exec.CommandContext(s.Context(), "install", "-m", "755", clustertest.BuildExecutable(s), s.resolvePath("chainstore")).Run())
 	for _, directory := range []string{filepath.Dir(s.directory), s.directory, s.stateHome} {
 		testutil.RequireNoError(s, os.Chmod(directory, 0o777))
 	}
