@@ -20,7 +20,7 @@ const standardStream = "-"
 
 // sourceFlags are the flags of the commands that read local files.
 type sourceFlags struct {
-	AssumeClosed bool `env:"CHAINSTORE_ASSUME_CLOSED" help:"Accept a file whose writers are hidden, as on NFS or in another account, once it is unchanged for 2 s."`
+	AssumeClosed bool `env:"CHAINSTORE_ASSUME_CLOSED" help:"Accept a file whose writers are hidden, as on NFS, overlayfs, macOS or in another account, once it is unchanged for 2 s."`
 }
 
 // openInput returns input as a reader that does not block after a signal. If input is a

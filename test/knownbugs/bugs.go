@@ -63,9 +63,7 @@ var openBugs = []bug{
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "upload-6", script: "upload_concurrent_runs_share_marker"},
-	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", needs: "tmpfs"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
-	{id: "K6", script: "instrument_overlayfs_mapping_of_other_user", isDeterministic: true, needs: "overlay"},
 	{id: "K5", unreproduced: "nothing distinguishes such a file from a finished one, so no release could pass a script"},
 	{id: "gateway-8", unreproduced: "this remainder was found by reading the code"},
 

@@ -143,7 +143,7 @@ func (d *destination) replaceEmptyFile(source *partialFile, target string, expec
 		return protocol.Errorf(protocol.Written, "%q was empty, but another program is writing it or has done so; use --overwrite to replace it", filepath.Join(d.Name(), target))
 	}
 	if writers == WritersHidden {
-		return protocol.Errorf(protocol.Written, "%q is empty, but may have a writer: it belongs to another account, or its filesystem, such as NFS, does not say; use --overwrite to replace it",
+		return protocol.Errorf(protocol.Written, "%q is empty, but may have a writer: it belongs to another account, or the system does not say, as on NFS, overlayfs and macOS; use --overwrite to replace it",
 			filepath.Join(d.Name(), target))
 	}
 	if runtime.GOOS == "windows" {

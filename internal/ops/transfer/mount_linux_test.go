@@ -76,20 +76,35 @@ func TestEmptyFileWithHiddenWritersIsNotReplaced(t *testing.T) {
 	}
 }
 
-func TestMappedWriterOnOverlayIsFound(t *testing.T) {
+func mountOverlay(t *testing.T, lowerDirectory string) string {
 	layers := mountFilesystem(t, "tmpfs", "")
-	for _, name := range []string{"lower", "upper", "work"} {
+	for _, name := range []string{"upper", "work"} {
 		testutil.RequireNoError(t, os.Mkdir(filepath.Join(layers, name), 0o777))
 	}
-	path := filepath.Join(mountFilesystem(t, "overlay", fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)), "source")
+	return mountFilesystem(t, "overlay", fmt.Sprintf("lowerdir=%s,upperdir=%[2]s/upper,workdir=%[2]s/work", lowerDirectory, layers))
+}
+
+func TestFileWithWriterInLowerLayerCountsAsOpen(t *testing.T) {
+	path := createSource(t, 1)
+	openFile(t, path, os.O_WRONLY)
+	tree, err := OpenTree(mountOverlay(t, filepath.Dir(path)))
+	testutil.RequireNoError(t, err)
+	if _, err := tree.ComputeSHA256(t.Context(), tree.Stat("source")); !errors.Is(err, ErrSourceOpen) {
+		t.Errorf("error = %v, expected ErrSourceOpen", err)
+	}
+}
+
+func TestMappedWriterOnOverlayIsFound(t *testing.T) {
+	path := filepath.Join(mountOverlay(t, mountFilesystem(t, "tmpfs", "")), "source")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte{0}, 0o666))
 	mapping := mapFile(t, path)
+	writableMappings.expiryTime = time.Time{} // Another test's scan lacks the mapping.
 	file := openFile(t, path, os.O_RDONLY)
-	if _, err := newStableReader(file, false); !errors.Is(err, ErrSourceOpen) {
+	if _, err := newStableReader(file, true); !errors.Is(err, ErrSourceOpen) {
 		t.Errorf("error with a mapping = %v, expected ErrSourceOpen", err)
 	}
 	modifyMapping(t, mapping)
-	if _, err := newStableReader(file, false); err != nil {
+	if _, err := newStableReader(file, true); err != nil {
 		t.Errorf("error without a mapping = %v, expected none", err)
 	}
 }

@@ -37,18 +37,18 @@ const (
 type WriterState int
 
 const (
-	// WritersUnknown means that the probe found no writer but is incomplete, or that this system has none.
+	// WritersUnknown means that the file counts as closed, but must also be unchanged for quietPeriod.
 	WritersUnknown WriterState = iota
 	// WritersAbsent is proven.
 	WritersAbsent
 	// WritersPresent is proven.
 	WritersPresent
-	// WritersHidden holds on a network filesystem, for a read-write descriptor, and for a user who does not own the file.
+	// WritersHidden holds on macOS, overlayfs and network filesystems, for a read-write descriptor, and for a user who does not own the file.
 	WritersHidden
 )
 
-var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it belongs to another account, stdin is not read-only, or its filesystem, such as NFS, does not say; "+
-	"run the command on its host as its owner or root, or add --assume-closed if no writer can be idle", ErrSourceOpen)
+var errWritersHidden = fmt.Errorf("cannot tell whether the %w, because it belongs to another account, stdin is not read-only, "+
+	"or the system does not say, as on NFS, overlayfs and macOS; run the command on its host as its owner or root, or add --assume-closed if no writer can be idle", ErrSourceOpen)
 
 // resolveHidden takes hidden writers for unknown ones if assumesClosed, and otherwise fails.
 func (s WriterState) resolveHidden(assumesClosed bool) (WriterState, error) {

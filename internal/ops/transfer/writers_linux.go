@@ -107,10 +107,13 @@ func probeWriters(file *os.File) WriterState {
 	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC && isMappedForWriting(file):
 		// A mapping holds the file of the layer below, which the lease does not cover.
 		return WritersPresent
+	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC:
+		// Nothing shows the mappings of other accounts and PID namespaces, or a writer that opened the file in its layer.
+		return WritersHidden
 	case err != nil || !hasLocalWriters(file):
 		// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
 		return WritersHidden
-	case filesystemType != unix.OVERLAYFS_SUPER_MAGIC && hasLocalClock(file):
+	case hasLocalClock(file):
 		return WritersAbsent
 	}
 	return WritersUnknown

@@ -4,5 +4,5 @@ package transfer
 
 import "os"
 
-// probeWriters cannot detect a writer here, so a stableReader waits for quietPeriod.
-func probeWriters(*os.File) WriterState { return WritersUnknown }
+// probeWriters cannot detect a writer here.
+func probeWriters(*os.File) WriterState { return WritersHidden }

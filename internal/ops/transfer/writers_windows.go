@@ -18,12 +18,12 @@ func probeWriters(file *os.File) WriterState {
 		if errors.Is(err, windows.ERROR_SHARING_VIOLATION) {
 			return WritersPresent
 		}
-		return WritersUnknown
+		return WritersHidden
 	}
 	_ = windows.CloseHandle(windows.Handle(handle)) // It fails only for an invalid handle.
 	if isRemote(file) {
 		// An NFS or Samba server may have writers that have no sharing mode.
-		return WritersUnknown
+		return WritersHidden
 	}
 	return WritersAbsent
 }

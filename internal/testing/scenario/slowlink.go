@@ -160,8 +160,8 @@ func (t *Testbed) planTransfers(ctx context.Context, content, blob []byte) ([]*t
 	}
 	return []*transfer{
 		curlBlob, curlUpload, curlDownload,
-		compareWith(curlBlob, "append", t.newCommand(ctx, "append", "append", blobPath)),
-		compareWith(curlUpload, "put", t.newCommand(ctx, "put", contentPath, "put")),
+		compareWith(curlBlob, "append", t.newCommand(ctx, "append", "append", blobPath, "--assume-closed")),
+		compareWith(curlUpload, "put", t.newCommand(ctx, "put", contentPath, "put", "--assume-closed")),
 		compareWith(curlDownload, "get", t.newCommand(ctx, "get", storedObject, "-")),
 		compareWith(curlDownload, "cat", t.newCommand(ctx, "cat", storedPrefix)),
 		compareWith(curlBlob, "http_append", newCurl("--data-binary", "@"+blobPath, gatewayURL+"/append/http_append")),
