@@ -52,6 +52,9 @@ func TestSync(t *testing.T) {
 		"other run with several markers": testOtherRunWithSeveralMarkers,
 		"other run during the last pass": testOtherRunDuringTheLastPass,
 		"other run after the start":      testOtherRunAfterTheStart,
+		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
+		"stored reservation":             testStoredReservation,
+		"dry run reports refusals":       testDryRunReportsRefusals,
 		"unusable state directory":       testUnusableState,
 	})
 }
@@ -516,7 +519,58 @@ func testOtherRunDuringTheLastPass(s *shell) {
 		return err == nil
 	})
 	testutil.RequireNoError(s, second.Process.Signal(syscall.SIGSTOP))
-	s.run("sync", "first", "overlapping", "--marker", "done", "--settle", "0s")
+	s.newCommand("sync", "first", "overlapping", "--marker", "done", "--settle", "0s").requireExit("written", "another NAME")
+	s.run("put", "-r", "first", "overlapping") // Like an earlier release of sync, it ignores the reservation.
 	testutil.RequireNoError(s, second.Process.Signal(syscall.SIGCONT))
 	second.requireExit("written", "another NAME")
+}
+
+func testUnfinishedRunKeepsItsName(s *shell) {
+	s.writeFiles(map[string]string{"first/done": "", "first/a": "1", "second/done": "", "second/b": "2"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("second/done"), time.Time{}, time.Unix(1e9+1, 0)))
+	testutil.RequireNoError(s, os.Symlink("a", s.resolvePath("first/link")))
+	for name, marker := range map[string]string{"unfinished-literal": "done", "unfinished-wildcard": "do*"} {
+		newSync := func(directory string, flags ...string) *command {
+			return s.newCommand(append([]string{"sync", directory, name, "--marker", marker, "--settle", "0s"}, flags...)...)
+		}
+		testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
+		newSync("first").requireExit("invalid argument", "the marker is not stored")
+		newSync("second").requireExit("written", "another NAME")
+		// The same run continues without its state, or with a rewritten marker.
+		newSync("first", "--state-dir", "empty-state").requireExit("invalid argument", "the marker is not stored")
+		s.appendToFile("first/done", "rewritten")
+		newSync("first", "--exclude", "link").requireExit("")
+		checkEqual(s, "names", s.listNames("-r", name), name+"/a|"+name+"/done")
+	}
+}
+
+// The key and the blob are a fixture of the stored format.
+func testStoredReservation(s *shell) {
+	const key = "time-a4c3ed04a95a3da14a9d235c83d868bed7c0f45cf7f3faa751ee8f50598d2211"
+	_, err := s.connect().Append(s.Context(), "reserved/.sync-marker", []byte("1000000000000000000"), client.WithIdempotencyKey(key))
+	testutil.RequireNoError(s, err)
+	s.writeFiles(map[string]string{"run/done": ""})
+	arguments := []string{"sync", "run", "reserved", "--marker", "done", "--settle", "0s"}
+	s.newCommand(arguments...).requireExit("written", "another NAME")
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("run/done"), time.Time{}, time.Unix(1e9, 0)))
+	s.run(arguments...)
+}
+
+func testDryRunReportsRefusals(s *shell) {
+	s.writeFiles(map[string]string{"run/done": "", "run/a": "1", "finished/done": "", "finished/b": "2", "unfinished/c": "3"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("run/done"), time.Time{}, time.Unix(1e9, 0)))
+	newSync := func(directory, flag string) *command {
+		return s.newCommand("sync", directory, "dry-run", "--marker", "done", flag)
+	}
+	for _, flag := range []string{"--dry-run", "--settle=0s", "--dry-run"} {
+		newSync("run", flag).requireExit("")
+	}
+	s.appendToFile("run/a", "2")
+	for _, directory := range []string{"run", "finished", "unfinished"} {
+		// The real pass stores a derived name, which the second dry run finds.
+		for _, flag := range []string{"--dry-run", "--settle=0s", "--dry-run"} {
+			newSync(directory, flag).requireExit("written", "another NAME")
+		}
+	}
+	s.newCommand("sync", "run", "dry-run", "--dry-run").requireExit("")
 }

@@ -62,7 +62,6 @@ var openBugs = []bug{
 	{id: "reply-4", script: "reply_append_token_cannot_repeat_old_object", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
-	{id: "upload-6", script: "upload_concurrent_runs_share_marker"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K5", unreproduced: "nothing distinguishes such a file from a finished one, so no release could pass a script"},
 	{id: "gateway-8", unreproduced: "this remainder was found by reading the code"},

@@ -5,6 +5,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,8 @@ import (
 type markerGate struct {
 	*syncer
 	pattern string
+	// timesPath is the state file of recordMarkerTime, for this name and this directory. connect sets it.
+	timesPath string
 	// candidate is the last marker that was seen, or pattern itself.
 	candidate atomic.Pointer[string]
 
@@ -51,9 +55,13 @@ const probeBatchCount = 64
 
 const (
 	wildcardCharacters = `*?[\`
-	// reservationPath is a prefix below the name of a run. Its only blob is the path of the run's marker.
+	// reservationPath is a prefix below the name of a run. Its blobs identify the run's marker.
 	reservationPath = ".sync-marker"
-	reservationKey  = "marker"
+	// reservationKey is the idempotency key of the path of a marker that a wildcard matches.
+	reservationKey = "marker"
+	// timeKeyFormat, with the SHA-256 of a marker's path, is the idempotency key of its
+	// modification time, in decimal Unix nanoseconds. Another encoding needs another key.
+	timeKeyFormat = "time-%x"
 )
 
 var errMarkerVanished = fmt.Errorf("%w: the marker has vanished", errTreeChanged)
@@ -225,15 +233,21 @@ func (g *markerGate) listMarkers() []string {
 	return slices.DeleteFunc(slices.Insert(others, 0, candidate), func(match string) bool { return !g.isMarkerFile(g.tree.Stat(match)) })
 }
 
-// reserveName binds the name of the run to a marker that a wildcard matches, since a listing shows no unfinished
-// run, and some tokens cannot list. It fails if the tree has neither the bound marker nor a stored one.
-func (g *markerGate) reserveName(ctx context.Context) error {
+// reserveName binds the name of the run to a marker, since a listing shows no unfinished run, and some tokens
+// cannot list. It fails if the tree has neither the bound marker nor a stored one. newMarkers is from checkMarkers.
+func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool) error {
 	prefix := g.formatName(reservationPath)
-	if !strings.ContainsAny(g.pattern, wildcardCharacters) || protocol.ValidateName(prefix) != nil {
+	if protocol.ValidateName(prefix) != nil {
 		return nil
 	}
 	for _, match := range g.listMarkers() {
-		_, err := g.Copier.Client.Append(ctx, prefix, []byte(match), client.WithIdempotencyKey(reservationKey))
+		var err error
+		if strings.ContainsAny(g.pattern, wildcardCharacters) {
+			_, err = g.Copier.Client.Append(ctx, prefix, []byte(match), client.WithIdempotencyKey(reservationKey))
+		}
+		if err == nil && newMarkers[match] {
+			return g.reserveMarkerTime(ctx, g.tree.Stat(match))
+		}
 		if !errors.Is(err, client.ErrInvalidArgument) {
 			return err
 		}
@@ -246,6 +260,34 @@ func (g *markerGate) reserveName(ctx context.Context) error {
 		return errMarkerVanished
 	}
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
+}
+
+// reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.
+// An instrument may rewrite its marker, so the times of this directory's earlier attempts are accepted too.
+func (g *markerGate) reserveMarkerTime(ctx context.Context, marker transfer.Entry) error {
+	if marker.Err != nil {
+		return errMarkerVanished
+	}
+	prefix := g.formatName(reservationPath)
+	key := fmt.Sprintf(timeKeyFormat, sha256.Sum256([]byte(marker.Path)))
+	for _, markerTime := range g.recordMarkerTime(marker) {
+		if _, err := g.Copier.Client.Append(ctx, prefix, []byte(markerTime), client.WithIdempotencyKey(key)); !errors.Is(err, client.ErrInvalidArgument) {
+			return err
+		}
+	}
+	return protocol.Errorf(protocol.Written, "a blob under %q reserves the name for another run, whose marker %q has another modification time; choose another NAME", prefix, marker.Path)
+}
+
+// recordMarkerTime adds the modification time of marker to the file at timesPath, and returns all times in it.
+// It ignores the errors of that file, whose loss can only cause a refusal.
+func (g *markerGate) recordMarkerTime(marker transfer.Entry) []string {
+	content, _ := os.ReadFile(g.timesPath)
+	times := strings.Fields(string(content))
+	if current := strconv.FormatInt(marker.Version.ModificationUnixNanos, 10); !slices.Contains(times, current) {
+		times = slices.Insert(times, 0, current)
+		_ = transfer.ReplaceStateFile(g.timesPath, []byte(strings.Join(times, "\n")))
+	}
+	return times
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
@@ -374,7 +416,7 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	if err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
-	if err := s.gate.reserveName(ctx); err != nil {
+	if err := s.gate.reserveName(ctx, newMarkers); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
 	var last []transfer.Entry
@@ -416,7 +458,9 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	if err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
 	}
-	_ = os.Remove(s.index.file.Name()) // An index that stays is harmless.
+	// A state file that stays is harmless.
+	_ = os.Remove(s.index.file.Name())
+	_ = os.Remove(s.gate.timesPath)
 	return s.checkOwnMarkers(ctx, slices.DeleteFunc(last, func(entry transfer.Entry) bool { return !newMarkers[entry.Path] }))
 }
 

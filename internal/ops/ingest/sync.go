@@ -150,6 +150,10 @@ func (s *syncer) connect(ctx context.Context) error {
 	kind := "stored"
 	if s.gate != nil {
 		kind = "staged"
+		var err error
+		if s.gate.timesPath, err = s.Copier.FormatStatePath(ctx, kind, s.Name+"\x00"+s.tree.Root); err != nil {
+			return err
+		}
 	}
 	path, err := s.Copier.FormatStatePath(ctx, kind, s.Name)
 	if err != nil {
@@ -216,18 +220,30 @@ func (s *syncer) compareWithOptionalCount(ctx context.Context, tree transfer.Tre
 	return result, err
 }
 
-// plan reports what is left to store, without waiting for anything.
+// plan reports what is left to store, without waiting for anything. It fails where a real pass
+// would be refused, except for a reservation, which only an append can test.
 func (s *syncer) plan(ctx context.Context) error {
+	if err := s.checkName(ctx); err != nil {
+		return err
+	}
+	hasMarker := s.gate != nil && s.gate.hasMarker()
+	if hasMarker {
+		if _, err := s.checkMarkers(ctx); err != nil && !errors.Is(err, errTreeChanged) {
+			return err
+		}
+	}
 	group, ctx := transfer.NewGroup(ctx)
 	for entry := range transfer.ListAhead(s.walk(".", nil, nil)) {
 		isStarted := group.Go(entry.Version.SizeBytes, func() {
 			result, err := s.compareFile(ctx, entry, s.compareWithOptionalCount)
 			isMissing := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrWritten)
 			switch {
+			case hasMarker && (errors.Is(err, client.ErrWritten) || err == nil && result.Status == StatusChanged):
+				result = newProblem(entry, StatusFailed, protocol.Errorf(protocol.Written, "its name holds other bytes; to get a marker, sync to another NAME"))
 			case err == nil:
 			case group.StopUnlessFileError(err):
 				return
-			case isMissing && s.isTemporary(entry) && (s.gate == nil || !s.gate.hasMarker()):
+			case isMissing && s.isTemporary(entry) && !hasMarker:
 				result = newProblem(entry, StatusWaiting, errTemporaryName)
 			case isMissing:
 				result = newResult(entry, StatusPlanned, transfer.Result{})
