@@ -2,8 +2,8 @@
 
 - **Found by:** a model acting as a tester.
 - **How it showed:** A damaged node became the leader, and the third node copied it. The difference lasted until the intact node restarted and copied it too. A chain then formed no epoch.
-- **Cause:** A joining node gets the leader's database, and a node rejoined only if a majority differed from it.
-- **Fix:** Partial. A damaged leader passes its role to an intact node, and the damaged nodes then rejoin one at a time. A restart of the last intact node before that still loses its copy. A full fix would validate all keys of the quorum before a node discards its data.
-- **Test:** `TestDamagedMajorityCopiesTheIntactNode` in test/registry. `quorum_registry_restart_spreads_damage.py` is expected to fail: it showed the remainder in 4 of 4 runs.
-- **Cost:** None.
-- **Failed attempts:** None.
+- **Cause:** A joining node discarded its data for the leader's database without checking that, and a node rejoined only if a majority differed from it.
+- **Fix:** Before it discards its data, a node validates every entry and latest number of the leader. If one is damaged, it moves that role to an intact voter. Should damage reach a majority all the same, the damaged nodes rejoin from the intact one, one at a time.
+- **Test:** `TestRestartedNodesDoNotCopyADamagedLeader`, which failed 3 of 3 runs without the check, and `TestDamagedMajorityCopiesTheIntactNode`, in test/registry.
+- **Cost:** A join first reads all keys of the leader. If that read fails for 15 s, the node joins without it.
+- **Failed attempts:** None. If all other voters are damaged, the node warns and joins: it cannot vote with its own disk, which may be old, so waiting would repair nothing.

@@ -2,6 +2,7 @@ package registry_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -172,4 +176,42 @@ func TestDamagedMajorityCopiesTheIntactNode(t *testing.T) {
 		})
 	}
 	g.checkEntries()
+}
+
+// findLeader returns the index of the node that leads.
+func (g *nodeGroup) findLeader() (leaderIndex int) {
+	g.t.Helper()
+	testutil.WaitUntil(g.t, "a node leads", func() error {
+		leaderIndex = slices.IndexFunc(g.listIndexes(), func(index int) bool {
+			conn, err := etcdregistry.Dial(g.formatClientAddress(index), nil)
+			testutil.RequireNoError(g.t, err)
+			defer conn.Close()
+			status, err := etcdserverpb.NewMaintenanceClient(conn).Status(g.t.Context(), &etcdserverpb.StatusRequest{})
+			return err == nil && status.Leader == status.Header.MemberId
+		})
+		if leaderIndex < 0 {
+			return errors.New("no node reports itself as the leader")
+		}
+		return nil
+	})
+	return leaderIndex
+}
+
+func TestRestartedNodesDoNotCopyADamagedLeader(t *testing.T) {
+	t.Parallel()
+	const serverName = "damaged-server"
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
+	leaderIndex := g.findLeader()
+	g.flipLastBit(leaderIndex, serverName)
+	for _, index := range slices.Delete(g.listIndexes(), leaderIndex, leaderIndex+1) {
+		g.kill(index)
+		g.start(index)
+		waitForVoters(t, g.client)
+		if _, err := g.openClient(index).ReadClusterMap(callTimeout); err != nil {
+			t.Fatalf("node %d after its restart: %v", index, err)
+		}
+	}
 }

@@ -6,6 +6,7 @@
 //
 //   - If they have a quorum without it, it removes its member, discards its data,
 //     joins as a learner under a new member ID, and is promoted once it has caught up.
+//     It copies the leader's database, so it first validates that.
 //   - If they have none and it has data, it resumes its member, so that a restart
 //     of all nodes works.
 //   - If every node is empty and Config.Bootstrap is set, the first node creates
@@ -144,6 +145,11 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 		case modeResume, modeBootstrap:
 			return startPlan{mode: mode}, nil
 		case modeJoin:
+			err := n.checkSnapshotSource(ctx, peers)
+			if errors.Is(err, errDamagedLeader) || err != nil && time.Since(lastNoQuorumTime) < sourceCheckTimeout {
+				reason = err.Error()
+				break
+			}
 			members, err := n.replaceMember(ctx, peers.findQuorum())
 			if err == nil {
 				return startPlan{mode: mode, members: members}, nil

@@ -56,6 +56,9 @@ type peerState struct {
 	configuredAddresses []string
 	// hasLeader is true for a voter that knows a leader.
 	hasLeader bool
+	// isLeader and memberID are set only with hasLeader.
+	isLeader bool
+	memberID uint64
 	// committedMembers is the result of a linearizable read, which proves a quorum, or nil.
 	committedMembers []*etcdserverpb.Member
 	// err is why the probe ended early, or nil.
@@ -225,6 +228,8 @@ func (n *node) probeQuorum(ctx context.Context, state *peerState) error {
 		return err
 	}
 	state.hasLeader = true
+	state.memberID = status.Header.GetMemberId()
+	state.isLeader = status.Leader == state.memberID
 	list, err := etcdserverpb.NewClusterClient(conn).MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	state.committedMembers = list.GetMembers()
 	return err

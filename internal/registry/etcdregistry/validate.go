@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -90,6 +92,38 @@ func ValidatePair(pair *mvccpb.KeyValue) error {
 	}
 	if err != nil {
 		return fmt.Errorf("key %q: %w", pair.Key, err)
+	}
+	return nil
+}
+
+// KeyValidator checks all keys of one revision of a node. The zero value expects the first page.
+type KeyValidator struct {
+	// expectedNumbers maps the latest key of a stream to the number of its last entry, until that key is seen.
+	expectedNumbers map[string]string
+}
+
+// ValidatePage takes the pages in key order. Beyond ValidatePair, it requires that each
+// stream has a latest number, which is that of its last entry.
+func (v *KeyValidator) ValidatePage(page *etcdserverpb.RangeResponse) error {
+	if v.expectedNumbers == nil {
+		v.expectedNumbers = map[string]string{}
+	}
+	for _, pair := range page.Kvs {
+		if err := ValidatePair(pair); err != nil {
+			return err
+		}
+		key := string(pair.Key)
+		if prefix, suffix, isEntry := strings.Cut(key, "/entries/"); isEntry {
+			v.expectedNumbers[prefix+"/latest/"+path.Dir(suffix)] = strings.TrimLeft(path.Base(suffix), "0")
+			continue
+		}
+		if expected := v.expectedNumbers[key]; string(pair.Value) != expected {
+			return fmt.Errorf("key %q has value %q, expected %q", key, pair.Value, expected)
+		}
+		delete(v.expectedNumbers, key)
+	}
+	if !page.More && len(v.expectedNumbers) > 0 {
+		return fmt.Errorf("the keys %q are missing", slices.Sorted(maps.Keys(v.expectedNumbers)))
 	}
 	return nil
 }
