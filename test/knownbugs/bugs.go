@@ -35,7 +35,7 @@ var openBugs = []bug{
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
-	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true},
+	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", unreproduced: "this remainder was found by reading the code"},
 

@@ -56,6 +56,9 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if err := s.checkNoUnlistedChain(); err != nil {
+		return nil, err
+	}
 	plan := &Plan{Next: s.Map.Next()}
 	chains, spares := deployment.PlaceChains(servers, 0)
 	var memberNames []string
@@ -76,6 +79,29 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 	}
 	plan.describePending = func(s Snapshot) string { return s.describePendingServers(memberNames) }
 	return plan.finish(s.Map)
+}
+
+// checkNoUnlistedChain refuses if a chain that s.Map omits may have receipts, as after a rollback
+// of the registry. A new chain would get the same ID, which file names contain.
+//
+// An added chain starts only after every older one has committed an epoch with its map version. Of two
+// members of that epoch, one answers if at most one server of their chain is silent.
+func (s Snapshot) checkNoUnlistedChain() error {
+	for _, server := range listUsableServers(s.Map) {
+		if status := s.Statuses[server.Name]; status != nil && status.Projection != nil && status.Projection.MapVersion > s.Map.ChainsVersion {
+			return refusef("server %s knows a chain of cluster map version %d, which the current map lacks: repeat this command once the servers have restored that chain",
+				server.Name, status.Projection.MapVersion)
+		}
+	}
+	var silentNames []string
+	for _, chain := range s.Map.Chains {
+		silent := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return s.Statuses[server.Name] != nil })
+		if len(silent) <= 1 && s.findLatestProjection(&chain) != nil {
+			return nil
+		}
+		silentNames = append(silentNames, listNames(silent)...)
+	}
+	return refusef("no chain confirms that cluster map version %d lists every chain: that needs one with an epoch and at most one silent server (silent: %q)", s.Map.Version, silentNames)
 }
 
 // planRepeatedAddition returns a plan without a change if servers are as PlanAddChains

@@ -91,6 +91,15 @@ func sealProvisionally(s Snapshot) {
 	commitEpoch(s, []cluster.Seal{{Epoch: 1, PendingMembers: []string{"c"}}}, "a", "b")
 }
 
+// learnUnlistedChain gives a server an epoch from after an add-chain that the map has lost.
+func learnUnlistedChain(name string) fault {
+	return func(s Snapshot) {
+		configuration := buildProjection(s.Statuses[name].Projection, nil, name).Configuration
+		configuration.MapVersion = s.Map.ChainsVersion + 1
+		s.Statuses[name].Projection = cluster.NewProjection(configuration)
+	}
+}
+
 type planner func(Snapshot) (*Plan, error)
 
 func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
@@ -170,6 +179,9 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"reuse retired server", []fault{func(s Snapshot) { s.Statuses["x"].Projection = s.Statuses["a"].Projection }}, addSpare("x"), "", "holds data of chain 0"},
 		{"add chain", nil, addChain("x", "y", "z", "s"), "chain 1 is new, with 3 copies", ""},
 		{"add chain with member", nil, addChain("a", "y", "z"), "", "belongs to chain 0"},
+		{"add chain beside a silent server", []fault{stopServer("a")}, addChain("x", "y", "z"), "chain 1 is new", ""},
+		{"add chain while two servers may know another", []fault{stopServer("a"), stopServer("b")}, addChain("x", "y", "z"), "", `silent: ["a" "b"]`},
+		{"add chain to a map that lacks one", []fault{learnUnlistedChain("b")}, addChain("x", "y", "z"), "", "b knows a chain of cluster map version 2"},
 		{"add short chain", nil, addChain("x", "y"), "", "needs 3 servers"},
 		{"set fractional delay", nil, func(s Snapshot) (*Plan, error) { return PlanSpareDelay(s, time.Millisecond) }, "", "1ms"},
 

@@ -20,7 +20,8 @@ def wait_until(predicate, description, timeout=40):
 class Deployment:
     """A cluster from `chainstore init`. Each host has its own ports and disk directories on loopback."""
 
-    def __init__(self, base_port, host_count=3, spare_count=0, disks=("log",), archive_disks=(), server_options=""):
+    def __init__(self, base_port, host_count=3, spare_count=0, disks=("log",), archive_disks=(), server_options="", binary=BINARY):
+        self.binary = binary  # It runs the later commands and nodes, and may be changed.
         self.root, self.base_port, self.processes = tempfile.mkdtemp(), base_port, {}
         self.spare_count, self.server_options, self.environment = spare_count, server_options, dict(os.environ)
         self.hosts = {f"h{number}": {"disks": list(disks), "archive-disks": list(archive_disks), "servers": 1} for number in range(1, host_count + 1)}
@@ -64,8 +65,8 @@ class Deployment:
             self.environment[name] = value.strip("'")
         return result
 
-    def run_command(self, *arguments, data=b"", timeout=120):
-        return subprocess.run([BINARY, *map(str, arguments)], input=data, capture_output=True, env=self.environment, cwd=self.root, timeout=timeout)
+    def run_command(self, *arguments, data=b"", timeout=120, binary=None):
+        return subprocess.run([binary or self.binary, *map(str, arguments)], input=data, capture_output=True, env=self.environment, cwd=self.root, timeout=timeout)
 
     def require_success(self, result):
         if result.returncode != 0:
@@ -73,7 +74,7 @@ class Deployment:
         return result
 
     def start_node(self, name, *arguments):
-        self.processes[name] = subprocess.Popen([BINARY, *arguments], stdout=subprocess.DEVNULL, stderr=open(f"{self.root}/{name}.log", "ab"))
+        self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=subprocess.DEVNULL, stderr=open(f"{self.root}/{name}.log", "ab"))
 
     def start_registry(self, indexes=range(3)):
         for index in indexes:

@@ -1,8 +1,9 @@
 """If both branches of a forked map have added a chain, the one with the receipts is dropped.
 
 h2 to h4 become chain 1 and acknowledge a blob. Every node stops, and all registry nodes return to a copy from before that.
-The spares h1, h5 and h6, which were down meanwhile, start first, and the operator adds them as a chain. Then the other servers start, and h4-s0 restarts once.
-With --control the operator adds that chain after the other servers have started.
+The spares h1, h5 and h6, which were down meanwhile, start first, and the operator adds them as a chain with the command of 40110fd.
+Then the other servers start, and h4-s0 restarts once.
+With --control the operator uses this release's command, which refuses.
 Exits with 1 while the bug exists, 0 once it is fixed, and 2 if the setup failed.
 """
 import os, shutil, subprocess, sys, time
@@ -30,11 +31,12 @@ def main() -> int:
         shutil.rmtree(registry_directory)
         os.rename(backup_directory, registry_directory)
         cluster.start_registry()
-        for name in SPARES + (chain_servers if "--control" in sys.argv else []):
+        for name in SPARES:
             cluster.start_server(name)
         time.sleep(16)
-        print(describe_result(cluster.require_success(cluster.run_command("admin", "add-chain", *SPARES, "--wait", "0s"))))
-        for name in set(chain_servers) - set(cluster.processes):
+        binary = os.environ["CHAINSTORE" if "--control" in sys.argv else "CHAINSTORE_40110FD"]
+        print(describe_result(cluster.run_command("admin", "add-chain", *SPARES, "--wait", "0s", binary=binary)))
+        for name in chain_servers:
             cluster.start_server(name)
         time.sleep(35)  # docs/registry.md allows 15 s for the merge.
         cluster.kill_nodes("h4-s0")
