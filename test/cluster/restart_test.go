@@ -126,7 +126,7 @@ func TestTwoMembersRestartWithOldDisksWhileTheCurrentOneIsDown(t *testing.T) {
 			f.check(rollBack(name))
 		}
 		f.check(f.Restart(outdated...))
-		f.check(f.WaitForPlainAppend(f.ctx))
+		f.check(f.WaitForAppendsWithoutProof(f.ctx))
 		f.expectCode(f.read(f.ctx, early), "")
 		f.expectCode(f.read(f.limitTime(), recent), protocol.Unavailable)
 
@@ -177,7 +177,7 @@ func TestOnlyCompleteMemberDiesDuringRepair(t *testing.T) {
 		restartComplete := f.kill(complete)
 		f.check(restoreLink())
 
-		f.check(f.WaitForPlainAppend(f.ctx))
+		f.check(f.WaitForAppendsWithoutProof(f.ctx))
 		if status, err := f.FetchServerStatus(f.ctx, emptied[0]); err != nil || status.MissingBytes != nil && *status.MissingBytes == 0 {
 			t.Fatalf("status = %+v, %v; expected missing bytes", status, err)
 		}

@@ -355,6 +355,28 @@ func TestR11BitThatIsFlippedEverywhereInZerosIsCorrected(t *testing.T) {
 	})
 }
 
+// The corrected copy extends the seal, as an intact copy on one member does.
+func TestR11FlippedBitBesideTruncatedCopiesIsCorrected(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, holder *machine) {
+		blob := s.crashAfterReceipt()
+		for _, m := range s.machines {
+			if m == holder {
+				blob.flipBit(m, 100)
+			} else {
+				m.disks.Truncate(blob.positions[m].path, blob.positions[m].offset)
+			}
+		}
+		s.startMembers(s.machines...)
+		s.expectPendingMembers(1)
+		s.expectRepaired(blob)
+		for _, m := range s.machines {
+			expectEqual(s, "missing bytes of "+m.name, *m.getStatus().MissingBytes, 0)
+		}
+		s.appendBlob("later")
+	})
+}
+
 func TestR11UnacknowledgedBatchOnTheOnlyMemberLeftIsNotLost(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

@@ -134,13 +134,6 @@ func TestReturningServerCopiesPacksFromBothPeersToAllDisks(t *testing.T) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
 		s.missAppends()
 		fetches := s.c.recordFetches()
-		// A transfer draws one of the idle disks at random, so only overlapping ones are certain to use all.
-		s.c.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
-			if operation == memoryfilesystem.OperationSync && strings.Contains(path, ".pack") {
-				s.sleep(settleDuration)
-			}
-			return nil
-		}
 		s.c.start()
 		s.waitUntilComplete(s.c)
 		expectEqual(s, "peers that supplied packs", len(fetches.packAddresses), 2)

@@ -35,17 +35,39 @@ func (t *Testbed) findChainPrefixes(ctx context.Context, chainCount int) error {
 	t.chainPrefixes = make([]string, chainCount)
 	for index := 0; slices.Contains(t.chainPrefixes, ""); index++ {
 		prefix := "probe/" + strconv.Itoa(index)
-		appended, err := t.AppendBlob(ctx, prefix)
+		chain, err := t.appendProbe(ctx, prefix)
 		if err != nil {
 			return err
 		}
-		file, err := protocol.ParseFileName(appended.Result.Name)
-		if err != nil {
-			return err
-		}
-		t.chainPrefixes[file.Chain] = prefix
+		t.chainPrefixes[chain] = prefix
 	}
 	return nil
+}
+
+// appendProbe calls AppendBlob, and returns the chain of the receipt.
+func (t *Testbed) appendProbe(ctx context.Context, prefix string) (chain uint32, err error) {
+	appended, err := t.AppendBlob(ctx, prefix)
+	if err != nil {
+		return 0, err
+	}
+	file, err := protocol.ParseFileName(appended.Result.Name)
+	return file.Chain, err
+}
+
+// appendToChain appends until a receipt is from expectedChain, and fails if any append does. A pinned append
+// skips a full chain, and the first chain of prefix changes with the weights, so each repetition has another prefix.
+func (t *Testbed) appendToChain(ctx context.Context, expectedChain uint32, prefix string) error {
+	nextPrefix := prefix
+	for receiptCount := 0; ; receiptCount++ {
+		chain, err := t.appendProbe(ctx, nextPrefix)
+		if err != nil {
+			return fmt.Errorf("after %d receipts of other chains: %w", receiptCount, err)
+		}
+		if chain == expectedChain {
+			return nil
+		}
+		nextPrefix = prefix + "-" + strconv.Itoa(receiptCount)
+	}
 }
 
 // AppendBlob makes one small, recorded append that is pinned to the first chain of prefix.
@@ -66,7 +88,7 @@ func (t *Testbed) WaitForAppends(ctx context.Context) (time.Duration, error) {
 	var group errgroup.Group
 	for chain, prefix := range t.chainPrefixes {
 		group.Go(func() error {
-			if _, err := t.AppendBlob(ctx, prefix); err != nil {
+			if err := t.appendToChain(ctx, uint32(chain), prefix); err != nil {
 				return fmt.Errorf("P5: chain %d acknowledged nothing within %v: %w", chain, history.RecoveryTimeout, err)
 			}
 			return nil
@@ -76,15 +98,28 @@ func (t *Testbed) WaitForAppends(ctx context.Context) (time.Duration, error) {
 	return time.Since(start), err
 }
 
-// WaitForPlainAppend replaces WaitForAppends while the only server that has some records of a
-// single chain is down. A pinned retry then waits for a proof of absence, which a plain one does not need.
-func (t *Testbed) WaitForPlainAppend(ctx context.Context) error {
+// WaitForAppendsWithoutProof replaces WaitForAppends while the only server that has some records of a single
+// chain is down. A plain and a pinned append must both succeed within history.RecoveryTimeout. The retry of a
+// pinned append waits for a proof of absence, so it is replaced by a new append, whose first attempt needs none.
+func (t *Testbed) WaitForAppendsWithoutProof(ctx context.Context) error {
+	const attemptTimeout = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, history.RecoveryTimeout)
 	defer cancel()
 	if appended := t.Client.Append(ctx, t.chainPrefixes[0], rand.Uint64(), 1000, false, ""); appended.Error != "" {
 		return fmt.Errorf("P5: no plain append was acknowledged within %v: %s", history.RecoveryTimeout, appended.Message)
 	}
-	return nil
+	for {
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+		_, err := t.AppendBlob(attemptContext, t.chainPrefixes[0])
+		hasTimedOut := attemptContext.Err() != nil
+		cancelAttempt()
+		if err == nil {
+			return nil
+		}
+		if !hasTimedOut || ctx.Err() != nil {
+			return fmt.Errorf("P5: no pinned append was acknowledged within %v: %w", history.RecoveryTimeout, err)
+		}
+	}
 }
 
 // FetchChains returns the status of every chain.
