@@ -56,6 +56,9 @@ func (h *Head) Compare(origin lookup.Request, request *protocol.CompareRequest, 
 	}
 	receipt := newReceipt(view, entry, missingCount)
 	receipt.Checksum = 0
+	if request.Target == protocol.CompareReadability || request.Target == protocol.CompareInline {
+		receipt.Copies = 0 // Any one copy answers these, so no member has confirmed its own.
+	}
 	return receipt, nil
 }
 

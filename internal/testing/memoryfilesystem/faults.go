@@ -137,6 +137,12 @@ func (f *FileSystem) Content(path string) (data []byte) {
 	return data
 }
 
+// DurableContent returns a copy of the synced bytes of the file at path, whose name need not be durable.
+func (f *FileSystem) DurableContent(path string) (data []byte) {
+	f.modifyFile(path, func(c *content) { data = slices.Clone(c.durable) })
+	return data
+}
+
 // modifyFile calls modify if a file exists at path.
 func (f *FileSystem) modifyFile(path string, modify func(*content)) {
 	f.mutex.Lock()

@@ -78,6 +78,10 @@ func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
 			if actual := err == nil; actual != testCase.expected {
 				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
 			}
+			err = s.checkCopies(dataRequest{epoch: 1, comparison: &protocol.CompareRequest{}}, protocol.Receipt{File: r.Name, Length: r.Length, Copies: 3})
+			if actual := err == nil; actual != testCase.expected {
+				t.Errorf("checkCopies of a comparison = %v, expected success = %t", err, testCase.expected)
+			}
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -29,6 +30,8 @@ type storedBlock struct {
 	file   string
 	offset uint64
 	data   []byte
+	// blobChecksum is that of the whole append.
+	blobChecksum checksum.Sum
 }
 
 func (s *simulation) checkLossOfABlock(auditor *clientHost) error {
@@ -103,7 +106,7 @@ func (s *simulation) readAcknowledgedBlocks(c *clientHost) (blocks []storedBlock
 		}
 		offset := o.Result.Offset
 		for block := range slices.Chunk(data, record.BlockBytes) {
-			blocks = append(blocks, storedBlock{o.Result.Name, offset, block})
+			blocks = append(blocks, storedBlock{o.Result.Name, offset, block, o.Checksum})
 			offset += uint64(len(block))
 		}
 	}
@@ -134,6 +137,12 @@ func (s *simulation) destroyBlock(members []*machine, blocks []storedBlock) (pat
 		}
 		for _, m := range members {
 			s.destroyPattern(m, pattern)
+		}
+		// A retried append may have several records.
+		for key, batches := range s.records.byReceipt {
+			if key.checksum == blocks[index].blobChecksum {
+				s.monitor.destroyedBatches = append(s.monitor.destroyedBatches, batches...)
+			}
 		}
 		return pattern
 	}

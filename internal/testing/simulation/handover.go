@@ -145,34 +145,58 @@ func (s *simulation) checkPublishedHandovers(m *cluster.Map) error {
 
 // checkOwnedRecord fails the run if an object or a key's redirect is logged by a chain that does
 // not own its slot, or although an earlier owner has a visible one.
-func (s *simulation) checkOwnedRecord(logRecord *record.Record, id batchID) {
+func (s *simulation) checkOwnedRecord(logRecord *record.Record, id batchID) error {
 	identity, slot := ownedIdentity{name: logRecord.Name}, cluster.ComputeSlot([]byte(logRecord.Name))
 	_, isForward := s.records.forwardedKeys[logRecord.Key]
 	switch {
-	case len(s.registry.forkedChains) > 0:
-		return
 	case logRecord.Kind == record.KindRedirect && !isForward:
 		identity, slot = ownedIdentity{key: logRecord.Key}, cluster.ComputeSlot(logRecord.Key[:])
 	case logRecord.Kind != record.KindObject:
-		return
+		return nil
 	}
 	chain := s.registry.projections[id.log].Chain
-	periods := s.slots.listOwnerships(slot)
+	periods := s.selectBranchSlots(id.log).listOwnerships(slot)
 	index := slices.IndexFunc(periods, func(period ownership) bool {
 		return period.chain == chain && period.firstEpoch <= id.log.Number && id.log.Number < period.endEpoch
 	})
 	if index < 0 {
-		s.failf("R19: epoch %d of chain %d stores %+v, but its slot has the owners %+v", id.log.Number, chain, logRecord, periods)
+		return fmt.Errorf("R19: epoch %d of chain %d stores %+v, but its slot has the owners %+v", id.log.Number, chain, logRecord, periods)
 	}
 	if index > 0 {
 		s.counters["handover: record on a later owner"]++
 	}
 	for _, other := range s.slots.owned[identity] {
 		otherChain := s.registry.projections[other.log].Chain
-		seal, isSealed := s.registry.findSeal(otherChain, other.log.Number)
-		if otherChain != chain && isSealed && other.logRange.End <= seal.Length && id.log.Number == s.registry.findLatestProjection(chain).Epoch {
-			s.failf("R19: chain %d stores %+v, although chain %d has such a record in %v", chain, logRecord, otherChain, other)
+		if otherChain != chain && id.log.Number == s.registry.findLatestProjection(chain).Epoch && s.wasVisible(other) {
+			return fmt.Errorf("R19: chain %d stores %+v, although chain %d has such a record in %v", chain, logRecord, otherChain, other)
 		}
 	}
 	s.slots.owned[identity] = append(s.slots.owned[identity], id)
+	return nil
+}
+
+// wasVisible reports whether a watermark or a seal has included id, in any branch of its chain's history.
+func (s *simulation) wasVisible(id batchID) bool {
+	b := storedBatch{batchKey: batchKey{id.log.Number, id.logRange}, log: id.log}
+	return s.isCommitted(b) || s.isSealed(b)
+}
+
+// selectBranchSlots returns the freezes that bind the head of log. After a fork of its chain they include
+// those of its own branch, even if discarded, and omit only the unpublished ones of another branch.
+func (s *simulation) selectBranchSlots(log cluster.EpochID) *slotLedger {
+	projection := s.registry.projections[log]
+	if !s.registry.forkedChains[projection.Chain] {
+		return &s.slots
+	}
+	freezes := slices.DeleteFunc(slices.Clone(s.slots.freezes), func(freeze *cluster.Projection) bool {
+		isPublished := slices.ContainsFunc(s.registry.clusterMap.Handovers, func(handover cluster.Handover) bool { return handover.Epoch == freeze.ID() })
+		return freeze.Chain == projection.Chain && !isPublished
+	})
+	insertionIndex := len(freezes)
+	for ancestor := projection; ancestor != nil; ancestor = s.registry.projections[ancestor.Parent] {
+		if len(ancestor.Grants) > 0 && !slices.ContainsFunc(freezes, func(freeze *cluster.Projection) bool { return freeze.ID() == ancestor.ID() }) {
+			freezes = slices.Insert(freezes, insertionIndex, ancestor)
+		}
+	}
+	return &slotLedger{initial: s.slots.initial, freezes: freezes}
 }

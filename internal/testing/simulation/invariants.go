@@ -29,6 +29,10 @@ type monitor struct {
 	unfencedEpochs map[serverEpoch]bool
 	// noSpaceCounts holds the number of no_space responses to writes, by name.
 	noSpaceCounts map[string]int
+	// appendChains holds the chains that each keyed or pinned append has reached or was forwarded to.
+	appendChains map[appendIdentity][]uint32
+	// destroyedBatches are those of which destroyBlock has zeroed payload bytes in every copy, in no fixed order.
+	destroyedBatches []batchID
 	// initialEpochCount is the number of epochs before the first fault.
 	initialEpochCount int
 }
@@ -38,7 +42,7 @@ func newMonitor() monitor {
 		writes: frameDecoder{}, arrivals: frameDecoder{},
 		requests: map[callKey]dataRequest{}, seals: map[callKey]sealRequest{},
 		streamLogs: map[*network.Conn]cluster.EpochID{}, watermarks: map[cluster.EpochID]uint64{}, packs: map[packStart][]intactPack{},
-		unfencedEpochs: map[serverEpoch]bool{}, noSpaceCounts: map[string]int{},
+		unfencedEpochs: map[serverEpoch]bool{}, noSpaceCounts: map[string]int{}, appendChains: map[appendIdentity][]uint32{},
 	}
 }
 
@@ -51,8 +55,9 @@ type dataRequest struct {
 	chain   uint32
 	epoch   uint64
 	fencing fencingState
-	// write is nil for a read or a listing.
-	write *protocol.WriteRequest
+	// write and comparison are nil for a request of another type.
+	write      *protocol.WriteRequest
+	comparison *protocol.CompareRequest
 }
 
 var frameEvents = map[protocol.Type]event{
@@ -85,7 +90,11 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 			_, _ = request.write.Decode(f.body) // The client sends only valid requests.
 			request.epoch = request.write.Epoch.Number
 			s.observeWriteRequest(request.write)
-		case protocol.TypeRead, protocol.TypeCompare:
+		case protocol.TypeCompare:
+			request.comparison = &protocol.CompareRequest{}
+			_, _ = request.comparison.Decode(f.body)
+			request.epoch = request.comparison.Epoch.Number
+		case protocol.TypeRead:
 			request.epoch = protocol.ReadEpoch(codec.NewDecoder(f.body)).Number
 		case protocol.TypeList:
 			var list protocol.ListRequest
@@ -108,6 +117,9 @@ func (s *simulation) observeArrival(conn *network.Conn, data []byte, start, end 
 			request.chain = chain.ID
 			request.fencing = s.registry.captureFencing(chain.ID, request.epoch, s.findOwner(conn).name)
 			s.monitor.requests[callKey{conn, f.callID}] = request
+			if request.write != nil {
+				s.monitor.recordAppendChain(request.write, chain.ID)
+			}
 		}
 	}
 }
@@ -155,6 +167,9 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if refusal.NextChain != nil && refusal.BoundBlob == nil {
 		s.counters[fmt.Sprintf("protocol: key forwarded at hop %d", min(request.write.Hop, 2))]++
 	}
+	if refusal.NextChain != nil {
+		s.monitor.recordAppendChain(request.write, *refusal.NextChain)
+	}
 	if refusal.Code == protocol.NoSpace && request.write != nil {
 		s.monitor.noSpaceCounts[request.write.Name]++
 	}
@@ -165,14 +180,18 @@ func (s *simulation) checkResponse(sender *machine, request dataRequest, respons
 	if err := s.checkFencing(sender, request, isAnswered); err != nil {
 		return err
 	}
-	if !isServed || request.write == nil {
+	if !isServed || request.write == nil && request.comparison == nil {
 		return nil
 	}
-	s.notifyEvent(eventReceipt, sender)
 	var receipt protocol.Receipt
 	if err := receipt.Decode(response.body); err != nil {
 		return err
 	}
+	if request.comparison != nil {
+		s.counters[fmt.Sprintf("protocol: copies checked for compare target %d", request.comparison.Target)]++
+		return s.checkCopies(request, receipt)
+	}
+	s.notifyEvent(eventReceipt, sender)
 	if file, err := protocol.ParseFileName(receipt.File); err == nil && file.Epoch.Number < request.epoch {
 		s.counters[fmt.Sprintf("protocol: receipt for a file of an earlier epoch, %s", describeWrite(request.write))]++
 	}
@@ -192,8 +211,26 @@ func describeWrite(write *protocol.WriteRequest) string {
 // checkCopies verifies that the record of a receipt is synced on as many servers as it claims.
 func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) error {
 	key := receiptKey{receipt.File, receipt.Offset, receipt.Length, receipt.Checksum}
-	batches := s.records.byReceipt[key]
+	candidates, expectedCount := []receiptKey{key}, max(receipt.Copies, 2)
+	if request.comparison != nil {
+		candidates = s.records.byComparison[key]
+		// No client makes a receipt of these responses, so they may claim fewer than 2 copies.
+		if target := request.comparison.Target; target == protocol.CompareReadability || target == protocol.CompareInline {
+			expectedCount = receipt.Copies
+		}
+	}
 	var holders []string
+	for _, candidate := range candidates {
+		if holders = s.listHolders(request, candidate); len(holders) >= expectedCount {
+			return nil
+		}
+	}
+	return fmt.Errorf("R1, R2: the record of receipt %+v is synced only on %v", receipt, holders)
+}
+
+// listHolders returns the servers that count as a copy of the record key in a response to request.
+func (s *simulation) listHolders(request dataRequest, key receiptKey) (holders []string) {
+	batches := s.records.byReceipt[key]
 	for _, m := range s.machines {
 		isHeld := func(id batchID) bool {
 			return s.registry.projections[id.log].Chain == request.chain && (holdsBatch(m, id) || m.ledger.isLost(id, request.epoch) || holdsSalvagedRecord(m, id, key))
@@ -202,8 +239,5 @@ func (s *simulation) checkCopies(request dataRequest, receipt protocol.Receipt) 
 			holders = append(holders, m.name)
 		}
 	}
-	if len(holders) < max(receipt.Copies, 2) {
-		return fmt.Errorf("R1, R2: the record of receipt %+v is synced only on %v", receipt, holders)
-	}
-	return nil
+	return holders
 }

@@ -23,6 +23,8 @@ type recordIndex struct {
 	byIdentity map[recordIdentity][]loggedRecord
 	// byReceipt holds the batches of the records that a receipt can describe.
 	byReceipt map[receiptKey][]batchID
+	// byComparison holds the keys of the records with a payload, by that key without its checksum, which a comparison omits.
+	byComparison map[receiptKey][]receiptKey
 	// arrivals holds the time at which a request first reached a server in an epoch.
 	arrivals map[attemptID]time.Duration
 	// forwardedKeys maps the digest of a forward to its idempotency key.
@@ -35,7 +37,7 @@ func newRecordIndex() recordIndex {
 	return recordIndex{
 		batches: map[batchID]checksum.Sum{}, byIdentity: map[recordIdentity][]loggedRecord{}, byReceipt: map[receiptKey][]batchID{},
 		arrivals: map[attemptID]time.Duration{}, forwardedKeys: map[record.Digest]record.Digest{},
-		pinnedRequests: map[record.RequestID]bool{},
+		pinnedRequests: map[record.RequestID]bool{}, byComparison: map[receiptKey][]receiptKey{},
 	}
 }
 
@@ -92,7 +94,13 @@ func (s *simulation) observeBatch(b *batch.Batch) {
 	for _, entry := range b.Entries {
 		receipt := newReceiptKey(&entry.Record)
 		s.records.byReceipt[receipt] = append(s.records.byReceipt[receipt], id)
-		s.checkOwnedRecord(&entry.Record, id)
+		if entry.Kind.HasPayload() {
+			compared := receiptKey{name: entry.Name, offset: entry.Offset, length: entry.Length}
+			s.records.byComparison[compared] = append(s.records.byComparison[compared], receipt)
+		}
+		if err := s.checkOwnedRecord(&entry.Record, id); err != nil {
+			s.failf("%w", err)
+		}
 		if entry.Kind == record.KindWrite || entry.Kind == record.KindObject {
 			continue
 		}

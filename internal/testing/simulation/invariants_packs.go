@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -28,62 +26,92 @@ func parsePackStart(path string) packStart {
 
 // intactPack is the first pack that a server finished with some start and end.
 type intactPack struct {
-	*decodedPack
-	checksum checksum.Sum
+	logRange rangeset.Range
+	file     []byte
+}
+
+// packCorruption is one fault in the sync of a temporary pack.
+type packCorruption struct {
+	// original is the file before the fault, and blocks are the valid ones of it that the fault hit.
+	original []byte
+	blocks   rangeset.Set
 }
 
 // observeNewPack precedes the rename of the temporary pack at path.
 func (s *simulation) observeNewPack(m *machine, path string) {
-	// A received pack need not be read back until another copy is to be deleted.
-	if batches, isCorrupted := m.corruptedPacks[path]; isCorrupted {
-		s.recordLoss(m, "corrupted new pack", path)
-		m.ledger.addPackDamage(path, rangeset.Range{End: math.MaxInt64})
-		for _, b := range batches {
-			m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
-		}
-		return
-	}
 	content := m.disks.Content(path)
 	if content == nil {
 		return
 	}
-	if p := decodePack(path, content); !s.hasOnlyInheritedDamage(m, path, content) {
-		if err := s.checkNewPack(path, p, content); err != nil {
-			s.failf("%s completes %s: %w", m.name, path, err)
+	content = s.revertCorruptions(m, path, content)
+	if s.hasOnlyInheritedDamage(m, path, content) {
+		return
+	}
+	if err := s.checkNewPack(path, decodePack(path, content), content); err != nil {
+		s.failf("%s completes %s: %w", m.name, path, err)
+	}
+}
+
+// revertCorruptions returns content with the original bytes in each block that corruptPack has destroyed, and records the loss of
+// those blocks and their batches. A received pack need not be read back until another copy is to be deleted.
+func (s *simulation) revertCorruptions(m *machine, path string, content []byte) []byte {
+	var destroyed rangeset.Set
+	for _, corruption := range m.corruptedPacks[path] {
+		for _, blocks := range corruption.blocks.Subtract(m.findIntactBlocks(path)) {
+			destroyed = destroyed.Add(blocks)
+			copy(content[min(blocks.Start, uint64(len(content))):], corruption.original[blocks.Start:blocks.End])
+			m.ledger.addPackDamage(path, blocks)
+		}
+	}
+	if len(destroyed) == 0 {
+		return content
+	}
+	s.recordLoss(m, "corrupted new pack", []any{path, destroyed})
+	for _, b := range decodePack(path, content).batches {
+		if len(b.dependencies.Intersect(destroyed)) > 0 {
+			m.ledger.addDamagedPackCopy(b.storedBatch, s.Now())
+		}
+	}
+	return content
+}
+
+// findIntactBlocks returns the blocks of the pack at path that are valid both in the page cache and on the device.
+func (m *machine) findIntactBlocks(path string) rangeset.Set {
+	return findValidBlocks(path, m.disks.Content(path)).Intersect(findValidBlocks(path, m.disks.DurableContent(path)))
+}
+
+// observePackRead notes which injected damage the pack at path still has, for each peer that is writing that pack.
+func (s *simulation) observePackRead(source *machine, path string) {
+	damaged := source.ledger.damagedPackBlocks[parsePackStart(path)]
+	if len(damaged) == 0 {
+		return
+	}
+	id := parsePackID(path)
+	damaged = damaged.Subtract(source.findIntactBlocks(path))
+	for _, m := range s.machines {
+		for temporaryPath, inheritable := range m.ledger.inheritableDamage {
+			if m != source && len(damaged) > 0 && parsePackID(temporaryPath) == id {
+				m.ledger.inheritableDamage[temporaryPath] = inheritable.Union(damaged)
+			}
 		}
 	}
 }
 
-// hasOnlyInheritedDamage reports whether content is that of an intact pack, except for invalid blocks that a fault
-// has damaged in a peer's copy. Repair installs such a pack as Damaged, so m knows what it lacks and gets no excuse.
+// hasOnlyInheritedDamage reports whether content is that of an intact pack, except for invalid blocks that a peer has read with
+// injected damage during the transfer. Repair installs such a pack as Damaged, so m knows what it lacks and gets no excuse.
 func (s *simulation) hasOnlyInheritedDamage(m *machine, path string, content []byte) bool {
-	candidates := s.monitor.packs[parsePackStart(path)]
-	index := slices.IndexFunc(candidates, func(intact intactPack) bool {
-		return strings.Contains(path, fmt.Sprintf("-%016x.pack", intact.logRange.End))
-	})
-	if index < 0 {
+	intact := s.findIntactPack(path)
+	if intact == nil || len(content) != len(intact) {
 		return false
 	}
-	intact := candidates[index]
-	copied := &decodedPack{}
-	copied.verifyBlocks(intact.identity, content)
-	if len(copied.content) != len(intact.content) || slices.Equal(copied.validBlocks, intact.validBlocks) {
-		return false
-	}
-	for _, blocks := range copied.validBlocks {
-		from, to := blocks.Start/packBlockBytes*packBlockContentBytes, blocks.End/packBlockBytes*packBlockContentBytes
-		if !bytes.Equal(copied.content[from:to], intact.content[from:to]) {
+	valid := findValidBlocks(path, content)
+	for _, blocks := range valid {
+		if !bytes.Equal(content[blocks.Start:blocks.End], intact[blocks.Start:blocks.End]) {
 			return false
 		}
 	}
-	var injected rangeset.Set
-	for _, other := range s.machines {
-		if other != m {
-			injected = injected.Union(other.ledger.damagedPackBlocks[parsePackStart(path)])
-		}
-	}
-	invalid := intact.validBlocks.Subtract(copied.validBlocks)
-	if len(invalid.Subtract(injected)) > 0 {
+	invalid := valid.Gaps(rangeset.Range{End: uint64(len(content))})
+	if len(invalid) == 0 || len(invalid.Subtract(m.ledger.inheritableDamage[path])) > 0 {
 		return false
 	}
 	// The peer may copy the same damage back.
@@ -93,6 +121,16 @@ func (s *simulation) hasOnlyInheritedDamage(m *machine, path string, content []b
 	s.counters["archive: damage copied with a pack"]++
 	s.tracef("%s copies the damage of a peer to %s", m.name, path)
 	return true
+}
+
+// findIntactPack returns the file of the first pack with the log and range of path that passed checkNewPack, or nil.
+func (s *simulation) findIntactPack(path string) []byte {
+	for _, intact := range s.monitor.packs[parsePackStart(path)] {
+		if intact.logRange == parsePackID(path).logRange {
+			return intact.file
+		}
+	}
+	return nil
 }
 
 func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) error {
@@ -110,21 +148,20 @@ func (s *simulation) checkNewPack(path string, p *decodedPack, content []byte) e
 	if !slices.Equal(reproduced, rangeset.Set{p.logRange}) {
 		return fmt.Errorf("R17: it reproduces the log ranges %v, expected %v", reproduced, p.logRange)
 	}
-	start := parsePackStart(path)
-	actual := intactPack{p, checksum.Compute(content)}
-	earlier := s.monitor.packs[start]
-	if index := slices.IndexFunc(earlier, func(other intactPack) bool { return other.logRange == p.logRange }); index >= 0 {
-		if expected := earlier[index].checksum; actual.checksum != expected {
-			return fmt.Errorf("R17: it has checksum %v, but an earlier pack of %v has %v", actual.checksum, p.logRange, expected)
+	if expected := s.findIntactPack(path); expected != nil {
+		if !bytes.Equal(content, expected) {
+			return fmt.Errorf("R17: it has checksum %v, but an earlier pack of %v has %v", checksum.Compute(content), p.logRange, checksum.Compute(expected))
 		}
 		return nil
 	}
+	start := parsePackStart(path)
+	earlier := s.monitor.packs[start]
 	for _, other := range earlier {
 		if !s.mayEndEarly(p.log, min(p.logRange.End, other.logRange.End)) {
 			return fmt.Errorf("R17: it holds %v, but an earlier pack with the same start holds %v", p.logRange, other.logRange)
 		}
 	}
-	s.monitor.packs[start] = append(earlier, actual)
+	s.monitor.packs[start] = append(earlier, intactPack{p.logRange, content})
 	return nil
 }
 
@@ -137,23 +174,36 @@ func (s *simulation) mayEndEarly(log cluster.EpochID, end uint64) bool {
 			return true
 		}
 	}
-	// A pack ends before a segment with a declared loss, and servers divide their segments differently.
+	// A declared loss leaves a gap or an unpacked segment, and servers divide their segments differently. A pack ends
+	// exactly at the start of that range, or at its end on a server that has received the pack after it.
 	var declared rangeset.Set
 	for _, lost := range s.registry.clusterMap.Chains[chain].LostRanges {
 		if lost.Epoch == log.Number {
 			declared = declared.Add(lost.Range)
 		}
 	}
-	// A segment's last batch starts at most segmentBytes after its first.
-	cause := rangeset.Range{Start: end, End: end + s.profile.segmentBytes + 1}
-	// Packs therefore also start at different offsets after it, and a server fills the gap before one that it received.
-	if len(s.monitor.packs[packStart{log, end}]) > 0 {
-		cause.Start = end - min(end, 2*s.profile.segmentBytes)
+	var destroyed []rangeset.Range
+	for _, id := range s.monitor.destroyedBatches {
+		if id.log == log && declared.Contains(id.logRange) {
+			destroyed = append(destroyed, id.logRange)
+		}
 	}
-	return slices.ContainsFunc(s.machines, func(m *machine) bool {
-		corrupted := m.ledger.collectLostRanges(log, math.MaxUint64)
-		return slices.ContainsFunc(corrupted.Intersect(declared), cause.Overlaps)
+	return slices.ContainsFunc(append(s.listSegmentRanges(log), destroyed...), func(unpacked rangeset.Range) bool {
+		isBoundary := end == unpacked.Start || end == unpacked.End && len(s.monitor.packs[packStart{log, end}]) > 0
+		return isBoundary && slices.ContainsFunc(destroyed, unpacked.Overlaps)
 	})
+}
+
+// listSegmentRanges returns the log range of each segment of log that a server has synced, in no fixed order.
+func (s *simulation) listSegmentRanges(log cluster.EpochID) (ranges []rangeset.Range) {
+	for _, m := range s.machines {
+		for path, length := range m.ledger.syncedLengths {
+			if segmentLog, start := parseSegmentPath(path); segmentLog == log {
+				ranges = append(ranges, rangeset.Range{Start: start, End: start + length})
+			}
+		}
+	}
+	return ranges
 }
 
 // isSealed reports whether a seal that was ever committed includes b.

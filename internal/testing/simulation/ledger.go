@@ -38,6 +38,9 @@ type ledger struct {
 	damagedBatches map[batchID]bool
 	// damagedPackBlocks holds, by pack, the blocks that a fault ever corrupted here or in the source of a copy.
 	damagedPackBlocks map[packStart]rangeset.Set
+	// inheritableDamage holds, by temporary pack, those of a peer's damagedPackBlocks that were still invalid
+	// when that peer read its copy, since the temporary pack was last opened for writing.
+	inheritableDamage map[string]rangeset.Set
 	// removalEpochs holds, for each batch that a fault removed, the chain's latest epoch at that time.
 	removalEpochs map[batchID]uint64
 }
@@ -51,7 +54,7 @@ type syncedCopy struct {
 func newLedger() ledger {
 	return ledger{
 		copies: map[batchID][]syncedCopy{}, damagedRanges: map[string]rangeset.Set{}, damagedBatches: map[batchID]bool{}, removalEpochs: map[batchID]uint64{},
-		damagedPackBlocks: map[packStart]rangeset.Set{}, syncedLengths: map[string]uint64{},
+		damagedPackBlocks: map[packStart]rangeset.Set{}, inheritableDamage: map[string]rangeset.Set{}, syncedLengths: map[string]uint64{},
 	}
 }
 
@@ -118,6 +121,9 @@ func (d *observedDisks) Open(path string, flags filesystem.Flags) (filesystem.Fi
 	}
 	file, err := d.FileSystem.Open(path, flags)
 	if err == nil && classifyFile(path) == "temporary pack" {
+		if flags&(filesystem.Create|filesystem.Update) != 0 {
+			d.machine.ledger.inheritableDamage[path] = nil
+		}
 		return temporaryPack{file}, nil
 	}
 	segmentPath := strings.TrimSuffix(path, ".tmp")

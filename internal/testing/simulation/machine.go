@@ -72,8 +72,8 @@ type machine struct {
 	// overwrites has, by path, the segments that were spare files. retiredPaths has the former path of each spare file.
 	overwrites   map[string]*overwrite
 	retiredPaths map[string]string
-	// corruptedPacks holds, by temporary path, the batches of the packs that corruptPack has damaged.
-	corruptedPacks map[string][]packedBatch
+	// corruptedPacks holds, by temporary path, the faults of corruptPack.
+	corruptedPacks map[string][]packCorruption
 	// backup is an earlier state of the disks, or nil.
 	backup *memoryfilesystem.Snapshot
 
@@ -105,7 +105,7 @@ func (s *simulation) addServers(count int) []cluster.Server {
 			name: name, host: s.network.AddHost(name + serverPort), disks: memoryfilesystem.New(), needsFormat: true, ledger: newLedger(),
 			lostDuplicates: map[batchKey]bool{}, newestSegments: map[string]string{}, failedSegments: map[string]bool{}, staleDiskIDs: map[string]bool{},
 			overwrites: map[string]*overwrite{}, retiredPaths: map[string]string{},
-			corruptedPacks: map[string][]packedBatch{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
+			corruptedPacks: map[string][]packCorruption{}, progress: archiveProgress{activities: map[packStart]activity{}, finished: map[packStart]bool{}},
 		}
 		m.host.BytesPerSecond = s.profile.serverBytesPerSecond
 		for disk := range s.profile.diskCount {
@@ -278,6 +278,8 @@ func (s *simulation) interceptOperation(m *machine, operation memoryfilesystem.O
 		return s.checkRemoval(m, path)
 	case operation == memoryfilesystem.OperationSync && err == nil && m.diskFault.corruptsPacks && classifyFile(path) == "temporary pack":
 		return s.corruptPack(m, path)
+	case operation == memoryfilesystem.OperationRead && err == nil && classifyFile(path) == "pack":
+		s.observePackRead(m, path)
 	}
 	return err
 }
@@ -287,13 +289,17 @@ var errWriteLost = errors.New("the device dropped the write")
 
 // corruptPack silently damages a pack that is being synced. That excuses no deletion of another copy.
 func (s *simulation) corruptPack(m *machine, path string) error {
-	m.corruptedPacks[path] = append(m.corruptedPacks[path], decodePack(path, m.disks.Content(path)).batches...)
+	original := m.disks.Content(path)
 	s.counters["disk error: pack corrupted before its verification"]++
 	s.tracef("%s disk corrupts %s", m.name, path)
 	if s.DrawBool(0.5) {
+		unsynced := findValidBlocks(path, original).Subtract(findValidBlocks(path, m.disks.DurableContent(path)))
+		m.corruptedPacks[path] = append(m.corruptedPacks[path], packCorruption{original, unsynced})
 		return errWriteLost
 	}
 	m.disks.FlipBit(path, s.Random.Int64N(1+int64(m.disks.UsedBytes(path))))
+	flipped := findValidBlocks(path, original).Subtract(findValidBlocks(path, m.disks.Content(path)))
+	m.corruptedPacks[path] = append(m.corruptedPacks[path], packCorruption{original, flipped})
 	return nil
 }
 

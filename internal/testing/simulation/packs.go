@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
@@ -37,7 +39,6 @@ type decodedPack struct {
 	// batches is reproducible if the summary is intact too, and otherwise empty: a server holds only such a pack.
 	batches, reproducible []packedBatch
 
-	identity    checksum.Sum
 	content     []byte
 	validBlocks rangeset.Set
 }
@@ -57,8 +58,7 @@ func decodePack(path string, data []byte) *decodedPack {
 		return p
 	}
 	// The header repeats the identity that seeds each block's checksum.
-	p.identity = checksum.Compute(data[len(packMagicAndVersion):][:4*8])
-	p.verifyBlocks(p.identity, data)
+	p.verifyBlocks(checksum.Compute(data[len(packMagicAndVersion):][:4*8]), data)
 	shared := addBlocks(addBlocks(nil, rangeset.Range{End: packHeaderBytes}), rangeset.Range{Start: table.Start, End: summary.Start})
 	if !p.isValid(shared) {
 		return p
@@ -85,6 +85,29 @@ func (p *decodedPack) verifyBlocks(seed checksum.Sum, data []byte) {
 			p.validBlocks = p.validBlocks.Add(rangeset.Range{Start: offset, End: offset + packBlockBytes})
 		}
 	}
+}
+
+// parsePackID returns the log and the range in the name of a pack or a temporary pack.
+func parsePackID(path string) (id batchID) {
+	const endDigitCount = 16
+	id.log, id.logRange.Start = parseSegmentPath(path)
+	name, _, _ := strings.Cut(path, packSuffix)
+	if _, err := fmt.Sscanf(name[len(name)-endDigitCount:], "%x", &id.logRange.End); err != nil {
+		panic(fmt.Sprintf("pack path %s: %v", path, err))
+	}
+	return id
+}
+
+// findValidBlocks returns the valid blocks of data, the file of the pack at path. It needs no header.
+func findValidBlocks(path string, data []byte) rangeset.Set {
+	id := parsePackID(path)
+	var identity []byte
+	for _, field := range []uint64{id.log.Number, id.log.Checksum, id.logRange.Start, id.logRange.End} {
+		identity = binary.LittleEndian.AppendUint64(identity, field)
+	}
+	p := &decodedPack{}
+	p.verifyBlocks(checksum.Compute(identity), data)
+	return p.validBlocks
 }
 
 // addBlocks adds the file range of the blocks that hold a range of the content.

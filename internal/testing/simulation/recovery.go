@@ -37,8 +37,8 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
 	probeErrors := s.probeChains(s.clients)
 	// A server that was starting when the faults stopped reports its disks only now.
-	if s.proofDeadline == 0 && (s.hasReplacedDisk() || s.isSealAwaitingFormat()) {
-		s.resolveMissingDisks()
+	if s.proofDeadlines == nil && (s.hasReplacedDisk() || s.isSealAwaitingFormat()) {
+		s.resolveMissingDisks(s.listChainsAwaitingOperator())
 	}
 	s.Sleep(loadEnd - s.Now())
 	stopWorkload()
@@ -153,10 +153,11 @@ func (s *simulation) declarePendingLosses() error {
 	if !needsDeclaration && !s.isSealAwaitingFormat() {
 		return nil
 	}
+	waitingChains := s.listChainsAwaitingOperator()
 	if err := s.waiveLostEpochs(); err != nil {
 		return err
 	}
-	s.resolveMissingDisks()
+	s.resolveMissingDisks(waitingChains)
 	return nil
 }
 
@@ -168,13 +169,30 @@ func (s *simulation) isSealAwaitingFormat() bool {
 	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.awaitsFormat() && s.isPendingInSeal(m) })
 }
 
-// resolveMissingDisks declares or formats the disks that a seal may wait for, and sets proofDeadline. It follows a check of P5.
-func (s *simulation) resolveMissingDisks() {
+// listChainsAwaitingOperator returns the chains with a provisional seal that needs a waiver, a declaration or a format.
+func (s *simulation) listChainsAwaitingOperator() (chains []uint32) {
+	for _, projection := range s.listLostEpochs() {
+		chains = append(chains, projection.Chain)
+	}
+	for _, m := range s.machines {
+		if s.isPendingInSeal(m) && (m.awaitsFormat() || len(s.listReplacedDisks(m)) > 0) {
+			chains = append(chains, s.findChain(m).ID)
+		}
+	}
+	return chains
+}
+
+// resolveMissingDisks declares or formats the disks that a seal may wait for, and sets the proofDeadlines
+// of waitingChains. It follows a check of P5.
+func (s *simulation) resolveMissingDisks(waitingChains []uint32) {
 	s.declareReplacedDisks()
 	if s.isSealAwaitingFormat() {
 		s.formatEmptyDisks()
 	}
-	s.proofDeadline = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
+	s.proofDeadlines = map[uint32]int64{}
+	for _, chain := range waitingChains {
+		s.proofDeadlines[chain] = s.control.Now().Add(history.RecoveryTimeout).UnixNano()
+	}
 }
 
 // probeChains checks that an append of one of clients to each chain succeeds in time. It returns the errors by chain.

@@ -61,8 +61,9 @@ type simulation struct {
 	operations []history.Operation
 	// workerCount is the number of Workload.Run calls that have not returned.
 	workerCount int
-	// proofDeadline, unless 0, is the history's time by which keyed and pinned appends succeed after an operator's declarations.
-	proofDeadline int64
+	// proofDeadlines is nil until an operator's declarations. It then holds, for each chain with a provisional seal
+	// that waited for them, the history's time by which its keyed and pinned appends succeed.
+	proofDeadlines map[uint32]int64
 
 	injection injectionState
 	monitor   monitor
@@ -199,12 +200,11 @@ func (s *simulation) checkHistory(isComplete bool) error {
 	s.counters["history: periods checked for P5"] += report.RecoveryCount
 	for _, violation := range report.Violations {
 		o := violation.Operations[0]
-		needsOneChain := o.Key != "" || o.IsPinned
 		switch {
 		case !isComplete && violation.Promise != "P1" && violation.Promise != "P3":
 		case violation.Promise == "P4" && s.monitor.unfencedEpochs[serverEpoch{o.Server, o.Chain, o.Epoch}]:
-		case violation.Promise == "P5" && len(s.registry.haltedChains) == len(s.registry.clusterMap.Chains):
-		case violation.Promise == "P5" && needsOneChain && (len(s.registry.haltedChains) > 0 || o.End <= s.proofDeadline):
+		case violation.Promise == "P5" && s.mayViolateRecovery(o):
+			s.counters["history: late append excused by its chain"]++
 		default:
 			reported.Violations = append(reported.Violations, violation)
 		}

@@ -35,7 +35,8 @@ func (t CompareTarget) HasPayload() bool { return t == CompareBlob || t == Compa
 // CompareRequest asks the head whether it stores the payload, which follows the request in
 // the frame, and to restore lost blocks from it. Written means that it stores other bytes,
 // and DataLost that equality cannot be established. The response is the record's Receipt
-// without its Checksum, which would reveal a blob of up to 8 bytes.
+// without its Checksum, which would reveal a blob of up to 8 bytes. Its Copies is 0 for
+// CompareReadability and CompareInline, which count none.
 type CompareRequest struct {
 	Epoch  cluster.EpochID
 	Target CompareTarget
