@@ -92,20 +92,15 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 		}
 	}
 	var incomplete []cluster.EpochID
-	var packs []segment.Segment
 	listings := map[cluster.EpochID][]*segment.Files{}
 	for _, log := range slices.SortedFunc(maps.Keys(directories), compareLogs) {
 		if length, isFinal := completeLengths[log]; !isFinal || !s.State(log).Indexed.Contains(rangeset.Range{End: length}) {
 			incomplete = append(incomplete, log)
 			listings[log] = segment.List(log, directories[log], !s.isRecovered)
-			packs = s.appendAdoptablePacks(packs, log, listings[log])
 		}
 	}
 	// A pack was verified before it got its name, and takes precedence over the segments that it replaces.
-	_ = runPerDisk(s, packs, func(file segment.Segment) *disk.Disk { return file.Disk }, func(file segment.Segment) error {
-		s.adoptPack(handle, file)
-		return nil
-	})
+	s.adoptPacks(handle, incomplete, listings)
 	for _, log := range incomplete {
 		s.recoverLog(handle, log, disks, listings[log])
 	}
@@ -114,12 +109,33 @@ func (s *Store) recoverDisks(handle *catalog.Handle, disks []*disk.Disk, complet
 	}
 }
 
-// appendAdoptablePacks appends the packs in files that overlap neither an extent nor an earlier one of them.
-func (s *Store) appendAdoptablePacks(packs []segment.Segment, log cluster.EpochID, files []*segment.Files) []segment.Segment {
+// adoptPacks adopts the packs of logs. If one cannot be adopted, it tries those that overlap it:
+// a damaged file stays beside its replacement until reclamation.
+func (s *Store) adoptPacks(handle *catalog.Handle, logs []cluster.EpochID, listings map[cluster.EpochID][]*segment.Files) {
+	isAttempted := map[segment.Segment]bool{}
+	for {
+		var packs []segment.Segment
+		for _, log := range logs {
+			packs = s.appendAdoptablePacks(packs, log, listings[log], isAttempted)
+		}
+		if len(packs) == 0 {
+			return
+		}
+		_ = runPerDisk(s, packs, func(file segment.Segment) *disk.Disk { return file.Disk }, func(file segment.Segment) error {
+			s.adoptPack(handle, file)
+			return nil
+		})
+	}
+}
+
+// appendAdoptablePacks appends the packs in files that are not in isAttempted, and overlap neither
+// an extent nor an earlier one of them. It adds them to isAttempted.
+func (s *Store) appendAdoptablePacks(packs []segment.Segment, log cluster.EpochID, files []*segment.Files, isAttempted map[segment.Segment]bool) []segment.Segment {
 	taken := s.State(log).Indexed
 	for _, file := range files {
-		if r := file.PackID().Range; file.IsPack() && file.HasLog && taken.Gaps(r).Length() == r.Length() {
+		if r := file.PackID().Range; file.IsPack() && file.HasLog && !isAttempted[file.Segment] && taken.Gaps(r).Length() == r.Length() {
 			taken = taken.Add(r)
+			isAttempted[file.Segment] = true
 			packs = append(packs, file.Segment)
 		}
 	}
