@@ -3,8 +3,9 @@
 - **Found by:** seed 12401426 of `TestSeeds` at commit c1402c4.
 - **How it showed:** Two appends succeeded 15.04 and 15.14 s after the last fault (P5).
 - **Cause:** The chain served after 1.8 s, and then drained a backlog of retries on hard log disks without a page cache, beside two repairs.
-  That resembles [K12](K12.md) and [K25](K25.md); it was not analyzed further.
+  That resembles [K12](K12.md) and [K25](K25.md). The test below passes with segments of 64 MiB instead of 16 KiB, and also with the page cache and a store cache of 64 MiB.
 - **Fix:** None.
-- **Test:** That seed at that commit. It passed its one run at d5933cc, but other changes alter a seed's schedule, so that shows no fix.
+- **Test:** `TestBacklogOnHardLogDisksDrainsInTime` with `-open-bugs` restarts a chain with two empty disks during 1,200 operations. It is expected to fail, and does in 10 of 10 seeds.
 - **Cost:** None.
-- **Failed attempts:** None.
+- **Failed attempts:** With background repair delayed by 15 s after a start, 9 of 10 seeds fail. With only the larger store cache, all do.
+  Without the read-back of a retry's original, which R2 needs, 6 do.
