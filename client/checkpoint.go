@@ -284,7 +284,7 @@ func (u *upload) findUnconfirmedBlob(ctx context.Context, requests []record.Requ
 	ranking := u.client.router.rankChains(u.client.topology.clusterMap.Load(), u.formatPlacementName(blobIndex))
 	for _, chainID := range ranking[:min(len(ranking), maxSearchedChains)] {
 		for _, query.Request = range requests {
-			_, err := u.client.startOperation(ctx).callChain(chainID, query)
+			_, err := u.client.startOptionalOperation(ctx).callChain(chainID, query)
 			if err == nil {
 				pointer, err = newBlobPointer(Receipt{File: query.receipt.File, Offset: int64(query.receipt.Offset), Length: int64(len(data)), Checksum: query.Checksum})
 				return pointer, err == nil
@@ -304,7 +304,7 @@ func (u *upload) isBlobReadable(ctx context.Context, pointer manifest.BlobPointe
 	}
 	pointer.File.Prefix = manifest.FormatBlobPrefix(u.name)
 	request := newBlobComparison(protocol.Receipt{File: pointer.File.String(), Offset: pointer.Offset, Length: pointer.Length}, nil)
-	_, err := u.client.startOperation(ctx).callChain(pointer.File.Chain, request)
+	_, err := u.client.startOptionalOperation(ctx).callChain(pointer.File.Chain, request)
 	if errors.Is(err, ErrUnavailable) && u.client.findStopCause(ctx) == nil {
 		// Without the owner of the name, as in an outage of the whole cluster, new blobs would be of no use.
 		if _, nameError := u.client.StatObject(ctx, u.name); errors.Is(nameError, ErrNotFound) {

@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
@@ -25,7 +27,21 @@ func TestResumedUploadSendsABlobThatTheClusterLacks(t *testing.T) {
 	})
 }
 
+// virtualDeadlineContext has a deadline on the clock of a mockCluster.
+type virtualDeadlineContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c virtualDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
 func TestResumedUploadReplacesTheBlobsOfAStoppedChain(t *testing.T) {
+	for _, contextTimeout := range []time.Duration{0, 8 * time.Second, time.Minute} {
+		t.Run(contextTimeout.String(), func(t *testing.T) { testResumptionWithStoppedChain(t, contextTimeout) })
+	}
+}
+
+func testResumptionWithStoppedChain(t *testing.T, contextTimeout time.Duration) {
 	runMock(t, 2, func(m *mockCluster, c *Client) {
 		c.objectLayout.InlineBytes, c.objectLayout.BlobBytes = 10, 100
 		content := bytes.Repeat([]byte("x"), 30_000)
@@ -43,7 +59,11 @@ func TestResumedUploadReplacesTheBlobsOfAStoppedChain(t *testing.T) {
 		}
 
 		start := c.runtime.Now()
-		_, err := c.PutObject(t.Context(), "object", bytes.NewReader(content), WithCheckpoint(&checkpoint))
+		ctx := t.Context()
+		if contextTimeout > 0 {
+			ctx = virtualDeadlineContext{ctx, start.Add(contextTimeout)}
+		}
+		_, err := c.PutObject(ctx, "object", bytes.NewReader(content), WithCheckpoint(&checkpoint))
 		if elapsed := c.runtime.Now().Sub(start); err != nil || elapsed >= 2*c.timeout {
 			t.Errorf("PutObject: error=%v elapsed=%v, expected success after one timeout", err, elapsed)
 		}

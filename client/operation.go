@@ -45,6 +45,16 @@ func (c *Client) startOperation(ctx context.Context) *operation {
 	return &operation{ctx: ctx, client: c, signal: c.runtime.NewSignal(), startTime: now, deadline: deadline, isDeadlineFixed: hasDeadline}
 }
 
+// startOptionalOperation is startOperation for a request that only saves work. It ends after
+// Config.Timeout also if ctx has a deadline, and leaves half of the remaining time for that work.
+func (c *Client) startOptionalOperation(ctx context.Context) *operation {
+	o := c.startOperation(ctx)
+	if o.isDeadlineFixed {
+		o.deadline = o.startTime.Add(min(c.timeout, o.deadline.Sub(o.startTime)/2))
+	}
+	return o
+}
+
 // extendDeadline keeps progressTime from counting against Config.Timeout, which alone would end at baseDeadline.
 func (o *operation) extendDeadline(baseDeadline time.Time, progressTime time.Duration) {
 	if !o.isDeadlineFixed {
