@@ -4,4 +4,5 @@
 - **Cause.** A request had one record, with its destination.
 - **Fix.** A copy has a second record, `s3_copy_source`, with the request's outcome.
 - **Test.** `TestRefusalsAreAudited` in test/s3. The script exits with 0. No cost.
-- **Not done.** A listing's record has the bucket without the prefix, and that of an expired presigned URL has no token ID.
+- **Same mistake elsewhere.** A listing's record lacked the prefix, and that of an expired presigned URL the token ID. The signature is now verified
+  before the time, so only an authentic ID is logged. The same test covers both.

@@ -13,12 +13,16 @@ func (g *Gateway) auditRequest(x *Exchange, operation string, err error) {
 	if !isAccess && !audit.IsRefusal(err) {
 		return
 	}
+	prefix := x.Request.URL.Query().Get("prefix")
 	record := audit.Record{
-		Protocol: "http", Operation: operation, Name: cmp.Or(x.Name, x.Request.URL.Query().Get("prefix")),
+		Protocol: "http", Operation: operation, Name: cmp.Or(x.Name, prefix),
 		TokenID: x.Principal.TokenID, Peer: x.Request.RemoteAddr, Err: err,
 	}
 	if strings.HasPrefix(operation, "s3_") {
 		record.Protocol = "s3"
+	}
+	if operation == "s3_list_objects" && prefix != "" {
+		record.Name = strings.TrimSuffix(x.Name, "/") + "/" + prefix
 	}
 	g.Audit.Record(record)
 	if x.SourceName != "" {

@@ -90,7 +90,8 @@ func (h *handler) authorizeRequest(x *exchange, permission access.Permission) er
 	}
 	principal, err := x.verifySignature(h.VerifyAccessKey)
 	if err != nil {
-		// The audit log records a refusal, whatever S3 calls it.
+		// The audit log records a refusal, whatever S3 calls it, and the token if the signature is authentic.
+		x.Principal.TokenID = principal.TokenID
 		return fmt.Errorf("%w (%w)", err, protocol.Unauthenticated)
 	}
 	return x.Authorize(principal, permission)

@@ -99,7 +99,7 @@ func (x *exchange) parseSignature() (statedSignature, error) {
 	return stated, nil
 }
 
-// verifySignature returns the principal that signed the request, and sets x.signer.
+// verifySignature returns the principal that signed the request, also if its time or a header is refused, and sets x.signer.
 func (x *exchange) verifySignature(verifyAccessKey func(string, func(string) bool) (access.Principal, error)) (access.Principal, error) {
 	stated, err := x.parseSignature()
 	if err != nil {
@@ -110,7 +110,7 @@ func (x *exchange) verifySignature(verifyAccessKey func(string, func(string) boo
 	if date, err := http.ParseTime(x.Request.Header.Get("Date")); s.timestamp == "" && err == nil {
 		s.timestamp = date.UTC().Format(timestampLayout)
 	}
-	if err := cmp.Or(x.checkSigningTime(s, stated.isPresigned), x.checkSignedHeaders(stated)); err != nil {
+	if err := s.checkScope(); err != nil {
 		return access.Principal{}, err
 	}
 	// Most clients sign the path as S3 encodes it, and the others as they send it.
@@ -127,21 +127,25 @@ func (x *exchange) verifySignature(verifyAccessKey func(string, func(string) boo
 		return isMatch
 	})
 	if isChecked && !isMatch {
-		return access.Principal{}, protocol.Errorf(signatureDoesNotMatch, "the signature does not match the request; check the secret access key, and that no proxy changes the host or the path")
+		err = protocol.Errorf(signatureDoesNotMatch, "the signature does not match the request; check the secret access key, and that no proxy changes the host or the path")
 	}
 	x.signer = s
-	return principal, err
+	return principal, cmp.Or(x.checkSigningTime(s, stated.isPresigned), x.checkSignedHeaders(stated), err)
 }
 
-func (x *exchange) checkSigningTime(s *signer, isPresigned bool) error {
-	signingTime, err := time.Parse(timestampLayout, s.timestamp)
-	if err != nil {
+func (s *signer) checkScope() error {
+	if _, err := time.Parse(timestampLayout, s.timestamp); err != nil {
 		return protocol.Errorf(authorizationMalformed, "X-Amz-Date is %.100q, expected a time such as %s", s.timestamp, timestampLayout)
 	}
 	date, _, _ := strings.Cut(s.timestamp, "T")
 	if !strings.HasPrefix(s.scope, date+"/") || !strings.HasSuffix(s.scope, "/s3/aws4_request") || strings.Count(s.scope, "/") != 3 {
 		return protocol.Errorf(authorizationMalformed, "the credential's scope is %.100q, expected %s/REGION/s3/aws4_request", s.scope, date)
 	}
+	return nil
+}
+
+func (x *exchange) checkSigningTime(s *signer, isPresigned bool) error {
+	signingTime, _ := time.Parse(timestampLayout, s.timestamp) // checkScope has validated it.
 	age := time.Since(signingTime)
 	if age < -maxClockSkew || age > maxClockSkew && !isPresigned {
 		return protocol.Errorf(requestTimeTooSkewed, "the request was signed at %s, but the server's time is %s", s.timestamp, time.Now().UTC().Format(timestampLayout))
