@@ -4,7 +4,7 @@
 - **How it showed:** A second CompleteMultipartUpload with `If-None-Match: *` failed, so after a lost response no writer knew that it had won.
 - **Cause:** Nothing recorded which upload had created an object.
 - **Fix:** The object's metadata has the key `:upload-id`. A completion of that upload with the same parts succeeds.
-- **Test:** `TestOpenCluster/RepeatedCompletion` in test/s3.
-- **Cost:** About 40 bytes per object.
+- **Test:** `TestOpenCluster/RepeatedCompletion` and `LongestMetadata` in test/s3. `StoredUploadState` is the fixture.
+- **Cost:** About 40 bytes per object, which CreateMultipartUpload keeps free in the metadata.
 - **Failed attempts:** None.
-- **Remainder:** An object from an older server, or with metadata at its size limit, lacks the key. A repeated PutObject has no identity, and gets 412.
+- **Remainder:** An object from a server of 785233b lacks the key (`upload_old_completion_is_not_recognized.py`). No fix is possible: two uploads of equal parts leave the same records whichever has won. A repeated PutObject has no identity, and gets 412.

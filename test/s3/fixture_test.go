@@ -158,6 +158,7 @@ func TestOpenCluster(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, false), map[string]func(*testing.T, caller, string){
 		"ExclusiveCompletion": testExclusiveCompletion, "RepeatedCompletion": testRepeatedExclusiveCompletion, "FailedCompletion": testFailedCompletion,
+		"TakenKey": testFailedCompletionWithTakenKey, "StoredUploadState": testStoredUploadState, "LongestMetadata": testCompletionWithLongestMetadata,
 		"RoundTrip": testRoundTrip, "WriteOnce": testWriteOnce, "ExclusiveCreation": testExclusiveCreation, "RangesAndConditions": testRangesAndConditions,
 		"Metadata": testMetadata, "InvalidNames": testInvalidNames, "Unsupported": testUnsupportedFeatures, "Copy": testCopy, "Buckets": testBuckets,
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongMarkers": testLongMarkers, "LongPrefixes": testLongCommonPrefixes,

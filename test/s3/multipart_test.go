@@ -253,3 +253,68 @@ func testRepeatedExclusiveCompletion(t *testing.T, c caller, bucket string) {
 	c.completeUpload(t, first, elements, "If-Match", `"other"`).expect(t, "412 PreconditionFailed")
 	c.completeUpload(t, second, elements, "If-None-Match", "*").expect(t, "412 PreconditionFailed")
 }
+
+func testFailedCompletionWithTakenKey(t *testing.T, c caller, bucket string) {
+	for name, takeKey := range map[string]func(name string){
+		bucket + "/put": func(name string) { c.send(t, "PUT", name, []byte("AC")).expect(t, "200") },
+		bucket + "/multipart": func(name string) {
+			target := c.createUpload(t, name)
+			c.completeUpload(t, target, c.putPart(t, target, 1, []byte("AC"))).expect(t, "200")
+		},
+	} {
+		aborted, repeated := c.createUpload(t, name), c.createUpload(t, name)
+		elements := c.putPart(t, aborted, 1, []byte("AC"))
+		c.putPart(t, repeated, 1, []byte("AC"))
+		c.recordCompletion(t, aborted)
+		c.recordCompletion(t, repeated)
+		takeKey(name)
+		c.send(t, "GET", aborted, nil).expect(t, "200")
+		c.send(t, "DELETE", aborted, nil).expect(t, "204")
+		c.completeUpload(t, aborted, elements).expect(t, "404 NoSuchUpload")
+		for range 2 {
+			c.completeUpload(t, repeated, elements).expect(t, "200")
+			c.send(t, "DELETE", repeated, nil).expect(t, "404 NoSuchUpload")
+		}
+	}
+}
+
+// The literal keys and records are a fixture of the stored format.
+func testStoredUploadState(t *testing.T, c caller, bucket string) {
+	for name, testCase := range map[string]struct {
+		hasID                       bool
+		outcome, expectedCompletion string
+	}{
+		"own":     {true, "", "200"},
+		"785233b": {false, "", "412 PreconditionFailed"},
+		"aborted": {false, `"aborted"`, "404 NoSuchUpload"},
+	} {
+		target := c.createUpload(t, bucket+"/"+name)
+		elements := c.putPart(t, target, 1, []byte("AC"))
+		c.recordCompletion(t, target)
+		_, uploadID, _ := strings.Cut(target, "uploadId=")
+		attributes := client.Attributes{Tag: "f800766e259ac64cd25b66ea3bfaa89d-1"}
+		if testCase.hasID {
+			attributes.Metadata = map[string]string{":upload-id": uploadID}
+		}
+		if testCase.outcome != "" {
+			c.cluster.PutObject(t, client.SystemDirectory+"uploads/"+uploadID+"/outcome", []byte(testCase.outcome))
+		}
+		_, err := c.cluster.Client.PutObject(t.Context(), bucket+"/"+name, strings.NewReader("AC"), client.WithAttributes(func() client.Attributes { return attributes }))
+		testutil.RequireNoError(t, err)
+		c.completeUpload(t, target, elements, "If-None-Match", "*").expect(t, testCase.expectedCompletion)
+		c.send(t, "GET", target, nil).expect(t, "404 NoSuchUpload")
+	}
+}
+
+func testCompletionWithLongestMetadata(t *testing.T, c caller, bucket string) {
+	formatHeaders := func(sizeBytes int) []string {
+		return []string{"X-Amz-Checksum-Algorithm", "SHA512", "X-Amz-Meta-A", strings.Repeat("a", sizeBytes)}
+	}
+	// The object would have no room for the upload's ID.
+	c.send(t, "POST", bucket+"/a?uploads", nil, formatHeaders(2150)...).expect(t, "400 MetadataTooLarge")
+	target := c.createUpload(t, bucket+"/a", formatHeaders(2110)...)
+	elements := c.putPart(t, target, 1, []byte("AC"))
+	for range 2 {
+		c.completeUpload(t, target, elements, "If-None-Match", "*").expect(t, "200")
+	}
+}

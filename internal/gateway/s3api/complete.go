@@ -189,12 +189,12 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 	if err := x.CheckToken(); err != nil {
 		return client.Object{}, err
 	}
-	if err := h.endUpload(x.Context, c.upload, endCompleted); err != nil {
+	if err := h.endUpload(x.Context, c.upload, endRecord, endCompleted); err != nil {
 		return client.Object{}, err
 	}
 	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
-		attributes := newAttributes(c.tag, c.upload.Metadata, c.checksum, findPartSize(c.parts))
-		attributes.Metadata[uploadIDKey] = c.upload.id
+		attributes := c.upload.newObjectAttributes(c.tag, c.checksum, findPartSize(c.parts))
+		// An earlier release may have started the upload, and left no room for its ID.
 		if attributes.Validate() != nil {
 			delete(attributes.Metadata, uploadIDKey)
 		}
@@ -217,7 +217,10 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 			object, err = h.BulkClient.PutObject(x.DelegateContext(), x.Name, source, append(options, client.BufferBytes(windowBytes))...)
 			return err
 		})
-	return object, x.ClassifyConflict(err)
+	if err != nil {
+		return client.Object{}, x.ClassifyConflict(err)
+	}
+	return object, h.endUpload(x.Context, c.upload, outcomeRecord, endCompleted)
 }
 
 // checkPartsChecksum refuses most other content without reading it, and so in time for a status code.

@@ -29,7 +29,7 @@ const (
 	checksumKey        = ":checksum"
 	// partSizeKey is set if all parts of a multipart upload have that size, except for a smaller last one.
 	partSizeKey = ":part-size"
-	// uploadIDKey names the multipart upload that created the object, unless the metadata has no room for it.
+	// uploadIDKey holds the UploadId of the multipart upload that created the object. 785233b does not write it.
 	uploadIDKey = ":upload-id"
 	// markerRestKey is set for a marker with a shortened name.
 	markerRestKey = ":marker-rest"

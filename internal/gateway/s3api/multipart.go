@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/xml"
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,6 +29,11 @@ func (h *handler) createUpload(x *exchange) error {
 		return err
 	}
 	upload := &multipartUpload{id: rand.Text(), uploadRecord: uploadRecord{uploadFormatVersion, x.Name, metadata, stated.Algorithm, checksumType}}
+	longest := objectChecksum{Algorithm: cmp.Or(upload.Algorithm, "sha512")} // Without one, the completion may state any.
+	longest.Value = fmt.Sprint(encodeSum(hashConstructors[longest.Algorithm]()), "-", maxPartNumber)
+	if err := upload.newObjectAttributes("", longest, math.MaxInt64).Validate(); err != nil {
+		return protocol.Errorf(metadataTooLarge, "with room for a checksum and the upload's ID, %s", protocol.AsError(err).Message)
+	}
 	if err := h.writeRecord(x.Context, upload.formatRecordName("start"), upload.uploadRecord); err != nil {
 		return err
 	}
@@ -89,10 +96,13 @@ func (h *handler) abortUpload(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if upload.isCompleted {
+	suffix := endRecord
+	if upload.isKeyTaken {
+		suffix = outcomeRecord
+	} else if upload.isCompleted {
 		return protocol.Errorf(operationAborted, "a completion of upload %s has started and may still create the object; repeat it", upload.id)
 	}
-	if err := h.endUpload(x.Context, upload, endAborted); err != nil {
+	if err := h.endUpload(x.Context, upload, suffix, endAborted); err != nil {
 		return err
 	}
 	h.prehasher.takeDigest(upload, nil)

@@ -28,11 +28,14 @@ import (
 //	ID/start                      uploadRecord, as JSON
 //	ID/parts/NUMBER.TIME.RANDOM   partRecord, as JSON, with the part's MD5 as its tag
 //	ID/end                        endAborted or endCompleted; being write-once, it decides their race
+//	ID/outcome                    the same, after an endCompleted whose key another write has taken
 const (
 	uploadDirectory     = client.SystemDirectory + "uploads/"
 	uploadFormatVersion = 1
 	endAborted          = "aborted"
 	endCompleted        = "completed"
+	endRecord           = "end"
+	outcomeRecord       = "outcome"
 
 	maxPartNumber = 10_000
 	// partNumberFormat makes the names of parts sort by number.
@@ -56,12 +59,22 @@ type uploadRecord struct {
 // multipartUpload is an upload that exists and was not aborted.
 type multipartUpload struct {
 	uploadRecord
-	id          string
-	isCompleted bool
+	id string
+	// isCompleted means that a completion has started, and isConfirmed that one has succeeded with an existing object.
+	isCompleted, isConfirmed bool
+	// isKeyTaken means that another write has created the object. Only loadOpenUpload sets it, and only if isCompleted.
+	isKeyTaken bool
 }
 
 func (u *multipartUpload) formatRecordName(suffix string) string {
 	return uploadDirectory + u.id + "/" + suffix
+}
+
+// newObjectAttributes is newAttributes for the object of u.
+func (u *multipartUpload) newObjectAttributes(tag string, checksum objectChecksum, partBytes int64) client.Attributes {
+	attributes := newAttributes(tag, u.Metadata, checksum, partBytes)
+	attributes.Metadata[uploadIDKey] = u.id
+	return attributes
 }
 
 // partRecord is one attempt to upload a part.
@@ -124,34 +137,53 @@ func (h *handler) loadUpload(x *exchange) (*multipartUpload, error) {
 	case upload.Version != uploadFormatVersion || upload.Algorithm != "" && hashConstructors[upload.Algorithm] == nil:
 		return nil, protocol.Errorf(protocol.Unavailable, "upload %s has version=%d algorithm=%q, which needs a newer server", upload.id, upload.Version, upload.Algorithm)
 	}
+	if upload.isCompleted, err = h.readEnd(x.Context, upload, endRecord); upload.isCompleted {
+		upload.isConfirmed, err = h.readEnd(x.Context, upload, outcomeRecord)
+	}
+	return upload, err
+}
+
+// readEnd reports whether the record with suffix is endCompleted, and fails if it is endAborted.
+func (h *handler) readEnd(ctx context.Context, upload *multipartUpload, suffix string) (bool, error) {
 	var end string
-	if err := h.readRecord(x.Context, upload.formatRecordName("end"), &end); err != nil && !errors.Is(err, protocol.NotFound) {
-		return nil, err
+	if err := h.readRecord(ctx, upload.formatRecordName(suffix), &end); err != nil && !errors.Is(err, protocol.NotFound) {
+		return false, err
 	}
 	if end == endAborted {
-		return nil, newNoSuchUploadError(upload.id)
+		return false, newNoSuchUploadError(upload.id)
 	}
-	upload.isCompleted = end == endCompleted
-	return upload, nil
+	return end == endCompleted, nil
 }
 
 // loadOpenUpload is loadUpload for a request that a completed upload refuses. The record of a
-// completion precedes its object, so the upload stays open until that exists.
+// completion precedes its object, so the upload stays open until it has created or confirmed that.
 func (h *handler) loadOpenUpload(x *exchange) (*multipartUpload, error) {
 	upload, err := h.loadUpload(x)
 	if err != nil || !upload.isCompleted {
 		return upload, err
 	}
-	_, err = h.Client.StatObject(x.Context, upload.Name)
-	if errors.Is(err, protocol.NotFound) {
+	if upload.isConfirmed {
+		return nil, newNoSuchUploadError(upload.id)
+	}
+	object, err := h.Client.OpenObject(x.Context, upload.Name)
+	upload.isKeyTaken = err == nil && !upload.mayHaveCreated(object)
+	if errors.Is(err, protocol.NotFound) || upload.isKeyTaken {
 		return upload, nil
 	}
 	return nil, cmp.Or(err, newNoSuchUploadError(upload.id))
 }
 
-// endUpload fails if the upload has ended in the other way.
-func (h *handler) endUpload(ctx context.Context, upload *multipartUpload, end string) error {
-	err := h.writeRecord(ctx, upload.formatRecordName("end"), end)
+// mayHaveCreated is true for every multipart object of an earlier release, which has no uploadIDKey.
+func (u *multipartUpload) mayHaveCreated(object *client.ObjectReader) bool {
+	if id, hasID := object.Metadata()[uploadIDKey]; hasID {
+		return id == u.id
+	}
+	return strings.Contains(object.Tag, "-")
+}
+
+// endUpload writes end to the record with suffix. It fails if the upload has ended in the other way.
+func (h *handler) endUpload(ctx context.Context, upload *multipartUpload, suffix, end string) error {
+	err := h.writeRecord(ctx, upload.formatRecordName(suffix), end)
 	if errors.Is(err, protocol.Written) {
 		return newNoSuchUploadError(upload.id)
 	}
