@@ -151,17 +151,9 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var entries []record.Entry
 	for range 2 {
-		err := c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
-			entries, err = c.listPage(ctx, first.chain, m.Version, protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1})
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
-		if len(entries) > 0 && entries[0].Name == file {
-			return int64(entries[0].Length), nil
+		if sizeBytes, err := c.findListedSize(ctx, first.chain, file); err != nil || sizeBytes > 0 {
+			return int64(sizeBytes), err
 		}
 		// Only the server can tell an empty file from one of an unknown epoch.
 		// If the check succeeds, the file was written meanwhile.
@@ -170,6 +162,19 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 		}
 	}
 	return 0, protocol.Errorf(ErrUnavailable, "file %q is written but not listed", file)
+}
+
+// findListedSize returns zero for a file that chain does not list.
+func (c *Client) findListedSize(ctx context.Context, chain uint32, file string) (uint64, error) {
+	var entries []record.Entry
+	err := c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
+		entries, err = c.listPage(ctx, chain, m.Version, protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1})
+		return err
+	})
+	if err != nil || len(entries) == 0 || entries[0].Name != file {
+		return 0, err
+	}
+	return entries[0].Length, nil
 }
 
 // ListChunks returns the written ranges of file in offset order.

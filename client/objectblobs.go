@@ -5,6 +5,7 @@ package client
 // only the manifest tells them from appends, and nothing does for an abandoned upload.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -119,7 +120,12 @@ func (c *Client) measureBlobsUnderName(ctx context.Context, name string) (map[st
 	}
 	objectBytes := map[string]uint64{}
 	loadIndex := func(index manifest.BlobPointer) ([]byte, error) {
-		objectBytes[object.formatFileName(index)] += index.Length
+		file := object.formatFileName(index)
+		// A read of an unknown epoch is unavailable while its chain lacks a member, but a listing is not.
+		if sizeBytes, err := c.findListedSize(ctx, index.File.Chain, file); err != nil || sizeBytes < index.Offset+index.Length {
+			return nil, cmp.Or[error](err, protocol.Errorf(ErrUnwritten, "file %q has no index blob at offset %d", file, index.Offset))
+		}
+		objectBytes[file] += index.Length
 		return object.loadIndex(ctx, index)
 	}
 	err = object.walkBlobs(rangeset.Range{End: object.manifest.Size}, loadIndex, func(blob manifest.BlobPointer, _ rangeset.Range) error {

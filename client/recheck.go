@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -85,8 +86,8 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	}
 	err := b.existing.walkBlobs(rangeset.Range{End: b.existing.manifest.Size}, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
 		b.addBlobChain(pointer.File.Chain)
-		blob := recheckedBlob{stored: b.locateBlob(pointer)}
-		if b.hasSource && !b.existing.SHA256.IsZero() && pointer.Length > uint64(b.bufferBytes/2) {
+		blob := recheckedBlob{stored: b.existing.locateBlob(pointer)}
+		if b.hasSource && !b.existing.SHA256.IsZero() && b.exceedsBuffer(pointer) {
 			// The blob exceeds the buffer, so its bytes are held only to restore it.
 			err := b.client.startOperation(ctx).compareBlob(newBlobComparison(blob.stored, nil))
 			if err == nil {
@@ -110,13 +111,17 @@ func (b *blobRecheck) checkBlobs(ctx context.Context) error {
 	return checks.drain()
 }
 
-func (b *blobRecheck) locateBlob(pointer manifest.BlobPointer) protocol.Receipt {
-	return protocol.Receipt{File: b.existing.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}
+func (b *blobRecheck) exceedsBuffer(pointer manifest.BlobPointer) bool {
+	return pointer.Length > uint64(b.bufferBytes/2)
+}
+
+func (r *ObjectReader) locateBlob(pointer manifest.BlobPointer) protocol.Receipt {
+	return protocol.Receipt{File: r.formatFileName(pointer), Offset: pointer.Offset, Length: pointer.Length}
 }
 
 // correctIndex restores an index blob with one damaged byte.
 func (b *blobRecheck) correctIndex(ctx context.Context, pointer manifest.BlobPointer) error {
-	correction := newBlobComparison(b.locateBlob(pointer), nil)
+	correction := newBlobComparison(b.existing.locateBlob(pointer), nil)
 	correction.Target = protocol.CompareCorrectedBlob
 	_, err := b.client.startOperation(ctx).callChain(pointer.File.Chain, correction)
 	return err
@@ -124,6 +129,12 @@ func (b *blobRecheck) correctIndex(ctx context.Context, pointer manifest.BlobPoi
 
 // readSourcePart returns the source's bytes for pointer, or errOtherContent if they evidently differ.
 func (b *blobRecheck) readSourcePart(ctx context.Context, pointer manifest.BlobPointer) (*buffer.Buffer, error) {
+	if b.exceedsBuffer(pointer) {
+		// No other blob is being checked, since such a small buffer has a pipeline of depth 1.
+		if err := admission.ReserveExcess(ctx, b.retainedBytes+int(pointer.Length)); err != nil {
+			return nil, err
+		}
+	}
 	part := buffer.Get(int(pointer.Length))
 	if err := b.consumeSourcePart(ctx, pointer, part.Bytes); err != nil {
 		part.Release()
@@ -182,17 +193,17 @@ func (b *blobRecheck) checkBlob(ctx context.Context, blob recheckedBlob) (rechec
 func (b *blobRecheck) compareWithSource(ctx context.Context, blob recheckedBlob) (err error) {
 	comparison := newBlobComparison(blob.stored, blob.data)
 	if b.existing.SHA256.IsZero() && blob.data != nil && blob.stored.Length < record.BlockBytes && access.AuthorizeCaller(ctx, access.Read) != nil {
-		if comparison.isFromManifestWriter, err = b.isFromManifestWriter(ctx, blob.stored); err != nil {
+		if comparison.isFromManifestWriter, err = b.existing.isFromManifestWriter(ctx, blob.stored); err != nil {
 			return err
 		}
 	}
 	return b.client.startOperation(ctx).compareBlob(comparison)
 }
 
-func (b *blobRecheck) isFromManifestWriter(ctx context.Context, blob protocol.Receipt) (isSame bool, err error) {
+func (r *ObjectReader) isFromManifestWriter(ctx context.Context, blob protocol.Receipt) (isSame bool, err error) {
 	var writer record.Digest
-	err = b.client.listNames(ctx, protocol.Query{Kind: protocol.QueryObjects, Name: b.name, Limit: 1}, func(object *record.Entry) error {
-		if object.Name == b.name {
+	err = r.client.listNames(ctx, protocol.Query{Kind: protocol.QueryObjects, Name: r.Name, Limit: 1}, func(object *record.Entry) error {
+		if object.Name == r.Name {
 			writer = object.Request.Writer
 		}
 		return errStopped
@@ -204,11 +215,33 @@ func (b *blobRecheck) isFromManifestWriter(ctx context.Context, blob protocol.Re
 	if err != nil {
 		return false, err
 	}
-	err = b.client.listChunks(ctx, blobRange, func(chunk *record.Entry) error {
+	err = r.client.listChunks(ctx, blobRange, func(chunk *record.Entry) error {
 		isSame = chunk.Request.Writer == writer && writer != record.Digest{}
 		return nil
 	})
 	return isSame, err
+}
+
+// EndsVersion1Object reports whether blob is the last one of an object of b6cd9d4, and was appended by
+// that object's writer. A server asks before it compares a short blob for a token that may not read.
+func (c *Client) EndsVersion1Object(ctx context.Context, blob Receipt) (bool, error) {
+	stored := protocol.Receipt{File: blob.File, Offset: uint64(blob.Offset), Length: uint64(blob.Length)}
+	name, _ := record.SplitFileName(blob.File)
+	object, err := c.OpenObject(ctx, name)
+	if err != nil || !object.hasBlobsUnderName() || object.Size == 0 {
+		return false, err
+	}
+	isLast := false
+	loadIndex := func(pointer manifest.BlobPointer) ([]byte, error) { return object.loadIndexToCompare(ctx, pointer) }
+	lastByte := rangeset.Range{Start: object.manifest.Size - 1, End: object.manifest.Size}
+	err = object.walkBlobs(lastByte, loadIndex, func(pointer manifest.BlobPointer, _ rangeset.Range) error {
+		isLast = object.locateBlob(pointer) == stored
+		return nil
+	})
+	if err != nil || !isLast {
+		return false, err
+	}
+	return object.isFromManifestWriter(ctx, stored)
 }
 
 func (b *blobRecheck) retainIfLost(blob recheckedBlob) error {

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"context"
+	"errors"
+
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -28,8 +31,17 @@ func (s *Server) handleCompare(session *session, request *transport.Request) err
 		}
 	}
 	mayRead := !compare.IsReadForbidden && session.principal.Authorize(access.Read, nil) == nil
+	principal := session.principal
 	s.config.Runtime.Go(func() {
 		receipt, err := s.head.Compare(request, compare, payload, mayRead)
+		if errors.Is(err, protocol.PermissionDenied) && s.config.EndsVersion1Object != nil {
+			switch isLast, lookupError := s.config.EndsVersion1Object(access.WithCaller(context.Background(), principal), compare); {
+			case isLast && lookupError == nil:
+				receipt, err = s.head.Compare(request, compare, payload, true)
+			case errors.Is(lookupError, protocol.Unavailable), errors.Is(lookupError, protocol.Overloaded), errors.Is(lookupError, protocol.WrongEpoch):
+				err = protocol.Errorf(protocol.Unavailable, "cannot tell now whether the blob at offset %d of %q belongs to an object", compare.Offset, compare.Name)
+			}
+		}
 		if err != nil {
 			request.Fail(err)
 			return

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"log/slog"
 
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/audit"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // Authenticator identifies the caller of a connection from its certificate or
@@ -36,6 +38,8 @@ type Config struct {
 	Authenticate Authenticator
 	// Audit may be nil.
 	Audit *audit.Log
+	// EndsVersion1Object may be nil. It is the client's method for the blob of a comparison, whose manifest may be on another chain.
+	EndsVersion1Object func(context.Context, *protocol.CompareRequest) (bool, error)
 
 	// Descriptors bounds the accepted connections, so that storage can still open
 	// files. Nil means no limit.

@@ -6,4 +6,5 @@
   checks the context, for each index blob. `files` keeps the files of a prefix whose manifest is too new or has a false checksum, chain or epoch.
 - **Tests.** `TestWalkRejectsOverlappingIndexBlobs`, and `TestBadRecordAffectsOnlyItsOwnName` in client. The script exits with 0. The head now refuses its
   manifest for its size, so I also ran a copy with 4,000 root pointers, which is stored: it exits with 0.
-- **Remains** (from the code). While a chain has under 3 members, a pointer to an unknown epoch is `unavailable`, and fails `files` above it until the chain is whole.
+- **Second fix.** While a chain had under 3 members, a pointer to an unknown epoch was `unavailable`, and failed `files` above it. `files` now reads an index blob
+  only if its chain lists that range, which costs one request per index blob. Test: `TestFilesIgnoresAPointerToAnUnknownEpochInADegradedChain` in test/security.

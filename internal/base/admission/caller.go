@@ -34,6 +34,21 @@ func ExtractTag(ctx context.Context) Tag {
 	return tag
 }
 
+type excessKey struct{}
+
+// WithExcessReserver returns a context for which ReserveExcess calls reserve.
+func WithExcessReserver(ctx context.Context, reserve func(totalBytes int) error) context.Context {
+	return context.WithValue(ctx, excessKey{}, reserve)
+}
+
+// ReserveExcess lets a transfer hold totalBytes besides its stream's buffer, until its request ends.
+func ReserveExcess(ctx context.Context, totalBytes int) error {
+	if reserve, isLimited := ctx.Value(excessKey{}).(func(int) error); isLimited {
+		return reserve(totalBytes)
+	}
+	return nil
+}
+
 // Cancellation reports that a result is no longer needed. The zero value and nil are not
 // canceled. It is safe for concurrent use.
 type Cancellation struct {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -54,9 +55,9 @@ func (x *Exchange) CheckToken() error {
 func (x *Exchange) EndTokenChecks() { x.permission = "" }
 
 // DelegateContext returns the context for an upload. That may follow the pointers of an existing
-// manifest, which any writer can forge, so it has only the caller's permissions.
+// manifest, which any writer can forge, so it has only the caller's permissions, and pays for blobs that exceed its window.
 func (x *Exchange) DelegateContext() context.Context {
-	return access.WithCaller(x.Context, x.Principal)
+	return access.WithCaller(admission.WithExcessReserver(x.Context, x.Memory.reserveExcess), x.Principal)
 }
 
 func checkOrigin(request *http.Request) error {

@@ -29,6 +29,7 @@ type MemoryLease struct {
 
 	request, blob admission.Reservation
 	stream        admission.Stream
+	excess        []admission.Reservation
 }
 
 // Admit charges an authorized request to its caller, or returns Overloaded.
@@ -82,6 +83,19 @@ func (l *MemoryLease) AcquireFullWindow(sizeBytes int) (windowBytes int, err err
 	}
 	l.stream.Reservation = reservation
 	return sizeBytes, nil
+}
+
+// reserveExcess implements admission.ReserveExcess, or returns Overloaded.
+func (l *MemoryLease) reserveExcess(totalBytes int) error {
+	for _, reservation := range l.excess {
+		totalBytes -= reservation.SizeBytes()
+	}
+	if totalBytes <= 0 {
+		return nil
+	}
+	reservation, err := l.Controller.Streams.Acquire(l.Caller, totalBytes, nil)
+	l.excess = append(l.excess, reservation)
+	return convertOverloadError(err)
 }
 
 // ReceiveBlob reads body until its end, or until it has limitBytes.
@@ -151,4 +165,7 @@ func (l *MemoryLease) Release() {
 	l.request.Release()
 	l.blob.Release()
 	l.stream.Release()
+	for index := range l.excess {
+		l.excess[index].Release()
+	}
 }

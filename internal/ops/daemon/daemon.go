@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
@@ -20,6 +21,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog/pebblecatalog"
 	"github.com/rivenmoor/chainstore/internal/wire/audit"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/security"
 )
 
@@ -192,7 +194,16 @@ func openServer(config Config, registryClient *etcdregistry.Client, descriptors 
 	if serverConfig.Store, err = openStore(config); err != nil {
 		return nil, err
 	}
-	return server.New(serverConfig)
+	var store *client.Client
+	serverConfig.EndsVersion1Object = func(ctx context.Context, compare *protocol.CompareRequest) (bool, error) {
+		return store.EndsVersion1Object(ctx, client.Receipt{File: compare.Name, Offset: int64(compare.Offset), Length: int64(compare.Length)})
+	}
+	storageServer, err := server.New(serverConfig)
+	if err != nil {
+		return nil, err
+	}
+	store, err = newGatewayClient(config, storageServer)
+	return storageServer, err
 }
 
 func openStore(config Config) (*storage.Store, error) {
