@@ -7,3 +7,4 @@
 - **Test:** `TestSync/marker_of_another_run` and `TestAppendTokenFindsWildcardMarkerOfAnotherRun` in test/cli. `connector_wildcard_marker_of_run_without_reservation.py` shows the remainder.
 - **Cost:** With a wildcard marker, the start needs one listing, and each run one small blob. An `append` token is refused only once its marker exists, and also if that was renamed after the names began to be bound.
 - **Failed attempts:** None.
+- **Remainder:** No fix keeps the token's limits. To that token, an empty `NAME` and one that holds only `done-1` differ only in the lookup of a name that it does not know. A server could match the pattern for it, but patterns such as `done-[a-m]*` would then list every name, one bit per request.

@@ -6,4 +6,4 @@
 - **Fix:** Partial: the lease's signal is now SIGCONT, so the writer's open continues the process. In 343 stops, the last five opens that met a lease took at most 10 ms, and none blocked. A non-blocking open still fails while the lease exists, and SIGCONT does not thaw a cgroup. No system call takes and releases a lease at once.
 - **Test:** `TestWriterContinuesTheHolderOfALease` in internal/ops/transfer. `instrument_stopped_put_blocks_writer.py` now shows the non-blocking open.
 - **Cost:** A suspended command can resume in the background.
-- **Failed attempts:** Scanning /proc instead was rejected on paper: it misses other accounts and containers, and so would store incomplete files.
+- **Failed attempts:** A scan of /proc missed a writer whose descriptor was in a Unix socket's queue, which the lease found. It also misses other accounts and containers, and so would store incomplete files. `execve` as a probe failed with `EACCES` instead of `ETXTBSY` for a data file.

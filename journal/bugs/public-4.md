@@ -7,3 +7,4 @@
 - **Test:** `TestEndpointOfAnotherClusterIsNotAdopted`.
 - **Cost:** Without TLS, one more round trip at a client's start, or 1 s if half of the endpoints are silent.
 - **Failed attempts:** None.
+- **Remainder:** `public_only_foreign_endpoint_answers.py`. Without TLS the endpoints are all that names a cluster. Requiring answers from most of them would refuse the last server of the right cluster, and would not help a client with one endpoint.

@@ -58,15 +58,15 @@ var openBugs = []bug{
 	{id: "record-9", unreproduced: "this remainder was found by reading the code"},
 
 	// Clients and tools
-	{id: "reply-4", script: "reply_append_token_cannot_repeat_old_object", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
-	{id: "K5", unreproduced: "nothing distinguishes such a file from a finished one, so no release could pass a script"},
-	{id: "gateway-8", unreproduced: "this remainder was found by reading the code"},
+	{id: "K5", script: "instrument_closed_fragment_gets_name", isDeterministic: true},
+	{id: "instrument-15", script: "instrument_dead_producer_truncates_object", isDeterministic: true},
+	{id: "public-4", script: "public_only_foreign_endpoint_answers", isDeterministic: true},
+	{id: "upload-10", script: "upload_old_completion_is_not_recognized", isDeterministic: true, needs: "785233b"},
 
 	// Tokens
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
-	{id: "input-5", unreproduced: "this remainder was found by reading the code"},
 	{id: "upgrade-2", unreproduced: "this remainder was found by reading the code"},
 }
