@@ -30,7 +30,7 @@ var openBugs = []bug{
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
-	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true, needs: "modules"},
+	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
@@ -54,7 +54,7 @@ var openBugs = []bug{
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
 	{id: "K25", script: "load_repair_with_small_log_disk", isSlow: true, needs: "loop fuse memory"},
-	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true, needs: "modules"},
+	{id: "seed-7", script: "simulation_hard_disk_backlog", argument: "append", isDeterministic: true},
 	{id: "record-9", unreproduced: "this remainder was found by reading the code"},
 
 	// Clients and tools
