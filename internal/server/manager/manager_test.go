@@ -132,6 +132,7 @@ func TestSealFencesAndReportsWhetherItReadEverything(t *testing.T) {
 		{"other cluster", func(_ *fixture, r *request) { r.ClusterID = "other" }, protocol.InvalidArgument, 0, false},
 		{"halted", func(f *fixture, _ *request) { f.epochs.haltCause = haltCause }, haltCause, 0, false},
 		{"missing disk", func(f *fixture, _ *request) { f.store.health.HasAllDisks = false }, nil, 1, false},
+		{"no log disk", func(f *fixture, _ *request) { f.store.health.LacksLogDisk = true }, nil, 1, false},
 		{"catalog rebuild", func(f *fixture, _ *request) { f.store.health.IsCatalogReady = false }, nil, 1, false},
 		{"unreadable fragments", func(f *fixture, _ *request) { f.store.fragmentError = syscall.EIO }, nil, 1, false},
 		{"unread batch", func(f *fixture, _ *request) { f.store.indexedBytes *= 2 }, nil, 1, false},
