@@ -70,6 +70,16 @@ func (t *Tracker) attachRevocationLists(m *cluster.Map, sources []listSource) (a
 	return attached, unstored, err
 }
 
+// findUnstoredLists returns the attached lists of m of which the store has no valid copy.
+func (t *Tracker) findUnstoredLists(m *cluster.Map) (lists []*cluster.RevocationList) {
+	for _, name := range m.RevocationLists {
+		if t.loadRevocationList(name) == nil {
+			lists = append(lists, m.FindRevocationList(name))
+		}
+	}
+	return lists
+}
+
 func (t *Tracker) storeRevocationLists(lists []*cluster.RevocationList) (err error) {
 	for _, list := range lists {
 		err = errors.Join(err, t.Store.PutRevocationList(list.Name, list.Encode()))

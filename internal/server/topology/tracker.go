@@ -21,6 +21,8 @@ import (
 // RegistryTimeout bounds one registry request.
 const RegistryTimeout = 1500 * time.Millisecond
 
+const storeRetryInterval = 30 * time.Second
+
 // Store is the durable copy of the cluster map.
 type Store interface {
 	PutClusterMap(version uint64, encoded []byte) error
@@ -45,6 +47,8 @@ type Config struct {
 type Tracker struct {
 	Config
 	snapshot atomic.Pointer[Snapshot]
+	// isStoreScheduled is true while a task of retryStoringMap sleeps.
+	isStoreScheduled atomic.Bool
 
 	// mutex serializes the changes of snapshot.
 	mutex sync.Mutex
@@ -119,15 +123,35 @@ func (t *Tracker) installMap(next *cluster.Map, sources ...listSource) error {
 	}
 	// Storing waits for the disks, which must not delay the caller.
 	t.Runtime.Go(func() {
-		err := errors.Join(t.storeRevocationLists(unstored), t.Store.PutClusterMap(next.Version, next.Encode()))
-		if server := next.FindServer(t.Name); server != nil {
-			err = errors.Join(err, t.Store.DeclareDisksLost(server.LostDisks))
-		}
-		if err != nil {
+		if err := t.storeMap(next, unstored); err != nil {
 			t.Logger.Warn("storing the cluster map failed", "version", next.Version, "error", err)
+			t.retryStoringMap()
 		}
 	})
 	return nil
+}
+
+// storeMap stores m, those of its revocation lists that are in unstored, and its losses of this server's disks.
+func (t *Tracker) storeMap(m *cluster.Map, unstored []*cluster.RevocationList) error {
+	err := errors.Join(t.storeRevocationLists(unstored), t.Store.PutClusterMap(m.Version, m.Encode()))
+	if server := m.FindServer(t.Name); server != nil {
+		err = errors.Join(err, t.Store.DeclareDisksLost(server.LostDisks))
+	}
+	return err
+}
+
+// retryStoringMap returns once the current map is stored, another task waits to store it, or Runtime stops.
+func (t *Tracker) retryStoringMap() {
+	for t.isStoreScheduled.CompareAndSwap(false, true) {
+		t.Runtime.Sleep(storeRetryInterval)
+		if t.Runtime.IsStopped() {
+			return
+		}
+		t.isStoreScheduled.Store(false)
+		if m := t.Snapshot().Map; t.storeMap(m, t.findUnstoredLists(m)) == nil {
+			return
+		}
+	}
 }
 
 func (t *Tracker) replaceSnapshot(next *cluster.Map) (isNewer bool, err error) {
