@@ -36,10 +36,14 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 	if err != nil {
 		return err
 	}
+	var lostDiskIDs []string
+	if len(missing) > 0 {
+		lostDiskIDs = fetchLostDiskIDs(config)
+	}
 	// Data directories that become archive disks leave a new log disk empty, and no disk missing.
 	isReclassified := len(missing) == 0 && slices.ContainsFunc(config.ArchiveDirectories, hasContent)
 	if isReclassified || slices.ContainsFunc(config.Directories, hasContent) {
-		return daemon.Format(config, false)
+		return daemon.Format(config, false, lostDiskIDs...)
 	}
 	store, err := config.OpenRegistry()
 	if err != nil {
@@ -53,12 +57,26 @@ func formatDisks(ctx context.Context, config daemon.Config) error {
 	} else if err != nil {
 		return err
 	}
-	return replaceDisks(config)
+	return replaceDisks(config, lostDiskIDs...)
+}
+
+// fetchLostDiskIDs returns the server's LostDisks in the registry's map, or nil if that cannot be read.
+func fetchLostDiskIDs(config daemon.Config) []string {
+	store, err := config.OpenRegistry()
+	if err != nil {
+		return nil
+	}
+	defer store.Close()
+	clusterMap, err := store.ReadClusterMap(formatRegistryTimeout)
+	if err != nil || clusterMap.FindServer(config.Name) == nil {
+		return nil
+	}
+	return clusterMap.FindServer(config.Name).LostDisks
 }
 
 // replaceDisks formats the empty directories, also if that declares log disks lost.
-func replaceDisks(config daemon.Config) error {
-	if err := daemon.Format(config, true); err != nil {
+func replaceDisks(config daemon.Config, lostDiskIDs ...string) error {
+	if err := daemon.Format(config, true, lostDiskIDs...); err != nil {
 		return err
 	}
 	return inspectDirectories(config).removeMarkers()

@@ -16,12 +16,13 @@ import (
 // Format formats the data directories that are empty or absent, without serving. Unless
 // config.FormatEmpty is set, it refuses to replace a disk that is not declared lost. With
 // replacesLogDisks that applies only to archive disks: a server without a log disk cannot run to declare one lost.
-func Format(config Config, replacesLogDisks bool) error {
+// lostDiskIDs are declared lost in the cluster map, which the server may not have stored yet.
+func Format(config Config, replacesLogDisks bool, lostDiskIDs ...string) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
 	if !config.FormatEmpty {
-		if err := checkNoDiskIsMissing(config, replacesLogDisks); err != nil {
+		if err := checkNoDiskIsMissing(config, replacesLogDisks, lostDiskIDs); err != nil {
 			return err
 		}
 	}
@@ -35,7 +36,7 @@ func Format(config Config, replacesLogDisks bool) error {
 
 // DeferFormat applies the checks of a Format that replaces log disks, but only marks the directories.
 func DeferFormat(config Config) error {
-	if err := checkNoDiskIsMissing(config, true); err != nil {
+	if err := checkNoDiskIsMissing(config, true, nil); err != nil {
 		return err
 	}
 	return disk.MarkUnchecked(config.buildDiskConfig())
@@ -63,13 +64,13 @@ func (c *Config) ListDirectories() []string {
 	return slices.Concat(c.Directories, c.ArchiveDirectories)
 }
 
-func checkNoDiskIsMissing(config Config, replacesLogDisks bool) error {
+func checkNoDiskIsMissing(config Config, replacesLogDisks bool, lostDiskIDs []string) error {
 	missing, err := ListMissingDisks(config)
 	if err != nil {
 		return err
 	}
 	for _, found := range missing {
-		if found.IsArchive || !replacesLogDisks {
+		if (found.IsArchive || !replacesLogDisks) && !slices.Contains(lostDiskIDs, found.ID) {
 			return fmt.Errorf("disk %s is missing from data directory %q, and formatting would declare it lost: mount it, run `chainstore admin declare-lost disk` while the server runs, or add --format-empty", found.ID, found.Path)
 		}
 	}
