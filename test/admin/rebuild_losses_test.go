@@ -45,3 +45,47 @@ func TestRebuildDropsOnlyTheDeclaredLossesOfADestroyedChain(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRebuildAcceptsAMissingArchiveDisk(t *testing.T) {
+	t.Parallel()
+	const name, expected = "h1-s0", "before the rebuild"
+	c := deploymenttest.Start(t, deploymenttest.Config{ArchiveDiskCount: 2})
+	receipt, err := c.Client.Append(t.Context(), "prefix", []byte(expected))
+	testutil.RequireNoError(t, err)
+	c.Kill(name)
+	testutil.RequireNoError(t, os.RemoveAll(c.FindNode(name).ListArchiveDirectories()[0]))
+	c.Restart(name)
+	c.WaitForStatus(name, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	restartWithEmptyRegistry(t, c)
+
+	c.Run("admin", "rebuild-registry")
+	_, err = c.Client.Append(t.Context(), "prefix", []byte("after the rebuild"))
+	testutil.RequireNoError(t, err)
+	if actual, err := c.Client.ReadReceipt(t.Context(), receipt); err != nil || string(actual) != expected {
+		t.Errorf("Read = %q, %v; expected %q", actual, err, expected)
+	}
+}
+
+func TestRebuiltMapSupersedesVersionsThatOnlyALostServerKnew(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{})
+	returning, lost := firstServers[:2], firstServers[2]
+	c.Kill(returning...)
+	c.WaitForStatus(lost, "a one-member epoch", func(s protocol.ServerStatus) bool { return s.IsServing && !s.Projection.IsWritable() })
+	for hours := range 5 {
+		c.Run("admin", "set-spare-delay", fmt.Sprint(100+hours, "h"))
+		c.Restart(lost)
+		// This makes c.Client cache the map and the epoch.
+		c.WaitForStatus(lost, "serving", func(s protocol.ServerStatus) bool { return s.IsServing })
+	}
+	c.Kill(lost)
+	restartWithEmptyRegistry(t, c)
+	for _, name := range returning {
+		c.Restart(name)
+		c.WaitForStatus(name, "an answer", func(protocol.ServerStatus) bool { return true })
+	}
+
+	c.Run("admin", "rebuild-registry", "--lost", lost, "--accept-data-loss")
+	_, err := c.Client.Append(t.Context(), "prefix", []byte("after the rebuild"))
+	testutil.RequireNoError(t, err)
+}

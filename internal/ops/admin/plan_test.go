@@ -80,6 +80,12 @@ func unmountDisk(name string) fault {
 	return func(s Snapshot) { s.Statuses[name].Disks[0].State = protocol.DiskMissing }
 }
 
+func unmountArchiveDisk(name string) fault {
+	return func(s Snapshot) {
+		s.Statuses[name].Disks = append(s.Statuses[name].Disks, protocol.DiskStatus{ID: "2", IsArchive: true, State: protocol.DiskMissing})
+	}
+}
+
 func damageRange(name string, start, end uint64) fault {
 	return func(s Snapshot) {
 		s.Statuses[name].MissingBytes = new(end - start)
@@ -191,6 +197,9 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"rebuild with lost spare", []fault{stopServer("s")}, rebuild("s"), "spare s leaves", ""},
 		{"rebuild with lost server and spare", []fault{stopServer("a"), stopServer("s")}, rebuild("a", "s"), "", "could have formed an epoch"},
 		{"rebuild with missing disk", []fault{unmountDisk("a")}, rebuild(), "", "is missing"},
+		{"rebuild with missing archive disk", []fault{unmountArchiveDisk("a")}, rebuild(), "without the archive disk 2", ""},
+		{"rebuild with two missing archive disks", []fault{unmountArchiveDisk("a"), unmountArchiveDisk("s")}, rebuild(), "", "could have formed an epoch"},
+		{"rebuild with missing archive disk and lost server", []fault{unmountArchiveDisk("a"), stopServer("b")}, rebuild("b"), "", "could have formed an epoch"},
 		{"rebuild with two lost servers", []fault{stopServer("a"), stopServer("b")}, rebuild("a", "b"), "", "could have formed an epoch"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -18,6 +18,10 @@ import (
 // restoreConcurrency is the number of chains whose projections are stored at once.
 const restoreConcurrency = 32
 
+// skippedVersionCount is the number of map versions that a rebuild without some servers leaves unused.
+// A client may have cached versions that only those servers knew, and adopts only a higher one.
+const skippedVersionCount = 1000
+
 // Rebuild describes a rebuild of the registry.
 type Rebuild struct {
 	// Registry must be the one that the servers use. The previous one must be destroyed.
@@ -112,6 +116,10 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	if err := s.checkSpares(ctx, plan.Next); err != nil {
 		return nil, nil, err
 	}
+	if len(rebuild.LostServers) > 0 {
+		plan.ensureSuccessor(snapshot.Map)
+		plan.Next.Version += skippedVersionCount
+	}
 	survivorMap := plan.buildSurvivorMap()
 	servers := listChainServers(survivorMap)
 	branches := make([]branch, len(servers))
@@ -130,6 +138,10 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 		branches = branches[len(chainBranches):]
 		if restorations[chainID], err = planRestoration(chainBranches); err != nil {
 			return nil, nil, refusef("chain %d: %w; to give up one history and its receipts, power off its servers and pass them to --lost", chainID, err)
+		}
+		// An absent disk would keep its copies of the discarded epochs, and may hold the evidence of a receipt.
+		if names := snapshot.listServersWithAbsentDisk(chain.UsableServers()); len(names) > 0 && len(restorations[chainID].replacements) > 0 {
+			return nil, nil, refusef("chain %d has conflicting histories, and a disk of %s is missing or has failed: mount it and restart the server, or power the server off and pass --lost %[2]s", chainID, names[0])
 		}
 		if err := checkStoredEpochs(rebuild, chain.ID, chainBranches); err != nil {
 			return nil, nil, err
@@ -248,8 +260,14 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 	// A spare may have joined any chain under a map that only the lost servers had.
 	lostSpareCount := len(s.Map.Spares) - len(plan.Next.Spares)
 	for index, chain := range plan.Next.Chains {
-		if lostCount := lostSpareCount + len(s.Map.Chains[index].UsableServers()) - len(chain.UsableServers()); lostCount >= minimumCopies {
+		lostCount := lostSpareCount + len(s.Map.Chains[index].UsableServers()) - len(chain.UsableServers())
+		// After a failure of the log disks, an archive disk can have a server's only copy of a projection.
+		incompleteNames := s.listServersWithAbsentDisk(slices.Concat(chain.UsableServers(), plan.Next.Spares))
+		if lostCount+len(incompleteNames) >= minimumCopies {
 			subject := fmt.Sprintf("one of the %d lost spares and servers of chain %d", lostCount, chain.ID)
+			if len(incompleteNames) > 0 {
+				subject = fmt.Sprintf("a missing or failed disk of %q, or a lost server of chain %d,", incompleteNames, chain.ID)
+			}
 			if err := acceptRisk(plan, subject, "they could have formed an epoch that no other server knows", acceptsDataLoss); err != nil {
 				return nil, err
 			}
@@ -262,8 +280,14 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 		if s.Statuses[server.Name] == nil {
 			return nil, refusef("server %s at %s does not answer: start it, or power it off and pass --lost %s", server.Name, server.Address, server.Name)
 		}
-		if disk := findAbsentDisk(s.Statuses[server.Name]); disk != nil {
-			return nil, refusef("disk %s (%q) of server %s is %s: mount it and restart the server, or power the server off and pass --lost %[3]s", disk.ID, disk.Path, server.Name, disk.State)
+		for _, disk := range s.Statuses[server.Name].Disks {
+			switch {
+			case !isDiskAbsent(disk):
+			case disk.IsArchive:
+				plan.addEffect("%s takes part without the archive disk %s (%q), which is %s", server.Name, disk.ID, disk.Path, disk.State)
+			default:
+				return nil, refusef("disk %s (%q) of server %s is %s: mount it and restart the server, or power the server off and pass --lost %[3]s", disk.ID, disk.Path, server.Name, disk.State)
+			}
 		}
 	}
 	plan.describePending = func(s Snapshot) string {
@@ -275,6 +299,11 @@ func planRebuild(s Snapshot, lostNames []string, acceptsDataLoss bool) (*Plan, e
 		return ""
 	}
 	return plan, nil
+}
+
+// listServersWithAbsentDisk returns the names of those of servers that report a missing or failed disk.
+func (s Snapshot) listServersWithAbsentDisk(servers []cluster.Server) []string {
+	return slices.DeleteFunc(listNames(servers), func(name string) bool { return s.Statuses[name] == nil || findAbsentDisk(s.Statuses[name]) == nil })
 }
 
 // splitDestroyedChains returns the chains all of whose servers are in lostNames, and the other names.
@@ -325,8 +354,9 @@ func (s *Session) freezeServer(ctx context.Context, server cluster.Server, reque
 	if err := s.callServer(ctx, server.Address, protocol.TypeFreeze, request, &response); err != nil {
 		return err
 	}
-	if response.Name != server.Name || !response.HasAllDisks {
-		return refusef("the freeze was answered with name=%q has_all_disks=%t", response.Name, response.HasAllDisks)
+	// collectState checks the disks again after the freeze.
+	if response.Name != server.Name {
+		return refusef("the freeze was answered with name=%q", response.Name)
 	}
 	if request.Replacement == nil {
 		return nil
