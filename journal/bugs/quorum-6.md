@@ -7,4 +7,4 @@
 - **Test:** `TestWaiverOfAnEpochNeedsUpgradedServers`.
 - **Cost:** Such a seal stays provisional until the upgrade has ended.
 - **Failed attempts:** None.
-- **Remainder:** An old server that does not answer is not checked. If it returns and changes the map before the seal is final, the waiver must be repeated.
+- **Remainder:** An old server that does not answer is not checked. If it returns and changes the map before the seal is final, the waiver must be repeated. `quorum_returning_old_server_drops_waiver.py` shows that.

@@ -9,4 +9,5 @@
 - **Test.** `TestEarlierReleaseCannotUndoRevocations` in test/security. The script exits with 0. With real binaries and a map of format 2,
   a b6cd9d4 server stayed out of its chain, and 40110fd and 785233b rejoined and relayed reads.
 - **Cost.** One frame on each connection between servers. Once the map has format 2 or 3, the gateway of an earlier release needs to be in the map, and reachable from the servers that it calls.
-- **Remains.** The old server still answers such a token's requests for its own status and metrics. `status` still says that it "rejoins by itself".
+- **Remains.** The old server still answers such a token's requests for its own status and metrics, as
+  `upgrade_old_server_shows_metrics_to_revoked_token.py` shows. No upgraded program takes part in them. `status` still says that it "rejoins by itself".

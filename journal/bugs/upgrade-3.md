@@ -6,4 +6,5 @@
   `--lost` skips 1,000 map versions, which only the lost servers may have known.
 - **Test.** TestClientLeavesAnEpochThatOnlyALostServerKnew and TestRebuiltMapSupersedesVersionsThatOnlyALostServerKnew. upgrade_rebuild_lost_strands_clients passes.
 - **Cost.** None.
-- **Remains.** A client of an earlier release still needs a restart. By the code, so does one that cached a chain which the rebuilt map lacks.
+- **Remains.** A client of an earlier release still needs a restart, as `upgrade_rebuild_lost_strands_old_client.py` shows.
+  By the code, so does one that cached a chain which the rebuilt map lacks.

@@ -37,7 +37,9 @@ var openBugs = []bug{
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
-	{id: "upgrade-12", unreproduced: "this remainder was found by reading the code"},
+	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
+	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
+	{id: "quorum-6", script: "quorum_returning_old_server_drops_waiver", isSlow: true, needs: "40110fd"},
 
 	// Availability
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
@@ -68,5 +70,5 @@ var openBugs = []bug{
 
 	// Tokens
 	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
-	{id: "upgrade-2", unreproduced: "this remainder was found by reading the code"},
+	{id: "upgrade-2", script: "upgrade_old_server_shows_metrics_to_revoked_token", isSlow: true, needs: "40110fd"},
 }

@@ -53,7 +53,7 @@ class Deployment:
                 '[[host]]\nname = "localhost"\nservers = 0\n')
         for host, settings in self.hosts.items():
             text += f'[[host]]\nname = "{host}"\naddress = "{settings.get("address", "127.0.0.1")}"\nservers = {settings["servers"]}\n'
-            text += f"port = {self.base_port + 2 + 4 * int(host[1:])}\n"
+            text += f"port = {self.get_port(host)}\n"
             for key in ("disks", "archive-disks"):
                 if settings[key]:
                     text += f"{key} = {json.dumps([f'{self.root}/{host}/{disk}' for disk in settings[key]])}\n"
@@ -83,6 +83,9 @@ class Deployment:
     def kill_registry(self):
         self.kill_nodes("registry-0", "registry-1", "registry-2")
 
+    def get_port(self, host):
+        return self.base_port + 2 + 4 * int(host[1:])
+
     def get_config_path(self, name):
         return f"{self.root}/deployment/hosts/{name.split('-')[0]}/{name}/server.toml"
 
@@ -94,6 +97,15 @@ class Deployment:
 
     def start_server(self, name, *flags):
         self.start_node(name, "server", "--config", self.get_config_path(name), *flags)
+
+    def restart_servers(self, binary, *names):
+        """Restart the servers one at a time. binary also runs the later commands and nodes."""
+        self.binary = binary
+        for name in names:
+            self.kill_nodes(name)
+            self.start_server(name)
+            time.sleep(1)
+            self.wait_until_healthy()
 
     def kill_nodes(self, *names):
         processes = [self.processes.pop(name) for name in names]
@@ -120,7 +132,7 @@ class Deployment:
         def is_healthy():
             status = self.get_status()
             return status and all(
-                chain["writable"] and len(chain["members"]) >= 3 and not chain.get("provisional_seals")
+                (chain["writable"] or chain.get("full")) and len(chain["members"]) >= 3 and not chain.get("provisional_seals")
                 and all(member["missing_bytes"] == 0 and member["role"] != "repairing" for member in chain["members"]) for chain in status["chains"])
         wait_until(is_healthy, "every chain is healthy", timeout)
 
