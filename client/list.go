@@ -216,7 +216,7 @@ func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*record.
 func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map) error) error {
 	if c.direct != nil {
 		// A Direct view lists the one chain of its server, whatever map that has.
-		return list(&cluster.Map{Version: math.MaxUint64, Chains: []cluster.Chain{{Slots: cluster.SlotRange{End: cluster.SlotCount}}}})
+		return list(&cluster.Map{Version: math.MaxUint64, ChainsVersion: math.MaxUint64, Chains: []cluster.Chain{{Slots: cluster.SlotRange{End: cluster.SlotCount}}}})
 	}
 	for minimumVersion := uint64(0); ; {
 		m, err := c.startOperation(ctx).waitForMap(minimumVersion)
@@ -225,10 +225,15 @@ func (c *Client) runWithCurrentMap(ctx context.Context, list func(m *cluster.Map
 		}
 		err = list(m)
 		refusal, isRefusal := errors.AsType[*Error](err)
-		if !isRefusal || refusal.MapVersion <= m.Version {
+		if !isRefusal {
 			return err
 		}
-		minimumVersion = refusal.MapVersion
+		// After a rollback of the registry, m can lack the chain of a lower version. Its successor then merges both.
+		lacksChain := refusal.SlotChain == nil && refusal.MapVersion > m.ChainsVersion
+		if refusal.MapVersion <= m.Version && !lacksChain {
+			return err
+		}
+		minimumVersion = max(refusal.MapVersion, m.Version+1)
 	}
 }
 
@@ -242,7 +247,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains})
 				}
 			}
-			return c.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
+			return c.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
 				query.After = entry.Name // A repetition resumes from here.
 				return emit(entry)
 			})

@@ -115,7 +115,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 			query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, index)}
 			cursors[index] = &nameCursor{chain: uint32(index), query: query}
 		}
-		return s.client.mergeNames(ctx, m.Version, cursors, func(entry *record.Entry) error {
+		return s.client.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
 			if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {
 				return nil
 			}

@@ -224,14 +224,18 @@ func (c *Client) ClusterMap(ctx context.Context) (*ClusterMap, error) {
 }
 
 // sampleMap refreshes the cluster map from the first sample of servers in which any
-// responds. isConfirmed is true if most of that sample did.
+// responds. isConfirmed is true if most of that sample did, and none has an epoch that knows a chain which m lacks.
 func (o *operation) sampleMap() (m *cluster.Map, isConfirmed bool, err error) {
 	c := o.client
 	for addresses := range slices.Chunk(c.topology.listAllAddresses(), mapSampleSize) {
 		results := o.surveyTopology(addresses)
 		if err = findSurveyFailure(o, results); err == nil {
 			responses := slices.DeleteFunc(results, func(result surveyResult[protocol.TopologyResponse]) bool { return result.err != nil })
-			return c.topology.clusterMap.Load(), 2*len(responses) > len(addresses), nil
+			m = c.topology.clusterMap.Load()
+			knowsLaterChain := slices.ContainsFunc(responses, func(result surveyResult[protocol.TopologyResponse]) bool {
+				return result.response.Projection != nil && result.response.Projection.MapVersion > m.ChainsVersion
+			})
+			return m, 2*len(responses) > len(addresses) && !knowsLaterChain, nil
 		}
 		if o.checkExpiry(c.runtime.Now()) != nil {
 			break

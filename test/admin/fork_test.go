@@ -3,6 +3,8 @@
 package admin_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -64,4 +66,44 @@ func TestRebuildRecoversFromAForkedHistory(t *testing.T) {
 			t.Errorf("Read = %q, %v; expected %q", actual, err, expected)
 		}
 	}
+}
+
+// TestRebuildKeepsAChainThatTheHighestMapVersionLacks gives a spare a higher map version than the one that added a chain.
+func TestRebuildKeepsAChainThatTheHighestMapVersionLacks(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{HostCount: 7, SpareCount: 4})
+	first := c.FetchClusterMap()
+	spare := first.Spares[0]
+	var addedNames, chainNames []string
+	for index, server := range first.Chains[0].Servers {
+		addedNames = append(addedNames, first.Spares[index+1].Name)
+		chainNames = append(chainNames, server.Name, addedNames[index])
+	}
+	directory := c.FindNode("registry-0").ListDataDirectories()[0]
+	c.Kill("registry-0", spare.Name)
+	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
+	c.Restart("registry-0")
+	retryCommand := func(arguments ...string) {
+		c.WaitUntil(func() error {
+			_, err := c.TryProgram("chainstore", arguments...)
+			return err
+		})
+	}
+	retryCommand(append([]string{"admin", "add-chain"}, addedNames...)...)
+	forkedVersion := c.FetchClusterMap().Version
+
+	c.Kill(append(chainNames, "registry-0")...)
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".old", directory)))
+	c.Restart("registry-0")
+	c.Restart(spare.Name)
+	for hours := range forkedVersion + 3 {
+		retryCommand("admin", "set-spare-delay", fmt.Sprint(100+hours, "h"), "--endpoints", spare.Address)
+	}
+	restartWithEmptyRegistry(t, c)
+	for _, name := range chainNames {
+		c.Restart(name)
+	}
+	retryCommand("admin", "rebuild-registry")
+	expectText(t, c.Run("admin", "map"), `"id":1`)
+	c.Run("files")
 }

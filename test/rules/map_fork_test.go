@@ -130,3 +130,22 @@ func (s *script) publishSpareDelay(delaySeconds uint64) {
 		})
 	}
 }
+
+func TestR16ForkedMapNeverLowersTheChainsVersion(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		added := describeServers(s.addMachine("d"), s.addMachine("e"), s.addMachine("f"))
+		common := s.registry.streams[registry.MapStream]
+		s.publishSpareDelay(1000)
+		s.changeMap(func(next *cluster.Map) { next.AddChain(added) })
+		required := s.readMap().ChainsVersion
+		s.waitUntil("chain 0 refuses listings that omit the added chain", func() bool { return s.readLatestProjection().MapVersion == required })
+		s.registry.streams[registry.MapStream] = common
+		s.changeMap(func(next *cluster.Map) { next.AddChain(added) })
+		for range 2 {
+			s.changeMap(func(next *cluster.Map) { next.SpareDelaySeconds++ })
+		}
+		s.waitUntil("the registry's map permits listings", func() bool { return s.readMap().ChainsVersion == required })
+		s.publishSpareDelay(2000)
+	})
+}

@@ -87,11 +87,9 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 // An added chain starts only after every older one has committed an epoch with its map version. Of two
 // members of that epoch, one answers if at most one server of their chain is silent.
 func (s Snapshot) checkNoUnlistedChain() error {
-	for _, server := range listUsableServers(s.Map) {
-		if status := s.Statuses[server.Name]; status != nil && status.Projection != nil && status.Projection.MapVersion > s.Map.ChainsVersion {
-			return refusef("server %s knows a chain of cluster map version %d, which the current map lacks: repeat this command once the servers have restored that chain",
-				server.Name, status.Projection.MapVersion)
-		}
+	if servers := s.listServersWithLaterChains(); len(servers) > 0 {
+		return refusef("server %s knows a chain of cluster map version %d, which the current map lacks: repeat this command once the servers have restored that chain",
+			servers[0].Name, s.Statuses[servers[0].Name].Projection.MapVersion)
 	}
 	var silentNames []string
 	for _, chain := range s.Map.Chains {
@@ -102,6 +100,14 @@ func (s Snapshot) checkNoUnlistedChain() error {
 		silentNames = append(silentNames, listNames(silent)...)
 	}
 	return refusef("no chain confirms that cluster map version %d lists every chain: that needs one with an epoch and at most one silent server (silent: %q)", s.Map.Version, silentNames)
+}
+
+// listServersWithLaterChains returns the servers whose epoch knows a chain that was added after the last one of s.Map.
+func (s Snapshot) listServersWithLaterChains() []cluster.Server {
+	return slices.DeleteFunc(listUsableServers(s.Map), func(server cluster.Server) bool {
+		status := s.Statuses[server.Name]
+		return status == nil || status.Projection == nil || status.Projection.MapVersion <= s.Map.ChainsVersion
+	})
 }
 
 // planRepeatedAddition returns a plan without a change if servers are as PlanAddChains

@@ -105,7 +105,7 @@ func describeInterruption(err error) error {
 
 // collectState returns the map to restore and each chain's history.
 func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebuild) (*Plan, []chainRestoration, error) {
-	snapshot, err := s.takeSnapshot(ctx, m, listUsableServers)
+	snapshot, err := s.takeMergedSnapshot(ctx, m)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,6 +159,30 @@ func (s *Session) collectState(ctx context.Context, m *cluster.Map, rebuild Rebu
 	plan.addEffect("the registry gets cluster map version %d and %d projections of %d chains from %d servers, which pause meanwhile; no data changes",
 		plan.Next.Version, projectionCount, len(restorations), len(servers))
 	return plan, restorations, nil
+}
+
+// takeMergedSnapshot is takeSnapshot of all servers, under a map that also has the chains of a branch with a lower
+// version, as after a rollback of the registry. The servers merge the revocations once the registry has a map.
+func (s *Session) takeMergedSnapshot(ctx context.Context, m *cluster.Map) (Snapshot, error) {
+	snapshot, err := s.takeSnapshot(ctx, m, listUsableServers)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	merged := snapshot.Map.Next()
+	for _, server := range snapshot.listServersWithLaterChains() {
+		other, err := s.fetchNewerMap(ctx, server, &cluster.Map{})
+		if err != nil {
+			return Snapshot{}, err
+		}
+		if merged.CanMergeChains(other) {
+			merged.MergeChains(other)
+			merged.MinimumFormat = max(merged.MinimumFormat, other.MinimumFormat)
+		}
+	}
+	if len(merged.Chains) == len(snapshot.Map.Chains) {
+		return snapshot, nil
+	}
+	return s.takeSnapshot(ctx, merged, listUsableServers)
 }
 
 // setFallbackEpochs lets a chain answer for the slots that it handed over in epochs that history,

@@ -16,7 +16,12 @@ var errMergeRequired = errors.New("it lacks revocations or chains of this server
 
 // requiresMerge reports whether other, which may be nil, has revocations or chains that commitMergedMap would add to base.
 func requiresMerge(base, other *cluster.Map) bool {
-	return !base.HasRevocationsOf(other) || base.CanMergeChains(other)
+	return !base.HasRevocationsOf(other) || base.CanMergeChains(other) || hasLowerChainsVersion(base, other)
+}
+
+// hasLowerChainsVersion reports whether the epochs of other's branch would refuse the listings of base, although it has every chain.
+func hasLowerChainsVersion(base, other *cluster.Map) bool {
+	return other != nil && len(base.Chains) >= len(other.Chains) && base.ChainsVersion < other.ChainsVersion
 }
 
 // startComparisonIfDue runs resolveMapFork in the background, so that it delays no proposal.
@@ -56,6 +61,8 @@ func (t *Tracker) commitMergedMap(base, other *cluster.Map) error {
 	merged := base.MergeRevocations(other)
 	if merged.CanMergeChains(other) {
 		merged.MergeChains(other)
+	} else if hasLowerChainsVersion(merged, other) {
+		merged.ChainsVersion = other.ChainsVersion
 	}
 	isCommitted, err := t.appendMap(merged)
 	if err != nil || !isCommitted {

@@ -57,7 +57,8 @@ func (q *Query) HasValidLimit() bool { return q.Limit >= 1 && q.Limit <= MaxQuer
 // ListRequest asks the tail for one page of QueryChunks, QueryFiles or QueryObjects.
 type ListRequest struct {
 	Epoch cluster.EpochID `json:"epoch"`
-	// MapVersion is the version of the client's cluster map. It is ignored for QueryChunks.
+	// MapVersion is the ChainsVersion of the client's cluster map, or its Version in a request of an earlier
+	// release or about one file. It is ignored for QueryChunks.
 	MapVersion uint64 `json:"map_version"`
 	// CoversAllChains states that a listing of objects also asks the chains that had no slots at first.
 	// A chain that has handed slots over requires it.
