@@ -16,8 +16,11 @@ var _ = registerMutants([]mutant{
 	{"P5", "A failed link blocks every optional change", nameScript("TestP5FailedLinkDoesNotBlockTheDrainOfItsServer"), []edit{
 		{"server/membership/plan.go", "|| lacksHeartbeats", "|| lacksHeartbeats || m.isCutFromMember(member.Name)"},
 	}},
-	{"P5", "A source that supplies no extension blocks every proposal", nameScript("TestP5ReporterThatSuppliesNoExtensionCountsAsSilent"), []edit{
-		{"server/manager/proposal.go", "err != nil && p.omitOtherReports()", "false && p.omitOtherReports()"},
+	{"P5", "A seal waits for uncommitted batches that no source supplies", nameScript("TestP5SealOmitsABatchThatAWitnessCannotFetch"), []edit{
+		{"server/manager/proposal.go", "err != nil && p.omitUncommittedBatches(", "false && p.omitUncommittedBatches("},
+	}},
+	{"P5", "A source that supplies no extension blocks every proposal", nameScript("TestP5OnlyWitnessThatSuppliesNoExtensionStaysPending"), []edit{
+		{"server/manager/linktest.go", "m.Repairer.CheckSource(peer)", "nil"},
 	}},
 	{"P5", "An optional change seals while the registry refuses writes", nameScript("TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites"), []edit{
 		{"server/manager/proposal.go", "err := p.checkRegistryWrite()", "err := error(nil)"},

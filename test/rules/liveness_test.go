@@ -89,6 +89,42 @@ func TestP5ReporterThatSuppliesNoExtensionCountsAsSilent(t *testing.T) {
 	})
 }
 
+func TestP5SealOmitsABatchThatAWitnessCannotFetch(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		uncommitted := s.appendToHeadOnly(first, "only on the head")
+		s.b.dropFrames(protocol.TypeFetch, s.a)
+		s.c.kill()
+		s.expectRecovery(s.a, s.b)
+		s.expectPendingMembers(1)
+		s.sendRead(first).expectData("first")
+		s.sendRead(uncommitted).expectError(protocol.Unwritten)
+	})
+}
+
+func TestP5OnlyWitnessThatSuppliesNoExtensionStaysPending(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		extension := s.appendToHeadOnly(first, "only on the head")
+		for _, m := range s.listOthers(s.a) {
+			m.dropFrames(protocol.TypeFetch, s.a)
+			m.kill()
+			m.start()
+		}
+		s.expectRecovery(s.b, s.c)
+		s.expectPendingMembers(1, "a")
+		s.sendRead(first).expectData("first")
+		s.sendRead(extension).expectError(protocol.Unavailable)
+
+		s.b.filterFrame, s.c.filterFrame = nil, nil
+		s.waitForMembers(s.a, s.b, s.c)
+		s.expectPendingMembers(1)
+		s.sendRead(extension).expectData("only on the head")
+	})
+}
+
 func TestP5OptionalChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -112,6 +112,7 @@ type Repairer interface {
 	MeasureDeficit(view *epoch.View) *repair.Deficit
 	Fill(target protocol.LogRange) error
 	FillServer(name string, target protocol.LogRange) error
+	CheckSource(peer *topology.Peer) error
 	MergeFragments(request repair.MergeRequest) (repair.MergeResult, error)
 	AdoptCorrupt(name string, target protocol.LogRange) error
 }

@@ -14,9 +14,9 @@ import (
 // maxUncommittedCopyBytes bounds what an epoch change copies of the batches that provably have no receipt.
 const maxUncommittedCopyBytes = 64 << 10
 
-// omitUncommittedBatches removes the end of an extension from the reports if it is large and a witness lacks it.
+// omitUncommittedBatches removes the end of an extension from the reports if a witness lacks over maxCopyBytes of it.
 // A commit needs every member, so a seal at the end of that witness's log is final, as if only it had reported.
-func (p *proposal) omitUncommittedBatches(resolution seal.Resolution) (isOmitted bool) {
+func (p *proposal) omitUncommittedBatches(resolution seal.Resolution, maxCopyBytes uint64) (isOmitted bool) {
 	for logIndex, extension := range resolution.Extensions {
 		end := extension.End
 		for _, report := range p.reports {
@@ -24,7 +24,7 @@ func (p *proposal) omitUncommittedBatches(resolution seal.Resolution) (isOmitted
 				end = min(end, log.Held.ContiguousEnd(extension.Start))
 			}
 		}
-		if extension.End-end <= maxUncommittedCopyBytes {
+		if extension.End-end <= maxCopyBytes {
 			continue
 		}
 		isOmitted = true

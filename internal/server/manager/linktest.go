@@ -20,11 +20,15 @@ func (m *Manager) ListFailedLinks() []string {
 }
 
 // testLink sends heartbeat with padding to peer over a new connection, and gives the monitor the result.
+// The test also fails while peer does not supply a seal's extension.
 func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat, timeout time.Duration) {
 	heartbeat.Padding = strings.Repeat(" ", linkTestBytes)
 	client := transport.NewClient(m.Runtime, m.Network, peer.Address, "")
 	err := client.CallJSON(m.Runtime.Context(), protocol.TypeHeartbeat, heartbeat, nil, timeout)
 	client.Disconnect()
+	if err == nil {
+		err = m.Repairer.CheckSource(peer)
+	}
 	if err != nil {
 		m.Logger.Debug("link test failed", "peer", peer.Name, "error", err)
 	}

@@ -257,13 +257,13 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 			return seal.Resolution{}, errors.New("no second server could join")
 		}
 		resolution := seal.Resolve(p.base.History, p.reports, p.chain, len(p.members))
-		if p.omitUncommittedBatches(resolution) {
+		if p.omitUncommittedBatches(resolution, maxUncommittedCopyBytes) {
 			p.Logger.Info("the seal omits batches that a witness lacks")
 			continue
 		}
 		failed, err := p.copyExtensions(resolution)
-		if err != nil && p.omitOtherReports() {
-			p.Logger.Warn("only the members' reports are used", "error", err)
+		if err != nil && p.omitUncommittedBatches(resolution, 0) {
+			p.Logger.Warn("the seal omits batches that a witness lacks, because their copy failed", "error", err)
 			continue
 		}
 		if err != nil || len(failed) == 0 {
@@ -271,18 +271,6 @@ func (p *proposal) resolveSeals() (seal.Resolution, error) {
 		}
 		p.members = slices.DeleteFunc(p.members, func(report protocol.SealResponse) bool { return slices.Contains(failed, report.Name) })
 	}
-}
-
-// omitOtherReports treats the reporters that are not members as silent, so that the seals need no batch
-// of theirs. It does so only if every seal is then final: a pending reporter would cause yet another epoch.
-func (p *proposal) omitOtherReports() (isOmitted bool) {
-	memberNames := listNames(p.members)
-	kept := slices.DeleteFunc(slices.Clone(p.reports), func(report protocol.SealResponse) bool { return !slices.Contains(memberNames, report.Name) })
-	if len(kept) == len(p.reports) || !areFinal(seal.Resolve(p.base.History, kept, p.chain, len(p.members)).Seals) {
-		return false
-	}
-	p.reports = kept
-	return true
 }
 
 func areFinal(seals []cluster.Seal) bool {

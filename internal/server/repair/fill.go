@@ -43,6 +43,8 @@ type fillMode struct {
 	waitsForLastSource, isLastSource bool
 	// isForReceipt leaves most of the margin to epoch changes.
 	isForReceipt bool
+	// onSourceFailure, unless nil, receives each peer that did not supply batches that it offered.
+	onSourceFailure func(peer *topology.Peer)
 	// onFetchError, unless nil, receives each failure to fetch an unverified copy.
 	onFetchError func(peer *topology.Peer, request protocol.FetchRequest, err error)
 }
@@ -105,23 +107,9 @@ func (r *Repairer) AnswerFill(request protocol.FillRequest) (err error) {
 		return nil
 	}
 	if !request.IsForReceipt {
-		defer r.registerFill(request.LogRange)()
+		return r.fillForSeal(request.LogRange)
 	}
-	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: request.IsForReceipt, isForReceipt: request.IsForReceipt})
-}
-
-// registerFill waits while another fill of target makes progress. Proposers repeat the request
-// for a slow fill, and a second transfer would halve its rate.
-func (r *Repairer) registerFill(target protocol.LogRange) (unregister func()) {
-	for {
-		if _, isRunning := r.runningFills.LoadOrStore(target, struct{}{}); !isRunning {
-			return func() { r.runningFills.Delete(target) }
-		}
-		if !r.IsFetching() || r.Runtime.IsStopped() {
-			return func() {}
-		}
-		r.Runtime.Sleep(fillPollInterval)
-	}
+	return r.fillTarget(request.LogRange, fillMode{class: diskqueue.Live, waitsForLastSource: true, isForReceipt: true})
 }
 
 // hasRecords reads back the metadata of one batch, since the index also lists what a lost disk or file had.
@@ -186,6 +174,9 @@ func (r *Repairer) fillRanges(log cluster.EpochID, ranges rangeset.Set, mode fil
 			err := r.copyRange(peer, protocol.LogRange{Log: log, Range: part}, mode)
 			if errors.Is(err, errSourceFailed) {
 				r.Logger.Warn("repair source failed", "peer", peer.Name, "error", err)
+				if mode.onSourceFailure != nil {
+					mode.onSourceFailure(peer)
+				}
 				break
 			} else if err != nil {
 				return err

@@ -34,8 +34,10 @@ type Repairer struct {
 	// urgentFetchCount fills are waiting for a chunk. urgentFetchEnd is nil, or when the last such wait ended.
 	urgentFetchCount atomic.Int64
 	urgentFetchEnd   atomic.Pointer[time.Time]
-	// runningFills has the protocol.LogRange of each fill for a seal that is in progress.
+	// runningFills maps the protocol.LogRange of each running fill for a seal to the *atomic.Pointer[error] for its result.
 	runningFills sync.Map
+	// failedFills maps the name of a peer to its last *failedFill.
+	failedFills sync.Map
 	// passStartTimes maps a disk ID to the time.Time at which its current scrub began.
 	passStartTimes sync.Map
 	// salvageResults maps a cluster.EpochID to its *salvageResult. Only Run stores one.
