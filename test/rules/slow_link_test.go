@@ -77,6 +77,58 @@ func TestP5TailThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	})
 }
 
+// expectRemoval checks that epoch 2 omits only member, and takes an append within recoveryLimit.
+func (s *script) expectRemoval(member *machine) {
+	s.Helper()
+	start := s.scheduler.Elapsed()
+	expectEqual(s, "epoch", s.waitForMembers(s.listOthers(member)...).Epoch, 2)
+	s.appendBlob("small")
+	if elapsed := s.scheduler.Elapsed() - start; elapsed > recoveryLimit {
+		s.Fatalf("recovery took %v, expected at most %v", elapsed, recoveryLimit)
+	}
+}
+
+func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.startTwoSlowAppends(member)
+		s.expectRemoval(member)
+	})
+}
+
+func TestP5EquallySlowLinksThatDelayAReceiptRemoveNoMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		payload := strings.Repeat("L", mediumBlobBytes*2/3)
+		s.limitLinksAtNextBatch(s.machines...)
+		first, second := s.sendWrite(s.newAppend(payload)), s.sendWrite(s.newAppend(payload))
+		s.sleep(11 * time.Second)
+		s.waitForReceipts(first.expectPending(), second.expectPending())
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
+	})
+}
+
+func TestP5MiddleMemberWithSlowEgressIsRemoved(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.b.host.EgressBytesPerSecond = slowLinkBytesPerSecond
+		s.startSlowAppend()
+		s.expectRemoval(s.b)
+	})
+}
+
+func TestP5DistantMiddleMemberIsNotBlamedForASlowTail(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.b.host.ExtraLatency = 150 * time.Millisecond
+		s.restartAll()
+		s.sleep(observationDuration)
+		expected := s.readLatestProjection().Epoch + 1
+		s.startSlowAppend(s.c)
+		expectEqual(s, "epoch", s.waitForMembers(s.a, s.b).Epoch, expected)
+	})
+}
+
 func TestP5ReceiptOnASlowLinkPrecedesTheNextLargeBatch(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

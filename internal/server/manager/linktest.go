@@ -35,6 +35,7 @@ func (m *Manager) testLink(peer *topology.Peer, heartbeat protocol.Heartbeat, ti
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.monitor.Tick(m.Runtime.Now())
 	m.monitor.FinishLinkTest(peer.Name, err == nil)
 	m.tickSignal.Notify()
 }

@@ -38,11 +38,20 @@ type linkState struct {
 	hasFailed bool
 	// passedDuration is the duration of the last successful test. One whose bytes advance may outlast its timeout.
 	passedDuration time.Duration
+	// passedTests holds at least the successful tests that ended within commitTimeout.
+	passedTests []passedTest
+}
+
+type passedTest struct {
+	endedAt  time.Time
+	duration time.Duration
 }
 
 // RecordRoundTrip records the duration of a heartbeat that the peer called name answered.
 func (m *Monitor) RecordRoundTrip(name string, duration time.Duration) {
-	m.findObservation(name).roundTrip = min(duration, AnswerTimeout)
+	o := m.findObservation(name)
+	o.roundTrip = min(duration, AnswerTimeout)
+	o.minimumRoundTrip = min(cmp.Or(o.minimumRoundTrip, duration), duration)
 }
 
 // ComputeFirstHeartbeatTimeout returns the timeout of a heartbeat to the silent peer called name, which may
@@ -84,8 +93,13 @@ func (m *Monitor) FinishLinkTest(name string, isPassed bool) {
 	link := &m.findObservation(name).link
 	link.isTesting, link.verifiedAt = false, time.Time{}
 	if isPassed {
-		*link = linkState{startedAt: link.startedAt, verifiedAt: link.startedAt, passedDuration: m.MeasureSince(link.startedAt)}
+		test := passedTest{endedAt: m.now, duration: m.MeasureSince(link.startedAt)}
+		*link = linkState{startedAt: link.startedAt, verifiedAt: link.startedAt, passedDuration: test.duration, passedTests: append(m.listRecentTests(link), test)}
 	}
+}
+
+func (m *Monitor) listRecentTests(link *linkState) []passedTest {
+	return slices.DeleteFunc(slices.Clone(link.passedTests), func(test passedTest) bool { return !m.isRecent(test.endedAt, commitTimeout) })
 }
 
 // AddLinkState adds the state of the link to the peer called name to this server's heartbeat.

@@ -38,8 +38,8 @@ const (
 type observation struct {
 	heartbeat protocol.Heartbeat
 	lastReply time.Time
-	// roundTrip is the duration of the last answered heartbeat.
-	roundTrip time.Duration
+	// roundTrip is the duration of the last answered heartbeat, and minimumRoundTrip that of the fastest.
+	roundTrip, minimumRoundTrip time.Duration
 	// hasFailure is true if a heartbeat failed after lastReply, and isRefused if
 	// no process was listening.
 	hasFailure, isRefused bool
@@ -119,7 +119,7 @@ func (m *Monitor) IsRemovalImminent() bool {
 func (m *Monitor) AddEpochState(heartbeat *protocol.Heartbeat) {
 	if heartbeat.Epoch == m.projection.ID() {
 		heartbeat.ChangeReason, heartbeat.CommitStall = m.changeReason, m.commitStall
-		heartbeat.IsReceiving = m.transfer.isReceiving
+		heartbeat.IsReceiving, heartbeat.ReceiptStall = m.transfer.isReceiving, m.transfer.receiptStall
 	}
 }
 

@@ -1,22 +1,24 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 // A large batch on a slow link commits late although nothing has failed. If two members can do
 // without that link, they do so after commitTimeout. Otherwise the epoch lasts while bytes arrive.
-// A receipt can also wait that long behind several batches that each commit sooner. The head then removes
-// the last member, but only if that has lagged behind the middle one for removalTimeout: all links may be equally slow.
+// A receipt can also wait that long behind several batches that each commit sooner. All links may be equally slow, so a
+// member is then removed only if link tests identify it, or if it is the last and has lagged behind the middle one for removalTimeout.
 
 const (
 	// arrivalTimeout is how long the arrival of bytes shows that a batch is in transfer.
 	arrivalTimeout = 3 * time.Second
 	// transferCommitTimeout is how long a batch may take to commit after its transfer has ended.
 	transferCommitTimeout = 2 * time.Second
-	// A link is slower than another if its test takes over slowLinkTestDuration, and over slowLinkFactor times as long.
-	slowLinkTestDuration = 50 * time.Millisecond
+	// A link is slower than another if its tests take over slowLinkTestDuration, and over slowLinkFactor times as long.
+	// One direction of a test takes 13 ms at 10 Mbit/s.
+	slowLinkTestDuration = 10 * time.Millisecond
 	slowLinkFactor       = 4
 )
 
@@ -25,8 +27,12 @@ type transferState struct {
 	// arrivedBytes is the highest State.ArrivedBytes, so a batch that is sent again is no progress.
 	arrivedBytes uint64
 	arrivedAt    time.Time
-	// isReceiving is as in protocol.Heartbeat.
-	isReceiving bool
+	// isReceiving and receiptStall are as in protocol.Heartbeat.
+	isReceiving  bool
+	receiptStall time.Duration
+	// slowReceiverIndex is the member at the end of the link that delays the commits. One last waited for it at slowReceiverAt.
+	slowReceiverIndex int
+	slowReceiverAt    time.Time
 	// delayedAt is the last time at which a commit had waited for a transfer for linkTestInterval.
 	delayedAt time.Time
 	// tailLagSince is since when the delayed batches have been on the first two members, or zero.
@@ -44,15 +50,15 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 		t.arrivedBytes, t.arrivedAt = state.ArrivedBytes, m.now
 	}
 	t.isReceiving = state.CommitPendingSince.IsZero() && m.isRecent(t.arrivedAt, arrivalTimeout)
-	t.bottleneck = ""
+	t.receiptStall, t.bottleneck = m.MeasureSince(state.ReceiptPendingSince), ""
 
-	var stall time.Duration
+	var stall, receiptStall time.Duration
 	receiverIndex := -1
 	for _, heartbeat := range m.listMemberHeartbeats() {
 		if heartbeat.Epoch != m.projection.ID() || !heartbeat.IsServing {
 			continue
 		}
-		stall = max(stall, heartbeat.CommitStall)
+		stall, receiptStall = max(stall, heartbeat.CommitStall), max(receiptStall, heartbeat.ReceiptStall)
 		if heartbeat.IsReceiving && receiverIndex < 0 {
 			receiverIndex = m.projection.FindMember(heartbeat.Name)
 		}
@@ -61,20 +67,20 @@ func (m *Monitor) observeTransfer(state State, usable []string) {
 		return
 	}
 	m.observeTailLag(receiverIndex)
-	t.delayedAt = m.now
-	// Either end of the link may be slow. Two members that have the batch are known to have a fast link.
-	sender, receiver := m.projection.Members[receiverIndex-1], m.projection.Members[receiverIndex]
-	suspect := receiver
-	if receiverIndex == 1 && !m.isReceiverSuspect(sender.Name, receiver.Name) {
-		suspect = sender
+	// A batch that has passed a slow link is briefly in transfer on the next one.
+	if receiverIndex == t.slowReceiverIndex || !m.isRecent(t.slowReceiverAt, removalTimeout) {
+		t.slowReceiverIndex, t.slowReceiverAt = receiverIndex, m.now
 	}
-	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool { return name == suspect.Name || !m.isMember(name) })
-	isDelayingReceipts := m.MeasureSince(state.ReceiptPendingSince) >= commitTimeout && m.MeasureSince(t.tailLagSince) >= removalTimeout
+	t.delayedAt = m.now
+	sender, receiver := m.projection.Members[t.slowReceiverIndex-1].Name, m.projection.Members[t.slowReceiverIndex].Name
+	suspect, isMeasured := m.selectSuspect(sender, receiver)
+	others := slices.DeleteFunc(slices.Clone(usable), func(name string) bool { return name == suspect || !m.isMember(name) })
+	isDelayingReceipts := receiptStall >= commitTimeout && (isMeasured || m.MeasureSince(t.tailLagSince) >= removalTimeout)
 	if (stall >= commitTimeout || isDelayingReceipts) && m.hasLinkedPair(others) {
-		t.bottleneck = suspect.Name
+		t.bottleneck = suspect
 		// The proposer may suspect the other end.
-		m.findObservation(sender.Name).wasBottleneck = true
-		m.findObservation(receiver.Name).wasBottleneck = true
+		m.findObservation(sender).wasBottleneck = true
+		m.findObservation(receiver).wasBottleneck = true
 	}
 }
 
@@ -88,29 +94,48 @@ func (m *Monitor) observeTailLag(receiverIndex int) {
 	m.runTimer(&t.tailLagSince, !t.wasMiddleSlow && m.isCommitAwaitingTransfer())
 }
 
-// isReceiverSuspect reports whether this server's link tests blame receiver for a slow transfer from head.
-// Without such evidence, a third member proposes to omit head: receiver then becomes the head, which receives no batches.
-func (m *Monitor) isReceiverSuspect(head, receiver string) bool {
-	tail := m.projection.Members[len(m.projection.Members)-1].Name
-	switch m.name {
-	case head:
-		return m.isLinkSlower(receiver, tail)
-	case receiver:
-		// If both of its links are slow, only the others can tell whether theirs is faster.
-		return !m.isLinkSlower(head, tail)
+// selectSuspect returns the end of a slow link that the next epoch should omit, and whether this server's link tests identify it.
+func (m *Monitor) selectSuspect(sender, receiver string) (suspect string, isMeasured bool) {
+	ends := []string{sender, receiver}
+	if index := slices.Index(ends, m.name); index >= 0 {
+		peer := ends[1-index]
+		for _, member := range m.projection.Members {
+			if !slices.Contains(ends, member.Name) && m.isLinkSlower(peer, member.Name) {
+				return peer, true
+			}
+		}
+		// All links of this server may be slow, so it leaves the proposal to the others.
+		return m.name, false
 	}
-	return m.isLinkSlower(receiver, head)
+	switch {
+	case m.isLinkSlower(sender, receiver):
+		return sender, true
+	case m.isLinkSlower(receiver, sender):
+		return receiver, true
+	case sender == m.projection.Head().Name:
+		// receiver then becomes the head, which receives no batches.
+		return sender, false
+	}
+	return receiver, false
 }
 
 // isLinkSlower reports whether this server's link to the peer called name is much slower than that to other.
+// The round trips to a distant peer do not count.
 func (m *Monitor) isLinkSlower(name, other string) bool {
-	return m.measureLinkTest(name) > max(slowLinkTestDuration, slowLinkFactor*m.measureLinkTest(other))
+	duration := m.measureLinkTest(name) - linkTestRoundTripCount*m.findObservation(name).minimumRoundTrip
+	return duration > max(slowLinkTestDuration, slowLinkFactor*m.measureLinkTest(other))
 }
 
-// measureLinkTest returns the duration of the last passed test of the link to a peer, or the wait for the next if that is longer.
+// measureLinkTest returns the median duration of the recent tests of the link to a peer. If none
+// has passed, it returns the duration of the last passed test, or the wait for the next if that is longer.
 func (m *Monitor) measureLinkTest(name string) time.Duration {
 	link := &m.findObservation(name).link
-	return max(link.passedDuration, m.MeasureSince(link.pendingSince))
+	tests := m.listRecentTests(link)
+	if len(tests) == 0 {
+		return max(link.passedDuration, m.MeasureSince(link.pendingSince))
+	}
+	slices.SortFunc(tests, func(a, b passedTest) int { return cmp.Compare(a.duration, b.duration) })
+	return tests[len(tests)/2].duration
 }
 
 // isRecent reports whether at is set and less than lifetime ago.

@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestTailLagCountsOnlyBehindAFastMiddleMember(t *testing.T) {
@@ -29,6 +31,21 @@ func TestTailLagCountsOnlyBehindAFastMiddleMember(t *testing.T) {
 		}
 		if actual := m.MeasureSince(m.transfer.tailLagSince); actual != testCase.expected {
 			t.Errorf("%s: lag = %v, expected %v", name, actual, testCase.expected)
+		}
+	}
+}
+
+func TestTailIsNotBlamedForAStallThatTheFirstLinkCaused(t *testing.T) {
+	for _, name := range serverNames {
+		f := newFixture(t, name, serverNames...)
+		start, receiver := f.now, "b"
+		f.adjust = func(heartbeat *protocol.Heartbeat) {
+			heartbeat.CommitStall, heartbeat.IsReceiving = f.now.Sub(start), heartbeat.Name == receiver
+		}
+		f.expectNoPlan(commitTimeout - 2*step)
+		receiver = "c"
+		if plan, _ := f.runUntilPlan(time.Second); plan != nil && !slices.Contains(plan.Members, "c") {
+			t.Errorf("%s plans members %v, expected c among them", name, plan.Members)
 		}
 	}
 }

@@ -46,6 +46,8 @@ type Heartbeat struct {
 	ChangeReason string `json:"change_reason,omitempty"`
 	// CommitStall is how long batches of Epoch have waited for Watermark to move.
 	CommitStall time.Duration `json:"commit_stall,omitempty"`
+	// ReceiptStall is the age of this member's oldest batch that awaits its commit or its receipts. Older releases omit it.
+	ReceiptStall time.Duration `json:"receipt_stall,omitempty"`
 	// IsReceiving is true if no batch of this member waits, and bytes of the next have recently arrived.
 	// IsFetching is true while the source of a fill is sending. Older releases omit both.
 	IsReceiving bool `json:"is_receiving,omitempty"`

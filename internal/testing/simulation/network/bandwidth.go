@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,21 +12,21 @@ const turnBytes = 4 << 10
 // reserveLinks occupies the sender's and the receiver's link, where those are limited, and
 // returns the time at which both have carried sizeBytes. The packet was due at arrival.
 func reserveLinks(sender, receiver *Host, arrival time.Duration, sizeBytes int) time.Duration {
-	reserve := func(host *Host, busyUntil *time.Duration) time.Duration {
-		if host.BytesPerSecond == 0 {
+	reserve := func(bytesPerSecond int, busyUntil *time.Duration) time.Duration {
+		if bytesPerSecond == 0 {
 			return arrival
 		}
-		*busyUntil = max(*busyUntil, arrival) + time.Duration(sizeBytes)*time.Second/time.Duration(host.BytesPerSecond)
+		*busyUntil = max(*busyUntil, arrival) + time.Duration(sizeBytes)*time.Second/time.Duration(bytesPerSecond)
 		return *busyUntil
 	}
-	return max(reserve(sender, &sender.uplinkBusyUntil), reserve(receiver, &receiver.downlinkBusyUntil))
+	return max(reserve(cmp.Or(sender.EgressBytesPerSecond, sender.BytesPerSecond), &sender.uplinkBusyUntil), reserve(receiver.BytesPerSecond, &receiver.downlinkBusyUntil))
 }
 
 // limitNextPacket makes the first unsent packet, which is due, wait for its turn on the limited links.
 // It splits off what exceeds one turn.
 func (c *Conn) limitNextPacket() {
 	sender, receiver := c.Host(), c.peer.Host()
-	if c.unsent[0].hasHadTurn || sender.BytesPerSecond == 0 && receiver.BytesPerSecond == 0 {
+	if c.unsent[0].hasHadTurn || sender.EgressBytesPerSecond == 0 && sender.BytesPerSecond == 0 && receiver.BytesPerSecond == 0 {
 		return
 	}
 	if first := c.unsent[0]; len(first.data) > turnBytes {

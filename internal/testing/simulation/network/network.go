@@ -49,6 +49,8 @@ type Host struct {
 	ExtraLatency time.Duration
 	// BytesPerSecond, unless zero, limits each direction of the host's link.
 	BytesPerSecond int
+	// EgressBytesPerSecond, unless zero, replaces BytesPerSecond for what the host sends.
+	EgressBytesPerSecond int
 
 	network *Network
 	// sockets belong to the running process, if there is one.
