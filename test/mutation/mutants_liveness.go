@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 		{"server/membership/links.go", "linkTestRoundTripCount = 6", "linkTestRoundTripCount = 0"},
 	}},
 	{"P5", "A heartbeat's timeout omits the handshakes", nameScript("TestP5ServerWithSlowHandshakesRejoins"), []edit{
-		{"server/manager/heartbeat.go", "timeout = m.monitor.ComputeFirstHeartbeatTimeout(peer.Name)", "timeout = membership.AnswerTimeout"},
+		{"server/manager/heartbeat.go", "Connect(reconnectTimeout)", "Connect(timeout)"},
 	}},
 	{"P5", "A failed link blocks every optional change", nameScript("TestP5FailedLinkDoesNotBlockTheDrainOfItsServer"), []edit{
 		{"server/membership/plan.go", "|| lacksHeartbeats", "|| lacksHeartbeats || m.isCutFromMember(member.Name)"},

@@ -215,6 +215,31 @@ func TestP5ChainWithLongRoundTripsSurvivesACrash(t *testing.T) {
 	})
 }
 
+func TestChainWithRoundTripsAboveTheAnswerTimeoutStaysWritable(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const roundTrip = 1400 * time.Millisecond
+		first := s.appendBlob("first")
+		for _, m := range s.machines {
+			// dialDelay stands for the TLS handshake.
+			m.host.ExtraLatency, m.dialDelay = roundTrip/4, roundTrip
+		}
+		expectService := func(members ...*machine) {
+			s.sleep(2 * observationDuration)
+			expected := s.waitForMembers(members...).Epoch
+			s.waitForReceipts(s.sendWrite(s.newAppend("next")))
+			s.sendRead(first).expectData("first")
+			s.sleep(observationDuration)
+			expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, expected)
+		}
+		expectService(s.machines...)
+		member.kill()
+		expectService(s.listOthers(member)...)
+		member.start()
+		expectService(s.machines...)
+	})
+}
+
 func TestFailedLinkBetweenHeadAndTailIsReportedAndDelaysNoEndOfRepair(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -93,6 +93,8 @@ type confirmation struct {
 	projection *cluster.Projection
 	progress   platform.Signal
 	calls      []*transport.Call
+	// timeout is confirmationTimeout plus the longest round trip to a peer that was asked and is not silent.
+	timeout time.Duration
 	// The counts of peers that gave each answer, and of those that failed.
 	answerCounts [protocol.ConfirmServing + 1]int
 	failureCount int
@@ -101,7 +103,7 @@ type confirmation struct {
 }
 
 func (t *Tracker) confirmEpoch(projection *cluster.Projection) bool {
-	c := &confirmation{Config: &t.Config, projection: projection, progress: t.Runtime.NewSignal()}
+	c := &confirmation{Config: &t.Config, projection: projection, progress: t.Runtime.NewSignal(), timeout: confirmationTimeout}
 	defer c.abandonCalls()
 	c.askPeers(true)
 	start, hasAskedRegistry := t.Runtime.Now(), false
@@ -121,10 +123,10 @@ func (t *Tracker) confirmEpoch(projection *cluster.Projection) bool {
 			}
 			t.confirmer.usedRegistry = true
 			return true
-		case elapsed >= confirmationTimeout || isRegistryCurrent != nil && len(c.calls) == 0:
+		case elapsed >= c.timeout || isRegistryCurrent != nil && len(c.calls) == 0:
 			return false
 		case hasAskedRegistry:
-			c.progress.Wait(context.Background(), confirmationTimeout-elapsed)
+			c.progress.Wait(context.Background(), c.timeout-elapsed)
 		case t.confirmer.usedRegistry || elapsed >= registryDelay || len(c.calls) == 0 || c.failureCount > 0:
 			hasAskedRegistry = true
 			t.Runtime.Go(c.askRegistry)
@@ -143,6 +145,9 @@ func (c *confirmation) askPeers(isMember bool) {
 	for _, peer := range c.Topology.Snapshot().Peers {
 		if isMember == (c.projection.FindMember(peer.Name) >= 0) {
 			c.calls = append(c.calls, peer.Control.Start(protocol.TypeConfirm, protocol.AppendEpoch(nil, c.projection.ID()), nil, c.progress))
+			if !peer.IsSilent() {
+				c.timeout = max(c.timeout, confirmationTimeout+peer.Control.RoundTrip())
+			}
 		}
 	}
 }

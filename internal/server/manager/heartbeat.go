@@ -24,6 +24,8 @@ const (
 	// minimumHeartbeatInterval bounds the heartbeats that events trigger.
 	minimumHeartbeatInterval = 5 * time.Millisecond
 	probeInterval            = 500 * time.Millisecond
+	// reconnectTimeout covers the TCP and TLS handshakes at membership.MaximumRoundTrip.
+	reconnectTimeout = 4 * time.Second
 	// A finished write describes the disk for latencyLifetime, and a write error keeps
 	// the server out of new epochs for failureLifetime.
 	latencyLifetime = 2 * time.Second
@@ -160,18 +162,28 @@ func (m *Manager) runHeartbeats(peer *topology.Peer, signal platform.Signal) {
 	delete(m.heartbeatSignals, peer)
 }
 
-func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
-	m.mutex.Lock()
-	request := m.buildHeartbeat(m.Epochs.View())
+// sendHeartbeat decodes the reply of peer into response. roundTrip excludes the handshakes with a silent peer.
+func (m *Manager) sendHeartbeat(peer *topology.Peer, response *protocol.Heartbeat) (roundTrip time.Duration, err error) {
 	timeout := membership.AnswerTimeout
 	if peer.IsSilent() {
-		timeout = m.monitor.ComputeFirstHeartbeatTimeout(peer.Name)
+		if err := peer.Control.Connect(reconnectTimeout); err != nil {
+			return 0, err
+		}
+		// The last heartbeat may have failed because the round trip has grown.
+		timeout *= 2
 	}
+	m.mutex.Lock()
+	request := m.buildHeartbeat(m.Epochs.View())
 	m.mutex.Unlock()
 
-	response, start := &protocol.Heartbeat{}, m.Runtime.Now()
-	err := peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, timeout)
-	roundTrip := m.Runtime.Now().Sub(start)
+	start := m.Runtime.Now()
+	err = peer.Control.CallJSON(context.Background(), protocol.TypeHeartbeat, request, response, timeout)
+	return min(m.Runtime.Now().Sub(start).Abs(), membership.MaximumRoundTrip), err
+}
+
+func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateVerifier) (*protocol.Heartbeat, error) {
+	response := &protocol.Heartbeat{}
+	roundTrip, err := m.sendHeartbeat(peer, response)
 	if err == nil && response.Name != peer.Name {
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
@@ -203,6 +215,7 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 		return nil, err
 	}
 	peer.RecordHeartbeat(response)
+	peer.SetRoundTrip(roundTrip)
 	m.monitor.RecordReply(*response)
 	m.monitor.RecordRoundTrip(peer.Name, roundTrip)
 	return response, nil

@@ -16,8 +16,8 @@ const (
 	minimumLinkTestTimeout = 3 * time.Second
 	// linkTestRoundTripCount covers the TCP and TLS handshakes, and slow start in both directions.
 	linkTestRoundTripCount = 6
-	// firstHeartbeatRoundTripCount covers the handshakes and the call, with one to spare.
-	firstHeartbeatRoundTripCount = 4
+	// MaximumRoundTrip is the longest round trip that timeouts allow for.
+	MaximumRoundTrip = 1500 * time.Millisecond
 	// linkTestInterval separates the tests of one link. A commit stall of that length starts them.
 	linkTestInterval = time.Second
 	// A member that has accepted no connection for acceptTestDelay is tested, since it may be unable to.
@@ -47,17 +47,11 @@ type passedTest struct {
 	duration time.Duration
 }
 
-// RecordRoundTrip records the duration of a heartbeat that the peer called name answered.
+// RecordRoundTrip records the duration of a heartbeat that the peer called name answered, up to MaximumRoundTrip.
 func (m *Monitor) RecordRoundTrip(name string, duration time.Duration) {
 	o := m.findObservation(name)
-	o.roundTrip = min(duration, AnswerTimeout)
+	o.roundTrip = duration
 	o.minimumRoundTrip = min(cmp.Or(o.minimumRoundTrip, duration), duration)
-}
-
-// ComputeFirstHeartbeatTimeout returns the timeout of a heartbeat to the silent peer called name, which may
-// need the TCP and TLS handshakes. A peer that has never answered may have the longest round trip.
-func (m *Monitor) ComputeFirstHeartbeatTimeout(name string) time.Duration {
-	return max(2*AnswerTimeout, firstHeartbeatRoundTripCount*cmp.Or(m.findObservation(name).roundTrip, AnswerTimeout))
 }
 
 // ComputeLinkTestTimeout returns the bound of one test of the link to the peer called name.

@@ -63,6 +63,13 @@ func (p *Peer) RecordHeartbeat(heartbeat *protocol.Heartbeat) {
 	}
 }
 
+// SetRoundTrip extends the timeouts of later calls to the peer by roundTrip.
+func (p *Peer) SetRoundTrip(roundTrip time.Duration) {
+	for _, client := range []*transport.Client{p.Control, p.Reads, p.Bulk} {
+		client.SetRoundTrip(roundTrip)
+	}
+}
+
 var emptyHeartbeat protocol.Heartbeat
 
 // LastHeartbeat returns the peer's last answer, or an empty one.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
@@ -20,6 +21,9 @@ import (
 // dialTimeout is short because the kernel's SYN retransmission backs off beyond
 // the recovery budget. See platform.DialWithRetries for a link that needs longer.
 const dialTimeout = 2 * time.Second
+
+// handshakeRoundTripCount covers TCP and TLS.
+const handshakeRoundTripCount = 2
 
 // ErrTimeout reports that no response arrived in time. The request may still take effect.
 var ErrTimeout = errors.New("no response before the timeout")
@@ -36,6 +40,8 @@ type Client struct {
 	network platform.Network
 	address string
 	token   string
+	// roundTrip is the time.Duration of the last SetRoundTrip.
+	roundTrip atomic.Int64
 
 	mutex      sync.Mutex
 	session    *session
@@ -47,6 +53,8 @@ type session struct {
 	conn   *Conn   // nil while dialing
 	unsent []Frame // queued while dialing
 	calls  map[uint64]*Call
+	// connectCall, unless nil, has no request and ends with the dial.
+	connectCall *Call
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
 	nextNotice                 time.Time
@@ -144,6 +152,17 @@ func (c *Client) Start(requestType protocol.Type, prefix []byte, payload *buffer
 func (c *Client) StartTagged(tag admission.Tag, requestType protocol.Type, prefix []byte, payload *buffer.Buffer, done platform.Signal) *Call {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	call := c.registerCall(tag, requestType, done)
+	if c.session.conn != nil {
+		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
+	} else {
+		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
+	}
+	return call
+}
+
+// registerCall starts a session if there is none, and adds a call to it. The caller holds mutex.
+func (c *Client) registerCall(tag admission.Tag, requestType protocol.Type, done platform.Signal) *Call {
 	if c.session == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		s := &session{calls: map[uint64]*Call{}, lastResponse: c.runtime.Now(), cancelDial: cancel}
@@ -152,13 +171,34 @@ func (c *Client) StartTagged(tag admission.Tag, requestType protocol.Type, prefi
 	}
 	call := &Call{client: c, session: c.session, id: c.assignCallID(tag), done: done, requestType: requestType}
 	c.session.calls[call.id] = call
-	if c.session.conn != nil {
-		c.session.conn.Send(Frame{Type: requestType, CallID: call.id, Prefix: prefix, Payload: payload, IsImmediate: len(c.session.calls) == 1})
-	} else {
-		c.session.unsent = append(c.session.unsent, Frame{Type: requestType, CallID: call.id, Prefix: slices.Clone(prefix), Payload: payload})
-	}
 	return call
 }
+
+// Connect returns once the connection is open, so that the timeout of the next call excludes the handshakes.
+// It ends a dial that takes longer than timeout. At most one task calls it at a time.
+func (c *Client) Connect(timeout time.Duration) error {
+	c.mutex.Lock()
+	if c.session != nil && c.session.conn != nil {
+		c.mutex.Unlock()
+		return nil
+	}
+	call := c.registerCall(0, protocol.TypeHello, c.runtime.NewSignal())
+	call.session.connectCall = call
+	c.mutex.Unlock()
+
+	call.done.Wait(context.Background(), timeout)
+	_, err := call.Finish()
+	if err != nil {
+		c.endSession(call.session, ErrTimeout)
+	}
+	return err
+}
+
+// SetRoundTrip adds roundTrip to the timeouts of later calls of Call.Wait and DisconnectIfSilent.
+func (c *Client) SetRoundTrip(roundTrip time.Duration) { c.roundTrip.Store(int64(roundTrip)) }
+
+// RoundTrip returns the value of the last SetRoundTrip, or zero.
+func (c *Client) RoundTrip() time.Duration { return time.Duration(c.roundTrip.Load()) }
 
 // assignCallID skips 0, which is not the ID of a call. The caller holds mutex.
 func (c *Client) assignCallID(tag admission.Tag) uint64 {
@@ -240,6 +280,7 @@ func (call *Call) Finish() (*buffer.Buffer, error) {
 // Wait waits on the signal that was passed to Start, which no other call may share, until the call
 // is done or timeout has passed without Activity.LastProgress advancing.
 func (call *Call) Wait(ctx context.Context, timeout time.Duration) (isDone bool) {
+	timeout = max(timeout, timeout+call.estimateLinkDelay()) // The sum overflows for platform.NoTimeout.
 	isDone = call.done.Wait(ctx, timeout)
 	for !isDone && ctx.Err() == nil {
 		idleTime := call.client.runtime.Now().Sub(call.MeasureActivity().LastProgress).Abs()
@@ -249,6 +290,20 @@ func (call *Call) Wait(ctx context.Context, timeout time.Duration) (isDone bool)
 		isDone = call.done.Wait(ctx, timeout-idleTime)
 	}
 	return isDone
+}
+
+// estimateLinkDelay returns the round trip of call, and those of the handshakes if its connection is not open yet.
+func (call *Call) estimateLinkDelay() time.Duration {
+	roundTrip := call.client.RoundTrip()
+	if roundTrip == 0 {
+		return 0
+	}
+	call.client.mutex.Lock()
+	defer call.client.mutex.Unlock()
+	if call.session.conn == nil {
+		return (1 + handshakeRoundTripCount) * roundTrip
+	}
+	return roundTrip
 }
 
 // Call is Start, Wait and Finish. After a timeout it drops the connection if that has been silent for as long.
@@ -288,7 +343,7 @@ func (c *Client) CallJSON(ctx context.Context, requestType protocol.Type, reques
 func (c *Client) DisconnectIfSilent(duration time.Duration) {
 	c.mutex.Lock()
 	s := c.session
-	isSilent := s != nil && c.runtime.Now().Sub(s.measureActivity().LastSign) >= duration
+	isSilent := s != nil && c.runtime.Now().Sub(s.measureActivity().LastSign) >= duration+c.RoundTrip()
 	c.mutex.Unlock()
 	if isSilent {
 		c.endSession(s, ErrTimeout)
@@ -400,6 +455,9 @@ func (c *Client) attachConn(s *session, conn *Conn, hasTLS bool) bool {
 	s.conn = conn
 	s.connectTime = c.runtime.Now()
 	s.unsent = nil
+	if s.connectCall != nil {
+		s.connectCall.complete(nil, nil)
+	}
 	return true
 }
 
