@@ -96,18 +96,6 @@ func TestP5AnyMemberThatDelaysAReceiptBehindTwoBatchesIsRemoved(t *testing.T) {
 	})
 }
 
-func TestP5EquallySlowLinksThatDelayAReceiptRemoveNoMember(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		payload := strings.Repeat("L", mediumBlobBytes*2/3)
-		s.limitLinksAtNextBatch(s.machines...)
-		first, second := s.sendWrite(s.newAppend(payload)), s.sendWrite(s.newAppend(payload))
-		s.sleep(11 * time.Second)
-		s.waitForReceipts(first.expectPending(), second.expectPending())
-		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
-	})
-}
-
 func TestP5MiddleMemberWithSlowEgressIsRemoved(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

@@ -49,3 +49,13 @@ func TestTailIsNotBlamedForAStallThatTheFirstLinkCaused(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedReceiptRemovesNoMemberIfLinkTestsAreEqual(t *testing.T) {
+	for _, name := range serverNames {
+		f := newFixture(t, name, serverNames...)
+		f.adjust = func(heartbeat *protocol.Heartbeat) {
+			heartbeat.CommitStall, heartbeat.ReceiptStall, heartbeat.IsReceiving = removalTimeout, 2*commitTimeout, heartbeat.Name != "a"
+		}
+		f.expectNoPlan(time.Minute)
+	}
+}
