@@ -33,6 +33,8 @@ const (
 	// per interval, so that a limit that was measured during a short outage does not last.
 	saturatedFraction = 0.9
 	rateAcceleration  = 0.0002
+	// A reader that uses fastReaderFraction of its own limit could use more.
+	fastReaderFraction = 0.8
 )
 
 // PacedSocket is the socket of an accepted connection. See platform.Socket.
@@ -50,8 +52,11 @@ type socketHistory struct {
 	lastInterval uint64
 	// stallDuration is how long the backlog has not advanced.
 	stallDuration time.Duration
-	isPaced       bool
+	// rate is from the last interval, and limit is 0 without pacing. Both are in bytes per second.
+	rate, limit float64
 }
+
+func (h *socketHistory) isFast() bool { return h.limit > 0 && h.rate >= fastReaderFraction*h.limit }
 
 // CongestionController limits the rate of large responses to clients while responses to heartbeats
 // stall. It is safe for concurrent use, except that one task calls update.
@@ -141,20 +146,44 @@ func (c *CongestionController) update(elapsed time.Duration) {
 	var rate float64
 	for _, history := range clients {
 		sentBytes := c.sampleSocket(history)
-		rate += float64(sentBytes) / elapsed.Seconds()
+		history.rate = float64(sentBytes) / elapsed.Seconds()
+		rate += history.rate
 		if history.last.BacklogBytes >= minReaderBacklogBytes && (sentBytes > 0 || history.last.IsWindowOpen) {
 			readerCount++
 		}
 	}
 	c.adjustLimit(rate, readerCount, shouldDecrease)
+	c.divideLimit(clients, rate, readerCount)
+}
+
+// divideLimit gives each reader an equal share of the limit. While a closed receive window shows that
+// some client reads more slowly, a reader keeps a higher rate, and the fast ones divide the unused rest.
+func (c *CongestionController) divideLimit(clients []*socketHistory, totalRate float64, readerCount int) {
+	fastCount, hasSlowReader := 0, false
 	for _, history := range clients {
-		isPaced := c.limit > 0 && (history.isPaced || history.last.BacklogBytes >= minReaderBacklogBytes)
-		if isPaced {
-			history.socket.LimitSendRate(max(int(c.limit)/readerCount, 1))
-		} else if history.isPaced {
-			history.socket.LimitSendRate(0)
+		hasSlowReader = hasSlowReader || history.last.BacklogBytes >= minReaderBacklogBytes && !history.last.IsWindowOpen
+		if history.isFast() {
+			fastCount++
 		}
-		history.isPaced = isPaced
+	}
+	for _, history := range clients {
+		var share float64
+		if c.limit > 0 && (history.limit > 0 || history.last.BacklogBytes >= minReaderBacklogBytes) {
+			share = max(c.limit/float64(readerCount), 1)
+			switch {
+			case !hasSlowReader:
+			case totalRate > c.limit:
+				share = max(share, history.rate*c.limit/totalRate)
+			case history.isFast():
+				share = max(share, history.rate+(c.limit-totalRate)/float64(fastCount))
+			default:
+				share = max(share, history.rate)
+			}
+		}
+		if share > 0 || history.limit > 0 {
+			history.socket.LimitSendRate(int(share))
+		}
+		history.limit = share
 	}
 }
 

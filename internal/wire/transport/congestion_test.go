@@ -15,6 +15,8 @@ const testLinkBytesPerSecond = 12e6
 type fakeSocket struct {
 	state          platform.SendState
 	bytesPerSecond int
+	// readBytesPerSecond, unless 0, is the rate at which the client reads.
+	readBytesPerSecond float64
 }
 
 func (s *fakeSocket) MeasureSendState() platform.SendState { return s.state }
@@ -46,6 +48,10 @@ func (l *fakeLink) advanceTime(duration time.Duration) {
 			rate := l.bytesPerSecond / float64(len(l.readers))
 			if reader.bytesPerSecond > 0 {
 				rate = min(rate, float64(reader.bytesPerSecond))
+			}
+			if reader.readBytesPerSecond > 0 {
+				reader.state.IsWindowOpen = rate < reader.readBytesPerSecond
+				rate = min(rate, reader.readBytesPerSecond)
 			}
 			reader.state.AcknowledgedBytes += uint64(rate * congestionInterval.Seconds())
 		}
@@ -105,6 +111,22 @@ func TestStalledHeartbeatPacesNoReaderWithoutCongestion(t *testing.T) {
 			link.stallHeartbeat(time.Second)
 			link.expectLimit(t, 0, 0)
 		})
+	}
+}
+
+func TestFastReadersGetWhatSlowReadersLeaveOfTheLimit(t *testing.T) {
+	const fastCount, slowCount, slowBytesPerSecond = 2, 40, 50e3
+	link := newFakeLink(fastCount + slowCount)
+	link.stallHeartbeat(time.Second)
+	for _, reader := range link.readers[fastCount:] {
+		reader.readBytesPerSecond = slowBytesPerSecond
+	}
+	// fakeLink gives each reader an equal part of this rate.
+	link.bytesPerSecond *= slowCount
+	link.advanceTime(10 * time.Second)
+	expected := (link.controller.limit - slowCount*slowBytesPerSecond) / fastCount
+	if actual := float64(link.readers[0].bytesPerSecond); actual < 0.95*expected || actual > 1.01*expected {
+		t.Errorf("limit of a fast reader = %.0f, expected 95 to 101%% of %.0f", actual, expected)
 	}
 }
 
