@@ -7,4 +7,6 @@
 - **Test:** `TestP5MemberWithASlowLinkIsRemoved/middle` in test/rules, which had expected the head's removal. The tester's append took 11 s in 3 of 3 runs.
 - **Cost:** None measured. If the tests show no difference, the head is removed as before, on the tail's proposal.
 - **Failed attempts:** None.
-- **Remainder:** If only the middle server's egress is slow, the healthy tail is removed: `observeTransfer` always blames the tail for a slow transfer to it. No script shows this.
+- **Second fix:** A slow transfer to the tail was always blamed on the tail, also if the middle server's egress was slow, or if the batch had spent most of its 10 s on the first link.
+  Link tests now decide for every link, as in [audit-5](audit-5.md). A link stays the suspect until no commit has waited for it for 5 s.
+- **Its tests:** `TestP5MiddleMemberWithSlowEgressIsRemoved` and `TestTailIsNotBlamedForAStallThatTheFirstLinkCaused`. With real processes and 5 Mbit/s of egress, one run removed the tail before the fix, and one the middle server after it.

@@ -6,5 +6,7 @@
 - **Fix:** The limit is at least 1 MB/s in total. Pacing ends at 4 times the highest rate before the last stall, so a rate under 250 kB/s starts none.
 - **Test:** `TestPacingEnds` in internal/wire/transport. In the tester's script, the readers had half of their rate after 6 s in 9 of 10 losses and after 18 s in one, and no download failed. The script of keys-3 passed its one run.
 - **Cost:** Pacing no longer protects the heartbeats on a link under 8 Mbit/s.
-- **Failed attempts:** None.
-- **Remainder:** While pacing lasts, a fast reader gets no more than a slow one. Each has an equal share of the limit. No script shows this.
+- **Second fix:** Equal shares held a fast reader to the rate of the slow ones. While some receive window is closed, the readers that use their share now divide the unused part of the limit.
+- **Its test:** `TestFastReadersGetWhatSlowReadersLeaveOfTheLimit`. With real processes, a reader of 10 MB/s beside 40 of 0.2 MB/s got 0.24 to 0.36 MB/s after each of five losses, and now 2.0 to 11.5 MB/s.
+  The total is still limited, and the fast readers give up the difference.
+- **Failed attempts:** Counting a reader as slow for 2 s after its window was closed. Large receive buffers kept a third of the slow readers' windows open for longer.

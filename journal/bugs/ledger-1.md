@@ -9,4 +9,4 @@
 - **Test:** The four tests in `test/rules/slow_link_test.go`. The script's append took 3.1 s after the restart, and 10.0 s with the slow head.
 - **Cost:** Two optional heartbeat fields. An epoch change discards large uncommitted batches, which their clients send again. If all links are slow, a large append first removes one member in vain, and the chain has two copies until it ends.
 - **Rejected not built:** Only extending the timeouts. One slow server could then hold up two fast ones without bound.
-- **Remainder:** A log commits in order. With 3 Mbit/s on every server, an append of 8 MiB succeeded after 43 s, and a small one waited 29 s behind it. The script now shows that. Only a limit on the size of a blob by link speed, or a blob in several batches, would avoid it.
+- **Remainder:** A log commits in order. With 3 Mbit/s on every server, an append of 8 MiB succeeded after 43 s, and a small one waited 29 s behind it. The script now shows that. With 8 Mbit/s and two such writers, one waited 18.5 s. Only a limit on the size of a blob by link speed, or a blob in several batches, would avoid it.

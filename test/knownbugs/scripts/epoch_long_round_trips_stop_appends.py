@@ -1,4 +1,4 @@
-"""If every link between a chain's servers has a round trip of 1.2 s, the chain takes no appends.
+"""If every link between a chain's servers has a round trip of 2.4 s, the chain takes no appends.
 
 A TUN device in the script's own network namespace delays the packets. With --control the round trip is 0.2 s.
 Exits with 1 while the bug exists, 0 once it is fixed, and 2 if the setup failed.
@@ -13,7 +13,7 @@ import time
 
 from ledger_network import NetworkCluster, run_script, run_shell
 
-ROUND_TRIP_SECONDS = 0.2 if "--control" in sys.argv else 1.2
+ROUND_TRIP_SECONDS = 0.2 if "--control" in sys.argv else 2.4
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
 DELAY_MARK = 1
 
