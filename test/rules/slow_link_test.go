@@ -25,12 +25,11 @@ func (s *script) startSlowAppend(machines ...*machine) (large write, pending *ca
 }
 
 // startTwoSlowAppends is startSlowAppend for two medium blobs.
-func (s *script) startTwoSlowAppends(machines ...*machine) (calls []*call) {
+func (s *script) startTwoSlowAppends(machines ...*machine) {
 	s.limitLinksAtNextBatch(machines...)
 	for range 2 {
-		calls = append(calls, s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes))))
+		s.sendWrite(s.newAppend(strings.Repeat("L", mediumBlobBytes)))
 	}
-	return calls
 }
 
 func (s *script) limitLinksAtNextBatch(machines ...*machine) {
