@@ -75,6 +75,8 @@ func (f *failover) run() error {
 				return nil
 			case c.isDone && c.err.Code != ErrNoSpace:
 				return c.err
+			case c.isDone:
+				wakeTime = earlierTime(wakeTime, c.expireRefusal(now))
 			}
 		}
 		o.extendDeadline(baseDeadline, progressTime)
@@ -93,6 +95,16 @@ func (f *failover) run() error {
 		wakeTime = earlierTime(wakeTime, f.balanceBacklog(now))
 		f.candidates[f.active].wait(wakeTime)
 	}
+}
+
+// expireRefusal lets a chain that was full take another attempt, once new appends may return to it too: every
+// other chain may be down. It returns the time by which it must be called again.
+func (c *candidate) expireRefusal(now time.Time) (wakeTime time.Time) {
+	if expiryTime := c.retryTime.Add(avoidanceRules[causeFull].duration); now.Before(expiryTime) {
+		return expiryTime
+	}
+	c.isDone = false
+	return now.Add(maxWait)
 }
 
 // isRefused reports whether the active chain's answer or failure means that the append

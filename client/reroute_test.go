@@ -76,6 +76,32 @@ func TestAppendFailsOverToAChainThatItsMapLacked(t *testing.T) {
 	}
 }
 
+func TestAppendReturnsToAChainThatIsNoLongerFull(t *testing.T) {
+	for name, injectFault := range chainFaults {
+		t.Run(name, func(t *testing.T) {
+			for fullID := range 2 {
+				runMock(t, 2, func(m *mockCluster, c *Client) {
+					m.appendText(c, "camera", "frame")
+					injectFault(m, 1-fullID)
+					recoveryTime := m.scheduler.Now() + 4*time.Second
+					m.chains[fullID].intercept = interceptWrites(func() error {
+						if m.scheduler.Now() < recoveryTime {
+							return protocol.Errorf(ErrNoSpace, "the disks are full")
+						}
+						return nil
+					})
+					if actual, _ := m.appendText(c, "camera", "frame"); actual != fullID {
+						t.Errorf("chain = %d, expected %d", actual, fullID)
+					}
+					if delay := m.scheduler.Now() - recoveryTime; delay > 10*time.Second {
+						t.Errorf("the append succeeded %v after chain %d had space, expected at most 10 s", delay, fullID)
+					}
+				})
+			}
+		})
+	}
+}
+
 func TestPinnedAppendIgnoresAnAddedChain(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		m.appendText(c, "camera", "frame")

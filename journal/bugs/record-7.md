@@ -4,6 +4,7 @@ Open. `rebuild-registry` ends the halt, and loses no receipt.
 
 - **Found by:** a model acting as a tester, on 785233b.
 - **Cause:** The lagging server commits a one-member epoch under a number that the others have used. It cannot distinguish that from being the last survivor.
+  The fork can also replace a published freeze (R19). The map shows that case, so a proposer could wait instead; that is not built.
 - **Failed attempt:** A restarted process was forbidden to form a one-member epoch. The script then passed. But after a restart of a whole chain, the last
   intact server served no read until a second one ran, and `TestR16ReceiptOfALostEpochIsUnavailableOnALaggingServer` failed. That breaks R13 after an
   ordinary fault, for the sake of one that the manual forbids, so it was undone.
