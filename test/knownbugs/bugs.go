@@ -58,6 +58,7 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
+	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", isDeterministic: true, needs: "overlay"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K5", script: "instrument_closed_fragment_gets_name", isDeterministic: true},
 	{id: "instrument-15", script: "instrument_dead_producer_truncates_object", isDeterministic: true},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -91,6 +92,30 @@ func TestFileWithWriterInLowerLayerCountsAsOpen(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if _, err := tree.ComputeSHA256(t.Context(), tree.Stat("source")); !errors.Is(err, ErrSourceOpen) {
 		t.Errorf("error = %v, expected ErrSourceOpen", err)
+	}
+}
+
+func TestFileOnRootOverlayIsClosedIfEveryProcessIsVisible(t *testing.T) {
+	for processFile, expected := range map[string]WriterState{
+		"1/maps":            WritersUnknown,
+		"2/maps":            WritersHidden,
+		"1/maps/unreadable": WritersHidden,
+	} {
+		root := mountOverlay(t, filepath.Dir(createSource(t, 1)))
+		processPath, ownPath := filepath.Join(root, "proc", processFile), filepath.Join(root, "proc/self")
+		testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(processPath), 0o777), os.WriteFile(processPath, nil, 0o666),
+			os.Mkdir(ownPath, 0o777), unix.Mount("/proc/self", ownPath, "", unix.MS_BIND, "")))
+		file := openFile(t, filepath.Join(root, "source"), os.O_RDONLY)
+		t.Run(processFile, func(t *testing.T) {
+			runtime.LockOSThread() // Only this thread gets another root, and it ends with the subtest.
+			testutil.RequireNoError(t, unix.Unshare(unix.CLONE_FS))
+			testutil.RequireNoError(t, unix.Chroot(root))
+			writableMappings.expiryTime = time.Time{}
+			defer func() { writableMappings.expiryTime = time.Time{} }()
+			if state := probeWriters(file); state != expected {
+				t.Errorf("state = %v, expected %v", state, expected)
+			}
+		})
 	}
 }
 

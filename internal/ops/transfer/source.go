@@ -43,7 +43,7 @@ const (
 	WritersAbsent
 	// WritersPresent is proven.
 	WritersPresent
-	// WritersHidden holds on macOS, overlayfs and network filesystems, for a read-write descriptor, and for a user who does not own the file.
+	// WritersHidden holds on macOS, most overlays and network filesystems, for a read-write descriptor, and for a user who does not own the file.
 	WritersHidden
 )
 

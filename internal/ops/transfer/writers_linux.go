@@ -75,6 +75,14 @@ func hasLocalWriters(file *os.File) bool {
 	return hasLocalClock(file)
 }
 
+// isOnRootMount is false before Linux 5.8, which added STATX_MNT_ID.
+func isOnRootMount(file *os.File) bool {
+	var fileStatus, rootStatus unix.Statx_t
+	return unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &fileStatus) == nil &&
+		unix.Statx(unix.AT_FDCWD, "/", 0, unix.STATX_MNT_ID, &rootStatus) == nil &&
+		fileStatus.Mask&unix.STATX_MNT_ID != 0 && fileStatus.Mnt_id == rootStatus.Mnt_id
+}
+
 // takeReadLease makes a writer's open send SIGCONT, so that a stopped process continues and releases the lease.
 func takeReadLease(descriptor uintptr) error {
 	_, _ = unix.FcntlInt(descriptor, unix.F_SETSIG, int(unix.SIGCONT)) // The Go runtime ignores the default, SIGIO.
@@ -104,11 +112,12 @@ func probeWriters(file *os.File) WriterState {
 		return WritersUnknown
 	case errors.Is(err, unix.EAGAIN):
 		return WritersPresent
-	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC && isMappedForWriting(file):
-		// A mapping holds the file of the layer below, which the lease does not cover.
-		return WritersPresent
 	case filesystemType == unix.OVERLAYFS_SUPER_MAGIC:
-		// Nothing shows the mappings of other accounts and PID namespaces, or a writer that opened the file in its layer.
+		// The lease covers neither a mapping nor a writer that opened the file in its layer.
+		// Only the layers of a root filesystem, as in a container, are private to the overlay.
+		if state := probeMappings(file); state == WritersPresent || err == nil && isOnRootMount(file) {
+			return state
+		}
 		return WritersHidden
 	case err != nil || !hasLocalWriters(file):
 		// EACCES: the file has another owner. EINVAL: leases are unsupported or disabled.
