@@ -114,7 +114,15 @@ func (OS) Lock(directory string) (io.Closer, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a child process shares the descriptor between its fork and its exec.
+func (l directoryLock) Close() error {
+	err := osFile{File: l.file}.call("unlock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) })
+	return errors.Join(err, l.file.Close())
 }
 
 // CreateAndLock creates a private directory on the operating system's filesystem if
