@@ -55,6 +55,8 @@ func TestSync(t *testing.T) {
 		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
 		"stored reservation":             testStoredReservation,
 		"dry run reports refusals":       testDryRunReportsRefusals,
+		"stored marker without a time":   testStoredMarkerWithoutTime,
+		"other literal marker":           testOtherLiteralMarker,
 		"unusable state directory":       testUnusableState,
 	})
 }
@@ -573,4 +575,26 @@ func testDryRunReportsRefusals(s *shell) {
 		}
 	}
 	s.newCommand("sync", "run", "dry-run", "--dry-run").requireExit("")
+}
+
+func testStoredMarkerWithoutTime(s *shell) {
+	_, err := s.connect().PutObject(s.Context(), "without-time/done", strings.NewReader(""))
+	testutil.RequireNoError(s, err)
+	s.writeFiles(map[string]string{"first/done": "", "second/done": "", "second/b": "2"})
+	s.run("sync", "first", "without-time", "--marker", "done", "--settle", "0s")
+	s.newCommand("sync", "second", "without-time", "--marker", "done", "--settle", "0s").requireExit("written", "another NAME")
+	checkEqual(s, "names", s.listNames("-r", "without-time"), "without-time/done")
+}
+
+func testOtherLiteralMarker(s *shell) {
+	s.writeFiles(map[string]string{"first/done-1": "", "second/done-2": "", "third/done-1": "", "third/done-3": ""})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done-1"), time.Time{}, time.Unix(1e9, 0)))
+	s.run("sync", "first", "literal", "--marker", "done-1", "--settle", "0s")
+	for directory, marker := range map[string]string{"second": "done-2", "third": "done-3"} {
+		s.newCommand("sync", directory, "literal", "--marker", marker, "--settle", "0s").requireExit("written", "another NAME")
+	}
+	// The same run may have a later marker.
+	s.writeFiles(map[string]string{"first/analyzed": ""})
+	s.run("sync", "first", "literal", "--marker", "analyzed", "--settle", "0s")
+	checkEqual(s, "names", s.listNames("-r", "literal"), "literal/analyzed|literal/done-1")
 }

@@ -57,7 +57,7 @@ const (
 	wildcardCharacters = `*?[\`
 	// reservationPath is a prefix below the name of a run. Its blobs identify the run's marker.
 	reservationPath = ".sync-marker"
-	// reservationKey is the idempotency key of the path of a marker that a wildcard matches.
+	// reservationKey is the idempotency key of the marker's path.
 	reservationKey = "marker"
 	// timeKeyFormat, with the SHA-256 of a marker's path, is the idempotency key of its
 	// modification time, in decimal Unix nanoseconds. Another encoding needs another key.
@@ -237,14 +237,17 @@ func (g *markerGate) listMarkers() []string {
 // cannot list. It fails if the tree has neither the bound marker nor a stored one. newMarkers is from checkMarkers.
 func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool) error {
 	prefix := g.formatName(reservationPath)
-	if protocol.ValidateName(prefix) != nil {
+	isLiteral := !strings.ContainsAny(g.pattern, wildcardCharacters)
+	if isLiteral && !newMarkers[g.pattern] || protocol.ValidateName(prefix) != nil {
 		return nil
 	}
-	for _, match := range g.listMarkers() {
-		var err error
-		if strings.ContainsAny(g.pattern, wildcardCharacters) {
-			_, err = g.Copier.Client.Append(ctx, prefix, []byte(match), client.WithIdempotencyKey(reservationKey))
-		}
+	reservePath := func(markerPath string) error {
+		_, err := g.Copier.Client.Append(ctx, prefix, []byte(markerPath), client.WithIdempotencyKey(reservationKey))
+		return err
+	}
+	matches := g.listMarkers()
+	for _, match := range matches {
+		err := reservePath(match)
 		if err == nil && newMarkers[match] {
 			return g.reserveMarkerTime(ctx, g.tree.Stat(match))
 		}
@@ -256,8 +259,19 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 			return err
 		}
 	}
-	if !g.hasMarker() {
+	if len(matches) == 0 || !g.hasMarker() {
 		return errMarkerVanished
+	}
+	if isLiteral {
+		// An earlier command may have had another file of this run as its marker.
+		for entry := range g.walk(".", nil, nil) {
+			switch err := reservePath(entry.Path); {
+			case err == nil && entry.Err == nil:
+				return g.reserveMarkerTime(ctx, entry)
+			case err != nil && !errors.Is(err, client.ErrInvalidArgument):
+				return err
+			}
+		}
 	}
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
 }
@@ -498,8 +512,9 @@ func (s *syncer) checkMarkers(ctx context.Context) (newMarkers map[string]bool, 
 	return newMarkers, s.checkSameRun(ctx, foreignName)
 }
 
+// hasOtherModificationTime is also true if only stored has none, as after an upload over HTTP.
 func hasOtherModificationTime(stored client.Object, marker transfer.Entry) bool {
-	return !stored.ModificationTime.IsZero() && stored.ModificationTime.UnixNano() != marker.Version.ModificationUnixNanos
+	return !stored.ModificationTime.Equal(marker.Version.ModificationTime())
 }
 
 // checkOwnMarkers fails if another run has stored one of markers since checkMarkers.

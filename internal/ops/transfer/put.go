@@ -111,7 +111,7 @@ func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name s
 	stored, err := c.Client.StatObject(ctx, name)
 	// An upload can restore a lost manifest.
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost) {
-		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(content.version.modificationTime()))...)
+		return c.PutStream(ctx, content, name, append(options, client.WithModificationTime(content.version.ModificationTime()))...)
 	}
 	if err != nil {
 		return Result{}, err

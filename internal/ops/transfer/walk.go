@@ -47,8 +47,8 @@ func convertToUnixNanos(t time.Time) int64 {
 	return unknownUnixNanos
 }
 
-// modificationTime is zero if it is unknown.
-func (v FileVersion) modificationTime() time.Time {
+// ModificationTime is zero if it is unknown.
+func (v FileVersion) ModificationTime() time.Time {
 	if v.ModificationUnixNanos == unknownUnixNanos {
 		return time.Time{}
 	}
