@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -126,7 +127,9 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 		plan.describePending = func(s Snapshot) string { return s.describePendingDiskLoss(server) }
 	default:
 		plan.watchedChains = []uint32{chain.ID}
-		plan.describePending = func(s Snapshot) string { return s.describePendingServers([]string{name}) }
+		plan.describePending = func(s Snapshot) string {
+			return cmp.Or(s.describePendingServers([]string{name}), s.describePendingDiskLoss(server))
+		}
 	}
 	status := s.Statuses[name]
 	if slices.Contains(server.LostDisks, diskName) {
@@ -166,15 +169,15 @@ func PlanDeclareDiskLost(s Snapshot, name, diskName string, acceptsDataLoss bool
 	return plan.finish(s.Map)
 }
 
-// describePendingDiskLoss returns "" once the status of spare omits each of its LostDisks.
-func (s Snapshot) describePendingDiskLoss(spare *cluster.Server) string {
-	status := s.Statuses[spare.Name]
+// describePendingDiskLoss returns "" once the status of server omits each of its LostDisks.
+func (s Snapshot) describePendingDiskLoss(server *cluster.Server) string {
+	status := s.Statuses[server.Name]
 	if status == nil {
-		return spare.Name + " does not answer"
+		return server.Name + " does not answer"
 	}
 	for _, disk := range status.Disks {
-		if slices.Contains(spare.LostDisks, disk.ID) {
-			return fmt.Sprintf("disk %s of %s is still %s", disk.ID, spare.Name, disk.State)
+		if slices.Contains(server.LostDisks, disk.ID) {
+			return fmt.Sprintf("disk %s of %s is still %s", disk.ID, server.Name, disk.State)
 		}
 	}
 	return ""
