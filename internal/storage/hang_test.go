@@ -66,6 +66,26 @@ func TestIdentitiesChangeBesideAHungDisk(t *testing.T) {
 	})
 }
 
+func TestLostDiskIsListedUntilTheIdentitiesAreWritten(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		lostID := m.Health().Disks[1].ID
+		var isPending atomic.Bool
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationWrite && strings.Contains(path, "identity") {
+				health := m.Health()
+				isPending.Store(len(health.Disks) == 2 && !health.HasAllDisks)
+			}
+			return nil
+		})
+		m.check(m.DeclareDisksLost([]string{lostID}))
+		if !isPending.Load() {
+			t.Error("the loss showed before the last write, expected 2 disks and HasAllDisks=false")
+		}
+		m.checkDiskStates(true, protocol.DiskHealthy)
+	})
+}
+
 func TestStoreStartsBesideADamagedFilesystem(t *testing.T) {
 	for _, cause := range []syscall.Errno{syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE} {
 		for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationOpen, memoryfilesystem.OperationLock} {

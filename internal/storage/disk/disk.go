@@ -38,6 +38,8 @@ type Disk struct {
 
 	// Set.mutex guards the fields below.
 	isLost bool
+	// isSavingLoss keeps a lost disk in Health until DeclareLost has written the identities.
+	isSavingLoss bool
 	// isNew is true from the start of a format until the identity is written.
 	isNew         bool
 	savedIdentity []byte
@@ -133,9 +135,11 @@ func (s *Set) Health() Health {
 	hasLogDisk := slices.ContainsFunc(s.disks, (*Disk).isUsableLogDisk)
 	health := Health{IsExhausted: s.isExhausted(), IsFull: hasLogDisk, HasAllDisks: s.hasAllDisks(), LacksLogDisk: !hasLogDisk}
 	for _, d := range s.disks {
+		// A listed disk that is not read must not count as one without bytes.
+		health.HasAllDisks = health.HasAllDisks && !d.isSavingLoss
 		state := protocol.DiskHealthy
 		switch {
-		case d.isLost:
+		case d.isLost && !d.isSavingLoss:
 			continue
 		case !d.isPresent() || d.isReopening:
 			state = protocol.DiskMissing

@@ -367,11 +367,19 @@ func (s *Set) saveIdentity(d *Disk) error {
 
 // DeclareLost stops using the disks with these IDs permanently. Unknown IDs are ignored.
 func (s *Set) DeclareLost(ids []string) error {
+	var declared []*Disk
+	defer s.withMutex(func() {
+		for _, d := range declared {
+			d.isSavingLoss = false
+		}
+	})
 	s.changeState(func() {
 		for _, id := range ids {
 			if d := s.findDisk(id); d != nil && !d.isLost {
 				s.logger.Warn("disk was declared lost", "disk", d.ID, "path", d.Path)
 				d.isLost = true
+				d.isSavingLoss = true
+				declared = append(declared, d)
 				s.notifyOwner(s.config.Owner.OnChange, d)
 				s.changed.Broadcast()
 			}
