@@ -11,13 +11,15 @@ from typing import Any
 import aiohttp, yarl
 from fsspec.asyn import sync_wrapper
 from fsspec.implementations.http import HTTPFileSystem, has_magic
+from fsspec.mapping import FSMap
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
 STALL_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=30, sock_read=300)
 
 
 class ChainstoreFileSystem(HTTPFileSystem):
-    def __init__(self, **options: Any) -> None:
+    def __init__(self, *, expand_patterns: bool = True, **options: Any) -> None:
+        self.expand_patterns = expand_patterns
         if "TOKEN_FILE" in os.environ:
             options["headers"] = {"Authorization": "Bearer " + pathlib.Path(os.environ["TOKEN_FILE"]).read_text().strip()}
         if "CA_FILE" in os.environ:
@@ -39,6 +41,16 @@ class ChainstoreFileSystem(HTTPFileSystem):
         options = {**self.kwargs, **options}
         options["headers"] = dict(options.get("headers", {}))  # The inherited method modifies it.
         await super()._pipe_file(name, value, mode, **options)
+
+    def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> FSMap:
+        # FSMap reads with cat, which would expand a key or root as a glob pattern.
+        filesystem = type(self)(*self.storage_args, **{**self.storage_options, "expand_patterns": False})
+        return FSMap(root, filesystem, *arguments, **options)
+
+    async def _expand_path(self, path: str | list[str], recursive: bool = False, *arguments: Any, **options: Any) -> list[str]:
+        if self.expand_patterns or recursive:
+            return await super()._expand_path(path, recursive, *arguments, **options)
+        return [path] if isinstance(path, str) else list(path)
 
     def encode_url(self, name: str) -> yarl.URL:
         return yarl.URL(os.environ["URL"] + "/v1/objects/" + urllib.parse.quote(name), encoded=True)

@@ -40,7 +40,7 @@ func createFixture(t *testing.T) fixture {
 	runProgram(t, nil, findCondaProgram(t, "python"), "testdata/create_zarr.py", filepath.Join(runDirectory, "images.zarr"), rawDirectory)
 
 	run := readTree(t, runDirectory)
-	for index, name := range []string{"empty", "notes/a b+c.txt", "notes/été 100%.txt", "notes/%41?x#y", `notes/<b>&"'.html`, "http.log", "15:04.tif", "15:04/c:d/e", "é ?#/z"} {
+	for index, name := range []string{"empty", "notes/a b+c.txt", "notes/été 100%.txt", "notes/%41?x#y", `notes/<b>&"'.html`, "http.log", "15:04.tif", "15:04/c:d/e", "é ?#/z", "d[1]/f", "d1/f"} {
 		run[name] = clustertest.GenerateContent(index * 1000)
 	}
 	alignments := runProgram(t, nil, "samtools", "view", bamPath, region)

@@ -1,6 +1,6 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import http.server, socket, threading
+import http.server, pickle, socket, threading
 from pathlib import Path
 
 import aiohttp
@@ -45,6 +45,13 @@ for name in directory, directory + "/":
     expect_error(IsADirectoryError, filesystem.open, name)
     expect_error(IsADirectoryError, filesystem.get, name, "file")
 expect_error(IsADirectoryError, filesystem.cat, "lab1/run-7/*")
+
+mapper = filesystem.get_mapper("lab1/run-7")
+contents = {name.removeprefix("lab1/run-7/"): Path(name.removeprefix("lab1/")).read_bytes() for name in entries}
+assert mapper["d[1]/f"] == contents["d[1]/f"], f"{mapper['d[1]/f']!r:.50}"
+assert dict(mapper) == mapper.getitems(list(contents)) == contents
+assert pickle.loads(pickle.dumps(filesystem.get_mapper("lab1/run-7/d[1]")))["f"] == contents["d[1]/f"]
+expect_error(KeyError, mapper.__getitem__, "d[12]/f")
 
 copy_directory = Path.home() / "lab1/run-7"
 filesystem.get("lab1/run-7", str(copy_directory), recursive=True)
