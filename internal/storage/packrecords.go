@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -186,15 +187,19 @@ type LostRunError struct {
 	Position uint64
 }
 
+func newLostRunError(run index.Run) error {
+	return &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}
+}
+
 func (e *LostRunError) Error() string {
 	return fmt.Sprintf("the index at position %d of %v is damaged", e.Position, e.Pack)
 }
 
 // readRunForQuery is readRun that tells a lost run from an unreadable one. It returns nil for
-// a lost run whose objects and requests count as absent after a waiver.
+// a lost run that a query of kind skips after a waiver.
 func (s *Store) readRunForQuery(requester diskqueue.Requester, kind protocol.QueryKind, run index.Run) ([]byte, error) {
 	data, err := s.readRun(requester, run)
-	if !errors.Is(err, pack.ErrCorrupt) || !s.isOnlyCopy(run) {
+	if !errors.Is(err, pack.ErrCorrupt) || !s.isOnlyCopy(requester, run) {
 		return data, err
 	}
 	waived := s.findCommitted(run.Log).Waived
@@ -203,17 +208,40 @@ func (s *Store) readRunForQuery(requester diskqueue.Requester, kind protocol.Que
 	if isWaived && kind != protocol.QueryChunks && kind != protocol.QueryReservations && s.isRunConfirmedLost(run) {
 		return nil, nil
 	}
-	return nil, &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}
+	return nil, newLostRunError(run)
 }
 
 // isOnlyCopy reports whether the pack of run is Damaged on the device, and is the only file with the run's batches.
-func (s *Store) isOnlyCopy(run index.Run) bool {
+func (s *Store) isOnlyCopy(requester diskqueue.Requester, run index.Run) bool {
 	batches := rangeset.Range{Start: run.FirstBatchEnd - 1, End: run.LastBatchEnd}
 	view, _ := s.viewExtent(run.Log, run.ExtentStart) // Without an extent the view is empty.
+	damaged := s.State(run.Log).Damaged.Intersect(rangeset.Set{batches})
 	hasOtherCopy := false
-	return slices.ContainsFunc(s.State(run.Log).Damaged, batches.Overlaps) && s.visitCopies(run.Log, batches, func(g segment.Segment) error {
+	return len(damaged) > 0 && s.visitCopies(run.Log, batches, func(g segment.Segment) error {
 		end, err := g.FindEnd()
-		hasOtherCopy = hasOtherCopy || g != view.Segment && end > batches.Start
-		return err
+		if err != nil || hasOtherCopy || g == view.Segment || end <= batches.Start {
+			return err
+		}
+		// An incomplete replacePack leaves a segment with the pack's range, including the batches that it could not restore.
+		other := segment.Slice{Range: rangeset.Range{Start: g.Start, End: end}, Segment: g, IsReadable: true, Requester: requester}
+		isRestoreAttempt := !g.IsPack() && other.Range == view.Range && g.Generation() > view.Segment.Generation()
+		hasOtherCopy = !isRestoreAttempt || !hasInvalidMetadata(other, damaged)
+		return nil
 	}) == nil && !hasOtherCopy
+}
+
+// hasInvalidMetadata reports whether a batch of file that overlaps ranges has invalid metadata. It is false after a read error.
+func hasInvalidMetadata(file segment.Slice, ranges rangeset.Set) bool {
+	scanner := segment.NewScanner(file)
+	defer scanner.Close()
+	for _, r := range ranges {
+		for offset := scanner.FindBatchStart(r.Start - r.Start%batch.Alignment); offset < r.End; {
+			found := scanner.Scan(offset, offset)
+			if found.Batch == nil {
+				return scanner.Err == nil
+			}
+			offset = found.End
+		}
+	}
+	return false
 }

@@ -52,7 +52,14 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
-	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, query.Kind, run) }
+	var waivedRunErr error
+	readRun := func(run index.Run) ([]byte, error) {
+		data, err := s.readRunForQuery(requester, query.Kind, run)
+		if data == nil && err == nil {
+			waivedRunErr = newLostRunError(run)
+		}
+		return data, err
+	}
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.listWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
@@ -67,7 +74,13 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
-	return search.Finish()
+	entries, err := search.Finish()
+	// The row of a lost run shows that the key or request is bound, and its blob may be readable.
+	// Another record of it still counts, since a server without that row may have accepted one.
+	if query.Kind == protocol.QueryRequest && err == nil && len(entries) == 0 {
+		return entries, waivedRunErr
+	}
+	return entries, err
 }
 
 // SetWaiverSource tells lookups which lost ranges were waived. It must precede them. listWaived must take no lock.

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
 		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
-	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
+	entries, err := search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\tvar err error"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
 		{"server/head/conflicts.go", `h.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &record.Entry{}, nil"},

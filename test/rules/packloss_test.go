@@ -338,3 +338,59 @@ func TestPackIsCompletedFromSegmentsThatLackOneBatch(t *testing.T) {
 		s.expectNoFurtherRepair()
 	})
 }
+
+func TestWaiverKeepsTheKeysOfALostRunBound(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.sendWrite(s.newKeyedAppend("first", "first blob"+strings.Repeat(".", 2*pack.BlockBytes))).expectReceipt()
+		receipt := s.sendWrite(s.newKeyedAppend("second", "second blob")).expectReceipt()
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			m.overwritePayload("first blob", -32, strings.Repeat("!", 32))
+		}
+		s.declareCommonLosses(shared.epoch, true)
+		for _, restart := range []func(){s.restartAll, s.rebuildCatalogs} {
+			restart()
+			for _, m := range s.machines {
+				m.verifyReplica() // A rebuilt catalog has no record of the damage.
+			}
+			s.sleep(10 * time.Second)
+			s.sendRead(receipt).expectData("second blob")
+			s.sendWrite(s.newKeyedAppend("second", "other bytes")).expectError(protocol.DataLost)
+			s.sendWrite(s.newKeyedAppend("second", "second blob")).expectError(protocol.DataLost)
+			s.sendWrite(s.newKeyedAppend("new", "new blob")).expectReceipt()
+		}
+	})
+}
+
+func TestLostRunIsNamedAfterAnIncompleteRestoreOfItsPack(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		// A pack sorts its runs by name, so the run of a separates that of b from the header.
+		var receipt protocol.Receipt
+		for _, prefix := range []string{"a", "b"} {
+			w := s.newAppend("blob of " + prefix + strings.Repeat(".", 2*pack.BlockBytes))
+			w.Name = prefix
+			receipt = s.sendWrite(w).expectReceipt()
+		}
+		s.appendBlob("first neighbor")
+		s.appendBlob("second neighbor")
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			m.overwritePayload("blob of b", -32, strings.Repeat("!", 64))
+		}
+		// No pack has a valid copy of this block, but some pack has each of its batches.
+		s.a.corruptPayload("first neighbor")
+		s.b.corruptPayload("first neighbor")
+		s.c.corruptPayload("second neighbor")
+		s.restartAll()
+		for _, m := range s.machines {
+			m.verifyReplica()
+			expectEqual(s, m.name+" has a restored segment", len(m.listLogFiles(shared.epoch, ".log")) > 0, true)
+		}
+		expectEqual(s, "lost files", fmt.Sprint(s.listLostNames(s.a)), fmt.Sprint([]string{receipt.File}))
+		s.sendRead(receipt).expectError(protocol.DataLost)
+	})
+}
