@@ -66,6 +66,11 @@ func (e *extent) listDamage() rangeset.Set {
 	return e.damaged
 }
 
+// hasIncompleteAttempt reports whether e is a pack whose latest restore lacked some batches.
+func (e *extent) hasIncompleteAttempt() bool {
+	return e.isPack && e.latestAttempt != nil && len(e.latestAttempt.damaged) > 0
+}
+
 // LogState describes what a store has of one log. It holds Indexed minus Damaged.
 type LogState struct {
 	// Indexed ranges are covered by Lookup. Below a final length, only a catalog rebuild can shrink them.
@@ -219,12 +224,12 @@ func (s *Store) State(log cluster.EpochID) LogState {
 // extentView is a copy of an extent's state, for I/O without the mutex.
 type extentView struct {
 	segment.Slice
-	extent             *extent
-	hasBuilder, isPack bool
+	extent                                   *extent
+	hasBuilder, hasIncompleteAttempt, isPack bool
 }
 
 func (e *extent) view() extentView {
-	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil, e.isPack}
+	return extentView{segment.Slice{Range: e.Range, Segment: e.segment, IsReadable: e.segment.Disk.IsReadable()}, e, e.builder != nil, e.hasIncompleteAttempt(), e.isPack}
 }
 
 // newReader returns the reader for the file format of view's extent. It does no I/O.

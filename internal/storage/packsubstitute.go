@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -26,10 +27,18 @@ func (s *Store) SubstituteLostRows(id pack.ID, fetch FetchPack) error {
 		if ignoreCorruption(err) != nil || hasHeader && len(lost) == 0 {
 			return err
 		}
-		if s.waitUntil(0, func() bool { return o.view.extent.isPartial }) {
-			return o.copySubstitutes(header, lost, fetch)
+		switch {
+		case !s.waitUntil(0, func() bool { return o.view.extent.isPartial }):
+			return o.writeSubstitutes()
+		case hasHeader:
+			err = o.copySubstitutes(header, lost, fetch)
+		default:
+			err = o.copySubstituteHeader(fetch)
 		}
-		return o.writeSubstitutes()
+		if err != nil {
+			return err
+		}
+		return o.addRecoveredRows()
 	})
 }
 
@@ -67,6 +76,11 @@ func (s *Store) collectPackRows(id pack.ID) (index.PackRows, error) {
 }
 
 func (o *packOverwriter) copySubstitutes(header pack.Header, lost rangeset.Set, fetch FetchPack) error {
+	// If a substitute header was written to a truncated file, valid blocks at the offset of its summary can hold payloads.
+	lost, err := o.findInvalidBlocks(lost)
+	if err != nil {
+		return err
+	}
 	for _, r := range lost {
 		for start := r.Start; start < r.End; start += receiveChunkBytes {
 			for data := range fetch(rangeset.Range{Start: start, End: min(start+receiveChunkBytes, r.End)}) {
@@ -80,7 +94,29 @@ func (o *packOverwriter) copySubstitutes(header pack.Header, lost rangeset.Set, 
 			}
 		}
 	}
-	return o.addRecoveredRows()
+	return nil
+}
+
+// copySubstituteHeader copies a peer's substitute header, if there is one, after the summary that it locates.
+func (o *packOverwriter) copySubstituteHeader(fetch FetchPack) error {
+	id, firstBlock := o.reader.ID, rangeset.Range{End: pack.BlockBytes}
+	block, _ := fetchValidBlocks(id, firstBlock, fetch) // A substitute is an invalid block.
+	defer block.Release()
+	if block == nil || !id.IsSubstituteHeader(block.Bytes, 0) {
+		return nil
+	}
+	header, err := pack.Reader{ID: id, File: bytes.NewReader(block.Bytes)}.RecoverHeader()
+	if err != nil {
+		return err
+	}
+	lost, err := o.reader.ListLostSummaryBlocks(header)
+	if err == nil {
+		err = o.copySubstitutes(header, lost, fetch)
+	}
+	if err != nil {
+		return err
+	}
+	return o.reader.WriteSubstituteHeader(header, o.writeAndSyncBlocks)
 }
 
 func (o *packOverwriter) writeAndSyncBlocks(data *buffer.Buffer, fileOffset uint64, selected rangeset.Set) error {

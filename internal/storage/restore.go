@@ -79,9 +79,9 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 		damage = damage.Add(rangeset.Range{Start: r.scanner.FindBatchStart(damaged.Start), End: damaged.End})
 	}
 	remaining := damage
-	if attempt := e.latestAttempt; e.isPack && attempt != nil && len(attempt.damaged) > 0 {
+	if e.hasIncompleteAttempt() {
 		// A pack is replaced only as a whole, so another copy of the same batches would achieve nothing.
-		remaining = attempt.damaged
+		remaining = e.latestAttempt.damaged.Union(e.latestAttempt.unverified.Intersect(damage))
 	}
 	if r.canRepairAny(remaining) {
 		if remaining, err = r.overwriteDamage(damage); err != nil {
@@ -142,6 +142,8 @@ func (s *Store) restoreFromBatches(class diskqueue.Class, batches []*batch.Batch
 type restoreAttempt struct {
 	segment.Segment
 	damaged rangeset.Set
+	// unverified holds the ranges that the files may have lost since the attempt. lockExtent guards it.
+	unverified rangeset.Set
 }
 
 // restorer rewrites one locked extent.
@@ -310,6 +312,8 @@ func (r *restorer) canRepairAny(damage rangeset.Set) bool {
 	}
 	if e.latestAttempt == nil && len(unavailable) > 0 && (e.needsRestoredIndex || e.segment.Disk.IsLost()) {
 		e.latestAttempt = &restoreAttempt{damaged: unavailable}
+	} else if e.latestAttempt != nil {
+		e.latestAttempt.unverified = unavailable
 	}
 	return len(unavailable) == 0
 }
@@ -417,7 +421,7 @@ func (r *restorer) removeSupersededAttempt(replacement segment.Segment) {
 			_ = previous.Disk.FileSystem.Remove(previous.Path()) // A file that stays is left to reclamation.
 		}
 	}
-	r.store.withMutex(func() { e.latestAttempt = &restoreAttempt{replacement, r.remaining} })
+	r.store.withMutex(func() { e.latestAttempt = &restoreAttempt{Segment: replacement, damaged: r.remaining} })
 }
 
 // writeSegment durably copies the extent to target.

@@ -118,7 +118,7 @@ func (s *Store) DiscardUnrestorableIndexes(log cluster.EpochID, committed Commit
 		for _, r := range damaged {
 			for _, e := range s.logs[log].listExtentsIn(r) {
 				damage := e.listDamage()
-				if e.isPack && e.latestAttempt != nil && len(e.latestAttempt.damaged) > 0 {
+				if e.hasIncompleteAttempt() {
 					damage = e.latestAttempt.damaged
 				}
 				isIndexLost := e.builder == nil && (e.needsRestoredIndex || e.segment.Disk.IsLost())

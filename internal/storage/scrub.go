@@ -94,12 +94,29 @@ func (s *Store) scrubPack(view extentView, request ScrubRequest) (result ScrubRe
 	if end >= fileBytes || damaged.Contains(view.Range) {
 		end = fileBytes
 		result.Next.Offset = view.End
+		s.markAttemptUnverified(view)
 	} else {
 		result.Next.PackOffset = end
 	}
 	result.CheckedBytes = scaleOffset(end) - scaleOffset(start)
 	result.DamagedBytes = damaged.Length()
 	return result, nil
+}
+
+// markAttemptUnverified makes the next Restore of view's pack read all of its Damaged batches. The only
+// intact local copy of some is in the segment of an incomplete restore, which is no extent.
+func (s *Store) markAttemptUnverified(view extentView) {
+	if !view.hasIncompleteAttempt {
+		return
+	}
+	e := view.extent
+	if _, isCurrent := s.lockExtent(e); !isCurrent {
+		return
+	}
+	defer s.unlockExtent(e)
+	if e.latestAttempt != nil {
+		e.latestAttempt.unverified = rangeset.Set{e.Range}
+	}
 }
 
 // verifyPackStep is verifyPack for the part of blocks that is in the file. If the header is unreadable,

@@ -274,12 +274,20 @@ func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
 // catalog lacks the rows therefore finds the substitutes before it applies a waiver.
 func (a *salvageAttempt) substituteLostRows() {
 	for _, id := range a.Store.ListDamagedPacks(a.log, a.declared) {
-		fetcher := a.newPackFetcher(id)
-		if err := a.Store.SubstituteLostRows(id, fetcher.fetchCopies); err != nil || fetcher.hasFailed.Load() {
-			a.Logger.Warn("storing the catalog's rows in a damaged pack failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+		if !a.newPackFetcher(id).storeSubstitutes() {
 			a.hasFailedPack = true
 		}
 	}
+}
+
+// storeSubstitutes writes the missing and the damaged substitutes of the pack, and logs a failure.
+func (f *packFetcher) storeSubstitutes() (isStored bool) {
+	err := f.Store.SubstituteLostRows(f.id, f.fetchCopies)
+	if err == nil && !f.hasFailed.Load() {
+		return true
+	}
+	f.Logger.Warn("storing the catalog's rows in a damaged pack failed", "epoch", f.id.Log.Number, "range", f.id.Range, "error", err)
+	return false
 }
 
 // newPackFetcher asks the peers that may have the pack id.

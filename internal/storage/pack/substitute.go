@@ -130,6 +130,11 @@ func (r Reader) WriteSubstitutes(rows index.PackRows, fileBytes uint64, write Wr
 	if err := r.writeSubstituteRows(header, rows.Encoded, write); err != nil {
 		return err
 	}
+	return r.WriteSubstituteHeader(header, write)
+}
+
+// WriteSubstituteHeader stores header in the invalid first block, and keeps the other content of that block.
+func (r Reader) WriteSubstituteHeader(header Header, write WriteBlocks) error {
 	block := buffer.Get(BlockBytes)
 	defer block.Release()
 	if err := r.ReadBlocks(block.Bytes, 0); err != nil {
