@@ -133,6 +133,10 @@ func PlanReplace(s Snapshot, name, spareName string) (*Plan, error) {
 		return other.Name == name || other.State == cluster.ServerRetiring
 	})
 	if len(remaining) >= cluster.ReplicaCount && (server.State == cluster.ServerLost || server.State == cluster.ServerRetiring) {
+		if names := listNames(remaining); spareName != "" && !slices.Contains(names, spareName) {
+			return nil, refusef("%s already has a replacement, and chain %d keeps the servers %q; to replace one of those, run `chainstore admin replace SERVER --with %s`",
+				name, chain.ID, names, spareName)
+		}
 		plan.addEffect("%s already has a replacement in chain %d", name, chain.ID)
 	} else {
 		spare, err := s.selectSpare(chain, name, spareName)
