@@ -8,6 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -28,13 +31,13 @@ type dataDirectory struct {
 	registryID string
 }
 
-func openDataDirectory(path, name string) (*dataDirectory, error) {
+func openDataDirectory(path, name string, peers []Peer) (*dataDirectory, error) {
 	lock, err := filesystem.CreateAndLock(path)
 	if err != nil {
 		return nil, err
 	}
 	directory := &dataDirectory{path: path, lock: lock}
-	if err := directory.claim(name); err != nil {
+	if err := directory.claim(name, peers); err != nil {
 		directory.close()
 		return nil, err
 	}
@@ -42,10 +45,10 @@ func openDataDirectory(path, name string) (*dataDirectory, error) {
 	return directory, nil
 }
 
-// claim keeps name in two files, so that damage to one does not stop the node.
-func (d *dataDirectory) claim(name string) error {
-	var otherName []byte
-	var outdatedPaths []string
+// claim keeps name in two files, so that damage to one does not stop the node. If neither has
+// name, it fails unless their content is damaged.
+func (d *dataDirectory) claim(name string, peers []Peer) error {
+	var otherNames, outdatedPaths []string
 	paths := []string{filepath.Join(d.path, "name"), filepath.Join(d.path, "name-copy")}
 	for _, path := range paths {
 		stored, err := os.ReadFile(path)
@@ -55,12 +58,12 @@ func (d *dataDirectory) claim(name string) error {
 		if string(stored) != name {
 			outdatedPaths = append(outdatedPaths, path)
 			// Earlier releases did not sync the file, so a power loss may have left it empty or zeroed.
-			if otherName == nil && len(bytes.Trim(stored, "\x00")) > 0 {
-				otherName = stored
+			if len(bytes.Trim(stored, "\x00")) > 0 {
+				otherNames = append(otherNames, string(stored))
 			}
 		}
 	}
-	if otherName != nil && len(outdatedPaths) == len(paths) {
+	if otherName := findOwnerName(otherNames, peers); otherName != "" && len(outdatedPaths) == len(paths) {
 		return fmt.Errorf("directory %s belongs to registry node %q, not %q", d.path, otherName, name)
 	}
 	for _, path := range outdatedPaths {
@@ -69,6 +72,21 @@ func (d *dataDirectory) claim(name string) error {
 		}
 	}
 	return nil
+}
+
+// findOwnerName returns the one of storedNames that names a peer, or the printable
+// name on which all of them agree. Otherwise they are damaged, and it returns "".
+func findOwnerName(storedNames []string, peers []Peer) string {
+	for _, peer := range peers {
+		if slices.Contains(storedNames, peer.Name) {
+			return peer.Name
+		}
+	}
+	isUnprintable := func(character rune) bool { return character == unicode.ReplacementChar || !unicode.IsPrint(character) }
+	if distinct := slices.Compact(storedNames); len(distinct) == 1 && !strings.ContainsFunc(distinct[0], isUnprintable) {
+		return distinct[0]
+	}
+	return ""
 }
 
 func (d *dataDirectory) close() { d.lock.Close() }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := disableProxies(); err != nil {
 		return err
 	}
-	directory, err := openDataDirectory(config.Directory, config.Name)
+	directory, err := openDataDirectory(config.Directory, config.Name, config.Peers)
 	if err != nil {
 		return err
 	}
