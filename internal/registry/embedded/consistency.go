@@ -38,7 +38,7 @@ var errDamaged = errors.New("its database is damaged, and that of the leader is 
 func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdServer) error {
 	defer n.hasDifferentKeys.Store(false)
 	for pause := minComparisonPause; platform.SleepContext(ctx, pause) == nil; {
-		peers := slices.DeleteFunc(n.probePeers(ctx), func(peer peerState) bool { return peer.committedMembers == nil })
+		peers := n.probeVoters(ctx)
 		if len(peers) == 0 {
 			continue
 		}
@@ -52,6 +52,11 @@ func (n *node) waitForDivergence(ctx context.Context, server *etcdserver.EtcdSer
 		pause = min(max(comparisonPausePerByte*time.Duration(sizeBytes), minComparisonPause), maxComparisonPause)
 	}
 	return ctx.Err()
+}
+
+// probeVoters returns the other nodes that are voters of a working quorum.
+func (n *node) probeVoters(ctx context.Context) peerStates {
+	return slices.DeleteFunc(n.probePeers(ctx), func(peer peerState) bool { return peer.committedMembers == nil })
 }
 
 // compareKeys compares all keys with those of peers, page by page. sizeBytes is the size of the own pages that it has read.

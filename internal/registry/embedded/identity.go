@@ -25,20 +25,32 @@ func (c *Config) listPeerAddresses() (addresses []string) {
 
 // readRegistryID returns the etcd cluster ID of the stored member, or "" if that cannot be read.
 func (d *dataDirectory) readRegistryID() string {
-	snapshot, err := d.readLatestSnapshot()
-	if err != nil {
-		return ""
-	}
-	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(d.etcdPath()), snapshot)
-	if err != nil {
-		return ""
-	}
-	defer log.Close()
 	var metadata etcdserverpb.Metadata
-	if encoded, _, _, err := log.ReadAll(); err != nil || proto.Unmarshal(encoded, &metadata) != nil {
+	if encoded, _, err := d.readWAL(); err != nil || proto.Unmarshal(encoded, &metadata) != nil {
 		return ""
 	}
 	return types.ID(metadata.GetClusterID()).String()
+}
+
+// readWAL reads what etcd would replay. It tolerates a torn last record.
+func (d *dataDirectory) readWAL() (metadata []byte, lastIndex uint64, err error) {
+	// etcd's decoder panics on some invalid records, since their checksum does not cover their type.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("decode the WAL in %s: %v", d.etcdPath(), cause)
+		}
+	}()
+	snapshot, err := d.readLatestSnapshot()
+	if err != nil {
+		return nil, 0, err
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(d.etcdPath()), snapshot)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer log.Close()
+	metadata, _, entries, err := log.ReadAll()
+	return metadata, snapshot.GetIndex() + uint64(len(entries)), err
 }
 
 // checkSameRegistry fails if another cluster's node has taken over the address of peer.

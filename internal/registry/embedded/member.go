@@ -63,6 +63,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	defer cancel()
 	divergence := make(chan error, 1)
 	comparison.Go(func() { divergence <- n.waitForDivergence(ctx, etcd.Server) })
+	comparison.Go(func() { n.scrubWAL(ctx, etcd.Server) })
 	exclusion := make(chan struct{})
 	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
