@@ -8,4 +8,6 @@ Partly fixed.
   of epoch 2, A and B commit epoch 3 without reaching C and stop, and the registry returns to epoch 2. C then serves a read in epoch 2. Its bytes are correct.
 - **Why no fix keeps the other promises:** C and the registry then have exactly the state of a run in which A and B never started, and in which R13
   requires C to serve. To tell the runs apart, epoch 3 would have to seal C first. A and B could then take no append while C is down, which breaks P5.
+- **P4 before a one-member epoch:** Open; seed 14001540 at 3a07730 shows it. B alone commits epoch 2, the registry returns to epoch 1, and A and C, cut off from B,
+  confirm epoch 1 through the registry. They cannot tell that from a crash of B. No fix was attempted, and the simulation does not excuse it.
 - **Forked epochs:** See record-7.md.
