@@ -32,7 +32,7 @@ func (c Classes) Select(sizeBytes int) *Pool {
 //
 // A task that holds memory of a pool waits only for pools in later rows, or with a timeout:
 //
-//	Streams, Slow
+//	Streams, Excess, Slow
 //	completion
 //	Gateway, Requests, Responses, Peers
 type Controller struct {
@@ -43,6 +43,9 @@ type Controller struct {
 	Gateway Classes
 	// Streams is for the buffers of large HTTP transfers, which are held at the caller's speed.
 	Streams *Pool
+	// Excess bounds the part of Streams that ReserveExcess takes, and is acquired before that part.
+	// It has no memory of its own, so Status omits it.
+	Excess *Pool
 	// Slow is for the memory that is held until a client sends or reads.
 	Slow *Pool
 	// completion holds slow bodies in full once Slow is exhausted. Those can always finish,
@@ -76,6 +79,7 @@ func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 	c.Peers = addClasses("peers", limitDivisor*8<<20, limitDivisor*56<<20)
 	c.Gateway = addClasses("http", 32<<20, 48<<20)
 	c.Streams = addPool("http_streams", 288<<20, time.Second, 4*time.Second)
+	c.Excess = NewPool(runtime, PoolConfig{"http_streams_excess", (160 << 20) / limitDivisor, time.Second, 4 * time.Second})
 	c.Slow = addPool("slow_transfers", 128<<20, time.Second, 4*time.Second)
 	c.completion = addPool("slow_completions", 64<<20, time.Second, platform.NoTimeout)
 	return c

@@ -29,7 +29,9 @@ type MemoryLease struct {
 
 	request, blob admission.Reservation
 	stream        admission.Stream
-	excess        []admission.Reservation
+	// excess holds excessBytes of both Controller.Excess and Controller.Streams.
+	excess      []admission.Reservation
+	excessBytes int
 }
 
 // Admit charges an authorized request to its caller, or returns Overloaded.
@@ -87,15 +89,18 @@ func (l *MemoryLease) AcquireFullWindow(sizeBytes int) (windowBytes int, err err
 
 // reserveExcess implements admission.ReserveExcess, or returns Overloaded.
 func (l *MemoryLease) reserveExcess(totalBytes int) error {
-	for _, reservation := range l.excess {
-		totalBytes -= reservation.SizeBytes()
-	}
-	if totalBytes <= 0 {
+	if totalBytes <= l.excessBytes {
 		return nil
 	}
-	reservation, err := l.Controller.Streams.Acquire(l.Caller, totalBytes, nil)
-	l.excess = append(l.excess, reservation)
-	return convertOverloadError(err)
+	for _, pool := range []*admission.Pool{l.Controller.Excess, l.Controller.Streams} {
+		reservation, err := pool.Acquire(l.Caller, totalBytes-l.excessBytes, nil)
+		if err != nil {
+			return convertOverloadError(err)
+		}
+		l.excess = append(l.excess, reservation)
+	}
+	l.excessBytes = totalBytes
+	return nil
 }
 
 // ReceiveBlob reads body until its end, or until it has limitBytes.
