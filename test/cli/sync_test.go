@@ -53,6 +53,7 @@ func TestSync(t *testing.T) {
 		"other run during the last pass": testOtherRunDuringTheLastPass,
 		"other run after the start":      testOtherRunAfterTheStart,
 		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
+		"other run in same directory":    testOtherRunInTheSameDirectory,
 		"stored reservation":             testStoredReservation,
 		"dry run reports refusals":       testDryRunReportsRefusals,
 		"stored marker without a time":   testStoredMarkerWithoutTime,
@@ -543,6 +544,22 @@ func testUnfinishedRunKeepsItsName(s *shell) {
 		s.appendToFile("first/done", "rewritten")
 		newSync("first", "--exclude", "link").requireExit("")
 		checkEqual(s, "names", s.listNames("-r", name), name+"/a|"+name+"/done")
+	}
+}
+
+func testOtherRunInTheSameDirectory(s *shell) {
+	for name, secondPath := range map[string]string{"reused-other-path": "/b", "reused-same-path": "/a"} {
+		arguments := []string{"sync", name, name, "--marker", "done", "--settle", "0s"}
+		s.writeFiles(map[string]string{name + "/done": "", name + "/a": "1"})
+		testutil.RequireNoError(s, os.Chtimes(s.resolvePath(name+"/done"), time.Time{}, time.Unix(1e9, 0)))
+		testutil.RequireNoError(s, os.Symlink("a", s.resolvePath(name+"/link")))
+		s.newCommand(arguments...).requireExit("invalid argument", "the marker is not stored")
+		for _, path := range []string{"/done", "/a", "/link"} {
+			testutil.RequireNoError(s, os.Remove(s.resolvePath(name+path)))
+		}
+		s.writeFiles(map[string]string{name + "/done": "", name + secondPath: "2", name + "/c": "2"})
+		s.newCommand(arguments...).requireExit("written", "another NAME")
+		checkEqual(s, "names", s.listNames("-r", name), name+"/a")
 	}
 }
 

@@ -31,7 +31,7 @@ import (
 type markerGate struct {
 	*syncer
 	pattern string
-	// timesPath is the state file of recordMarkerTime, for this name and this directory. connect sets it.
+	// timesPath is the state file of recordAttempt, for this name and this directory. connect sets it.
 	timesPath string
 	// candidate is the last marker that was seen, or pattern itself.
 	candidate atomic.Pointer[string]
@@ -277,31 +277,78 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 }
 
 // reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.
-// An instrument may rewrite its marker, so the times of this directory's earlier attempts are accepted too.
+// An instrument may rewrite its marker, so the times of this directory's earlier attempts are accepted too, after checkEarlierAttempts.
 func (g *markerGate) reserveMarkerTime(ctx context.Context, marker transfer.Entry) error {
 	if marker.Err != nil {
 		return errMarkerVanished
 	}
 	prefix := g.formatName(reservationPath)
 	key := fmt.Sprintf(timeKeyFormat, sha256.Sum256([]byte(marker.Path)))
-	for _, markerTime := range g.recordMarkerTime(marker) {
-		if _, err := g.Copier.Client.Append(ctx, prefix, []byte(markerTime), client.WithIdempotencyKey(key)); !errors.Is(err, client.ErrInvalidArgument) {
+	times, paths := g.recordAttempt(marker)
+	for _, markerTime := range times {
+		_, err := g.Copier.Client.Append(ctx, prefix, []byte(markerTime), client.WithIdempotencyKey(key))
+		if err == nil && markerTime != formatMarkerTime(marker) {
+			return g.checkEarlierAttempts(ctx, paths)
+		}
+		if !errors.Is(err, client.ErrInvalidArgument) {
 			return err
 		}
 	}
 	return protocol.Errorf(protocol.Written, "a blob under %q reserves the name for another run, whose marker %q has another modification time; choose another NAME", prefix, marker.Path)
 }
 
-// recordMarkerTime adds the modification time of marker to the file at timesPath, and returns all times in it.
-// It ignores the errors of that file, whose loss can only cause a refusal.
-func (g *markerGate) recordMarkerTime(marker transfer.Entry) []string {
+func formatMarkerTime(marker transfer.Entry) string {
+	return strconv.FormatInt(marker.Version.ModificationUnixNanos, 10)
+}
+
+// recordAttempt adds the modification time of marker and the paths of the tree to the file at timesPath, and returns
+// all that it has: a time per line, then each path after a NUL. It ignores the errors of that file, whose loss can only cause a refusal.
+func (g *markerGate) recordAttempt(marker transfer.Entry) (times, paths []string) {
 	content, _ := os.ReadFile(g.timesPath)
-	times := strings.Fields(string(content))
-	if current := strconv.FormatInt(marker.Version.ModificationUnixNanos, 10); !slices.Contains(times, current) {
+	fields := strings.Split(string(content), "\x00")
+	times, paths = strings.Fields(fields[0]), fields[1:]
+	if current := formatMarkerTime(marker); !slices.Contains(times, current) {
 		times = slices.Insert(times, 0, current)
-		_ = transfer.ReplaceStateFile(g.timesPath, []byte(strings.Join(times, "\n")))
 	}
-	return times
+	for entry := range g.walk(".", nil, nil) {
+		if entry.Err == nil {
+			paths = append(paths, entry.Path)
+		}
+	}
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	_ = transfer.ReplaceStateFile(g.timesPath, []byte(strings.Join(append([]string{strings.Join(times, "\n")}, paths...), "\x00")))
+	return times, paths
+}
+
+// checkEarlierAttempts fails unless the tree still has every file that earlier attempts with paths
+// have stored, since an instrument may write its next run to the same directory.
+func (g *markerGate) checkEarlierAttempts(ctx context.Context, paths []string) error {
+	newConflict := func(entryPath string) error {
+		return protocol.Errorf(protocol.Written, "object %q belongs to an unfinished run whose marker had another modification time, and %q lacks its bytes; choose another NAME", g.formatName(entryPath), g.Directory)
+	}
+	for _, entryPath := range paths {
+		if g.tree.Stat(entryPath).Err == nil {
+			continue
+		}
+		if _, err := g.Copier.Client.StatObject(ctx, g.formatName(entryPath)); !isAbsentOrUnstorable(err) {
+			return cmp.Or(err, newConflict(entryPath))
+		}
+	}
+	group, ctx := transfer.NewGroup(ctx)
+	for entry := range g.walk(".", nil, nil) {
+		compare := func() {
+			if err := g.checkStorable(ctx, []transfer.Entry{entry}); errors.Is(err, protocol.Written) {
+				group.Stop(newConflict(entry.Path))
+			} else if err != nil {
+				group.Stop(err)
+			}
+		}
+		if entry.Err == nil && !group.Go(entry.Version.SizeBytes, compare) {
+			break
+		}
+	}
+	return group.Wait()
 }
 
 // waitUntilSettled gives a tree whose gate waits only for the settle time that time once.
