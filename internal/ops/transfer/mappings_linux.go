@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -36,10 +37,19 @@ func parseMappings(content []byte) iter.Seq[mapping] {
 	}
 }
 
-// writableMappings holds the files that had a shared, writable mapping at the last scan.
+// sharedMapping is a mapping of the process at processDirectory, /proc/PID, that may write to its file.
+type sharedMapping struct {
+	processDirectory string
+	isWritable       bool
+}
+
+// mappingsByFile is indexed by mapping.fileID.
+type mappingsByFile map[[2]string][]sharedMapping
+
+// writableMappings holds the files that had a shared mapping at the last scan.
 var writableMappings struct {
 	sync.Mutex
-	fileIDs    map[[2]string]bool
+	fileIDs    mappingsByFile
 	expiryTime time.Time
 	// isComplete means that the scan could inspect every process of the PID namespace.
 	isComplete bool
@@ -59,7 +69,7 @@ func probeMappings(file *os.File) WriterState {
 			continue
 		}
 		switch fileIDs, isComplete := listWritableMappings(); {
-		case fileIDs[own.fileID]:
+		case slices.ContainsFunc(fileIDs[own.fileID], func(shared sharedMapping) bool { return shared.canWrite(own.fileID) }):
 			return WritersPresent
 		case isComplete:
 			return WritersUnknown
@@ -68,29 +78,73 @@ func probeMappings(file *os.File) WriterState {
 	return WritersHidden
 }
 
-func listWritableMappings() (fileIDs map[[2]string]bool, isComplete bool) {
+func listWritableMappings() (fileIDs mappingsByFile, isComplete bool) {
 	writableMappings.Lock()
 	defer writableMappings.Unlock()
 	start := time.Now()
 	if start.Before(writableMappings.expiryTime) {
 		return writableMappings.fileIDs, writableMappings.isComplete
 	}
-	fileIDs = map[[2]string]bool{}
+	fileIDs = mappingsByFile{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/maps") // The pattern is valid.
 	// The mount option hidepid omits the processes of other accounts.
 	isComplete = slices.Contains(paths, "/proc/1/maps")
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		if hasEnded := errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH); err != nil && !hasEnded {
+		if fileIDs.addProcess(filepath.Dir(path)) != nil {
 			isComplete = false
-		}
-		for found := range parseMappings(content) {
-			if strings.Contains(found.permissions, "w") && strings.HasSuffix(found.permissions, "s") {
-				fileIDs[found.fileID] = true
-			}
 		}
 	}
 	writableMappings.fileIDs, writableMappings.isComplete = fileIDs, isComplete
 	writableMappings.expiryTime = time.Now().Add(min(mappingReuseFactor*time.Since(start), closeTimeout/2))
 	return fileIDs, isComplete
+}
+
+// addProcess adds the shared mappings of the process at processDirectory.
+func (m mappingsByFile) addProcess(processDirectory string) error {
+	content, err := readProcessFile(processDirectory, "maps")
+	if err == nil && len(content) == 0 {
+		// A main thread that has exited shows no mappings, but the other threads do.
+		threadDirectories, _ := filepath.Glob(processDirectory + "/task/*") // The pattern is valid.
+		for _, processDirectory = range threadDirectories {
+			if content, err = readProcessFile(processDirectory, "maps"); err != nil || len(content) > 0 {
+				break
+			}
+		}
+	}
+	for found := range parseMappings(content) {
+		shared := sharedMapping{processDirectory, strings.Contains(found.permissions, "w")}
+		if strings.HasSuffix(found.permissions, "s") && !slices.Contains(m[found.fileID], shared) {
+			m[found.fileID] = append(m[found.fileID], shared)
+		}
+	}
+	return err
+}
+
+// readProcessFile returns no error for a process that has ended.
+func readProcessFile(processDirectory, name string) ([]byte, error) {
+	content, err := os.ReadFile(filepath.Join(processDirectory, name))
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		return content, nil
+	}
+	return content, err
+}
+
+// canWrite is also true if mprotect can make the mapping of fileID writable. Only smaps shows that,
+// and the scan avoids that file, since reading it walks all page tables of the process.
+func (m sharedMapping) canWrite(fileID [2]string) bool {
+	if m.isWritable {
+		return true
+	}
+	content, err := readProcessFile(m.processDirectory, "smaps")
+	var current mapping
+	for line := range bytes.Lines(content) {
+		if flags, hasFlags := strings.CutPrefix(string(line), "VmFlags:"); !hasFlags {
+			for found := range parseMappings(line) {
+				current = found
+			}
+		} else if current.fileID == fileID && strings.HasSuffix(current.permissions, "s") && slices.Contains(strings.Fields(flags), "mw") {
+			return true
+		}
+	}
+	return err != nil
 }

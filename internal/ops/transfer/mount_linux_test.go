@@ -134,6 +134,34 @@ func TestMappedWriterOnOverlayIsFound(t *testing.T) {
 	}
 }
 
+func TestReadOnlyMappingIsAWriterIfItCanBecomeWritable(t *testing.T) {
+	for flags, expected := range map[int]bool{os.O_RDONLY: false, os.O_RDWR: true} {
+		path := createSource(t, 1)
+		file := openFile(t, path, flags)
+		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+		testutil.RequireNoError(t, err)
+		writableMappings.expiryTime = time.Time{}
+		if actual := probeMappings(file) == WritersPresent; actual != expected {
+			t.Errorf("flags=%d: has a writer = %t, expected %t", flags, actual, expected)
+		}
+		writableMappings.expiryTime = time.Time{}
+		testutil.RequireNoError(t, unix.Munmap(mapping))
+	}
+}
+
+func TestMappingIsFoundAfterTheMainThreadExits(t *testing.T) {
+	root := t.TempDir()
+	for path, content := range map[string]string{"7/maps": "", "7/task/7/maps": "", "7/task/8/maps": "1000-2000 rw-s 00000000 00:2a 5 /frames\n"} {
+		path = filepath.Join(root, path)
+		testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, []byte(content), 0o666)))
+	}
+	fileIDs := mappingsByFile{}
+	testutil.RequireNoError(t, fileIDs.addProcess(filepath.Join(root, "7")))
+	if len(fileIDs[[2]string{"00:2a", "5"}]) != 1 {
+		t.Errorf("files = %v, expected inode 5 of device 00:2a", fileIDs)
+	}
+}
+
 // ramfs stands for a file server: it is not known to have this host's clock.
 func TestQuietPeriodIgnoresTheChangeTimeOfAnotherClock(t *testing.T) {
 	t.Parallel()
