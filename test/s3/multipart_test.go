@@ -310,11 +310,23 @@ func testCompletionWithLongestMetadata(t *testing.T, c caller, bucket string) {
 	formatHeaders := func(sizeBytes int) []string {
 		return []string{"X-Amz-Checksum-Algorithm", "SHA512", "X-Amz-Meta-A", strings.Repeat("a", sizeBytes)}
 	}
-	// The object would have no room for the upload's ID.
-	c.send(t, "POST", bucket+"/a?uploads", nil, formatHeaders(2150)...).expect(t, "400 MetadataTooLarge")
-	target := c.createUpload(t, bucket+"/a", formatHeaders(2110)...)
+	const longestBytes = 2153
+	c.send(t, "PUT", bucket+"/a", nil, "X-Amz-Meta-A", strings.Repeat("a", longestBytes+1)).expect(t, "400 MetadataTooLarge")
+	c.send(t, "POST", bucket+"/a?uploads", nil, formatHeaders(longestBytes+1)...).expect(t, "400 MetadataTooLarge")
+	target := c.createUpload(t, bucket+"/a", formatHeaders(longestBytes)...)
 	elements := c.putPart(t, target, 1, []byte("AC"))
+	otherTarget := c.createUpload(t, bucket+"/a", formatHeaders(longestBytes)...)
+	otherElements := c.putPart(t, otherTarget, 1, []byte("AC"))
 	for range 2 {
 		c.completeUpload(t, target, elements, "If-None-Match", "*").expect(t, "200")
+	}
+	c.completeUpload(t, otherTarget, otherElements, "If-None-Match", "*").expect(t, "412 PreconditionFailed")
+
+	// The key and the length are a fixture of the stored format.
+	object, err := c.cluster.Client.OpenObject(t.Context(), bucket+"/a")
+	testutil.RequireNoError(t, err)
+	_, uploadID, _ := strings.Cut(target, "uploadId=")
+	if actual := object.Metadata()[":u"]; actual != uploadID[:8] {
+		t.Errorf("short upload ID = %q, expected %q", actual, uploadID[:8])
 	}
 }

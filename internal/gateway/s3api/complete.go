@@ -91,10 +91,13 @@ func (h *handler) findOwnObject(x *exchange, upload *multipartUpload, conflict e
 	}
 	reader, err := h.Client.OpenObject(x.Context, x.Name)
 	switch {
-	case errors.Is(err, protocol.DataLost), err == nil && reader.Metadata()[uploadIDKey] != upload.id:
+	case errors.Is(err, protocol.DataLost):
 		return client.Object{}, conflict
 	case err != nil:
 		return client.Object{}, err
+	}
+	if isMatch, _ := upload.matchID(reader); !isMatch {
+		return client.Object{}, conflict
 	}
 	return reader.Object, nil
 }
@@ -193,12 +196,7 @@ func (h *handler) createFromParts(x *exchange, c *completion, existing client.Ob
 		return client.Object{}, err
 	}
 	options := []client.PutOption{client.WithAttributes(func() client.Attributes {
-		attributes := c.upload.newObjectAttributes(c.tag, c.checksum, findPartSize(c.parts))
-		// An earlier release may have started the upload, and left no room for its ID.
-		if attributes.Validate() != nil {
-			delete(attributes.Metadata, uploadIDKey)
-		}
-		return attributes
+		return c.upload.newObjectAttributes(c.tag, c.checksum, findPartSize(c.parts))
 	})}
 	options = x.AppendPutConditions(options)
 	if c.size > 0 && existing.Name == "" {

@@ -31,6 +31,10 @@ const (
 	partSizeKey = ":part-size"
 	// uploadIDKey holds the UploadId of the multipart upload that created the object. 785233b does not write it.
 	uploadIDKey = ":upload-id"
+	// shortUploadIDKey holds the first shortUploadIDBytes of the UploadId if uploadIDKey does not fit. The pair takes the
+	// 12 bytes by which parseMetadata overestimates a checksum and a part size. Another encoding needs another key.
+	shortUploadIDKey   = ":u"
+	shortUploadIDBytes = 8
 	// markerRestKey is set for a marker with a shortened name.
 	markerRestKey = ":marker-rest"
 	// maxChecksumBytes is the length of a composite SHA-512 in base64.
@@ -97,6 +101,7 @@ func newAttributes(tag string, metadata map[string]string, checksum objectChecks
 	delete(attributes.Metadata, partSizeKey)
 	delete(attributes.Metadata, markerRestKey)
 	delete(attributes.Metadata, uploadIDKey)
+	delete(attributes.Metadata, shortUploadIDKey)
 	if partBytes > 0 {
 		attributes.Metadata[partSizeKey] = strconv.FormatInt(partBytes, 10)
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/xml"
-	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -29,11 +27,6 @@ func (h *handler) createUpload(x *exchange) error {
 		return err
 	}
 	upload := &multipartUpload{id: rand.Text(), uploadRecord: uploadRecord{uploadFormatVersion, x.Name, metadata, stated.Algorithm, checksumType}}
-	longest := objectChecksum{Algorithm: cmp.Or(upload.Algorithm, "sha512")} // Without one, the completion may state any.
-	longest.Value = fmt.Sprint(encodeSum(hashConstructors[longest.Algorithm]()), "-", maxPartNumber)
-	if err := upload.newObjectAttributes("", longest, math.MaxInt64).Validate(); err != nil {
-		return protocol.Errorf(metadataTooLarge, "with room for a checksum and the upload's ID, %s", protocol.AsError(err).Message)
-	}
 	if err := h.writeRecord(x.Context, upload.formatRecordName("start"), upload.uploadRecord); err != nil {
 		return err
 	}

@@ -74,7 +74,26 @@ func (u *multipartUpload) formatRecordName(suffix string) string {
 func (u *multipartUpload) newObjectAttributes(tag string, checksum objectChecksum, partBytes int64) client.Attributes {
 	attributes := newAttributes(tag, u.Metadata, checksum, partBytes)
 	attributes.Metadata[uploadIDKey] = u.id
+	if attributes.Validate() != nil {
+		delete(attributes.Metadata, uploadIDKey)
+		attributes.Metadata[shortUploadIDKey] = u.formatShortID()
+	}
+	// Only a part size of over 10 digits, which exceeds S3's limit, can leave no room for either key.
+	if attributes.Validate() != nil {
+		delete(attributes.Metadata, shortUploadIDKey)
+	}
 	return attributes
+}
+
+func (u *multipartUpload) formatShortID() string { return u.id[:min(len(u.id), shortUploadIDBytes)] }
+
+// matchID reports whether object has the ID of u, and whether it has that of any upload.
+func (u *multipartUpload) matchID(object *client.ObjectReader) (isMatch, hasID bool) {
+	if id, hasID := object.Metadata()[uploadIDKey]; hasID {
+		return id == u.id, true
+	}
+	id, hasID := object.Metadata()[shortUploadIDKey]
+	return id == u.formatShortID(), hasID
 }
 
 // partRecord is one attempt to upload a part.
@@ -175,8 +194,8 @@ func (h *handler) loadOpenUpload(x *exchange) (*multipartUpload, error) {
 
 // mayHaveCreated is true for every multipart object of an earlier release, which has no uploadIDKey.
 func (u *multipartUpload) mayHaveCreated(object *client.ObjectReader) bool {
-	if id, hasID := object.Metadata()[uploadIDKey]; hasID {
-		return id == u.id
+	if isMatch, hasID := u.matchID(object); hasID {
+		return isMatch
 	}
 	return strings.Contains(object.Tag, "-")
 }
