@@ -49,6 +49,7 @@ var openBugs = []bug{
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
+	{id: "marker-1", script: "marker_repeated_old_uploads_are_refused", needs: "b6cd9d4"},
 	{id: "K11", script: "load_pause_of_all_servers", isSlow: true, needs: "cgroup"},
 	{id: "K12", script: "load_surge_on_hard_log_disk", isSlow: true, needs: "loop fuse memory"},
 	{id: "K20", script: "load_pause_with_saturated_processor", isSlow: true},
