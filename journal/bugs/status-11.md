@@ -1,10 +1,9 @@
-# status-11: `status` shows 0 B free for a chain that has space (open)
+# status-11: `status` showed 0 B free for a chain that had space
 
 - **Found by:** two models.
 - **How it showed:** One of the chain's servers had no working log disk.
-- **Cause:** By the code, a chain's free space is the least of its responding servers, and `sumFreeBytes` counts no failed or lost disk.
-  A server without archive disks therefore has 0 B. With archive disks, [audit-7](audit-7.md) has the same effect.
-- **Fix:** None.
-- **Test:** None.
+- **Cause:** A chain's free space was the least of all responding servers, and `sumFreeBytes` counts no failed or lost disk.
+- **Fix:** The minimum omits an absent server without a usable log disk. A full server still counts.
+- **Test:** `TestFreeSpaceOmitsServersWithoutUsableLogDisk`.
 - **Cost:** None.
 - **Failed attempts:** None.

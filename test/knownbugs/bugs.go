@@ -23,7 +23,6 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "audit-7", script: "audit_read_only_log_disk_fails_archive", isSlow: true, needs: "loop"},
-	{id: "status-11", unreproduced: "it was seen during the tests of other bugs, and no script checks it"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", unreproduced: "this remainder was found by reading the code"},
 	{id: "storage-6", unreproduced: "the script that showed it on 785233b has no upgrade step"},

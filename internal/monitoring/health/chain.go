@@ -43,7 +43,7 @@ type Chain struct {
 	Problems []Problem
 	// Servers holds the members in chain order, and then the absent servers.
 	Servers []Server
-	// FreeBytes is the least that a server has. It is nil if none responded.
+	// FreeBytes is the least that a member, or a server with a usable log disk, has. It is nil if no such server responded.
 	FreeBytes *uint64
 	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
@@ -116,7 +116,9 @@ func (c *Chain) addDiskUsage(server *Server) {
 	if usage := ComputeUsedFraction(sumClassSpace(report, hasArchive)); usage >= c.UsedFraction {
 		c.UsedFraction, c.fullest = usage, server
 	}
-	if c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes {
+	// An absent server without a usable log disk cannot rejoin, so it does not limit appends.
+	limitsAppends := server.Role != roleAbsent || !server.hasOnlyUnusableLogDisks()
+	if limitsAppends && (c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes) {
 		c.FreeBytes = server.FreeBytes
 	}
 	if logUsage := ComputeUsedFraction(sumClassSpace(report, false)); hasArchive && logUsage >= lowLogSpaceFraction {

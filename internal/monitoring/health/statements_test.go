@@ -98,3 +98,25 @@ func TestFullSpareIsAProblem(t *testing.T) {
 		t.Errorf("problems = %v, expected a full spare", actual)
 	}
 }
+
+func TestFreeSpaceOmitsServersWithoutUsableLogDisk(t *testing.T) {
+	status := client.ChainStatus{Members: []client.MemberStatus{{Name: "a"}}, Absent: []string{"b"}}
+	for name, testCase := range map[string]struct {
+		disks    []protocol.DiskStatus
+		expected uint64
+	}{
+		"failed":            {[]protocol.DiskStatus{{State: protocol.DiskFailed}}, 900},
+		"missing":           {[]protocol.DiskStatus{{State: protocol.DiskMissing}}, 900},
+		"lost":              {nil, 900},
+		"full":              {[]protocol.DiskStatus{{State: protocol.DiskFull, AvailableBytes: 50}}, 0},
+		"one of two failed": {[]protocol.DiskStatus{{State: protocol.DiskFailed}, {State: protocol.DiskHealthy, AvailableBytes: 70}}, 70},
+	} {
+		reports := IndexReports(client.Status{Servers: []client.ServerStatus{
+			{Name: "a", Disks: []protocol.DiskStatus{{State: protocol.DiskHealthy, AvailableBytes: 900}}},
+			{Name: "b", Disks: testCase.disks},
+		}})
+		if actual := *AssessChain(status, reports).FreeBytes; actual != testCase.expected {
+			t.Errorf("%s: FreeBytes = %d, expected %d", name, actual, testCase.expected)
+		}
+	}
+}
