@@ -78,7 +78,8 @@ func (s *Server) Status() protocol.ServerStatus {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("the link to %s carries heartbeats, but no new connection or large message; check firewalls and the MTU", name))
 	}
 	if health.LacksLogDisk {
-		status.Alarms = append(status.Alarms, "no usable log disk remains; stop the server, mount a new disk, and run `chainstore server --config FILE --format-only`")
+		status.Alarms = append(status.Alarms, "no usable log disk remains; check and remount any failed or missing one, and restart the server. "+
+			"Only if each is broken or declared lost, stop the server, mount a new disk, and run `chainstore server --config FILE --format-only`")
 	}
 	for _, disk := range health.Disks {
 		if disk.State == protocol.DiskFailed || disk.State == protocol.DiskMissing {

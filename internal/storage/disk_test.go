@@ -29,6 +29,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 		`expected server "other"`: func(m *machine) { m.config.ServerName = "other" },
 		`of cluster "other"`:      func(m *machine) { m.config.ClusterID = "other" },
 		"--format-only":           func(m *machine) { m.disks.Delete("/data") },
+		"Only if they are new":    func(m *machine) { m.disks.Delete("/data") },
 		"is a copy of":            func(m *machine) { m.disks.Restore("/data/disk1", m.disks.Snapshot("/data/disk0")) },
 		"no valid identity file": func(m *machine) {
 			m.config.FormatEmpty = true

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -16,6 +17,8 @@ func TestP5MemberWithoutALogDiskIsRemoved(t *testing.T) {
 		expected := s.waitForMembers(s.listOthers(member)...).Epoch
 		expectEqual(s, "the server is full", member.getStatus().IsFull, false)
 		expectEqual(s, "alarm count", len(member.getStatus().Alarms), 1)
+		precedingText, _, advisesFormat := strings.Cut(strings.Join(member.getStatus().Alarms, ""), "--format-only")
+		expectEqual(s, "the alarm advises a remount before a format", advisesFormat && strings.Contains(precedingText, "remount"), true)
 		s.appendBlob("second")
 		s.sendRead(first).expectData("first")
 		s.expectPendingMembers(1)

@@ -115,7 +115,8 @@ func (s *Set) openDisks() error {
 		return err
 	}
 	if len(s.listDisks((*Disk).isUsableLogDisk)) == 0 {
-		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: mount the disks, or run the server once with --format-only to format new ones",
+		return fmt.Errorf("none of the data directories %q holds a usable disk of server %q: check and mount the disks, and start the server again. "+
+			"Only if they are new, run it once with --format-only, which declares any previous disks lost",
 			s.config.Directories, s.config.ServerName)
 	}
 	// A monitor ends the wait for a disk that hangs in one of the following steps.
