@@ -2,13 +2,17 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/testing/simulation/scheduler"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -16,6 +20,11 @@ import (
 
 // addMachineWithSegment adds a machine whose server has written and synced data at the start of log.
 func (s *simulation) addMachineWithSegment(t *testing.T, log cluster.EpochID, data []byte) *machine {
+	t.Helper()
+	return s.addMachineWithFile(t, log, "0000000000000000-0000000000000001.log", data)
+}
+
+func (s *simulation) addMachineWithFile(t *testing.T, log cluster.EpochID, name string, data []byte) *machine {
 	t.Helper()
 	const root = "/disk-0"
 	m := &machine{disks: memoryfilesystem.New(), directories: []string{root}, ledger: newLedger()}
@@ -27,7 +36,7 @@ func (s *simulation) addMachineWithSegment(t *testing.T, log cluster.EpochID, da
 		}
 	}
 	disks := &observedDisks{FileSystem: m.disks, simulation: s, machine: m}
-	file, err := disks.Open(logPath+"/0000000000000000-0000000000000001.log", filesystem.Create)
+	file, err := disks.Open(logPath+"/"+name, filesystem.Create)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,6 +90,63 @@ func TestCheckCopiesCountsOnlyIntactRecordsOfASalvagedBatch(t *testing.T) {
 			err = s.checkCopies(dataRequest{epoch: 1, comparison: &protocol.CompareRequest{}}, protocol.Receipt{File: r.Name, Length: r.Length, Copies: 3})
 			if actual := err == nil; actual != testCase.expected {
 				t.Errorf("checkCopies of a comparison = %v, expected success = %t", err, testCase.expected)
+			}
+		})
+	}
+}
+
+// The bug is seed-9.
+func TestCheckCopiesCountsAPackOnlyIfItReproducesTheBatch(t *testing.T) {
+	payload := make([]byte, 100)
+	sum, blockChecksums := record.ComputeChecksums(payload)
+	items := make([]batch.Item, 500) // The summary of these files exceeds one block.
+	for index := range items {
+		r := record.Record{Kind: record.KindWrite, Name: fmt.Sprintf("prefix/%03d", index), Length: uint64(len(payload)), Checksum: sum}
+		items[index] = batch.Item{Record: r, BlockChecksums: blockChecksums, Payload: payload}
+	}
+	b, storage := batch.Build(batch.Header{Log: cluster.EpochID{Number: 1}}, items)
+	defer storage.Release()
+	builder := pack.NewBuilder(b.Log, 0)
+	if err := builder.Add(b); err != nil {
+		t.Fatal(err)
+	}
+	var intact []byte
+	if err := builder.Finish().Encode(pack.Streams{
+		ChunkBytes: pack.BlockBytes,
+		ReadLog: func(reads []pack.LogRead) error {
+			for _, read := range reads {
+				copy(read.Destination, b.Bytes[read.Offset:])
+			}
+			return nil
+		},
+		WriteChunk: func(chunk *buffer.Buffer, _ uint64) error {
+			defer chunk.Release()
+			intact = append(intact, chunk.Bytes...)
+			return nil
+		},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for name, testCase := range map[string]struct {
+		corruptPosition int
+		expected        bool
+	}{
+		"summary": {len(intact) - 1, true},
+		"header":  {packHeaderBytes, false},
+		"run":     {pack.BlockBytes, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &simulation{Scheduler: scheduler.New(0), records: newRecordIndex()}
+			s.registry = &registryStore{projections: map[cluster.EpochID]*cluster.Projection{b.Log: {}}}
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			s.addMachineWithSegment(t, b.Log, b.Bytes)
+			corrupt := slices.Clone(intact)
+			corrupt[testCase.corruptPosition] ^= 1
+			s.addMachineWithFile(t, b.Log, fmt.Sprintf("0000000000000000-0000000000000001-%016x.pack", b.Range().End), corrupt)
+			r := items[0].Record
+			err := s.checkCopies(dataRequest{epoch: 1}, protocol.Receipt{File: r.Name, Length: r.Length, Checksum: r.Checksum, Copies: 3})
+			if actual := err == nil; actual != testCase.expected {
+				t.Errorf("checkCopies = %v, expected success = %t", err, testCase.expected)
 			}
 		})
 	}

@@ -102,7 +102,7 @@ func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 			// The server may have verified the other copy just before the fault, and admitLoss counted on this one.
 			s.counters["storage: removal raced with damage"]++
 			injected = syscall.EIO
-		case canReproduceElsewhere(m, b):
+		case canReproduceBatch(m, b.getID(), b.path):
 			// That copy suffices, but admitLoss cannot count it, and has counted on this one.
 			injected = syscall.EIO
 		case s.isCommitted(b):
@@ -112,11 +112,11 @@ func (s *simulation) checkRemoval(m *machine, path string) (injected error) {
 	return injected
 }
 
-// canReproduceElsewhere reports whether another pack of m has b, even if its summary is damaged.
-func canReproduceElsewhere(m *machine, b storedBatch) (isFound bool) {
+// canReproduceBatch reports whether a synced pack of m other than excludedPath has id, even if its summary is damaged.
+func canReproduceBatch(m *machine, id batchID, excludedPath string) (isFound bool) {
 	m.disks.VisitDurable("/", func(path string, data []byte) {
-		if !isFound && path != b.path && classifyFile(path) == "pack" {
-			isFound = slices.ContainsFunc(decodePack(path, data).reproducible, func(other packedBatch) bool { return other.getID() == b.getID() })
+		if !isFound && path != excludedPath && classifyFile(path) == "pack" {
+			isFound = slices.ContainsFunc(decodePack(path, data).reproducible, func(other packedBatch) bool { return other.getID() == id })
 		}
 	})
 	return isFound

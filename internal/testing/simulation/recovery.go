@@ -31,12 +31,13 @@ const (
 // checkRecovery runs the fault-free phase.
 func (s *simulation) checkRecovery(stopWorkload func()) error {
 	epochCount := s.countEpochs()
-	if err := s.declarePendingLosses(); err != nil {
+	probeStart, err := s.declarePendingLosses()
+	if err != nil {
 		return err
 	}
 	loadEnd := s.Now() + pick(s.Scheduler, 0, 0, 2*time.Second, history.RecoveryTimeout+2*time.Second)
-	probeErrors := s.probeChains(s.clients)
-	// A server that was starting when the faults stopped reports its disks only now.
+	probeErrors := s.probeChains(s.clients, probeStart)
+	// A directory may have been reopened, or an epoch sealed, during the probes.
 	if s.proofDeadlines == nil && (s.hasReplacedDisk() || s.isSealAwaitingFormat()) {
 		s.resolveMissingDisks(s.listChainsAwaitingOperator())
 	}
@@ -45,7 +46,7 @@ func (s *simulation) checkRecovery(stopWorkload func()) error {
 	if err := s.waitUntil(convergenceTimeout, s.checkWorkersEnded); err != nil {
 		return errors.Join(append(probeErrors, err)...)
 	}
-	err := errors.Join(probeErrors...)
+	err = errors.Join(probeErrors...)
 	if err == nil || len(s.registry.forkedChains) > 0 {
 		s.formatEmptyDisks()
 		err = errors.Join(err, s.waitUntil(convergenceTimeout, func() error {
@@ -135,29 +136,43 @@ func (s *simulation) checkBesideHaltedChains() error {
 }
 
 // declarePendingLosses does what an operator must do before some seals can become final.
-// Only the appends that need a proof of absence may wait for that.
-func (s *simulation) declarePendingLosses() error {
+// Only the appends that need a proof of absence may wait for that. Their time limit counts from probeStart.
+func (s *simulation) declarePendingLosses() (probeStart time.Duration, err error) {
 	const attemptTimeout = time.Second
+	faultEnd := s.Now()
+	if err := s.waitUntil(history.RecoveryTimeout, s.checkReplacedDisksReported); err != nil {
+		return 0, err
+	}
 	needsDeclaration := len(s.listLostEpochs()) > 0 || s.hasReplacedDisk()
 	if !needsDeclaration && !slices.ContainsFunc(s.machines, (*machine).awaitsFormat) {
-		return nil
+		return faultEnd, nil
 	}
 	// A first attempt needs no proof, and this client soon abandons a retry.
 	c, err := s.newClient("probe", attemptTimeout)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if err := errors.Join(s.probeChains([]*clientHost{c})...); err != nil {
-		return fmt.Errorf("before the operator's declarations: %w", err)
+	if err := errors.Join(s.probeChains([]*clientHost{c}, faultEnd)...); err != nil {
+		return 0, fmt.Errorf("before the operator's declarations: %w", err)
 	}
 	if !needsDeclaration && !s.isSealAwaitingFormat() {
-		return nil
+		return s.Now(), nil
 	}
 	waitingChains := s.listChainsAwaitingOperator()
 	if err := s.waiveLostEpochs(); err != nil {
-		return err
+		return 0, err
 	}
 	s.resolveMissingDisks(waitingChains)
+	return s.Now(), nil
+}
+
+// checkReplacedDisksReported fails while a server that may need a declaration or a format has no status.
+func (s *simulation) checkReplacedDisksReported() error {
+	for _, m := range s.machines {
+		if m.server == nil && !m.isDestroyed && !m.isLeaving && s.findChain(m) != nil && (m.needsFormat || len(m.staleDiskIDs) > 0) {
+			return fmt.Errorf("%s has not started after the faults stopped", m.name)
+		}
+	}
 	return nil
 }
 
@@ -195,9 +210,8 @@ func (s *simulation) resolveMissingDisks(waitingChains []uint32) {
 	}
 }
 
-// probeChains checks that an append of one of clients to each chain succeeds in time. It returns the errors by chain.
-func (s *simulation) probeChains(clients []*clientHost) []error {
-	start := s.Now()
+// probeChains checks that an append of one of clients to each chain succeeds within RecoveryTimeout of start. It returns the errors by chain.
+func (s *simulation) probeChains(clients []*clientHost, start time.Duration) []error {
 	chains := s.registry.clusterMap.Chains
 	errs := make([]error, len(chains))
 	s.runConcurrently(len(chains), func(index int) {
