@@ -7,4 +7,4 @@
 - **Test:** `TestRepeatedKeyRestoresALostBlockOnFullDisks`.
 - **Cost:** One batch of the margin is used briefly.
 - **Failed attempts:** None.
-- **Remaining:** From the code: a merge of damaged copies, a read error and a truncation still need space for a new segment. A small `put` whose restore fails reports only `data_lost`.
+- **Remaining:** A truncation still needs space: in `names_full_chain_cannot_restore_truncation.py`, every copy lacks the last byte, and the repeat fails with `data_lost` unless the disks are enlarged. From the code, a merge of damaged copies and a read error also need space for a new segment. A small `put` whose restore fails reports only `data_lost`.
