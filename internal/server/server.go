@@ -116,7 +116,7 @@ func New(config Config) (*Server, error) {
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
-		Handovers: s.handovers, LastAcceptTime: s.transport.LastAcceptTime,
+		Handovers: s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
 	})
 	s.manager.IsFetching = s.repairer.IsFetching
 	s.head = head.New(head.Config{

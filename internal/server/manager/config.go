@@ -38,6 +38,8 @@ type Config struct {
 	LogWrites *stats.DiskTimer
 	// LastAcceptTime returns when the server last accepted a connection.
 	LastAcceptTime func() time.Time
+	// ReportDelayedCommit is called at each tick while a commit waits for this server's transfer. It must not block.
+	ReportDelayedCommit func()
 }
 
 // Registry commits a proposed epoch.

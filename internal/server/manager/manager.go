@@ -158,6 +158,9 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	if plan := m.monitor.Decide(state); plan != nil {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
+	if m.monitor.IsSendingDelayedBatch() {
+		m.ReportDelayedCommit()
+	}
 	// A registry node that hangs is thus found while the fault is being detected, and not by the proposal.
 	isRemovalImminent := m.monitor.IsRemovalImminent()
 	if isRemovalImminent && !m.wasRemovalImminent {

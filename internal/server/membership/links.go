@@ -168,3 +168,8 @@ func (m *Monitor) ListFailedLinks() (names []string) {
 	}
 	return names
 }
+
+// IsSendingDelayedBatch reports whether commits wait for the link from this server to its successor. It follows Decide.
+func (m *Monitor) IsSendingDelayedBatch() bool {
+	return m.isCommitAwaitingTransfer() && m.projection.Members[m.transfer.slowReceiverIndex-1].Name == m.name
+}

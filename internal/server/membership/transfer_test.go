@@ -59,3 +59,21 @@ func TestDelayedReceiptRemovesNoMemberIfLinkTestsAreEqual(t *testing.T) {
 		f.expectNoPlan(time.Minute)
 	}
 }
+
+func TestOnlyTheSenderOfADelayedBatchReportsIt(t *testing.T) {
+	for sender, receiver := range map[string]string{"a": "b", "b": "c"} {
+		for _, name := range serverNames {
+			f := newFixture(t, name, serverNames...)
+			for _, stall := range []time.Duration{linkTestInterval / 2, linkTestInterval, 0} {
+				f.adjust = func(heartbeat *protocol.Heartbeat) {
+					heartbeat.CommitStall, heartbeat.IsReceiving = stall, heartbeat.Name == receiver
+				}
+				f.expectNoPlan(removalTimeout)
+				expected := name == sender && stall == linkTestInterval
+				if actual := f.monitor.IsSendingDelayedBatch(); actual != expected {
+					t.Errorf("server=%s receiver=%s stall=%v: IsSendingDelayedBatch() = %t, expected %t", name, receiver, stall, actual, expected)
+				}
+			}
+		}
+	}
+}

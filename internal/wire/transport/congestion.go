@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -14,10 +15,13 @@ import (
 // TCP keeps a few packets of every connection in flight, however many are lost. Enough readers
 // therefore overflow the queue of a server's link all the time, and its heartbeats and its log
 // are lost with their packets. A server then has the kernel pace the readers below the link's rate.
+// It also does so while a commit waits for its transfer, since TCP gives the log only the share of one reader.
 const (
 	congestionInterval = 200 * time.Millisecond
 	// Fewer than minReaderCount readers leave room in any usual queue. Pacing ends below half of it.
 	minReaderCount = 24
+	// minCompetingReaderCount replaces minReaderCount after a delayed commit. Fewer leave the log a quarter of the link.
+	minCompetingReaderCount = 4
 	// minReaderBacklogBytes tells a reader from a client that gets small responses.
 	minReaderBacklogBytes = 16 << 10
 	// A stalled heartbeat sets the limit to rateDecrease times the measured rate, and at least to
@@ -59,13 +63,17 @@ type socketHistory struct {
 func (h *socketHistory) isFast() bool { return h.limit > 0 && h.rate >= fastReaderFraction*h.limit }
 
 // CongestionController limits the rate of large responses to clients while responses to heartbeats
-// stall. It is safe for concurrent use, except that one task calls update.
+// stall or commits are delayed. It is safe for concurrent use, except that one task calls update.
 type CongestionController struct {
 	// mutex guards the two maps.
 	mutex               sync.Mutex
 	clients, heartbeats map[PacedSocket]*socketHistory
+	// isCommitDelayed is true from ReportDelayedCommit until the end of the interval.
+	isCommitDelayed atomic.Bool
 
 	interval uint64
+	// requiredReaderCount is minCompetingReaderCount from a delayed commit until the pacing ends, and otherwise minReaderCount.
+	requiredReaderCount int
 	// isDecreaseDue is true from a stall until the next interval, which has measured the readers' rate.
 	isDecreaseDue bool
 	// limit and peakRate are in bytes per second for all readers. They are 0 without pacing.
@@ -101,6 +109,9 @@ func (c *CongestionController) RemoveSocket(socket PacedSocket) {
 	delete(c.heartbeats, socket)
 }
 
+// ReportDelayedCommit tells c that a commit is waiting for a batch that this server sends.
+func (c *CongestionController) ReportDelayedCommit() { c.isCommitDelayed.Store(true) }
+
 func (c *CongestionController) listHistories(histories map[PacedSocket]*socketHistory) []*socketHistory {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -133,11 +144,17 @@ func (c *CongestionController) detectStall(elapsed time.Duration) (isDetected bo
 	return isDetected
 }
 
-// update ends an interval of length elapsed. It looks at no client unless a heartbeat has stalled.
+// update ends an interval of length elapsed. It looks at no client unless a heartbeat has stalled or a commit is delayed.
 func (c *CongestionController) update(elapsed time.Duration) {
 	c.interval++
 	shouldDecrease := c.isDecreaseDue
-	c.isDecreaseDue = c.detectStall(elapsed) && !shouldDecrease
+	isCommitDelayed := c.isCommitDelayed.Swap(false)
+	if isCommitDelayed {
+		c.requiredReaderCount = minCompetingReaderCount
+	} else if c.limit == 0 && !shouldDecrease {
+		c.requiredReaderCount = minReaderCount
+	}
+	c.isDecreaseDue = (c.detectStall(elapsed) || isCommitDelayed) && !shouldDecrease
 	if c.limit == 0 && !c.isDecreaseDue && !shouldDecrease {
 		return
 	}
@@ -188,7 +205,7 @@ func (c *CongestionController) divideLimit(clients []*socketHistory, totalRate f
 }
 
 func (c *CongestionController) adjustLimit(rate float64, readerCount int, shouldDecrease bool) {
-	if c.limit == 0 && (!shouldDecrease || readerCount < minReaderCount) {
+	if c.limit == 0 && (!shouldDecrease || readerCount < c.requiredReaderCount) {
 		return
 	}
 	c.peakRate = max(c.peakRate, rate)
@@ -203,7 +220,7 @@ func (c *CongestionController) adjustLimit(rate float64, readerCount int, should
 	default:
 		c.limit *= rateIncrease
 	}
-	if readerCount < minReaderCount/2 || c.limit > c.maxLimit {
+	if readerCount < c.requiredReaderCount/2 || c.limit > c.maxLimit {
 		c.limit, c.peakRate = 0, 0
 	}
 }

@@ -196,3 +196,24 @@ func TestServerPacesOnlyConnectionsThatRead(t *testing.T) {
 	server.Close()
 	expectSocketCount(0)
 }
+
+func (l *fakeLink) delayCommit(duration time.Duration) {
+	for range duration / congestionInterval {
+		l.controller.ReportDelayedCommit()
+		l.advanceTime(congestionInterval)
+	}
+}
+
+func TestDelayedCommitPacesFewReaders(t *testing.T) {
+	link := newFakeLink(minCompetingReaderCount)
+	link.delayCommit(time.Minute)
+	link.expectLimit(t, 0.49, 0.55)
+	link.advanceTime(2 * time.Minute)
+	link.expectLimit(t, 0, 0)
+	link.stallHeartbeat(time.Second)
+	link.expectLimit(t, 0, 0)
+
+	link = newFakeLink(minCompetingReaderCount - 1)
+	link.delayCommit(time.Minute)
+	link.expectLimit(t, 0, 0)
+}
