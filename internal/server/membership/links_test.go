@@ -30,3 +30,14 @@ func TestLinkWhoseTestsPassSlowlyStaysLinked(t *testing.T) {
 		m.FinishLinkTest("b", true)
 	}
 }
+
+func TestRestartedServerAwaitsItsFirstHeartbeats(t *testing.T) {
+	for isRefused, expected := range map[bool]time.Duration{false: 4 * MaximumRoundTrip, true: 2 * groupDelay} {
+		f := newFixture(t, "b", serverNames...)
+		f.silent = []string{"a", "c"}
+		f.adjust = func(heartbeat *protocol.Heartbeat) { heartbeat.Incarnation, heartbeat.IsServing = 2, false }
+		f.monitor.RecordFailure("a", true)
+		f.monitor.RecordFailure("c", isRefused)
+		f.expectPlan(expected, expected+2*step, "b")
+	}
+}

@@ -29,6 +29,8 @@ const (
 	// outsideStagger is added for servers that are not members. They propose after a
 	// restart of the whole fleet, when the registry is slow.
 	outsideStagger = 3 * time.Second
+	// handshakeDelay is added for a lone server while a member has neither answered it nor refused its connection.
+	handshakeDelay = 2 * MaximumRoundTrip
 
 	// Each recent epoch beyond undelayedEpochCount delays optional changes by epochBackoff.
 	undelayedEpochCount = 4
@@ -200,6 +202,13 @@ func (m *Monitor) findReason(state State, plan *Plan, isDeferring bool) (reason 
 		}
 		if slices.ContainsFunc(plan.Reporters, m.isMember) {
 			delay += groupDelay
+		}
+		isPending := func(member cluster.Member) bool {
+			o := m.findObservation(member.Name)
+			return o.heartbeat.Name == "" && !o.isRefused
+		}
+		if len(plan.Members) == 1 && slices.ContainsFunc(m.listMembers(), isPending) {
+			delay += handshakeDelay
 		}
 		return m.findOutsideReason(plan), delay
 	}
