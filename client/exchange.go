@@ -356,7 +356,8 @@ func (o *operation) callChain(chainID uint32, r request) (isAmbiguous bool, err 
 	e := o.newExchange(c.topology.findChain(chainID), r)
 	err = e.run()
 	e.close()
-	return e.isAmbiguous, err
+	isFenced := e.err != nil && e.err.IsFenced
+	return e.isAmbiguous && !isFenced, err
 }
 
 func (e *exchange) run() error {

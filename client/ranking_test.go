@@ -80,3 +80,19 @@ func TestPinnedAppendThatMayBeStoredStaysOnAFullChain(t *testing.T) {
 		}
 	})
 }
+
+func TestPinnedAppendLeavesAFullChainThatHasFencedIt(t *testing.T) {
+	runMock(t, 2, func(m *mockCluster, c *Client) {
+		ranking := m.rankChains()
+		full := m.chains[ranking[0]]
+		full.intercept = interceptWrites(func() error {
+			if len(full.writes) == 1 {
+				return protocol.Errorf(ErrUnavailable, "the outcome is unknown")
+			}
+			return &Error{Code: ErrNoSpace, IsFenced: true}
+		})
+		if actual, _ := m.appendText(c, "camera", "frame", Pinned()); actual != ranking[1] {
+			t.Errorf("chain = %d, expected %d", actual, ranking[1])
+		}
+	})
+}

@@ -34,8 +34,8 @@ type appendOptions struct {
 
 // Pinned makes an append wait for its prefix's first chain instead of moving to
 // another, so that it is never stored twice. A retry also waits while that chain
-// cannot prove that the first attempt is absent. It skips a full chain, unless that
-// may have stored an earlier attempt.
+// cannot prove that the first attempt is absent. It skips a full chain that has
+// stored none of its attempts.
 func Pinned() AppendOption {
 	return func(o appendOptions) appendOptions { o.isPinned = true; return o }
 }

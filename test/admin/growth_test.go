@@ -12,7 +12,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/record"
-	"github.com/rivenmoor/chainstore/internal/ops/history"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -136,9 +135,5 @@ func TestFullChainPassesBlobsOnAndKeepsServing(t *testing.T) {
 		_, err := c.Client.ReadReceipt(t.Context(), expected)
 		testutil.RequireNoError(t, err)
 	}
-	// A pinned append may not move after an attempt that crossed an epoch change, so it alone is refused.
-	operations := slices.DeleteFunc(load.Finish(), func(o history.Operation) bool {
-		return o.IsPinned && o.Error != protocol.NoSpace && strings.Contains(o.Message, protocol.NoSpace.Error())
-	})
-	deploymenttest.ExpectNoFailedAppend(t, operations)
+	deploymenttest.ExpectNoFailedAppend(t, load.Finish())
 }

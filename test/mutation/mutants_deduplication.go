@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{"R4", "A pinned retry is stored without proof of absence", nameScript("TestR4KeyedAndPinnedAppendsWaitForAFinalSeal"), []edit{
 		{"server/head/conflicts.go", "w.hasKey() || w.IsPinned", "w.hasKey()"},
 	}},
+	{"R4", "A delayed retry is stored after its pinned append has left a full chain", nameScript("TestR4FullChainFencesAPinnedRetry"), []edit{
+		{"server/head/head.go", "!isFull && !h.attempts.isFenced(w)", "!isFull"},
+	}},
 	{"R4", "Records of other prefixes fill the page of a key", nameScript("TestR4RecordsOfOtherPrefixesDoNotHideAKey"), []edit{
 		{"server/lookup/search.go", "Name: name, Request:", "Name: name[:0], Request:"},
 	}},

@@ -74,6 +74,28 @@ func TestR4ForwardedKeyLeavesAnExhaustedChain(t *testing.T) {
 	})
 }
 
+func TestR4FullChainFencesAPinnedRetry(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		stored, absent := s.newAppend("stored").asPinned(), s.newAppend("absent").asPinned()
+		expected := s.sendWrite(stored).expectReceipt()
+		s.leaveOnlyMargin(s.c)
+		expectEqual(s, "receipt of the retry", s.sendWrite(stored.asRetry()).expectReceipt(), expected)
+		expectEqual(s, "the first attempt is fenced", s.sendWrite(absent).expectError(protocol.NoSpace).IsFenced, false)
+		expectEqual(s, "the retry is fenced", s.sendWrite(absent.asRetry()).expectError(protocol.NoSpace).IsFenced, true)
+		plain := s.newAppend("plain").asRetry()
+		expectEqual(s, "a plain retry is fenced", s.sendWrite(plain).expectError(protocol.NoSpace).IsFenced, false)
+
+		for _, directory := range diskDirectories {
+			s.c.disks.SetCapacity(directory, 0)
+		}
+		s.sleep(observationDuration)
+		s.sendWrite(s.newAppend("after space has returned").asPinned().asRetry()).expectReceipt()
+		s.sendWrite(absent).expectError(protocol.Unavailable)
+		expectEqual(s, "a delayed retry is fenced", s.sendWrite(absent.asRetry()).expectError(protocol.NoSpace).IsFenced, true)
+	})
+}
+
 // expectRefusalForSpace expects NoSpace without a forward.
 func (c *call) expectRefusalForSpace() {
 	c.script.Helper()

@@ -21,8 +21,9 @@ type attemptHistory struct {
 	// seed hashes the prefixes and scopes, so that an entry has a fixed size.
 	seed maphash.Seed
 	// retried holds the IDs of retries. A first attempt is not looked up, so it must not
-	// be stored after its retry.
-	retried *simplelru.LRU[prefixedRequest, struct{}]
+	// be stored after its retry. The value is true if the request is fenced: its client may
+	// have sent it to another chain, so no retry is stored either.
+	retried *simplelru.LRU[prefixedRequest, bool]
 	// acknowledged holds each writer's highest acknowledged sequence. The index forgets
 	// the IDs up to it, so a miss proves nothing about them.
 	acknowledged *simplelru.LRU[scopedWriter, uint64]
@@ -40,7 +41,7 @@ type scopedWriter struct {
 
 func newAttemptHistory() attemptHistory {
 	// The size is valid.
-	retried, _ := simplelru.NewLRU[prefixedRequest, struct{}](attemptHistorySize, nil)
+	retried, _ := simplelru.NewLRU[prefixedRequest, bool](attemptHistorySize, nil)
 	acknowledged, _ := simplelru.NewLRU[scopedWriter, uint64](attemptHistorySize, nil)
 	return attemptHistory{maphash.MakeSeed(), retried, acknowledged}
 }
@@ -57,7 +58,14 @@ func (h *attemptHistory) identifyWriter(w *Write) scopedWriter {
 	return id
 }
 
-func (h *attemptHistory) recordRetry(w *Write) { h.retried.Add(h.identifyRequest(w), struct{}{}) }
+func (h *attemptHistory) recordRetry(w *Write) { h.retried.Add(h.identifyRequest(w), h.isFenced(w)) }
+
+func (h *attemptHistory) recordFence(w *Write) { h.retried.Add(h.identifyRequest(w), true) }
+
+func (h *attemptHistory) isFenced(w *Write) bool {
+	isFenced, _ := h.retried.Peek(h.identifyRequest(w))
+	return isFenced
+}
 
 func (h *attemptHistory) isRetried(w *Write) bool { return h.retried.Contains(h.identifyRequest(w)) }
 

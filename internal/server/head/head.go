@@ -130,7 +130,11 @@ func (h *Head) submitWrite(w *Write) error {
 	isSmallMetadata := w.Kind == record.KindRedirect || w.Kind == record.KindObject && w.Length <= fullChainManifestBytes
 	// A key leaves an exhausted owner with its slot, but it leaves the target of a forward only by another forward.
 	mayUseMargin := w.IsForward && w.Hop > 0 && h.HasForwardSpace()
-	if err := h.checkSpaceLevel(w.view, isSmallMetadata); err != nil && !mayUseMargin {
+	err := h.checkSpaceLevel(w.view, isSmallMetadata)
+	if w.IsPinned && w.IsRetry && w.Kind == record.KindAppend {
+		err = h.fencePinnedRetry(w, err != nil)
+	}
+	if err != nil && !mayUseMargin {
 		// Clients retry this refusal, and so reach the slot's next owner.
 		if w.isForSlotOwner() && h.SpaceLevel() == protocol.SpaceExhausted && h.IsHandoverImminent() {
 			err = protocol.Errorf(protocol.Overloaded, "chain %d has no disk space, and is handing its slots over", w.view.Projection.Chain)
@@ -139,6 +143,20 @@ func (h *Head) submitWrite(w *Write) error {
 		return nil
 	}
 	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
+}
+
+// fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller
+// holds the claim of w and has proven that no attempt is stored, so the client may use another chain.
+func (h *Head) fencePinnedRetry(w *Write, isFull bool) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !isFull && !h.attempts.isFenced(w) {
+		return nil
+	}
+	h.attempts.recordFence(w)
+	refusal := newNoSpaceError(w.view)
+	refusal.IsFenced = true
+	return refusal
 }
 
 // refuseAfterConfirmation answers w with refusal if its epoch is current, and otherwise with
@@ -157,9 +175,13 @@ func (h *Head) refuseAfterConfirmation(w *Write, refusal error) {
 
 func (h *Head) checkSpaceLevel(view *epoch.View, isSmallMetadata bool) error {
 	if level := h.SpaceLevel(); level == protocol.SpaceExhausted || level == protocol.SpaceFull && !isSmallMetadata {
-		return protocol.Errorf(protocol.NoSpace, "a member of chain %d has no disk space", view.Projection.Chain)
+		return newNoSpaceError(view)
 	}
 	return nil
+}
+
+func newNoSpaceError(view *epoch.View) *protocol.Error {
+	return protocol.Errorf(protocol.NoSpace, "a member of chain %d has no disk space", view.Projection.Chain)
 }
 
 // CheckSpace returns the chain's ID if it would take a blob in epoch id. Clients

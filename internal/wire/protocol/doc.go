@@ -72,6 +72,8 @@
 // gets unavailable or data_lost, and any other is stored. For the append role, a manifest has no metadata, and one extent with epoch 0
 // replaces inline content.
 //
+// A pinned append that may be stored on a chain goes to another only after no_space with is_fenced.
+//
 // # Slots
 //
 // A request for an object or for hop 0 of a key goes to the slot's owner in the cluster map. After

@@ -41,6 +41,8 @@ type Error struct {
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsUnlogged is set, with WrongEpoch, if a write was in no batch. Its next attempt then needs no lookup.
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
+	// IsFenced is set, with NoSpace, if the chain has stored no attempt of a pinned append and refuses every delayed one.
+	IsFenced bool `json:"is_fenced,omitempty"`
 	// MapVersion is set, with WrongEpoch, if a listing named an older cluster map. With SlotChain it is the server's.
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// SlotChain is set, with InvalidArgument, if the request for a name or key must go to that chain instead.
