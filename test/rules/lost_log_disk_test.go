@@ -1,10 +1,13 @@
 package rules
 
 import (
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -39,5 +42,35 @@ func TestR12MemberWithoutAnyDiskIsNeitherHeardNorVerified(t *testing.T) {
 		s.waitUntil("a has no disk", func() bool { return len(s.a.getStatus().Disks) == 0 })
 		expectEqual(s, "the report has all disks", s.sealServer(s.a).HasAllDisks, false)
 		s.sendJSON(s.a, protocol.TypeVerify, protocol.VerifyRequest{}).expectError(protocol.Unavailable)
+	})
+}
+
+func failLogDiskWrites(operation memoryfilesystem.Operation, path string) error {
+	isWrite := operation == memoryfilesystem.OperationCreate || operation == memoryfilesystem.OperationWrite
+	if isWrite && slices.ContainsFunc(diskDirectories, func(directory string) bool { return strings.HasPrefix(path, directory) }) {
+		return syscall.EROFS
+	}
+	return nil
+}
+
+func TestP5ServerWithUnwritableLogDisksIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		first, others := s.appendBlob("first"), s.listOthers(member)
+		member.injectDiskError = failLogDiskWrites
+		s.sendWrite(s.newAppend("second"))
+		expected := s.waitForMembers(others...).Epoch + 1
+		s.sleep(observationDuration)
+
+		others[0].kill()
+		s.sleep(observationDuration)
+		expectEqual(s, "epoch", s.waitForMembers(others[1]).Epoch, expected)
+		s.sendRead(first).expectData("first")
+		others[0].start()
+		s.expectRecovery(others...)
+
+		member.injectDiskError = nil
+		s.waitForMembers(s.machines...)
 	})
 }

@@ -198,10 +198,7 @@ func (s *Server) listUnusableDisks() (paths, unformatted []string) {
 
 // hasOnlyUnusableLogDisks reports whether the server's disks keep it from rejoining. Its report omits lost disks.
 func (s *Server) hasOnlyUnusableLogDisks() bool {
-	isUsableLogDisk := func(disk protocol.DiskStatus) bool {
-		return !disk.IsArchive && (disk.State == protocol.DiskHealthy || disk.State == protocol.DiskFull)
-	}
-	return s.Report != nil && !slices.ContainsFunc(s.Report.Disks, isUsableLogDisk)
+	return s.Report != nil && !protocol.HasWorkingLogDisk(s.Report.Disks)
 }
 
 func (c *Chain) hasUnformattedDisk() bool {

@@ -65,6 +65,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
 	}
+	heartbeat.IsLogUnwritable = probes.FailedAt.After(probes.SucceededAt) && !protocol.HasWorkingLogDisk(health.Disks)
 	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()
 	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
 	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))

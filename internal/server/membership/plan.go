@@ -50,7 +50,8 @@ type State struct {
 	// CommitPendingSince is when the watermark last moved while batches were
 	// waiting for it, or zero.
 	CommitPendingSince time.Time
-	// ReceiptPendingSince is when the oldest batch that awaits its commit or its receipts was accepted, or zero.
+	// ReceiptPendingSince is when the oldest batch that awaits its commit or its receipts arrived, or zero.
+	// On the head, that is the arrival of its earliest write.
 	ReceiptPendingSince time.Time
 	// ArrivedBytes is how much of the epoch's log has reached this member, including a part of a batch.
 	ArrivedBytes uint64
@@ -125,6 +126,10 @@ func (m *Monitor) omitUnreachableReporters(chain *cluster.Chain, plan *Plan) {
 func (m *Monitor) selectMembers(chain *cluster.Chain, usable []string) (members []string, isDeferring bool) {
 	filter := func(names []string, keep func(name string) bool) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !keep(name) })
+	}
+	// Servers that can store no batch form an epoch, for reads, only if there is no other server.
+	if writable := filter(usable, func(name string) bool { return !m.findObservation(name).heartbeat.IsLogUnwritable }); len(writable) > 0 {
+		usable = writable
 	}
 	preferred := filter(usable, func(name string) bool {
 		return !m.isSlow(name) && chain.FindServer(name).State != cluster.ServerDrained
@@ -285,6 +290,8 @@ func (m *Monitor) findRequiredReason(state State, plan *Plan) string {
 			return member.Name + " has an unusable certificate"
 		case isCurrent && o.heartbeat.HasFailed:
 			return member.Name + " had a write error"
+		case isCurrent && o.heartbeat.IsLogUnwritable && !o.hasFailure && !slices.Contains(plan.Members, member.Name):
+			return member.Name + " has no working log disk"
 		case isCurrent && o.heartbeat.DiskLatency >= removalTimeout:
 			return fmt.Sprintf("the disk of %s made no progress for %v", member.Name, removalTimeout)
 		case o.heartbeat.Epoch.Number < m.projection.Epoch && m.MeasureSince(adoptedAt) >= removalTimeout && m.isUsable(member.Name) && m.isCutFromMember(member.Name):

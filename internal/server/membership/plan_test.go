@@ -205,3 +205,25 @@ func TestFailedLinkIsNoReasonButBlocksNoAddedChain(t *testing.T) {
 	f.state.ChainsVersion = 2
 	f.expectPlan(0, 5*time.Second, "a", "b")
 }
+
+func TestServerWithAnUnwritableLogIsAMemberOnlyIfAllAre(t *testing.T) {
+	setUnwritable := func(f *fixture, names ...string) {
+		f.adjust = func(heartbeat *protocol.Heartbeat) {
+			heartbeat.IsLogUnwritable = slices.Contains(names, heartbeat.Name)
+		}
+	}
+	for _, name := range serverNames {
+		f := newFixture(t, name, "a")
+		setUnwritable(f, "b", "c")
+		f.expectNoPlan(time.Minute)
+
+		f = newFixture(t, name, "a", "b", "c")
+		setUnwritable(f, "a", "b", "c")
+		f.expectNoPlan(time.Minute)
+		f.state.SealedAt = f.now
+		f.expectPlan(sealedTimeout, 2*sealedTimeout, "a", "b", "c")
+	}
+	f := newFixture(t, "b", "a")
+	setUnwritable(f, "a")
+	f.expectPlan(takeoverTimeout, takeoverTimeout+time.Second, "b", "c")
+}

@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // ListDiskIDs returns the IDs of those of disks that were ever formatted, and of the log disks among them.
 func ListDiskIDs(disks []DiskStatus) (diskIDs, logDiskIDs []string) {
 	for _, disk := range disks {
@@ -12,4 +14,11 @@ func ListDiskIDs(disks []DiskStatus) (diskIDs, logDiskIDs []string) {
 		}
 	}
 	return diskIDs, logDiskIDs
+}
+
+// HasWorkingLogDisk reports whether a log disk among disks is neither failed nor missing.
+func HasWorkingLogDisk(disks []DiskStatus) bool {
+	return slices.ContainsFunc(disks, func(disk DiskStatus) bool {
+		return !disk.IsArchive && (disk.State == DiskHealthy || disk.State == DiskFull)
+	})
 }

@@ -56,6 +56,8 @@ type Heartbeat struct {
 	DiskLatency time.Duration `json:"disk_latency,omitempty"`
 	// HasFailed is true if a write failed recently, the server has halted, or CertificateError is set.
 	HasFailed bool `json:"has_failed,omitempty"`
+	// IsLogUnwritable is true if every log disk has failed, and so has the last test write. The server can still report to a seal.
+	IsLogUnwritable bool `json:"is_log_unwritable,omitempty"`
 	// CertificateID identifies the certificate that new connections get, and CertificateError
 	// says why the server itself finds it unusable. Both are empty without TLS.
 	CertificateID    string `json:"certificate_id,omitempty"`
