@@ -7,8 +7,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -49,7 +51,7 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 		if _, isProbe := request.(*etcdserverpb.StatusRequest); isProbe {
 			_ = grpc.SetHeader(callContext, metadata.MD{peersHeader: n.listPeerAddresses()}) // Without it the prober uses the membership.
 		}
-		response, err := handler(callContext, request)
+		response, err := callMember(server.Cluster(), server.MemberID(), func() (any, error) { return handler(callContext, request) })
 		if status, isStatus := response.(*etcdserverpb.StatusResponse); isStatus && err == nil && n.hasDifferentKeys.Load() {
 			status.Errors = append(status.Errors, etcdregistry.DifferentKeysError)
 		}
@@ -60,4 +62,15 @@ func (n *node) serveClients(ctx context.Context, server *etcdserver.EtcdServer) 
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: embed.DefaultGRPCKeepAliveMinTime}))
 	context.AfterFunc(ctx, grpcServer.Stop)
 	return grpcServer.Serve(listener)
+}
+
+// callMember turns a panic of call into an error if cluster no longer has memberID.
+// etcd's Status handler panics between a member's removal and its stop.
+func callMember(cluster api.Cluster, memberID types.ID, call func() (any, error)) (response any, err error) {
+	defer func() {
+		if cluster.Member(memberID) == nil && recover() != nil {
+			err = rpctypes.ErrGRPCStopped
+		}
+	}()
+	return call()
 }
