@@ -44,6 +44,8 @@ var openBugs = []bug{
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "seal-2", script: "seal_long_round_trips_delay_appends", isSlow: true, needs: "nft tc tun"},
 	{id: "ledger-1", script: "ledger_large_append_delays_others", isSlow: true, needs: "nft tc"},
+	{id: "history-1", script: "history_backlog_keeps_slow_tail", isSlow: true, needs: "nft tc"},
+	{id: "history-2", script: "history_read_only_log_disks_churn_epochs", isSlow: true, needs: "loop"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
