@@ -1,16 +1,15 @@
-# history-1: a tail with a slow link stayed while appends waited for 50 s (partly open)
+# history-1: a tail with a slow link stayed while appends waited for 50 s (open)
 
 - **Found by:** a model acting as a tester.
 - **How it showed:** Concurrent keyed appends behind a slow tail took 51 to 70 s, and no epoch followed.
 - **Cause:** A receipt's delay counted from the start of its batch. The window holds two large batches, and the time in the head's queue was not measured.
-- **Fix:** On the head, the delay counts from the arrival of the batch's earliest write.
-- **Test:** `TestP5MemberThatDelaysQueuedWritesIsRemoved`, and `TestQueuedWritesOnEquallySlowLinksCauseNoRemoval` as its control.
-- **Cost:** In a burst, such a chain writes 2 copies where it wrote 3.
-- **Still open:** Members compare their links only once a commit has waited for 1 s. Comparing them in every backlog was not tried,
-  since an overload could then remove healthy members. The script is `history_backlog_keeps_slow_tail`.
-- **Failed attempts:** None.
+- **Fix:** None.
+- **Test:** The script `history_backlog_keeps_slow_tail` is expected to fail.
+- **Cost:** None.
+- **Failed attempts:** The head counted the delay from the arrival of a batch's earliest write. Another model acting as a tester showed that this removed a healthy member on equal links
+  of 30 Mbit/s, and failed 4 to 7 of 16 appends of 8 MiB in each of 3 runs (sector-1). That is worse than the wait, so it was not merged.
 
-The slowest append, in one run each:
+The slowest append with that attempt, in one run each:
 
 | Tail link | Appends | Before | After |
 | --- | --- | --- | --- |

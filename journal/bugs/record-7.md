@@ -14,3 +14,4 @@ Open. `rebuild-registry` ends the halt, and loses no receipt.
     beyond that entry, so that a proposal in flight fails and clients replace their cached projection.
   - A halt ends only once the peer that caused it reports a compatible epoch, and must keep the seals that the process had promised before it.
   - Registry entries would no longer be write-once. A mistake there loses receipts, which the halt never does, and no tester had time left to check it.
+- **Added chains:** A new chain waits for an epoch of every older one, so it does not start beside a halted chain. Seed 14017926 at 2207d63 fails for that reason.
