@@ -35,6 +35,7 @@ var openBugs = []bug{
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
+	{id: "quorum-8", unreproduced: "this remainder was found by reading the code"},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
 	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
@@ -61,6 +62,7 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
+	{id: "upload-6", unreproduced: "this remainder was found by reading the code"},
 	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", isDeterministic: true, needs: "overlay"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K5", script: "instrument_closed_fragment_gets_name", isDeterministic: true},
