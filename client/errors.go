@@ -34,7 +34,8 @@ const (
 	ErrNotFound = protocol.NotFound
 	// ErrUnwritten reports a range that is not wholly written.
 	ErrUnwritten = protocol.Unwritten
-	// ErrWritten reports a range or an object name that already holds other bytes.
+	// ErrWritten reports a range with a written byte, or an object name that holds other bytes
+	// or, with RequireNew, any.
 	ErrWritten = protocol.Written
 	// ErrTooLarge reports a blob or a reservation above the limit.
 	ErrTooLarge = protocol.TooLarge

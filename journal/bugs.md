@@ -1,5 +1,6 @@
-# Every bug found, and what found it
+# Bugs found up to 785233b, and what found them
 
+[bugs/](bugs/) has one file for each later bug. Every review and independent check was done by a model.
 The simulation's frequencies are in [simulation.md](simulation.md). Each bug has a regression test unless marked.
 
 ## Lost data or wrong answers
@@ -98,15 +99,25 @@ statements against the disks ([simulation.md](simulation.md)). Review still foun
 
 ## Still open
 
-Seeds have failed since: see [K14](bugs/K14.md), [K26](bugs/K26.md) and the README's known issues. [bugs/](bugs/) has one file for each later bug.
-Two limits are by design; [simulation.md](simulation.md) has the reasons:
+The README lists the [open bugs](../README.md#known-issues). These seeds failed and have no confirmed fix. A seed's schedule changes with the code,
+so its passing at a later commit proves nothing.
 
-- A batch that is damaged on every member before any of them recorded its commit looks like a torn write, and the log ends before it.
-- A registry rollback that the servers repair is logged, and raises no alarm.
+| Seed, at commit | Bug |
+| --- | --- |
+| 12400243, 5074420 | [seed-6](bugs/seed-6.md) |
+| 12401426, c1402c4; 14004302, 5be14a0, whose cause is not confirmed | [seed-7](bugs/seed-7.md) |
+| 14001540, 3a07730 | [K8](bugs/K8.md) |
+| 14017926, 2207d63 | [record-7](bugs/record-7.md) |
+| 67000001, with the fix of [epoch-3](bugs/epoch-3.md) | A server never regained a segment's index. The cause was not confirmed |
+
+Two limits are by design:
+
+- If every member loses a batch and its commit record, the log ends before that batch ([record-1](bugs/record-1.md)).
+- A registry rollback that the servers repair is logged, and [raises no alarm](simulation.md#no-alarm-for-a-registry-rollback).
 
 ## Tests that were wrong
 
-Each replacement was checked by someone who did not write it.
+Each replacement was checked by a model that did not write it.
 
 | Test | Change |
 | --- | --- |
@@ -212,6 +223,4 @@ The model that reviewed these again wrote none of them. Changes that only follow
 
 Two windows of the second kind remained: while a complete pack is being installed, and while the catalog has no space for it. See [K2](bugs/K2.md).
 
-Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. See [K14](bugs/K14.md).
-
-The failures of seeds 12400243 and 12401426 are not fixed. See [seed-6](bugs/seed-6.md) and [seed-7](bugs/seed-7.md).
+Seed 503333 failed at fb674bc: a write waited 10 s for a hung archive disk. [K14](bugs/K14.md) infers that the disk model caused it.

@@ -1,6 +1,6 @@
 # Review against the dependencies
 
-The code was read against what it relies on. Only the faults were reproduced; every other verdict is from reading.
+A model read the code against what it relies on. Only the faults were reproduced; every other verdict is from reading.
 
 ## Faults
 
@@ -12,7 +12,7 @@ The code was read against what it relies on. Only the faults were reproduced; ev
 
 ## No fault found
 
-The last column says whether the source was open during the review. The other rows rest on the reviewer's knowledge of the named interface.
+The last column says whether the source was open during the review. The other rows rest on the model's knowledge of the named interface.
 
 | Code | Compared with | Why it holds | Source read |
 | --- | --- | --- | --- |

@@ -32,8 +32,8 @@ const (
 
 type catCommand struct {
 	Prefix       string  `arg:"" help:"Exact prefix."`
-	Follow       bool    `short:"f" help:"Wait for new blobs until interrupted."`
-	PositionFile *string `placeholder:"PATH" help:"Record the written blobs in this file, and omit those that it has."`
+	Follow       bool    `short:"f" help:"Wait for new blobs until interrupted. A writer's concurrent appends may come in commit order."`
+	PositionFile *string `placeholder:"PATH" help:"Record the written blobs in this file, and omit those that it has. SIGKILL repeats the last second's blobs."`
 	timeFlags
 	clientFlags
 }
