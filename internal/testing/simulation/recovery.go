@@ -156,7 +156,7 @@ func (s *simulation) declarePendingLosses() (probeStart time.Duration, err error
 		return 0, fmt.Errorf("before the operator's declarations: %w", err)
 	}
 	if !needsDeclaration && !s.isSealAwaitingFormat() {
-		return s.Now(), nil
+		return faultEnd, nil
 	}
 	waitingChains := s.listChainsAwaitingOperator()
 	if err := s.waiveLostEpochs(); err != nil {
