@@ -117,7 +117,7 @@ Two limits are by design:
 
 ## Tests that were wrong
 
-Each replacement was checked by a model that did not write it.
+Each replacement was checked by a model that did not write it. [test-changes.md](test-changes.md) has the changes after 785233b.
 
 | Test | Change |
 | --- | --- |

@@ -1,0 +1,68 @@
+# Tests and promises that changed after 785233b
+
+A model that wrote none of these changes read the difference from 785233b to 5c43b78 of every test, checker, mutant and CI script that existed
+at 785233b, and of the guarantees and the README's promises. `benchmarks/` is unchanged. Changes that only follow a new signature or text are left out.
+
+It did not read new test files, new top-level tests in old files, or the known bugs' scripts. Of the simulation's new files it read only the excuses for P4 and P5, and the waivers.
+It ran no mutants. Verdicts are from reading, unless a run is stated.
+
+No seed was removed or replaced, and no scenario's load, duration or numeric target changed. A seed's schedule changes with the code,
+so a regression seed may no longer reach its case. That was not checked.
+
+## Weaker, and restored
+
+The simulation restarted the 15 s of its old clients' probes whenever a disk awaited a format, even if no seal waited for it.
+In that case they count from the last fault again. With that, the package's tests passed, as did 300 new seeds from 16500000.
+
+## Weaker, with a reason
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `TestTwoMembersRestartWithOldDisksWhileTheCurrentOneIsDown`, `TestOnlyCompleteMemberDiesDuringRepair` | A pinned probe without an answer is replaced after 2 s. A plain probe and one after the restart are new | Its retry needs a proof of absence. That breaks P5 ([reply-1](bugs/reply-1.md)) |
+| Simulation, P5 | Keyed and pinned appends on a chain whose provisional seal waits for the operator have 15 s from that action. Before it, a new client with a timeout of 1 s probes every chain. The old clients' probes count from the action | The same |
+| Simulation, convergence | The operator also declares replaced disks lost and waives lost epochs | Servers no longer assume these losses ([runbook-14](bugs/runbook-14.md), [runbook-18](bugs/runbook-18.md)). Every receipt is still read back |
+| Simulation, packs | A new pack may have the invalid blocks that its source had from a fault, and may end at a declared loss | Repair now copies partial packs ([storage-1](bugs/storage-1.md)). Every other block must be exact |
+| Simulation, `copies` | An intact record in a salvaged batch counts, as does a pack with a damaged summary | Those copies are readable ([seed-5](bugs/seed-5.md), [seed-9](bugs/seed-9.md)) |
+| Simulation, disks | A hung or slow device delays no cached read | The real call does not block ([K14](bugs/K14.md), [K24](bugs/K24.md)) |
+| `TestCombinedFaultsWithPacks` | A lookup may miss a record in a range that the store itself reports as partial | No server takes that miss for proof ([repair-3](bugs/repair-3.md)). The old check fails in seeds 1585 and 4283 of 0 to 8999 |
+| Scenarios with the race detector | Peak memory is only logged | It includes the detector's ([ci-5](bugs/ci-5.md)). The ordinary run keeps the limit |
+| CI | Fewer packages run at once, and `test/cluster` and `test/independent` run alone. `go test ./...` omits their fault tests | Their limits need processor time. CI runs them with the same limits, but no longer meets [K20](bugs/K20.md) by chance |
+| `TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable` | The tail has 15 s to leave its chain | Other members can answer first. The head must still be gone by the first receipt |
+| `TestStalledWritersHoldTheirBytesAndResume` | After the memory check, waiting writers send 16 KiB per transfer | On busy processors the last one exceeded the stall timeout |
+| `TestDiskIsAddedLostAndRepaired` | "2 complete copies" is checked only if repair has not begun | It raced with repair. A rule script checks it with repair blocked |
+| `TestRecoveryReadsNoCompleteLog`, `TestLostLogDiskCostsOnlyUnarchivedData` | Files may be opened in the background, and a pack is read three times instead of twice. The store's fixture waits for that | The new check of the files ([runbook-3](bugs/runbook-3.md)). The start may not wait for it |
+| `TestIdentityHasVersion2BeforeTheFirstPack` | The archive disk needs version 3 only after the recycling | Only log disks have recycled files ([ci-2](bugs/ci-2.md)) |
+| `TestLoadCachesOnlyItsRanges` | Skipped without `RWF_NOWAIT` | Nothing counts as cached there (K24) |
+| `TestR12MemberLearnsTheWatermarkFromABatch`, `TestR10SealedMiddleReportsEveryRecordThatCanStillCommit`, `TestR12SurvivorWithDamageAboveItsWatermarkLeavesTheSealProvisional` | A read or receipt comes a batch later, or not before the seal | It needs a commit record ([record-1](bugs/record-1.md)) |
+| The mutant "A server with several disks writes through io_uring" | Replaced by one that unlocks the thread. No mutant covers the limit to one disk | Its test now passes with io_uring ([K15](bugs/K15.md)) |
+| Four mutants, of the epoch, the seal, a rebuild and a keyed lookup | Each has one more edit, so the first alone may survive | A new guard covers the same fault |
+
+## As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| History checker, independent checker, simulation | Stricter. No fault excuses a second copy of a key or a pinned append. A later append that takes over 15 s, or a chain that stays full, breaks P5 |
+| Simulation, rollbacks and forks | Stricter. An excuse covers one chain or epoch instead of the run, and the other chains are read back |
+| Simulation, corrupted packs, leftover segments, comparisons | Stricter. Only the damaged blocks are excused, leftovers must be reclaimed, and a comparison's `copies` is checked. Faults no longer spare the last witness |
+| Probes of each chain, full-disk tests | As strict. A pinned append now skips a full chain, so they check where it went. `TestFullChainPassesBlobsOnAndKeepsServing` excuses no failure |
+| Scripts of merges and seals | As strict. They flip two bits, since one is now corrected, and remove the commit records or block salvage to reach their old state |
+| The scripts of R7 | Stricter. Each runs before the commit and before its record |
+| `TestFormatKeepsADiskThatOnlyAnUnreadableIdentityLists`, `TestReopenedDiskIsMergedWithOneThatWasFormattedWithoutIt` | Stricter. The old disk stays missing until it is declared lost |
+| Interrupted formats, the merger's end, filter classes, `compare` with derived names, `sync` beside an unreadable directory, a late S3 error, spares in `admin` | As strict. They expected behavior that was a bug, and now expect its fix exactly |
+| `TestHungArchiveDiskDoesNotStopARebuild`, `TestServerOutlivesTheDiskOfItsCatalog` | As strict. The fault now always takes effect |
+| `TestCoordinatorPlansAHandover`, the storage model's queries | As strict for every old case. The model does not draw the new filter by name |
+| Other mutant edits | They follow the code. One of R17 names a new test |
+
+## Promises
+
+The text of P1 to P5 is unchanged.
+
+- **Weaker:** new keys and pinned retries wait while absence is unprovable (P5, R12), where they were stored twice. The exceptions to P5 also list slow links and repair, which are open bugs.
+  Its budget is 14.5 s instead of 14.3. A read can get `unavailable` for a commit record (R1). A retry's `copies` may omit a member (R4).
+  A new chain does not wait for an older one that has never started (R8).
+- **Now stated, and true before:** long reads use other members (R7), a slow member is removed only after 10 s, a waiver lets names take other bytes, `--insecure`, and a rollback before a one-member epoch (R16).
+- **Stronger:** a receipt follows a commit record (R1), keyed and pinned appends are stored once, a hung registry node fits the budget, more lost bytes can be restored,
+  a final seal needs a member's report or a waiver (R12), and a replaced server needs three complete copies (R14).
+
+Outside the guarantees, uploads need `--assume-closed` for files with hidden writers, a gateway takes about 20 repeated uploads of old objects instead of 200,
+and the first handover can wait a day for old clients. The macOS service still restarts after exit codes 2 and 5.
