@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -19,20 +20,31 @@ func (c *verifyCommand) Run(env *environment) error {
 		if len(results) == 0 {
 			return err
 		}
-		printError := c.printResults(env, store, results)
-		if err == nil {
-			err = printError
-		}
-		for _, result := range results {
-			if err == nil && result.UnrepairedBytes > 0 {
-				err = protocol.Errorf(protocol.DataLost, "no peer supplied %d damaged bytes of server %s; see 'chainstore status'", result.UnrepairedBytes, result.Server)
-			}
-			if err == nil && len(result.LostEpochs) > 0 {
-				err = protocol.Errorf(protocol.DataLost, "an unknown part of the appends of epochs %v of chain %d was lost with their members; see 'chainstore status'", result.LostEpochs, result.Chain)
-			}
-		}
-		return err
+		reports, lossLines, unprovenError := addLosses(env, store, results)
+		printError := c.printResults(env, reports, lossLines)
+		return cmp.Or(err, printError, unprovenError, checkRemainingDamage(reports))
 	})
+}
+
+// checkRemainingDamage returns DataLost for lost epochs and unrepaired bytes, or Unavailable
+// if every chain with such bytes has an intact server and lists no loss.
+func checkRemainingDamage(reports []verifyReport) (err error) {
+	for _, report := range reports {
+		if report.UnrepairedBytes > 0 {
+			intactIndex := slices.IndexFunc(reports, func(peer verifyReport) bool {
+				return peer.Chain == report.Chain && peer.Done && peer.UnrepairedBytes == 0
+			})
+			if intactIndex < 0 || report.Lost == nil || len(describeLosses(report.Chain, report.Lost, nil)) > 0 {
+				return protocol.Errorf(protocol.DataLost, "no peer supplied %d damaged bytes of server %s; see 'chainstore status'", report.UnrepairedBytes, report.Server)
+			}
+			err = protocol.Errorf(protocol.Unavailable, "server %s could not repair %d damaged bytes, which are intact on %s; see 'chainstore status'",
+				report.Server, report.UnrepairedBytes, reports[intactIndex].Server)
+		}
+		if len(report.LostEpochs) > 0 {
+			return protocol.Errorf(protocol.DataLost, "an unknown part of the appends of epochs %v of chain %d was lost with their members; see 'chainstore status'", report.LostEpochs, report.Chain)
+		}
+	}
+	return err
 }
 
 // verifyReplicas is store.Verify, with a progress bar if stderr is a terminal.
@@ -86,13 +98,12 @@ func addLosses(env *environment, store *client.Client, results []client.VerifyRe
 	return reports, lines, unprovenError
 }
 
-func (c *verifyCommand) printResults(env *environment, store *client.Client, results []client.VerifyResult) error {
-	reports, lossLines, unprovenError := addLosses(env, store, results)
+func (c *verifyCommand) printResults(env *environment, reports []verifyReport, lossLines []string) error {
 	if c.JSON {
-		return cmp.Or(env.printJSON(reports), unprovenError)
+		return env.printJSON(reports)
 	}
 	table := env.newTable("CHAIN", "SERVER", "CHECKED", "DAMAGED", "RESULT")
-	for _, result := range results {
+	for _, result := range reports {
 		outcome := "intact"
 		switch {
 		case !result.Done:
@@ -109,5 +120,5 @@ func (c *verifyCommand) printResults(env *environment, store *client.Client, res
 	for _, line := range lossLines {
 		fmt.Fprintln(table, line)
 	}
-	return cmp.Or(table.Flush(), unprovenError)
+	return table.Flush()
 }

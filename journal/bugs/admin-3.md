@@ -7,4 +7,4 @@
 - **Test:** The tester's script now passes. It has no Go test of its own.
 - **Cost:** None beyond that fix.
 - **Failed attempts:** None.
-- **Remaining:** A server that can read its disks, but cannot store the repaired bytes, still makes `verify` say `data lost`. That was read in the code, not run.
+- **Second fix:** A server with truncated segments and a full disk still made `verify` exit with 14 beside two intact copies. It now exits with 11 if another server of that chain is intact and no loss is listed. Both results were seen with real processes. `TestUnrepairedBytesBesideAnIntactServerAreNotLost` fails without it.
