@@ -18,7 +18,7 @@ func TestPowerLossOfTheClient(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"staged file": testStagedFileSurvives, "marker": testMarkedRunSurvives, "download": testDownloadSurvives,
-		"marker during an upload": testMarkerDuringUpload,
+		"marker during an upload": testMarkerDuringUpload, "nested mount": testNestedMountSurvives,
 	})
 }
 
@@ -70,6 +70,25 @@ func testMarkedRunSurvives(s *shell) {
 	testutil.RequireNoError(s, writer.Close())
 	cutPower()
 	s.checkFiles("disk/run", map[string]string{"summary": "small", "log": "", "done": ""})
+}
+
+func testNestedMountSurvives(s *shell) {
+	s.mountDisk()
+	summary := generateContent(3, 500)
+	s.writeFiles(map[string]string{"disk/lane/summary": summary, "disk/lane/log": ""})
+	// The run is on a tmpfs, so that the test does not sync the machine's filesystem.
+	run, mountPoint := s.resolvePath("run"), s.resolvePath("run/lane 1")
+	testutil.RequireNoError(s, errors.Join(os.Mkdir(run, 0o777), unix.Mount("tmpfs", run, "tmpfs", 0, "")))
+	s.Cleanup(func() { _ = unix.Unmount(run, unix.MNT_DETACH) })
+	testutil.RequireNoError(s, errors.Join(os.Mkdir(mountPoint, 0o777), unix.Mount(s.resolvePath("disk/lane"), mountPoint, "", unix.MS_BIND, "")))
+	s.writeFiles(map[string]string{"run/done": ""})
+	writer := s.openFile("run/lane 1/log", os.O_WRONLY)
+	s.newCommand("sync", "run", "nested", "--marker", "done", "--settle", "0s").requireExit("unwritten")
+	image, err := os.ReadFile(s.resolvePath("image"))
+	testutil.RequireNoError(s, errors.Join(err, writer.Close()))
+	if !strings.Contains(string(image), summary) {
+		s.Error("the disk image lacks the summary")
+	}
 }
 
 // testMarkerDuringUpload blocks an upload's task until the content of a later file has reached the disk image.

@@ -172,8 +172,13 @@ func (g *markerGate) listContents(ctx context.Context) fingerprintSet {
 
 // flush is needed because a marker may become durable long before the data of the files that it declares complete.
 func (g *markerGate) flush() {
-	g.tree.Flush()
+	g.tree.Flush(g.isBelowExcludedDirectory)
 	g.flushTime = time.Now()
+}
+
+// isBelowExcludedDirectory is also true if entryPath itself is an excluded directory.
+func (g *markerGate) isBelowExcludedDirectory(entryPath string) bool {
+	return entryPath != "." && (g.Filter.excludesDirectory(entryPath) || g.isBelowExcludedDirectory(path.Dir(entryPath)))
 }
 
 // startFlushing flushes the tree while a marker exists, also while uploads or an outage delay check.
@@ -186,7 +191,7 @@ func (g *markerGate) startFlushing(ctx context.Context) (stop func()) {
 			matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
 			interval = max(probeInterval, scanPauseFactor/4*time.Since(start))
 			if g.hasMarker() || slices.ContainsFunc(matches, func(match string) bool { return g.isMarkerFile(g.tree.Stat(match)) }) {
-				g.tree.Flush()
+				g.tree.Flush(g.isBelowExcludedDirectory)
 			}
 		}
 	})

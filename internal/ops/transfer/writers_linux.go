@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,12 +51,44 @@ func hidesMappedWrites(file *os.File) bool {
 	return false
 }
 
-// Flush makes the content of the tree's files durable, as far as their filesystem lets a reader do that.
-func (t Tree) Flush() {
-	if root, err := t.openPath(".", true); err == nil {
-		_ = unix.Syncfs(int(root.Fd())) // Its error may concern any file of the filesystem.
-		root.Close()
+// Flush makes the content of the tree's files durable, as far as their filesystems let a reader do that.
+// It does not access a mount point for whose relative path isExcluded is true.
+func (t Tree) Flush(isExcluded func(relativePath string) bool) {
+	t.syncFilesystem(".", true)
+	for _, mountPoint := range t.listMountPoints() {
+		if isExcluded(mountPoint) {
+			continue
+		}
+		if entry := t.Stat(mountPoint); entry.Err == nil {
+			t.syncFilesystem(mountPoint, entry.IsDirectory)
+		}
 	}
+}
+
+func (t Tree) syncFilesystem(relativePath string, isDirectory bool) {
+	if file, err := t.openPath(relativePath, isDirectory); err == nil {
+		_ = unix.Syncfs(int(file.Fd())) // Its error may concern any file of the filesystem.
+		file.Close()
+	}
+}
+
+var mountPointDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// listMountPoints returns the relative paths of the mounts below the root.
+func (t Tree) listMountPoints() (relativePaths []string) {
+	const mountPointIndex = 4
+	content, _ := os.ReadFile("/proc/self/mountinfo") // Without /proc no mount is known.
+	for line := range strings.Lines(string(content)) {
+		fields := strings.Split(line, " ")
+		if len(fields) <= mountPointIndex {
+			continue
+		}
+		relativePath, err := filepath.Rel(t.Root, mountPointDecoder.Replace(fields[mountPointIndex]))
+		if err == nil && relativePath != "." && filepath.IsLocal(relativePath) {
+			relativePaths = append(relativePaths, relativePath)
+		}
+	}
+	return relativePaths
 }
 
 // readMountID returns zero before Linux 5.8.
