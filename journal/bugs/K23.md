@@ -6,8 +6,15 @@ Found by a model that read the budget. No trial had reached the bound.
 hung node, that wait started with the proposal.
 
 **Fix.** A server reads the registry once a member's fault has lasted for 2 s, so the wait overlaps the 5 s of detection. A fault that is
-detected at once leaves those 5 s for it. Two hung nodes of five can still need a second wait (from the code).
+detected at once leaves those 5 s for it.
 
 **Test.** `TestP5HungRegistryNodeIsSkippedDuringTheDetectionOfAFault`, with a simulated registry.
 
 **Cost.** A pause of 2 s can cause one more poll of the registry by each peer.
+
+**Second fix.** Two hung nodes of five needed two waits, so with five nodes a wait is now 1.5 s. A starting server contacted its third node after
+8.9 to 10.0 s in 4 runs before, and after 4.5 to 5.3 s in 9 runs since. `TestHungMinorityIsSkippedWithinOneConnectInterval` fails without it.
+A slow registry of five nodes gets further handshakes sooner: by calculation, about as many per node as one of three. No fleet's restart was measured with five.
+
+**Remainder.** That still exceeds the 3 s of the budget, and so does one hung node, with 3.8 to 4.6 s in 7 runs with a wait of 3 s. From the code, a hedge comes only every 0.6 s,
+and a call ends after 1.5 s. The next call starts at the same node. `registry_two_hung_nodes_delay_server.py` shows the delay. No late append has been shown.

@@ -24,6 +24,7 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// connectInterval separates a new connection from a hedge that opens another. When a
 	// fleet restarts, the registry is slow because of the handshakes, and hedges would triple them.
+	// It is divided by the number of hung nodes that a quorum tolerates, because P5's budget has it only once.
 	connectInterval = 3 * time.Second
 )
 
@@ -109,7 +110,8 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 // selectEndpoint returns the first endpoint from startIndex on that may take an attempt.
 func (c *Client) selectEndpoint(startIndex int, isHedge bool) (index int, isFound bool) {
 	lastConnect := c.lastConnect.Load()
-	mayConnect := !isHedge || lastConnect == nil || time.Since(*lastConnect) >= connectInterval
+	maxHungCount := max(1, (len(c.endpoints)-1)/2)
+	mayConnect := !isHedge || lastConnect == nil || time.Since(*lastConnect) >= connectInterval/time.Duration(maxHungCount)
 	for distance := range c.endpoints {
 		index = (startIndex + distance) % len(c.endpoints)
 		if mayConnect || c.endpoints[index].refreshConn().GetState() == connectivity.Ready {
