@@ -4,6 +4,6 @@
 - **How it showed:** `TestReopenFollowsChangedMap` failed once with "is in use by another process".
 - **Cause:** Inferred: a parallel test had forked, and its child shared the lock's descriptor until its exec. flock(2) holds until the last copy is closed.
 - **Fix:** Closing a directory's lock unlocks it first.
-- **Test:** `TestCloseReleasesALockWithASharedDescriptor`.
+- **Test:** `TestCloseReleasesALockWithASharedDescriptor`. It fails without the unlock.
 - **Cost:** None.
 - **Failed attempts:** None.
