@@ -5,5 +5,6 @@
 - **Cause:** Only logs and packs were read.
 - **Fix:** The first step reads every copy of the identities, projections, bundles, map and revocation lists, and rewrites the damaged ones from memory.
 - **Test:** `TestVerifyRepairsTheMetadataFiles`.
-- **Cost:** A few small reads per disk and file. The background scrub still does not read these files.
+- **Cost:** A few small reads per disk and file.
+- **Remainder:** The background scrub still does not read these files (`TestScrubberRepairsADamagedProjection` with `-open-bugs`). No fix was tried.
 - **Failed attempts:** None.

@@ -8,4 +8,4 @@
 - **Test:** `TestWaiverDoesNotCoverDamageOnOneServer`, `TestNewDamageInAWaivedPackIsRepaired`, `TestLostBlocksOutlastARestartWhileAServerIsDown`.
 - **Cost:** One more read of a declared pack. A new flag and field in its catalog row. After a rebuild of the catalog or a transfer, a partial pack proves absence only once every server has answered.
 - **Failed attempts:** None.
-- **Remaining:** From the code: the unit is a block of 4 KiB. If each copy of one block is damaged in other bytes, servers can disagree on whether a waived record in it exists.
+- **Remaining:** The unit is a block of 4 KiB. If each copy of one block is damaged in other bytes, servers can disagree on whether a waived record in it exists. In `TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage` with `-open-bugs`, one tail answers `not_found`, and the next returns the object. No fix was tried.

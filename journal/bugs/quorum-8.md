@@ -7,3 +7,4 @@
 - **Test:** `TestRestartedNodesDoNotCopyADamagedLeader`, which failed 3 of 3 runs without the check, and `TestDamagedMajorityCopiesTheIntactNode`, in test/registry.
 - **Cost:** A join first reads all keys of the leader. If that read fails for 15 s, the node joins without it.
 - **Failed attempts:** None. If all other voters are damaged, the node warns and joins: it cannot vote with its own disk, which may be old, so waiting would repair nothing.
+- **Remainder:** The last intact database is then gone, and the registry needs a rebuild. `TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart` with `-open-bugs` shows that. No test has a leader whose keys cannot be read.

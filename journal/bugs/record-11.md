@@ -11,3 +11,4 @@ larger branch (`costTxn`), so it is refused like the commit. Unlike a query of t
 
 **Cost.** One more registry transaction per optional change. A registry that fails between this check and the commit still stops the chain
 until it returns: a seal cannot be undone, because the commit may have succeeded.
+`TestChainServesIfTheRegistryFailsDuringAnOptionalChange` with `-open-bugs` shows that remainder.

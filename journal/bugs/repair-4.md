@@ -7,4 +7,4 @@
 - **Test:** `TestBlobThatIsLostWithItsIndexIsNamed`, `TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver`. Two cases of `TestBlockThatIsLostEverywhereCostsNothingElse` now expect `data_lost`.
 - **Cost:** Such a lookup lists the log's directories.
 - **Failed attempts:** None.
-- **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`.
+- **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`. `TestChunksOfAReadableRunWithALostIndexAreListed` with `-open-bugs` shows that. No fix was tried.

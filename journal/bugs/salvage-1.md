@@ -6,5 +6,5 @@
 - **Fix:** Such a segment is no copy if a damaged batch in the run's log range has invalid metadata there too.
 - **Test:** `TestLostRunIsNamedAfterAnIncompleteRestoreOfItsPack` in test/rules.
 - **Cost:** A lookup in the lost run also reads that segment's damaged batches, up to the first invalid one.
-- **Not covered:** A segment that has all of that metadata, or any other leftover file, still counts as a copy. This was not tested.
+- **Remainder:** A segment that has all of that metadata, or any other leftover file, still counts as a copy. In `TestLostRunIsNamedBesideALeftoverSegment` with `-open-bugs`, the blob is destroyed in those too, and reads `unavailable` a minute later. No fix was tried.
 - **Failed attempts:** None.

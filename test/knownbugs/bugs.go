@@ -11,7 +11,7 @@ type bug struct {
 	argument string
 	// isDeterministic means that the trigger has no race, so the script must exit with 1.
 	isDeterministic bool
-	// isSlow means that the script takes minutes or gigabytes, and runs only with -slow.
+	// isSlow means that the script takes minutes, gigabytes or a build of its own, and runs only with -slow.
 	isSlow bool
 	// needs lists keys of requirementProbes, separated by spaces.
 	needs string
@@ -26,18 +26,23 @@ var openBugs = []bug{
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
 	{id: "storage-6", script: "storage_embedded_batch_is_adopted", isSlow: true, needs: "785233b"},
+	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
+	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage", isDeterministic: true, isSlow: true},
+	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
+	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
-	{id: "quorum-8", unreproduced: "this remainder was found by reading the code"},
+	{id: "quorum-8", script: "go_test_shows_open_bug", argument: "./test/registry TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart", isSlow: true},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
+	{id: "runbook-8", script: "runbook_old_server_with_failed_disk_counts_as_copy", isSlow: true, needs: "785233b"},
 	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
 	{id: "quorum-6", script: "quorum_returning_old_server_drops_waiver", isSlow: true, needs: "40110fd"},
 
@@ -50,6 +55,8 @@ var openBugs = []bug{
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
+	{id: "record-11", script: "go_test_shows_open_bug", argument: "./test/rules TestChainServesIfTheRegistryFailsDuringAnOptionalChange", isDeterministic: true, isSlow: true},
+	{id: "K23", script: "registry_two_hung_nodes_delay_server"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},
 	{id: "marker-1", script: "marker_repeated_old_uploads_are_refused", needs: "b6cd9d4"},
@@ -62,12 +69,14 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
-	{id: "upload-6", unreproduced: "this remainder was found by reading the code"},
+	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", isDeterministic: true, needs: "overlay"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "K5", script: "instrument_closed_fragment_gets_name", isDeterministic: true},
+	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
 	{id: "instrument-15", script: "instrument_dead_producer_truncates_object", isDeterministic: true},
 	{id: "public-4", script: "public_only_foreign_endpoint_answers", isDeterministic: true},
+	{id: "admin-7", script: "admin_restored_directory_of_stopped_cluster", isDeterministic: true},
 	{id: "upload-10", script: "upload_old_completion_is_not_recognized", isDeterministic: true, needs: "785233b"},
 
 	// Tokens

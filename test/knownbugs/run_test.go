@@ -26,7 +26,7 @@ const (
 	scriptTimeout   = 10 * time.Minute
 )
 
-var shouldRunSlow = flag.Bool("slow", false, "also run the scripts that take minutes or gigabytes")
+var shouldRunSlow = flag.Bool("slow", false, "also run the scripts that take minutes, gigabytes or a build")
 
 // requirementProbes are shell commands that succeed if the machine provides a requirement.
 // Each runs in the same kind of sandbox as a script.
@@ -153,7 +153,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 				t.Skip("no reproduction: " + bug.unreproduced)
 			}
 			if bug.isSlow && !*shouldRunSlow {
-				t.Skip("the script takes minutes or gigabytes: pass -slow")
+				t.Skip("the script takes minutes, gigabytes or a build: pass -slow")
 			}
 			t.Parallel()
 			for requirement := range strings.FieldsSeq("namespaces python " + bug.needs) {

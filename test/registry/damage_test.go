@@ -3,6 +3,7 @@ package registry_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -213,5 +214,27 @@ func TestRestartedNodesDoNotCopyADamagedLeader(t *testing.T) {
 		if _, err := g.openClient(index).ReadClusterMap(callTimeout); err != nil {
 			t.Fatalf("node %d after its restart: %v", index, err)
 		}
+	}
+}
+
+var runsOpenBugs = flag.Bool("open-bugs", false, "also run the tests that test/knownbugs expects to fail")
+
+func TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart(t *testing.T) {
+	if !*runsOpenBugs {
+		t.Skip("the bug is open, so this test is expected to fail: pass -open-bugs")
+	}
+	t.Parallel()
+	const serverName = "damaged-server"
+	g := startNodeGroup(t, 3)
+	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
+	testutil.RequireNoError(t, err)
+	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
+	g.kill(2)
+	g.flipLastBit(0, serverName)
+	g.flipLastBit(1, serverName)
+	g.start(2)
+	waitForVoters(t, g.client)
+	if _, err := g.openClient(2).ReadClusterMap(callTimeout); err != nil {
+		t.Fatalf("open bug: node 2 after its restart: %v", err)
 	}
 }

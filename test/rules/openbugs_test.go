@@ -1,0 +1,139 @@
+package rules
+
+import (
+	"errors"
+	"flag"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+var runsOpenBugs = flag.Bool("open-bugs", false, "also run the scripts that test/knownbugs expects to fail")
+
+func runOpenBugScript(t *testing.T, steps func(s *script)) {
+	t.Helper()
+	if !*runsOpenBugs {
+		t.Skip("the bug is open, so this test is expected to fail: pass -open-bugs")
+	}
+	runScript(t, steps)
+}
+
+// reportOpenBug fails with the prefix by which test/knownbugs distinguishes the bug from a failed setup.
+func (s *script) reportOpenBug(format string, arguments ...any) {
+	s.Helper()
+	s.Fatalf("open bug: "+format, arguments...)
+}
+
+func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		epoch := s.readLatestProjection().Epoch
+		var receipt protocol.Receipt
+		for _, prefix := range []string{"a", "b"} {
+			w := s.newAppend("blob of " + prefix + strings.Repeat(".", 2*pack.BlockBytes))
+			w.Name = prefix
+			receipt = s.sendWrite(w).expectReceipt()
+		}
+		s.archiveEverything()
+		s.killAll()
+		// The power loss has brought back the segments that the pack replaced.
+		expectEqual(s, "a has a leftover segment", len(s.a.listLogFiles(epoch, ".log")) > 0, true)
+		for _, m := range s.machines {
+			for m.holdsPayload("blob of b") {
+				m.overwritePayload("blob of b", -32, strings.Repeat("!", 64))
+			}
+		}
+		s.startMembers(s.machines...)
+		for _, m := range s.machines {
+			m.verifyReplica()
+		}
+		s.sleep(time.Minute)
+		if _, err := s.sendRead(receipt).waitForResponse(); !errors.Is(err, protocol.DataLost) {
+			s.reportOpenBug("error = %v, expected data_lost", err)
+		}
+	})
+}
+
+func TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.c.destroyObjectIndex()
+		for _, m := range []*machine{s.a, s.b} {
+			path, offset := m.findPayload("the manifest")
+			m.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes+64, make([]byte, 32))
+		}
+		s.restartAll() // The servers have cached the intact run.
+		for _, m := range s.machines {
+			m.verifyReplica()
+		}
+		s.sleep(10 * time.Second)
+		var errs []error
+		for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.a, s.c, s.b}} {
+			s.reorderMembers(members...)
+			_, err := s.sendObjectRead("object").waitForResponse()
+			errs = append(errs, err)
+		}
+		if errors.Is(errs[0], protocol.NotFound) != errors.Is(errs[1], protocol.NotFound) {
+			s.reportOpenBug("the tails c and b returned the errors %v, expected equal ones", errs)
+		}
+	})
+}
+
+func TestChunksOfAReadableRunWithALostIndexAreListed(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		shared := s.archiveAndDestroy(func(m *machine) { m.overwritePayload(formatMarker(damagedNumber), -32, strings.Repeat("!", 32)) }, true)
+		intact := shared.receipts[damagedNumber]
+		intact.Offset, intact.Length = intact.Offset+pack.BlockBytes, 1
+		s.sendRead(intact).expectData(".")
+		query := protocol.Query{Kind: protocol.QueryChunks, Name: intact.File, Range: rangeset.Range{Start: intact.Offset, End: intact.Offset + 1}, Limit: 1}
+		request := protocol.ListRequest{Epoch: s.readLatestProjection().ID(), Query: query}
+		if _, err := s.sendJSON(s.findTail(), protocol.TypeList, request).waitForResponse(); err != nil {
+			s.reportOpenBug("error = %v, expected a chunk", err)
+		}
+	})
+}
+
+func TestChainServesIfTheRegistryFailsDuringAnOptionalChange(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		for _, m := range s.machines {
+			m.filterFrame = func(frameType protocol.Type, _ string, _ []byte) bool {
+				s.registry.isFull = s.registry.isFull || frameType == protocol.TypeSeal
+				return true
+			}
+		}
+		s.c.start()
+		s.waitUntil("the admission of c has sealed a member", func() bool { return s.registry.isFull })
+		s.sleep(time.Minute)
+		if _, err := s.sendWrite(s.newAppend("blob")).waitForResponse(); err != nil {
+			s.reportOpenBug("error = %v, expected a receipt", err)
+		}
+	})
+}
+
+func TestScrubberRepairsADamagedProjection(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.c.scrubBytesPerSecond = 1 << 20
+		s.restartAll()
+		path := diskDirectories[0] + "/projections/0000000001"
+		expected := string(s.c.disks.Content(path))
+		s.c.disks.FlipBit(path, 30)
+		s.sleep(2 * time.Minute) // This covers three passes.
+		isRepaired := string(s.c.disks.Content(path)) == expected
+		s.c.verifyReplica()
+		expectEqual(s, "projection after a verification", string(s.c.disks.Content(path)), expected)
+		if !isRepaired {
+			s.reportOpenBug("the scrubber did not repair %s", path)
+		}
+	})
+}
