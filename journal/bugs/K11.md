@@ -21,3 +21,10 @@ Letting the window wake its waiters when a receipt arrives, at most every 0.2 s,
 append first at the head needs its age in the request.
 
 `load_pause_of_all_servers.py` runs `cpu-2s`, which broke P5 in 2 of 3 runs on 8 cores of a dedicated machine, with other cases on the rest.
+
+On a dedicated 32-core machine, with one case at a time and 3 alternating runs per commit, no append failed:
+
+| Case | 785233b | 5c43b78 |
+| --- | --- | --- |
+| `cpu-2s` | Failed 3 of 3; slowest append 5.1 to 13.0 s | Failed 3 of 3; 5.4 to 12.3 s |
+| `disks-2s` | Failed 2 of 3, once only by its drain target; 4.8 to 5.8 s | Passed 3 of 3; 4.6 to 5.6 s |

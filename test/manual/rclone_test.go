@@ -6,13 +6,15 @@ import (
 	"testing"
 )
 
-// By default, rclone omits one of two names that differ only in Unicode normalization.
+// By default, rclone omits one of two names that differ only in Unicode normalization, or in its escape character.
 func TestRcloneRecipesDisableNormalization(t *testing.T) {
 	for _, page := range []string{"tools.md", "s3.md"} {
 		text, err := os.ReadFile("../../docs/" + page)
 		expected := strings.Count(string(text), "RCLONE_CONFIG_STORE_TYPE=")
-		if actual := strings.Count(string(text), "RCLONE_NO_UNICODE_NORMALIZATION=true"); err != nil || actual != expected {
-			t.Errorf("%s: %d recipes disable normalization, expected %d; err=%v", page, actual, expected, err)
+		for _, setting := range []string{"RCLONE_NO_UNICODE_NORMALIZATION=true", "RCLONE_CONFIG_STORE_ENCODING=Raw", "RCLONE_LOCAL_ENCODING=Raw"} {
+			if actual := strings.Count(string(text), setting); err != nil || actual != expected {
+				t.Errorf("%s: %d recipes have %s, expected %d; err=%v", page, actual, setting, expected, err)
+			}
 		}
 	}
 }

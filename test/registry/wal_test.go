@@ -59,3 +59,28 @@ func TestNodeWithADamagedWALStaysWhileAnotherIsDown(t *testing.T) {
 	testutil.WaitUntilTrue(t, "the node has a new WAL", isRepaired)
 	g.checkEntries()
 }
+
+func TestRunningNodeReplacesADeletedDirectory(t *testing.T) {
+	t.Parallel()
+	g := startNodeGroup(t, 3)
+	g.appendEntries()
+	directory := g.formatDataPath(2)
+	// Unlike a recursive removal, a rename cannot race with the files that the node creates.
+	testutil.RequireNoError(t, os.Rename(directory, directory+".deleted"))
+	isRestarted := false
+	testutil.WaitUntilTrue(t, "the node has a new WAL", func() bool {
+		// etcd lists its files every 30 s, and ends the process if that fails. A service manager then restarts it.
+		if log, _ := os.ReadFile(g.formatLogPath(2)); !isRestarted && bytes.Contains(log, []byte("failed to purge")) {
+			isRestarted = true
+			g.kill(2)
+			g.start(2)
+		}
+		_, err := os.Stat(filepath.Join(directory, "etcd/member/wal"))
+		return err == nil
+	})
+	waitForVoters(t, g.client)
+	g.checkEntries()
+	if name, err := os.ReadFile(filepath.Join(directory, "name")); string(name) != formatNodeName(2) {
+		t.Errorf("name=%q, expected %q; err=%v", name, formatNodeName(2), err)
+	}
+}

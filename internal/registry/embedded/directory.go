@@ -32,17 +32,24 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(path, name string, peers []Peer) (*dataDirectory, error) {
-	lock, err := filesystem.CreateAndLock(path)
-	if err != nil {
-		return nil, err
-	}
-	directory := &dataDirectory{path: path, lock: lock}
-	if err := directory.claim(name, peers); err != nil {
+	directory := &dataDirectory{path: path}
+	if err := directory.acquire(name, peers); err != nil {
 		directory.close()
 		return nil, err
 	}
 	directory.registryID = directory.readRegistryID()
 	return directory, nil
+}
+
+// acquire creates, locks and claims the directory. A repeated call restores a directory that was deleted.
+func (d *dataDirectory) acquire(name string, peers []Peer) error {
+	d.close()
+	lock, err := filesystem.CreateAndLock(d.path)
+	if err != nil {
+		return err
+	}
+	d.lock = lock
+	return d.claim(name, peers)
 }
 
 // claim keeps name in two files, so that damage to one does not stop the node. If neither has
@@ -89,7 +96,12 @@ func findOwnerName(storedNames []string, peers []Peer) string {
 	return ""
 }
 
-func (d *dataDirectory) close() { d.lock.Close() }
+func (d *dataDirectory) close() {
+	if d.lock != nil {
+		d.lock.Close()
+		d.lock = nil
+	}
+}
 
 func (d *dataDirectory) etcdPath() string { return filepath.Join(d.path, "etcd") }
 

@@ -42,6 +42,9 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 			n.Logger.Info("removed the previous member", "member_id", fmt.Sprintf("%x", member.ID))
 		}
 	}
+	if err := n.directory.acquire(n.Name, n.Peers); err != nil {
+		return nil, err
+	}
 	if err := n.directory.discardData(); err != nil {
 		return nil, err
 	}
