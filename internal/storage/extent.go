@@ -81,6 +81,9 @@ type LogState struct {
 	Partial rangeset.Set
 	// Unconfirmed is the subset of Partial whose hidden records may be intact on another server or in another file.
 	Unconfirmed rangeset.Set
+	// Ambiguous holds the batches that a scan did not adopt, because they may be payload bytes of an earlier
+	// batch with an invalid header. Only the part that is not Indexed has a meaning.
+	Ambiguous rangeset.Set
 	// RecordedWatermark is the highest commit watermark seen in a batch header, or the end of a pack if that is higher.
 	RecordedWatermark uint64
 }

@@ -63,7 +63,17 @@ func (s *Store) ReadFragment(log cluster.EpochID, part protocol.Fragment) (*buff
 
 // AdoptCorrupt makes the batches in r that have valid metadata in a local file Indexed and
 // Damaged, as recovery does for committed batches. Their intact blocks are then readable.
+// It includes the Ambiguous batches, so it is for ranges of which no server has an intact copy.
 func (s *Store) AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error {
+	return s.adoptCommitted(log, r, true)
+}
+
+// AdoptUnambiguous is AdoptCorrupt without the batches that stay Ambiguous in a scan from the batch boundary r.Start.
+func (s *Store) AdoptUnambiguous(log cluster.EpochID, r rangeset.Range) error {
+	return s.adoptCommitted(log, r, false)
+}
+
+func (s *Store) adoptCommitted(log cluster.EpochID, r rangeset.Range, adoptsAmbiguous bool) error {
 	table := s.lockLog(log)
 	defer table.writeLock.Release()
 	segments, err := s.listCandidateSegments(log, r)
@@ -74,6 +84,9 @@ func (s *Store) AdoptCorrupt(log cluster.EpochID, r rangeset.Range) error {
 			stored = append(stored, segment.Slice{Range: part, Segment: g, IsReadable: true})
 		}
 	}
-	s.adoptBatches(stored, r.End)
+	s.adoptBatches(stored, r.End, adoptsAmbiguous)
+	if adoptsAmbiguous && err == nil {
+		s.withMutex(func() { table.Ambiguous = table.Ambiguous.Subtract(rangeset.Set{}.Add(r)) })
+	}
 	return err
 }

@@ -47,6 +47,11 @@ func (s *Store) Recover(finalLengths map[cluster.EpochID]uint64) {
 	})
 }
 
+// SetImitationSource tells scans in which logs a payload may be a valid batch for its position. It must precede Recover.
+func (s *Store) SetImitationSource(mayHaveImitations func(cluster.EpochID) bool) {
+	s.mayHaveImitations = mayHaveImitations
+}
+
 // recoverAllDisks examines the usable disks. A failed one counts only once it works and has been read.
 func (s *Store) recoverAllDisks(handle *catalog.Handle) {
 	s.recoverDisks(handle, s.disks.StartRecoveryPass(), s.finalLengths)
@@ -211,7 +216,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		}
 		stored = append(stored, segment.Slice{Range: r, Segment: files.Segment, IsReadable: true})
 	}
-	s.adoptBatches(stored, s.finalLengths[log])
+	s.adoptBatches(stored, s.finalLengths[log], false)
 }
 
 // adoptIndex adds e if its index file is valid and none of its range is Indexed. Its
@@ -256,8 +261,8 @@ func (s *Store) adoptExtent(handle *catalog.Handle, e *extent, summary *index.Su
 //
 // Intact batches of all files come first, so that a torn write never hides a later,
 // valid copy. Then a committed batch with a damaged payload becomes Indexed and Damaged.
-// Any other damage stays a gap.
-func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
+// Any other damage stays a gap, and so do Ambiguous batches unless adoptsAmbiguous is true.
+func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64, adoptsAmbiguous bool) {
 	for _, isFirstPass := range [...]bool{true, false} {
 		for _, view := range stored {
 			state := s.State(view.Segment.Log)
@@ -266,7 +271,7 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 					s.logger.Warn("recovery found invalid log bytes", "path", view.Segment.Path(), "range", view.Range)
 					s.withMutex(func() { s.invalidRanges[view.Segment.Log] = s.invalidRanges[view.Segment.Log].Add(view.Range) })
 				}
-				s.adoptSpans(view, func(found segment.Span) bool {
+				s.adoptSpans(view, adoptsAmbiguous, func(found segment.Span) bool {
 					return found.IsIntact || !isFirstPass && found.End <= max(committedLength, state.RecordedWatermark)
 				})
 			}
@@ -275,17 +280,28 @@ func (s *Store) adoptBatches(stored []segment.Slice, committedLength uint64) {
 }
 
 // adoptSpans scans view, and adds an extent for each sequence of accepted batches.
-func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) bool) {
+func (s *Store) adoptSpans(view segment.Slice, adoptsAmbiguous bool, isAccepted func(segment.Span) bool) {
 	s.waitForIndexing()
 	scanner := segment.NewScanner(view)
 	defer scanner.Close()
 	var extents []*extent
-	var watermark uint64
+	var watermark, ambiguousEnd uint64
+	var ambiguous rangeset.Set
 	for found := range scanner.ScanRange(view.Range) {
+		isAmbiguous := found.Start < ambiguousEnd
+		// An imitation with an invalid payload can extend across a later header.
+		mayHideHeader := found.Batch == nil || isAmbiguous && !found.IsIntact
+		if mayHideHeader && !adoptsAmbiguous && s.mayHaveImitations != nil && s.mayHaveImitations(view.Segment.Log) {
+			ambiguousEnd = found.End + batch.MaxBytes
+		}
 		if found.Batch == nil {
 			continue
 		}
 		watermark = max(watermark, found.Batch.Watermark)
+		if isAmbiguous {
+			ambiguous = ambiguous.Add(found.Range)
+			continue
+		}
 		if !isAccepted(found) {
 			continue
 		}
@@ -305,6 +321,9 @@ func (s *Store) adoptSpans(view segment.Slice, isAccepted func(segment.Span) boo
 	defer s.mutex.Unlock()
 	table := s.logs[view.Segment.Log]
 	table.RecordedWatermark = max(table.RecordedWatermark, watermark)
+	if len(ambiguous) > 0 {
+		table.Ambiguous = table.Ambiguous.Union(ambiguous)
+	}
 	for _, e := range extents {
 		s.insertExtent(e, watermark)
 		s.builders = append(slices.Clip(s.builders), e.builder)

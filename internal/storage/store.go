@@ -115,6 +115,8 @@ type Store struct {
 	committedSource atomic.Pointer[func(cluster.EpochID) CommittedLength]
 	// listWaived is the argument of SetWaiverSource, or nil.
 	listWaived func(epochNumber uint64) rangeset.Set
+	// mayHaveImitations is the argument of SetImitationSource, or nil.
+	mayHaveImitations func(cluster.EpochID) bool
 	// latestDamagedPack is nil, or the pack whose runs were searched last.
 	latestDamagedPack atomic.Pointer[damagedPack]
 	// hasPacks is set by the first extent that is a pack.

@@ -178,7 +178,12 @@ func (s *script) commitProjection(configuration cluster.Configuration) *cluster.
 // the servers would not prefer, which is still a valid projection.
 func (s *script) reorderMembers(members ...*machine) {
 	s.Helper()
-	next := s.configureSuccessor()
+	s.startEpoch(s.configureSuccessor(), members...)
+}
+
+// startEpoch seals members, and commits next with them in that order.
+func (s *script) startEpoch(next cluster.Configuration, members ...*machine) {
+	s.Helper()
 	next.Members = nil
 	var reports []protocol.SealResponse
 	for _, m := range members {

@@ -31,6 +31,9 @@ type Damage struct {
 	position []byte
 }
 
+// HasMetadata reports whether some copy has valid metadata, so that Length is that of the batch.
+func (d Damage) HasMetadata() bool { return d.position == nil }
+
 // LocateDamage examines copies, at least one of which is not empty, after Merge has failed on them.
 func LocateDamage(copies [][]byte, log cluster.EpochID, offset uint64) Damage {
 	if b, storage, err := mergeMetadata(copies, log, offset); err == nil {

@@ -160,6 +160,10 @@ func (c *Configuration) Tail() Member {
 // a receipt means at least two copies.
 func (c *Configuration) IsWritable() bool { return len(c.Members) >= 2 }
 
+// MayHaveImitations reports whether a payload in the epoch's log may be a valid batch for its position.
+// The releases whose heads log such payloads are those that report no LogDiskIDs.
+func (c *Configuration) MayHaveImitations() bool { return len(c.LogDiskIDs[c.Head().Name]) == 0 }
+
 // IsEmptied reports whether the member called name, whose disks are now diskIDs, has lost one
 // that may have held this epoch's log. It is false if either set of disks is unknown.
 func (c *Configuration) IsEmptied(name string, diskIDs []string) bool {

@@ -69,10 +69,16 @@ func Open(config Config) (*Tracker, error) {
 		return nil, fmt.Errorf("load the projection store: %w", err)
 	}
 	history = config.storeBundles(history, history.Length())
-	config.Store.Recover(history.FinalLengths())
 	t := &Tracker{Config: config, catchUpSignal: config.Runtime.NewSignal(), replicas: map[cluster.EpochID]*replication.Replica{}}
 	t.view.Store(&View{History: history, Projection: history.Latest()})
+	config.Store.SetImitationSource(t.mayHaveImitations)
+	config.Store.Recover(history.FinalLengths())
 	return t, nil
+}
+
+func (t *Tracker) mayHaveImitations(log cluster.EpochID) bool {
+	history := t.View().History
+	return history.Contains(log) && history.Find(log.Number).MayHaveImitations()
 }
 
 // Close stops this process from serving, which ends the tasks of its replica and

@@ -220,7 +220,8 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 // hasUnconfirmedGap reports whether a part of gaps is stored, with records that repair may still make known.
 func (f *Finder) hasUnconfirmedGap(history *cluster.History, gaps []protocol.LogRanges) bool {
 	return slices.ContainsFunc(gaps, func(gap protocol.LogRanges) bool {
-		return len(f.Store.State(history.FindID(gap.Epoch)).Unconfirmed.Intersect(gap.Ranges)) > 0
+		state := f.Store.State(history.FindID(gap.Epoch))
+		return len(state.Unconfirmed.Union(state.Ambiguous).Intersect(gap.Ranges)) > 0
 	})
 }
 

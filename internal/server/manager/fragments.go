@@ -24,7 +24,10 @@ func (p *proposal) mergeFragments(own *protocol.SealResponse) {
 			sources[index] = repair.FragmentSource{Name: report.Name, Fragments: report.Logs[logIndex].Fragments}
 		}
 		log := p.base.History.FindID(open.Epoch)
-		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{Log: log, Ranges: ranges, Sources: sources, CorrectsBits: open.IsFinal()})
+		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{
+			Log: log, Ranges: ranges, Sources: sources, CorrectsBits: open.IsFinal(),
+			StopsAtInvalidMetadata: !open.IsFinal() && p.base.History.Find(open.Epoch).MayHaveImitations(),
+		})
 		// No recovery has indexed the damaged batches whose only commit record was merged.
 		committed := rangeset.Range{Start: p.findHighestWatermark(logIndex), End: merged.Watermark}
 		if committed.Start < committed.End {

@@ -46,7 +46,10 @@ func (p *proposal) mergeRemnants() {
 		sources, shared := collectRemnants(p.reports, log)
 		visible := rangeset.Set{}.Add(rangeset.Range{End: p.base.History.VisibleLength(log, 0)})
 		ranges := shared.Intersect(visible).Subtract(p.Store.State(log).Indexed)
-		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{Log: log, Ranges: ranges, Sources: sources})
+		merged, err := p.Repairer.MergeFragments(repair.MergeRequest{
+			Log: log, Ranges: ranges, Sources: sources,
+			StopsAtInvalidMetadata: len(p.Store.State(log).Ambiguous.Intersect(ranges)) > 0,
+		})
 		if len(merged.Held) > 0 || err != nil {
 			p.Logger.Warn("batches of a sealed log merged from damaged copies", "epoch", log.Number, "ranges", merged.Held, "error", err)
 		}

@@ -38,6 +38,8 @@ type MergeRequest struct {
 	Sources []FragmentSource
 	// CorrectsBits allows the correction of a single flipped bit, for a log of which no further copy can appear.
 	CorrectsBits bool
+	// StopsAtInvalidMetadata ends each range at a batch of unknown length, whose payload may imitate further batches.
+	StopsAtInvalidMetadata bool
 }
 
 // MergeResult is what MergeFragments has reconstructed.
@@ -60,7 +62,7 @@ func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err
 				window.End -= batch.MaxBytes
 			}
 			var batches []*batch.Batch
-			batches, remaining.Start = request.mergeWindow(window, &merged.Watermark)
+			batches, remaining.Start = request.mergeWindow(window, remaining.End, &merged.Watermark)
 			for _, run := range splitConsecutive(batches) {
 				if err := r.Store.WriteIntoMargin(run); err != nil {
 					return merged, err
@@ -73,8 +75,8 @@ func (r *Repairer) MergeFragments(request MergeRequest) (merged MergeResult, err
 }
 
 // mergeWindow returns the batches that start in window and can be merged, and the offset that follows the window's last batch.
-// It raises watermark to that of each valid header.
-func (m MergeRequest) mergeWindow(window rangeset.Range, watermark *uint64) (batches []*batch.Batch, offset uint64) {
+// It raises watermark to that of each valid header. If StopsAtInvalidMetadata applies, the offset is rangeEnd.
+func (m MergeRequest) mergeWindow(window rangeset.Range, rangeEnd uint64, watermark *uint64) (batches []*batch.Batch, offset uint64) {
 	log, sources := m.Log, m.Sources
 	for offset = window.Start; offset < window.End; {
 		copies, length := listCopies(sources, -1), 0
@@ -93,6 +95,9 @@ func (m MergeRequest) mergeWindow(window rangeset.Range, watermark *uint64) (bat
 			length = damage.Length
 			*watermark = max(*watermark, damage.Watermark)
 			markCorruptCopies(sources, damage, offset)
+			if m.StopsAtInvalidMetadata && !damage.HasMetadata() {
+				return batches, rangeEnd
+			}
 		}
 		for index := range sources {
 			sources[index].skipBytes(length)

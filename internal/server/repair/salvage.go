@@ -168,7 +168,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	}
 	result.salvaged = result.salvaged.Subtract(r.Held(log))
 	result.retryDelay = retryDelay
-	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 && !a.hasFailedPack {
+	if a.err == nil && len(a.failedPeers) == 0 && len(a.listUncopied(result.damaged)) == 0 && !a.hasFailedPack && len(a.listAmbiguousGaps()) == 0 {
 		result.retryDelay = salvageLifetime
 	}
 	r.salvageResults.Store(log, result)
@@ -222,6 +222,28 @@ func (a *salvageAttempt) listGaps(ranges rangeset.Set) rangeset.Set {
 	return ranges.Subtract(a.Store.State(a.log).Indexed)
 }
 
+func (a *salvageAttempt) listAmbiguousGaps() rangeset.Set {
+	ambiguous := a.Store.State(a.log).Ambiguous
+	return slices.DeleteFunc(slices.Clone(a.listGaps(a.unheld)), func(gap rangeset.Range) bool { return !slices.ContainsFunc(ambiguous, gap.Overlaps) })
+}
+
+// resolveAmbiguousBatches adopts the ambiguous batches that follow a repaired one. It adopts those
+// after an invalid header only if every peer has reported that it lacks that header's batch too.
+func (a *salvageAttempt) resolveAmbiguousBatches() (err error) {
+	for _, gap := range a.listAmbiguousGaps() {
+		err = errors.Join(err, a.Store.AdoptUnambiguous(a.log, gap))
+	}
+	if len(a.reports) < a.peerCount || slices.ContainsFunc(a.peers, func(peer *topology.Peer) bool { return a.reports[peer.Name].isUnknown }) {
+		return err
+	}
+	for _, gap := range a.listAmbiguousGaps() {
+		if a.listOffered().ContiguousEnd(gap.Start) == gap.Start {
+			err = errors.Join(err, a.Store.AdoptCorrupt(a.log, gap))
+		}
+	}
+	return err
+}
+
 func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	result := &salvageResult{input: a.salvageInput}
 	if a.hasAllDisks {
@@ -231,6 +253,9 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 		if a.Store.AdoptCorrupt(a.log, gap) != nil {
 			result.examined = nil
 		}
+	}
+	if err := a.resolveAmbiguousBatches(); err != nil {
+		a.Logger.Warn("indexing the batches after an invalid header failed", "epoch", a.log.Number, "error", err)
 	}
 	var held, partial rangeset.Set
 	for _, report := range a.reports {
