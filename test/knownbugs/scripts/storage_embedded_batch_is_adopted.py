@@ -1,13 +1,13 @@
-"""In a log that 785233b wrote, a blob that imitates a batch becomes a real batch after one torn write.
+"""In a log that 785233b wrote, a blob that imitates a batch becomes a real batch if its own header is lost in every copy.
 
 One client appends such a blob under its own prefix. The embedded batch has a record of another client's file.
-The servers are killed and upgraded. One loses the first sector of the enclosing batch before this release starts.
+The servers are killed and upgraded. Each loses the first sector of the enclosing batch before this release starts.
 --control appends random bytes of the same length, and loses the same sector.
 """
 import glob, json, os, struct, sys, time
 
 import harness
-from disk_faults import becomes_true, get_server_status, is_healthy
+from disk_faults import is_healthy
 from scenarios import run_script
 
 SERVERS = ["server-0", "server-1", "server-2"]
@@ -60,20 +60,17 @@ def run_scenario(is_control):
 
         cluster.kill_nodes(*SERVERS)
         cluster.binary = harness.BINARY
-        with open(segment_path, "r+b") as file:
-            file.seek(batch_offset)
-            file.write(bytes(512))
+        for server in SERVERS:
+            path, = glob.glob(f"{cluster.directory}/{server}/disk-0/logs/*/*.log")
+            with open(path, "r+b") as file:
+                file.seek(batch_offset)
+                file.write(bytes(512))
         cluster.start_nodes(*SERVERS, binary=harness.BINARY)
-        time.sleep(2)
-        is_repaired = becomes_true(lambda: is_healthy(cluster), 15)
-        verification = cluster.run_command("verify")
-        print(f"expected: {name} is repaired, and verify exits with 0")
-        print(f"got: is_healthy={is_repaired} missing_bytes={get_server_status(cluster, name)['missing_bytes']} verify exit={verification.returncode} {verification.stderr.decode()}")
-
-        cluster.kill_nodes("server-0", "server-1")
+        harness.wait_until(lambda: cluster.run_command("verify").returncode == 14)
+        time.sleep(5)
         result = cluster.run_command("read", receipt["file"], receipt["offset"], receipt["length"])
-        print(f"with only {name} running, expected: b'genuine data' or unavailable; got: {harness.describe_result(result)}")
-        return not is_repaired or result.returncode == 0 and result.stdout != b"genuine data"
+        print(f"expected: b'genuine data' or an error; got: {harness.describe_result(result)}")
+        return result.returncode == 0 and result.stdout != b"genuine data"
 
 
 run_script(lambda: run_scenario("--control" in sys.argv))
