@@ -1,10 +1,13 @@
 package rules
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/registry"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
 // A fleet that starts at once overloads the registry, which recovers only if servers
@@ -50,5 +53,50 @@ func TestRestartedChainCallsRegistryFromOneServer(t *testing.T) {
 		s.waitForMembers(s.a, s.b, s.c)
 		// The proposer reads the map's version and the latest epoch, and commits the next.
 		expectEqual(s, "registry calls of a, b and c until the commit", actual, [3]uint64{3, 0, 0})
+	})
+}
+
+// failAdmissionsOfB leaves a as the only member and c stopped. b passes its test writes, but cannot store the seal's extension.
+func (s *script) failAdmissionsOfB() {
+	s.appendToHeadOnly(s.appendBlob("first"), "only on the head")
+	s.killAll()
+	s.a.start()
+	s.waitForMembers(s.a)
+	s.b.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+		if operation == memoryfilesystem.OperationSync && isLogPath(path) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	s.b.start()
+	s.sleep(observationDuration)
+}
+
+func (s *script) countFailedProposals() int {
+	return strings.Count(s.serverLog.String(), "proposal abandoned")
+}
+
+func TestFailedAdmissionsToAOneMemberEpochBackOff(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.failAdmissionsOfB()
+		initialCount := s.countFailedProposals()
+		s.sleep(observationDuration)
+		// a and b each propose once in 2 s.
+		if actual := s.countFailedProposals() - initialCount; actual < 10 || actual > 22 {
+			s.Fatalf("%d proposals failed in %v, expected 10 to 22", actual, observationDuration)
+		}
+		s.b.injectDiskError = nil
+		s.expectRecovery(s.a, s.b)
+	})
+}
+
+func TestP5BackoffDoesNotDelayTheAdmissionOfAnotherServer(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.failAdmissionsOfB()
+		s.c.start()
+		s.sleep(time.Second)
+		expectEqual(s, "c is a member", s.readLatestProjection().FindMember("c") >= 0, true)
 	})
 }

@@ -56,6 +56,7 @@ type Manager struct {
 	// serverChangeTime is since when a change of the chain's servers has been due, or zero.
 	serverChangeTime   time.Time
 	wasRemovalImminent bool
+	admissionBackoff   admissionBackoff
 }
 
 // New returns a manager that answers peers. Run makes it act.
@@ -155,7 +156,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 	}
 	progress := m.Handovers.Advance(view, &own)
 	state.IsHandoverDue = progress.IsDue
-	if plan := m.monitor.Decide(state); plan != nil {
+	if plan := m.monitor.Decide(state); plan != nil && !m.admissionBackoff.isDelaying(view, plan, m.Runtime.Now()) {
 		m.startExclusive(&m.isProposing, func() { m.runProposal(view, snapshot.Chain, plan) })
 	}
 	if m.monitor.IsSendingDelayedBatch() {

@@ -44,10 +44,14 @@ type proposal struct {
 
 func (m *Manager) runProposal(base *epoch.View, chain *cluster.Chain, plan *membership.Plan) {
 	p := &proposal{Manager: m, base: base, chain: chain, plan: plan}
+	startTime := m.Runtime.Now()
 	if err := p.changeEpoch(); err != nil {
 		m.Logger.Info("proposal abandoned", "epoch", base.History.Length()+1, "reason", plan.Reason, "error", err)
 		if p.hasReadRegistry {
 			m.Epochs.RequestCatchUp()
+			m.mutex.Lock()
+			m.admissionBackoff.recordFailure(base, plan, startTime)
+			m.mutex.Unlock()
 		}
 		m.Runtime.Sleep(proposalRetryDelay)
 	}
