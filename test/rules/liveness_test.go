@@ -2,10 +2,12 @@ package rules
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -228,5 +230,70 @@ func TestHeadWithoutTheRegistryBlocksNoReplacement(t *testing.T) {
 		s.c.kill()
 		s.waitForMembers(s.a, s.b, spare)
 		s.waitUntil("c has left the map", func() bool { return s.readMap().Chains[0].FindServer("c") == nil })
+	})
+}
+
+// The test writes of the server succeed throughout.
+func TestP5ServerIsNotReadmittedWhileItsLogWriteHangs(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		s.appendBlob("first")
+		member.isSyncBlocked = true
+		s.sendWrite(s.newAppend("second")).expectPending()
+		s.expectRecovery(s.listOthers(member)...)
+		member.isSyncBlocked = false
+		s.waitForMembers(s.machines...)
+	})
+}
+
+func TestP5SecondMemberReturnsWithoutItsHungLogDisk(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.appendBlob("first")
+		segmentPath, _ := s.b.findPayload("first")
+		hungDirectory, _, _ := strings.Cut(segmentPath, "/logs/")
+		s.b.blockDiskSyncs(hungDirectory)
+		s.sendWrite(s.newAppend("second"))
+		s.sleep(recoveryLimit)
+		expectEqual(s, "copies", s.appendBlob("third").Copies, 2)
+	})
+}
+
+// blockDiskSyncs makes each later sync of a file with pathPrefix hang permanently.
+func (m *machine) blockDiskSyncs(pathPrefix string) {
+	m.injectDiskError = func(operation memoryfilesystem.Operation, path string) error {
+		for operation == memoryfilesystem.OperationSync && strings.HasPrefix(path, pathPrefix) {
+			m.script.sleep(time.Second)
+		}
+		return nil
+	}
+}
+
+func TestP5ServerWithHungDisksIsNotAdmittedAsTheSecondMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		first := s.appendBlob("first")
+		s.b.blockDiskSyncs(dataDirectory)
+		s.sendWrite(s.newAppend("second"))
+		expected := s.waitForMembers(s.a, s.c).Epoch + 1
+		s.c.kill()
+		expectEqual(s, "epoch", s.waitForMembers(s.a).Epoch, expected)
+		s.sendRead(first).expectData("first")
+	})
+}
+
+func TestP5ServerWithOneHungSegmentIsAdmittedAsTheSecondMember(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.appendBlob("first")
+		segmentPath, _ := s.b.findPayload("first")
+		s.b.blockDiskSyncs(segmentPath)
+		s.sendWrite(s.newAppend("second"))
+		s.waitForMembers(s.a, s.c)
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		expectEqual(s, "copies", s.appendBlob("third").Copies, 2)
 	})
 }

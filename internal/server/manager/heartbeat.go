@@ -64,6 +64,12 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		if writes.RunningSince.IsZero() || view.Replica.IsWriting() {
 			heartbeat.DiskLatency = max(heartbeat.DiskLatency, measureLatency(writes))
 		}
+	} else if !writes.RunningSince.IsZero() {
+		// Probation waits for the last log write. After a successful test write, a chain that lacks a second member still admits this server.
+		if !heartbeat.IsProbeValid {
+			heartbeat.DiskLatency = max(heartbeat.DiskLatency, m.monitor.MeasureSince(writes.RunningSince))
+		}
+		heartbeat.IsProbeValid = false
 	}
 	heartbeat.IsLogUnwritable = probes.FailedAt.After(probes.SucceededAt) && !protocol.HasWorkingLogDisk(health.Disks)
 	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()

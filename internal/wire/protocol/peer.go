@@ -62,7 +62,7 @@ type Heartbeat struct {
 	// says why the server itself finds it unusable. Both are empty without TLS.
 	CertificateID    string `json:"certificate_id,omitempty"`
 	CertificateError string `json:"certificate_error,omitempty"`
-	// IsProbeValid is true if a test write succeeded recently.
+	// IsProbeValid is true if a test write succeeded recently, unless the server is not serving and its last log write still runs.
 	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
 	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
 	Space        SpaceLevel `json:"space,omitempty"`
