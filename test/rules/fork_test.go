@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -34,5 +35,37 @@ func TestR16EpochWithACommitIsNeverDiscarded(t *testing.T) {
 		request := protocol.FreezeRequest{ClusterID: clusterID, Replacement: cluster.NewProjection(fork)}
 		s.sendJSON(s.a, protocol.TypeFreeze, request).expectError(protocol.Unavailable)
 		expectEqual(s, "epoch of a", s.a.getStatus().Projection.ID(), expected)
+	})
+}
+
+// c lacks epoch 2, and b lacks the later epochs, in which a and d issue a receipt.
+func TestR16TwoLaggingServersStayHaltedAfterAFork(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.b.kill()
+		replacement := s.addMachine("d")
+		s.changeMap(func(next *cluster.Map) {
+			server := describeServers(replacement)[0]
+			server.State = cluster.ServerActive
+			next.Chains[0].Servers = append(next.Chains[0].Servers, server)
+		})
+		s.waitForMembers(s.a, replacement)
+		s.appendBlob("on a and d")
+		s.a.kill()
+		replacement.kill()
+		stream := registry.ChainStream(0)
+		s.registry.streams[stream] = s.registry.streams[stream][:1]
+		s.c.start()
+		s.waitForMembers(s.c)
+		s.b.start()
+		s.sleep(observationDuration)
+		for _, m := range []*machine{s.b, s.c} {
+			m.kill()
+			m.start()
+		}
+		s.sleep(observationDuration)
+		expectEqual(s, "a second branch takes writes", s.readLatestProjection().IsWritable(), false)
 	})
 }
