@@ -42,7 +42,6 @@ var openBugs = []bug{
 	{id: "quorum-8", script: "go_test_shows_open_bug", argument: "./test/registry TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart", isSlow: true},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
-	{id: "runbook-8", script: "runbook_old_server_with_failed_disk_counts_as_copy", isSlow: true, needs: "785233b"},
 	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
 	{id: "quorum-6", script: "quorum_returning_old_server_drops_waiver", isSlow: true, needs: "40110fd"},
 

@@ -55,6 +55,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 		HasAllDisks:  health.HasAllDisks && health.IsCatalogReady && !m.isRereading.Load(),
 		MissingBytes: m.Repairer.FindDeficit(view).ReportMissingBytes(),
 	}
+	heartbeat.CountsFailedDisks = !heartbeat.HasAllDisks
 	if certificate := m.certificate.Load(); certificate != nil {
 		heartbeat.CertificateID, heartbeat.CertificateError = certificate.id, certificate.failure
 		heartbeat.HasFailed = heartbeat.HasFailed || certificate.failure != ""

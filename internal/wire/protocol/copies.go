@@ -20,7 +20,11 @@ type CopyReport struct {
 
 // CopyReport returns the part of h that ListCompleteCopies needs.
 func (h *Heartbeat) CopyReport() CopyReport {
-	return CopyReport{Name: h.Name, Incarnation: h.Incarnation, Epoch: h.Epoch, IsServing: h.IsServing, MissingBytes: h.MissingBytes}
+	report := CopyReport{Name: h.Name, Incarnation: h.Incarnation, Epoch: h.Epoch, IsServing: h.IsServing}
+	if h.CountsFailedDisks || h.HasAllDisks {
+		report.MissingBytes = h.MissingBytes
+	}
+	return report
 }
 
 // CopyReport returns the part of s that ListCompleteCopies needs.

@@ -78,6 +78,8 @@ type Heartbeat struct {
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
+	// CountsFailedDisks is true if HasAllDisks is false, and MissingBytes includes the content of those disks. Older releases omit it.
+	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 }
 
 // ConfirmResponse answers a read confirmation for one epoch. The tail answers a read
