@@ -54,6 +54,9 @@ func TestSync(t *testing.T) {
 		"other run after the start":      testOtherRunAfterTheStart,
 		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
 		"other run in same directory":    testOtherRunInTheSameDirectory,
+		"takeover ends a reservation":    testTakeoverEndsReservation,
+		"other run without a marker":     testOtherRunWithoutMarker,
+		"stored attempts":                testStoredAttempts,
 		"stored reservation":             testStoredReservation,
 		"dry run reports refusals":       testDryRunReportsRefusals,
 		"stored marker without a time":   testStoredMarkerWithoutTime,
@@ -560,6 +563,77 @@ func testOtherRunInTheSameDirectory(s *shell) {
 		s.writeFiles(map[string]string{name + "/done": "", name + secondPath: "2", name + "/c": "2"})
 		s.newCommand(arguments...).requireExit("written", "another NAME")
 		checkEqual(s, "names", s.listNames("-r", name), name+"/a")
+	}
+}
+
+func testTakeoverEndsReservation(s *shell) {
+	for name, isTakenOver := range map[string]bool{"takeover": true, "refused-takeover": false} {
+		newSync := func(directory string, flags ...string) *command {
+			return s.newCommand(append([]string{"sync", directory, name, "--marker", "done", "--settle", "0s"}, flags...)...)
+		}
+		// The link fails each pass after the reservation.
+		createRun := func(fileName string, markerTime time.Time) {
+			s.writeFiles(map[string]string{name + "/done": "", name + "/" + fileName: "1"})
+			testutil.RequireNoError(s, os.Chtimes(s.resolvePath(name+"/done"), time.Time{}, markerTime))
+			testutil.RequireNoError(s, os.Symlink(fileName, s.resolvePath(name+"/link")))
+		}
+		createRun("a", time.Unix(1e9, 0))
+		newSync(name, "--exclude", "a").requireExit("invalid argument", "the marker is not stored")
+		if !isTakenOver {
+			newSync(name).requireExit("invalid argument", "the marker is not stored")
+		}
+		testutil.RequireNoError(s, os.Rename(s.resolvePath(name), s.resolvePath(name+"-moved")))
+		createRun("b", time.Unix(1e9+1, 0))
+		if isTakenOver {
+			newSync(name).requireExit("invalid argument", "the marker is not stored")
+			newSync(name+"-moved", "--exclude", "link").requireExit("written", "another NAME")
+			newSync(name, "--exclude", "link").requireExit("")
+			checkEqual(s, "names", s.listNames("-r", name+"/"), name+"/b|"+name+"/done")
+		} else {
+			newSync(name).requireExit("written", "another NAME")
+			newSync(name+"-moved", "--exclude", "link").requireExit("")
+			checkEqual(s, "names", s.listNames("-r", name+"/"), name+"/a|"+name+"/done")
+		}
+	}
+}
+
+func testOtherRunWithoutMarker(s *shell) {
+	s.writeFiles(map[string]string{
+		"first/done": "", "first/a": "1", "copy/done": "", "copy/a": "1", "second/b": "2", "third/done": "", "third/c": "3",
+	})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
+	s.run("sync", "first", "unmarked", "--marker", "done", "--settle", "0s")
+	for _, directory := range []string{"second", "third"} {
+		s.newCommand("sync", directory, "unmarked", "--settle", "0s").requireExit("written", "another NAME")
+		s.newCommand("sync", directory, "unmarked", "--dry-run").requireExit("written", "another NAME")
+	}
+	// A copy of the run adds nothing, and the run itself may add files.
+	s.run("sync", "copy", "unmarked", "--settle", "0s")
+	s.writeFiles(map[string]string{"first/report": "4"})
+	s.run("sync", "first", "unmarked", "--settle", "0s")
+	checkEqual(s, "names", s.listNames("-r", "unmarked/"), "unmarked/a|unmarked/done|unmarked/report")
+}
+
+// The keys and the blobs are a fixture of the stored format.
+func testStoredAttempts(s *shell) {
+	const key = "time-a4c3ed04a95a3da14a9d235c83d868bed7c0f45cf7f3faa751ee8f50598d2211"
+	store := s.connect()
+	for suffix, content := range map[string]string{"": "1000000000000000000", "-nonce": "NONCE", "-1": "1000000001000000000"} {
+		_, err := store.Append(s.Context(), "attempts/.sync-marker", []byte(content), client.WithIdempotencyKey(key+suffix))
+		testutil.RequireNoError(s, err)
+	}
+	s.writeFiles(map[string]string{"run/done": ""})
+	newSync := func(markerSeconds int64, stateDirectory string) *command {
+		testutil.RequireNoError(s, os.Chtimes(s.resolvePath("run/done"), time.Time{}, time.Unix(markerSeconds, 0)))
+		return s.newCommand("sync", "run", "attempts", "--marker", "done", "--settle", "0s", "--state-dir", stateDirectory)
+	}
+	// Only a state with both times continues. The last attempt has no nonce, and still gets a successor.
+	newSync(1e9, "first-state").requireExit("written", "another NAME")
+	newSync(1e9+1, "second-state").requireExit("written", "another NAME")
+	newSync(1e9, "second-state").requireExit("")
+	_, err := store.Append(s.Context(), "attempts/.sync-marker", []byte("1000000001000000000"), client.WithIdempotencyKey(key+"-2"))
+	if !errors.Is(err, client.ErrInvalidArgument) {
+		s.Errorf("Append of another time for attempt 2 = %v, expected ErrInvalidArgument", err)
 	}
 }
 

@@ -5,6 +5,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -61,7 +62,11 @@ const (
 	reservationKey = "marker"
 	// timeKeyFormat, with the SHA-256 of a marker's path, is the idempotency key of its
 	// modification time, in decimal Unix nanoseconds. Another encoding needs another key.
+	// That key is the first attempt's. Later attempts add "-1", "-2" and so on.
 	timeKeyFormat = "time-%x"
+	// nonceKeySuffix follows the key of an attempt. Appending random bytes with it fails if
+	// the attempt is an earlier one, which a token that cannot read has no other way to learn.
+	nonceKeySuffix = "-nonce"
 )
 
 var errMarkerVanished = fmt.Errorf("%w: the marker has vanished", errTreeChanged)
@@ -283,23 +288,45 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 
 // reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.
 // An instrument may rewrite its marker, so the times of this directory's earlier attempts are accepted too, after checkEarlierAttempts.
+// Every attempt appends its time and must accept those of all earlier ones, so a run that has been taken over cannot continue elsewhere.
 func (g *markerGate) reserveMarkerTime(ctx context.Context, marker transfer.Entry) error {
 	if marker.Err != nil {
 		return errMarkerVanished
 	}
-	prefix := g.formatName(reservationPath)
-	key := fmt.Sprintf(timeKeyFormat, sha256.Sum256([]byte(marker.Path)))
+	firstKey := fmt.Sprintf(timeKeyFormat, sha256.Sum256([]byte(marker.Path)))
 	times, paths := g.recordAttempt(marker)
-	for _, markerTime := range times {
-		_, err := g.Copier.Client.Append(ctx, prefix, []byte(markerTime), client.WithIdempotencyKey(key))
-		if err == nil && markerTime != formatMarkerTime(marker) {
-			return g.checkEarlierAttempts(ctx, paths)
+	checkEarlierAttempts := sync.OnceValue(func() error { return g.checkEarlierAttempts(ctx, paths) })
+	key := firstKey
+	for nextIndex := 1; ; nextIndex++ {
+		boundTime, err := g.bindTimeKey(ctx, key, marker.Path, times)
+		hasCurrentTime := boundTime == formatMarkerTime(marker)
+		if err == nil && !hasCurrentTime {
+			err = checkEarlierAttempts()
 		}
-		if !errors.Is(err, client.ErrInvalidArgument) {
+		if err != nil {
 			return err
 		}
+		_, err = g.Copier.Client.Append(ctx, g.formatName(reservationPath), []byte(rand.Text()), client.WithIdempotencyKey(key+nonceKeySuffix))
+		if err == nil && hasCurrentTime {
+			return nil
+		}
+		if err != nil && !errors.Is(err, client.ErrInvalidArgument) {
+			return err
+		}
+		key = fmt.Sprintf("%s-%d", firstKey, nextIndex)
 	}
-	return protocol.Errorf(protocol.Written, "a blob under %q reserves the name for another run, whose marker %q has another modification time; choose another NAME", prefix, marker.Path)
+}
+
+// bindTimeKey returns the element of times that key is bound to. An unused key gets times[0].
+func (g *markerGate) bindTimeKey(ctx context.Context, key, markerPath string, times []string) (string, error) {
+	prefix := g.formatName(reservationPath)
+	for _, markerTime := range times {
+		_, err := g.Copier.Client.Append(ctx, prefix, []byte(markerTime), client.WithIdempotencyKey(key))
+		if !errors.Is(err, client.ErrInvalidArgument) {
+			return markerTime, err
+		}
+	}
+	return "", protocol.Errorf(protocol.Written, "a blob under %q reserves the name for another run, whose marker %q has another modification time; choose another NAME", prefix, markerPath)
 }
 
 func formatMarkerTime(marker transfer.Entry) string {
@@ -307,14 +334,14 @@ func formatMarkerTime(marker transfer.Entry) string {
 }
 
 // recordAttempt adds the modification time of marker and the paths of the tree to the file at timesPath, and returns
-// all that it has: a time per line, then each path after a NUL. It ignores the errors of that file, whose loss can only cause a refusal.
+// all that it has: a time per line, marker's first, then each path after a NUL. It ignores the errors of that file, whose loss can only cause a refusal.
 func (g *markerGate) recordAttempt(marker transfer.Entry) (times, paths []string) {
 	content, _ := os.ReadFile(g.timesPath)
 	fields := strings.Split(string(content), "\x00")
 	times, paths = strings.Fields(fields[0]), fields[1:]
-	if current := formatMarkerTime(marker); !slices.Contains(times, current) {
-		times = slices.Insert(times, 0, current)
-	}
+	currentTime := formatMarkerTime(marker)
+	times = slices.DeleteFunc(times, func(markerTime string) bool { return markerTime == currentTime })
+	times = slices.Insert(times, 0, currentTime)
 	for entry := range g.walk(".", nil, nil) {
 		if entry.Err == nil {
 			paths = append(paths, entry.Path)
@@ -613,7 +640,9 @@ func isAbsentOrUnstorable(err error) bool {
 // checkStorable fails if the name of one of entries is invalid or holds other bytes, before another one is stored.
 func (s *syncer) checkStorable(ctx context.Context, entries []transfer.Entry) error {
 	for _, entry := range entries {
-		entry.SeenTime = s.gate.quietStart
+		if s.gate != nil {
+			entry.SeenTime = s.gate.quietStart
+		}
 		switch _, err := s.Copier.CompareContent(ctx, s.tree, entry, s.formatName(entry.Path)); {
 		// An upload can restore lost bytes.
 		case err == nil, errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrDataLost):
