@@ -4,13 +4,14 @@ It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE
 """
 
 import contextlib, os, pathlib, re, ssl, urllib.parse
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from http import HTTPStatus
 from typing import Any
 
 import aiohttp, yarl
 from fsspec.asyn import sync_wrapper
-from fsspec.implementations.http import HTTPFileSystem, has_magic
+from fsspec.caching import MMapCache
+from fsspec.implementations.http import AsyncStreamFile, HTTPFileSystem, HTTPStreamFile, has_magic
 from fsspec.mapping import FSMap
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
@@ -34,6 +35,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
     # HTTPFileSystem omits the request options in these two methods.
     async def open_async(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
         file = await super().open_async(name, mode, size)
+        file.__class__ = ChainstoreAsyncStreamFile
         file.kwargs = {**self.kwargs, **options}
         return file
 
@@ -45,7 +47,13 @@ class ChainstoreFileSystem(HTTPFileSystem):
     def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> FSMap:
         # FSMap reads with cat, which would expand a key or root as a glob pattern.
         filesystem = type(self)(*self.storage_args, **{**self.storage_options, "expand_patterns": False})
-        return FSMap(root, filesystem, *arguments, **options)
+        return ChainstoreMap(root, filesystem, *arguments, **options)
+
+    async def _cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any) -> Any:
+        if on_error != "omit":
+            return await super()._cat(path, recursive, on_error, *arguments, **options)
+        result = await super()._cat(path, recursive, "return", *arguments, **options)
+        return omit_missing_keys(result, (FileNotFoundError, IsADirectoryError)) if isinstance(result, dict) else result
 
     async def _expand_path(self, path: str | list[str], recursive: bool = False, *arguments: Any, **options: Any) -> list[str]:
         if self.expand_patterns or recursive:
@@ -114,7 +122,13 @@ class ChainstoreFileSystem(HTTPFileSystem):
             if info["type"] == "directory":
                 raise IsADirectoryError(name)
             size = size or info["size"]
-        return super()._open(name, mode, size=size, **options)
+        file = super()._open(name, mode, size=size, **options)
+        # HTTPFileSystem has no parameter for these classes.
+        if isinstance(file, HTTPStreamFile):
+            file.__class__ = ChainstoreStreamFile
+        elif isinstance(file.cache, MMapCache):
+            file.cache.__class__ = ChainstoreMMapCache
+        return file
 
     async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, **options: Any) -> Any:
         # fsspec would copy nothing and report no error.
@@ -130,6 +144,55 @@ class ChainstoreFileSystem(HTTPFileSystem):
             if not await self._isdir(name):
                 raise
             os.makedirs(local_path, exist_ok=True)
+
+
+class ChainstoreMap(FSMap):
+    def getitems(self, keys: list[str], on_error: str = "raise") -> dict[str, Any]:
+        if on_error != "omit":
+            return super().getitems(keys, on_error)
+        return omit_missing_keys(super().getitems(keys, "return"), (KeyError,))
+
+
+class ChainstoreStreamFile(HTTPStreamFile):
+    async def _read(self, num: int = -1) -> bytes:
+        return await read_full_length(super()._read, num)
+
+    read = sync_wrapper(_read)
+
+
+class ChainstoreAsyncStreamFile(AsyncStreamFile):
+    async def read(self, num: int = -1) -> bytes:
+        return await read_full_length(super().read, num)
+
+
+class ChainstoreMMapCache(MMapCache):
+    def _fetch(self, start: int | None, end: int | None) -> bytes:
+        if self.size % self.blocksize == 0:
+            self.blocks.add(self.size // self.blocksize)  # MMapCache would request this empty block.
+        try:
+            return super()._fetch(start, end)
+        except BaseException:
+            # MMapCache marks blocks before it fetches them, so a retry would read zeros.
+            self.blocks.clear()
+            raise
+
+
+def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Exception], ...]) -> dict[str, bytes]:
+    """Drop the results that are errors of missing_types, and raise any other error, which fsspec would omit too."""
+    for result in results.values():
+        if isinstance(result, BaseException) and not isinstance(result, missing_types):
+            raise result
+    return {key: result for key, result in results.items() if not isinstance(result, missing_types)}
+
+
+async def read_full_length(read_chunk: Callable[[int], Awaitable[bytes]], length: int) -> bytes:
+    """Return fewer than length bytes only at the end of the stream. read_chunk returns only those that have arrived."""
+    if length < 0:
+        return await read_chunk(length)
+    content = bytearray()
+    while len(content) < length and (chunk := await read_chunk(length - len(content))):
+        content += chunk
+    return bytes(content)
 
 
 def is_directory(response: aiohttp.ClientResponse) -> bool:

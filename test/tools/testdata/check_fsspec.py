@@ -1,6 +1,6 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import http.server, pickle, socket, threading
+import asyncio, http.server, pickle, socket, threading
 from pathlib import Path
 
 import aiohttp
@@ -74,6 +74,51 @@ expect_error(aiohttp.ClientError, failing.find, "lab1/run-7")
 expect_error(aiohttp.ClientError, failing.glob, "lab1/run-7/**/*.txt")
 expect_error(aiohttp.ClientError, list, failing.walk("lab1/run-7"))
 expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "failing"), recursive=True)
+
+
+def encode_refused_url(name):
+    return filesystem.encode_url(name).with_port(refusing_socket.getsockname()[1])
+
+
+def check_omitted_keys():
+    mapper = ChainstoreFileSystem(skip_instance_cache=True).get_mapper("lab1/run-7")
+    keys = ["d[1]/f", "absent"]
+    names = ["lab1/run-7/" + key for key in keys]
+    assert mapper.getitems(keys, on_error="omit") == {keys[0]: contents[keys[0]]}
+    assert mapper.fs.cat(names, on_error="omit") == {names[0]: contents[keys[0]]}
+    mapper.fs.encode_url = encode_refused_url
+    expect_error(aiohttp.ClientError, mapper.getitems, keys, on_error="omit")
+    expect_error(aiohttp.ClientError, mapper.fs.cat, names, on_error="omit")
+    assert isinstance(mapper.getitems(keys, on_error="return")[keys[0]], aiohttp.ClientError)
+    del mapper.fs.encode_url
+
+
+def check_stream_reads(name, content):
+    with filesystem.open(name, block_size=0) as remote:
+        assert [remote.read(0), remote.read(len(content) - 1), remote.read(2), remote.read(1)] == [b"", content[:-1], content[-1:], b""]
+
+
+async def check_asynchronous_stream_reads(name, content):
+    asynchronous = ChainstoreFileSystem(asynchronous=True, skip_instance_cache=True)
+    async with await asynchronous.set_session(), await asynchronous.open_async(name) as remote:
+        assert [await remote.read(len(content) - 1), await remote.read()] == [content[:-1], content[-1:]]
+
+
+def check_mmap_cache(name, content):
+    uncached = ChainstoreFileSystem(skip_instance_cache=True)
+    with uncached.open(name, cache_type="mmap", block_size=len(content)) as remote:
+        assert remote.read(16) + remote.read() == content
+    with uncached.open(name, cache_type="mmap") as remote:
+        uncached.encode_url = encode_refused_url
+        expect_error(aiohttp.ClientError, remote.read, 16)
+        del uncached.encode_url
+        assert remote.read(16) == content[:16]
+
+
+check_omitted_keys()
+check_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"])
+asyncio.run(check_asynchronous_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"]))
+check_mmap_cache("lab1/run-7/reads.bam", contents["reads.bam"])
 
 
 class MaintenanceHandler(http.server.BaseHTTPRequestHandler):
