@@ -110,6 +110,8 @@ func (c *putCommand) Run(env *environment) error {
 	switch {
 	case c.Recursive && c.Path == standardStream:
 		return errRecursiveStream
+	case env.isClosedStdin(c.Path):
+		return protocol.Errorf(protocol.InvalidArgument, "PATH is %q, but stdin is closed or a read-write /dev/null; to store an empty object, pass /dev/null as PATH", c.Path)
 	case c.Recursive:
 		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
 			if err := c.configureUploads(copier); err != nil {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"os"
+	"runtime"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -30,6 +32,22 @@ func (e *environment) openInput(input io.Reader, flags sourceFlags) (io.ReadClos
 		return transfer.NewStableReader(file, flags.AssumeClosed)
 	}
 	return transfer.NewStreamReader(e.ctx, input), nil
+}
+
+// isClosedStdin reports whether path selects stdin, and that was closed at the start. The Go runtime
+// replaces a closed descriptor with a read-write /dev/null, whereas "</dev/null" opens it read-only.
+func (e *environment) isClosedStdin(path string) bool {
+	file, isFile := e.stdin.(*os.File)
+	if !isFile || runtime.GOOS == "windows" || !slices.Contains([]string{standardStream, "/dev/stdin", "/dev/fd/0"}, path) {
+		return false
+	}
+	stdinInfo, stdinError := file.Stat()
+	nullInfo, nullError := os.Stat(os.DevNull)
+	if errors.Join(stdinError, nullError) != nil || !os.SameFile(stdinInfo, nullInfo) {
+		return false
+	}
+	_, err := file.Write([]byte{0})
+	return err == nil
 }
 
 // isStdout reports whether path is a link or a device that leads to stdout, as /dev/fd/1 does.

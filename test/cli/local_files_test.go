@@ -28,6 +28,7 @@ func TestLocalFiles(t *testing.T) {
 	t.Parallel()
 	runSubtests(t, startCluster(t, 1), map[string]func(*shell){
 		"interrupted pipe":       testInterruptedPipe,
+		"closed stdin":           testClosedStdin,
 		"replaced partial file":  testReplacedPartialFile,
 		"shared partial file":    testSharedPartialFile,
 		"partial link":           testPartialLink,
@@ -72,6 +73,21 @@ func (s *shell) findPartialFile() string {
 		return ""
 	}
 	return paths[0]
+}
+
+func testClosedStdin(s *shell) {
+	newPut := func(path, name, redirection string) *command {
+		c := s.newCommand("put", path, name)
+		c.Args = append([]string{"sh", "-c", `exec "$0" "$@" ` + redirection, c.Path}, c.Args[1:]...)
+		c.Path = "/bin/sh"
+		return c
+	}
+	for _, path := range []string{"-", "/dev/stdin", "/dev/fd/0"} {
+		newPut(path, "stdin/closed", "<&-").requireExit("invalid argument", "stdin is closed")
+		newPut(path, "stdin/empty", "</dev/null").requireExit("")
+	}
+	newPut("/dev/null", "stdin/null", "<&-").requireExit("")
+	checkEqual(s, "names", s.listNames("-r", "stdin/"), "stdin/empty|stdin/null")
 }
 
 // The signal follows the end of input, as it may when both processes of a pipeline get it.
