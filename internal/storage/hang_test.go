@@ -86,6 +86,23 @@ func TestLostDiskIsListedUntilTheIdentitiesAreWritten(t *testing.T) {
 	})
 }
 
+func TestLostDiskIsListedWhileSavingItsLossFails(t *testing.T) {
+	runMachine(t, 2, func(m *machine) {
+		m.start()
+		lostIDs := []string{m.Health().Disks[1].ID}
+		m.setFault(failMatching("identity", syscall.EMFILE, math.MaxInt, memoryfilesystem.OperationCreate))
+		err := m.DeclareDisksLost(lostIDs)
+		if health := m.Health(); err == nil || len(health.Disks) != 2 || health.HasAllDisks {
+			t.Errorf("error = %v, disks = %+v, HasAllDisks=%t; expected an error, 2 disks and false", err, health.Disks, health.HasAllDisks)
+		}
+		m.clearFault()
+		m.check(m.DeclareDisksLost(lostIDs))
+		m.checkDiskStates(true, protocol.DiskHealthy)
+		m.restart()
+		m.checkDiskStates(true, protocol.DiskHealthy)
+	})
+}
+
 func TestStoreStartsBesideADamagedFilesystem(t *testing.T) {
 	for _, cause := range []syscall.Errno{syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE} {
 		for _, operation := range []memoryfilesystem.Operation{memoryfilesystem.OperationOpen, memoryfilesystem.OperationLock} {

@@ -367,26 +367,29 @@ func (s *Set) saveIdentity(d *Disk) error {
 }
 
 // DeclareLost stops using the disks with these IDs permanently. Unknown IDs are ignored.
+// Health lists those disks until a call has saved their loss.
 func (s *Set) DeclareLost(ids []string) error {
-	var declared []*Disk
-	defer s.withMutex(func() {
-		for _, d := range declared {
-			d.isSavingLoss = false
-		}
-	})
 	s.changeState(func() {
 		for _, id := range ids {
 			if d := s.findDisk(id); d != nil && !d.isLost {
 				s.logger.Warn("disk was declared lost", "disk", d.ID, "path", d.Path)
 				d.isLost = true
 				d.isSavingLoss = true
-				declared = append(declared, d)
 				s.notifyOwner(s.config.Owner.OnChange, d)
 				s.changed.Broadcast()
 			}
 		}
 	})
-	return s.saveIdentities()
+	unsaved := s.listDisks(func(d *Disk) bool { return d.isSavingLoss })
+	if err := s.saveIdentities(); err != nil {
+		return err
+	}
+	s.withMutex(func() {
+		for _, d := range unsaved {
+			d.isSavingLoss = false
+		}
+	})
+	return nil
 }
 
 // CatalogLocation is zero if the identity files name no catalog, or different ones.
