@@ -43,7 +43,7 @@ type Chain struct {
 	Problems []Problem
 	// Servers holds the members in chain order, and then the absent servers.
 	Servers []Server
-	// FreeBytes is the least that a member, or a server with a usable log disk, has. It is nil if no such server responded.
+	// FreeBytes is the least that a member, or a server with a usable disk of each class, has. It is nil if no such server responded.
 	FreeBytes *uint64
 	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
@@ -117,7 +117,8 @@ func (c *Chain) addDiskUsage(server *Server) {
 		c.UsedFraction, c.fullest = usage, server
 	}
 	// An absent server without a usable log disk cannot rejoin, so it does not limit appends.
-	limitsAppends := server.Role != roleAbsent || !server.hasOnlyUnusableLogDisks()
+	// One without a usable archive disk has no measure of its space, and is not full.
+	limitsAppends := server.Role != roleAbsent || !server.hasOnlyUnusableLogDisks() && (!hasArchive || protocol.HasWorkingArchiveDisk(report.Disks))
 	if limitsAppends && (c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes) {
 		c.FreeBytes = server.FreeBytes
 	}

@@ -120,3 +120,17 @@ func TestFreeSpaceOmitsServersWithoutUsableLogDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeSpaceOmitsAbsentServersWithoutUsableArchiveDisk(t *testing.T) {
+	status := client.ChainStatus{Members: []client.MemberStatus{{Name: "a"}}, Absent: []string{"b"}}
+	newReport := func(name string, state protocol.DiskState, availableBytes uint64) client.ServerStatus {
+		disks := []protocol.DiskStatus{{State: protocol.DiskHealthy}, {IsArchive: true, State: state, AvailableBytes: availableBytes}}
+		return client.ServerStatus{Name: name, UnarchivedBytes: new(uint64), Disks: disks}
+	}
+	for state, expected := range map[protocol.DiskState]uint64{protocol.DiskFailed: 900, protocol.DiskMissing: 900, protocol.DiskFull: 0, protocol.DiskHealthy: 70} {
+		reports := IndexReports(client.Status{Servers: []client.ServerStatus{newReport("a", protocol.DiskHealthy, 900), newReport("b", state, 70)}})
+		if actual := *AssessChain(status, reports).FreeBytes; actual != expected {
+			t.Errorf("state=%s: FreeBytes = %d, expected %d", state, actual, expected)
+		}
+	}
+}

@@ -17,8 +17,13 @@ func ListDiskIDs(disks []DiskStatus) (diskIDs, logDiskIDs []string) {
 }
 
 // HasWorkingLogDisk reports whether a log disk among disks is neither failed nor missing.
-func HasWorkingLogDisk(disks []DiskStatus) bool {
+func HasWorkingLogDisk(disks []DiskStatus) bool { return hasWorkingDisk(disks, false) }
+
+// HasWorkingArchiveDisk is HasWorkingLogDisk for the archive disks.
+func HasWorkingArchiveDisk(disks []DiskStatus) bool { return hasWorkingDisk(disks, true) }
+
+func hasWorkingDisk(disks []DiskStatus, isArchive bool) bool {
 	return slices.ContainsFunc(disks, func(disk DiskStatus) bool {
-		return !disk.IsArchive && (disk.State == DiskHealthy || disk.State == DiskFull)
+		return disk.IsArchive == isArchive && (disk.State == DiskHealthy || disk.State == DiskFull)
 	})
 }
