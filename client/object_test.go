@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -224,6 +225,24 @@ func TestProvisionalSealNamesCommands(t *testing.T) {
 	if !slices.Equal(actual, expected) {
 		t.Errorf("commands = %q, expected %q", actual, expected)
 	}
+}
+
+func TestFailedRestoreReportsItsCause(t *testing.T) {
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		_, err := c.PutObject(t.Context(), "name", strings.NewReader("content"))
+		m.requireSuccess(err)
+		const expected = "no space on any disk"
+		m.chains[0].intercept = func(requestType protocol.Type) error {
+			return map[protocol.Type]error{
+				protocol.TypeRead:    protocol.Errorf(ErrDataLost, "damaged on every server"),
+				protocol.TypeCompare: protocol.Errorf(ErrUnavailable, expected),
+			}[requestType]
+		}
+		_, err = c.PutObject(t.Context(), "name", strings.NewReader("content"))
+		if !errors.Is(err, ErrDataLost) || errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected data_lost with the cause %q", err, expected)
+		}
+	})
 }
 
 func TestMalformedIndexBlobIsDataLoss(t *testing.T) {

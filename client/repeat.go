@@ -29,10 +29,23 @@ func (u *upload) openExisting(ctx context.Context) (*ObjectReader, error) {
 // loss stands, as with a head of an older version.
 func readWithCorrection[Result any](read func() (Result, error), correct func() error) (Result, error) {
 	result, err := read()
-	if errors.Is(err, ErrDataLost) && correct() == nil {
-		return read()
+	if !errors.Is(err, ErrDataLost) {
+		return result, err
 	}
-	return result, err
+	if restoreError := correct(); restoreError != nil {
+		return result, annotateLoss(err, restoreError)
+	}
+	return read()
+}
+
+// annotateLoss adds restoreError to the message of loss, which is ErrDataLost, if a later restore may succeed.
+func annotateLoss(loss, restoreError error) error {
+	switch protocol.AsError(restoreError).Code {
+	case ErrUnavailable, ErrWrongEpoch, ErrOverloaded, ErrNoSpace:
+		return protocol.Errorf(ErrDataLost, "%s; the restore failed, and may succeed later: %v", protocol.AsError(loss).Message, restoreError)
+	default:
+		return loss
+	}
 }
 
 // confirmTaken ends an upload whose manifest was refused because the name is taken.
@@ -49,7 +62,7 @@ func (u *upload) confirmTaken(ctx context.Context) (Object, error) {
 		case errors.Is(comparison, errOtherContent):
 			return Object{}, protocol.Errorf(ErrWritten, "object %q exists with other bytes", u.name)
 		case !errors.Is(comparison, ErrNotFound):
-			return Object{}, err
+			return Object{}, annotateLoss(err, comparison)
 		}
 	}
 	if errors.Is(err, ErrDataLost) {

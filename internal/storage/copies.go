@@ -34,7 +34,7 @@ func (s *Store) visitCopies(log cluster.EpochID, r rangeset.Range, visit func(se
 }
 
 // ReadCopies returns the concatenated, unverified bytes of r from every file that has
-// all of r. Success proves that no other copy is here.
+// all of r. A segment that ends inside r is padded with zeros, as a restore would pad it. Success proves that no other copy is here.
 func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r rangeset.Range) (copies []byte, err error) {
 	data := make([]byte, r.Length())
 	err = s.visitCopies(log, r, func(g segment.Segment) error {
@@ -44,7 +44,7 @@ func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r
 		_, err := disk.ConfirmAbsence(g.Disk, func() (any, error) {
 			return nil, s.readStoredLog(requester, g, data, r.Start)
 		})
-		if err == nil {
+		if err == nil || disk.IsAbsent(err) && s.readTruncatedCopy(requester, g, data, r.Start) {
 			copies = append(copies, data...)
 		} else if !disk.IsAbsent(err) {
 			return err
@@ -55,6 +55,19 @@ func (s *Store) ReadCopies(requester diskqueue.Requester, log cluster.EpochID, r
 		return nil, err
 	}
 	return copies, nil
+}
+
+// readTruncatedCopy reports whether the segment g ends inside data, which it then fills from offset and pads with zeros.
+func (s *Store) readTruncatedCopy(requester diskqueue.Requester, g segment.Segment, data []byte, offset uint64) bool {
+	if g.IsPack() {
+		return false
+	}
+	end, err := g.FindEnd()
+	if err != nil || end <= offset || end-offset >= uint64(len(data)) {
+		return false
+	}
+	clear(data)
+	return s.readStoredLog(requester, g, data[:end-offset], offset) == nil
 }
 
 var errIntact = errors.New("a batch is intact")

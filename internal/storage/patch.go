@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -62,6 +63,10 @@ func (s *Store) Patch(log cluster.EpochID, batchRange rangeset.Range, position u
 func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	s := r.store
 	target, class := r.view.Segment, r.view.Requester.Class
+	storedEnd, err := target.FindEnd()
+	if err != nil {
+		return err
+	}
 	stored, err := target.Read(batchRange)
 	if err != nil {
 		return err
@@ -91,7 +96,13 @@ func (r *restorer) patchInPlace(batchRange rangeset.Range) error {
 	}
 	defer file.Close()
 	fileOffset := batchRange.Start - target.Start
-	if err := overwriteRanges(target.Disk, class, file, patched, fileOffset, findDifferentBlocks(stored.Bytes, patched.Bytes, fileOffset)); err != nil {
+	blocks := findDifferentBlocks(stored.Bytes, patched.Bytes, fileOffset)
+	if storedEnd < batchRange.End {
+		// Truncated blocks read as zeros, so they may not differ.
+		firstTruncated := max(storedEnd-storedEnd%batch.Alignment, batchRange.Start)
+		blocks = blocks.Add(rangeset.Range{Start: firstTruncated - target.Start, End: batchRange.End - target.Start})
+	}
+	if err := overwriteRanges(target.Disk, class, file, patched, fileOffset, blocks); err != nil {
 		return err
 	}
 	if err := target.Disk.TrackWrite(class, 0, file.Sync); err != nil {
@@ -111,7 +122,10 @@ func fetchNothing(rangeset.Range) iter.Seq[[]byte] { return func(func([]byte) bo
 
 // holdsBytes reports whether the device has data at position, inside batchRange.
 func (s *Store) holdsBytes(view extentView, batchRange rangeset.Range, position uint64, data []byte) bool {
-	scanner := segment.NewScanner(view.Slice)
+	// Reading ahead would report a truncation or a read error after the batch.
+	scanned := view.Slice
+	scanned.End = batchRange.End
+	scanner := segment.NewScanner(scanned)
 	defer scanner.Close()
 	stored := scanner.Peek(batchRange.Start, int(batchRange.Length()))
 	return scanner.Err == nil && bytes.HasPrefix(stored[position-batchRange.Start:], data)

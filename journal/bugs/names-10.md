@@ -4,7 +4,9 @@
 - **How it showed:** With one byte damaged in every copy, a repeated `put` or keyed append failed with "no space on any disk".
 - **Cause:** A patch rewrote the whole segment into a new file.
 - **Fix:** Without space for that, the server stores only the patched batch in a disk's margin, overwrites the wrong blocks in place, reads them back, and deletes that copy.
-- **Test:** `TestRepeatedKeyRestoresALostBlockOnFullDisks`.
+  A copy that ends inside a block is padded with zeros, as a rewrite would pad it. It had been ignored, so the repeat failed with "too little of them remains".
+  A `put` whose restore fails for a temporary cause adds that cause to its `data_lost`.
+- **Test:** `TestRepeatedKeyRestoresALostBlockOnFullDisks`, `TestRepeatedKeyRestoresATruncatedBlockOnFullDisks`, `TestFailedRestoreReportsItsCause`.
 - **Cost:** One batch of the margin is used briefly.
 - **Failed attempts:** None.
-- **Remaining:** A truncation still needs space: in `names_full_chain_cannot_restore_truncation.py`, every copy lacks the last byte, and the repeat fails with `data_lost` unless the disks are enlarged. From the code, a merge of damaged copies and a read error also need space for a new segment. A small `put` whose restore fails reports only `data_lost`.
+- **Remaining:** Without space for a new segment, the other batches of a truncated one count as missing, and `verify` reports them as lost: 84 MB in `names_full_chain_cannot_restore_truncation.py`. From the code, a merge of damaged copies and a read error also need that space.

@@ -27,3 +27,28 @@ func TestRepeatedKeyRestoresALostBlockOnFullDisks(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedKeyRestoresATruncatedBlockOnFullDisks(t *testing.T) {
+	t.Parallel()
+	for _, zeroCount := range []int{0, 5000} {
+		runScript(t, func(s *script) {
+			content := "keyed content" + strings.Repeat(".", 5000)
+			w := s.newKeyedAppend("key", content+strings.Repeat("\x00", zeroCount))
+			expected := s.sendWrite(w).expectReceipt()
+			s.sleep(settleDuration)
+			s.restartAll()
+			s.leaveOnlyMargin(s.machines...)
+			for _, m := range s.machines {
+				path, offset := m.findPayload(content)
+				m.disks.Truncate(path, offset+int64(len(content))-1)
+			}
+			s.sendRead(expected).expectError(protocol.DataLost)
+			expectEqual(s, "receipt", s.sendWrite(w).expectReceipt(), expected)
+			s.restartAll()
+			s.sendRead(expected).expectData(w.payload)
+			for _, m := range s.machines {
+				expectEqual(s, m.name+" holds the blob", m.holdsPayload(w.payload), true)
+			}
+		})
+	}
+}

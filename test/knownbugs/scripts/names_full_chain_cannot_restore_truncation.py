@@ -1,4 +1,4 @@
-"""On a full chain, a repeated keyed append cannot restore a blob whose last byte is truncated in every copy.
+"""On a full chain, the intact batches of a truncated segment count as missing, even after a repeat has restored its last blob.
 
 --control doubles the disks' size before the repeat.
 """
@@ -43,9 +43,13 @@ def is_restore_refused(cluster, mount_points):
     harness.wait_until(lambda: cluster.run_command(*read_arguments).returncode == EXIT_DATA_LOST)
     repeat = append_keyed_blob(cluster)
     is_readable = cluster.run_command(*read_arguments).stdout == CONTENT
-    print("expected: the repeat succeeds, and the blob is readable again")
-    print(f"got: is_readable={is_readable} {harness.describe_result(repeat)}")
-    return not is_readable
+    assert repeat.returncode == 0 and is_readable, harness.describe_result(repeat)
+    time.sleep(15)
+    members = json.loads(cluster.run_command("status", "--json").stdout)["chains"][0]["members"]
+    missing_bytes = max(member["missing_bytes"] for member in members)
+    print("expected: only the truncated empty batch of 4096 bytes is missing")
+    print(f"got: missing_bytes={missing_bytes}")
+    return missing_bytes > len(CONTENT)
 
 
 def run_scenario():
