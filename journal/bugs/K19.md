@@ -7,6 +7,8 @@
 - **Fix:** Partial. A recycled file has a copy of its footer before the table, at an offset that follows from the file's size. The format version stays 1, because the table lists the copy as old content.
   Damage to the table, or a truncation, still leaves old content.
 - **Test:** `TestSegmentWithADestroyedFooterOffersNoOldContent`. `storage_lost_checksums_keep_old_content.py` shows the rest, and is expected to fail.
+- **Compatibility:** `format-5.zip` has such files, and `TestStoredFooterCopyReplacesADestroyedFooter` reads their copies. In one run, 785233b started on an open segment with a copy:
+  it reported no invalid bytes, returned every blob, took an append and passed `verify`.
 - **Cost:** A recycled file grows by 4 KiB and the checksums of its zeros. Trimming a file without a footer reads one more block.
 - **Rejected designs, none of them built:** Deriving the footer from the table, or recognizing old batches, rests on bytes that a payload can imitate. Either could then cut off an
   acknowledged batch, which is worse than this bug. Zeroing each freed segment would fix the rest, but a hard disk has no bandwidth for it.

@@ -98,6 +98,31 @@ func TestEarlierFormatsAreReadable(t *testing.T) {
 	}
 }
 
+func TestStoredFooterCopyReplacesADestroyedFooter(t *testing.T) {
+	t.Parallel()
+	directory, expected := extractArchive(t, "testdata/format-5.zip")
+	var destroyedCount int
+	for _, path := range listFiles(t, directory, "server-*/disk-0/logs/*/*.log") {
+		data, err := os.ReadFile(path)
+		testutil.RequireNoError(t, err)
+		if bytes.Count(data, []byte("CSRU")) == 2 {
+			clear(data[len(data)-4096:])
+			testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
+			destroyedCount++
+		}
+	}
+	if destroyedCount != cluster.ReplicaCount {
+		t.Fatalf("%d segments have a copy of their footer, expected %d", destroyedCount, cluster.ReplicaCount)
+	}
+	processes := clustertest.Start(t, localcluster.Config{Directory: directory})
+	if difference := cmp.Diff(expected.Content, readContent(t, newClient(t, processes))); difference != "" {
+		t.Errorf("content differs (-expected +actual):\n%s", difference)
+	}
+	if output, err := os.ReadFile(processes.LogPath("server-0")); err != nil || bytes.Contains(output, []byte("invalid log bytes")) {
+		t.Errorf("log of server-0 = %s, %v; expected no invalid log bytes", output, err)
+	}
+}
+
 // waitUntilPacked waits until every server has moved all committed batches into packs.
 func waitUntilPacked(t *testing.T, store *client.Client) {
 	t.Helper()
