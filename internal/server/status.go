@@ -86,5 +86,8 @@ func (s *Server) Status() protocol.ServerStatus {
 			status.Alarms = append(status.Alarms, fmt.Sprintf("disk %s at %s is %s", disk.ID, disk.Path, disk.State))
 		}
 	}
+	for _, path := range health.PathsWithoutInodes {
+		status.Alarms = append(status.Alarms, fmt.Sprintf("the disk at %s counts as full because its filesystem has too few free inodes; see `df -i`", path))
+	}
 	return status
 }

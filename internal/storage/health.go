@@ -11,6 +11,8 @@ import (
 // Health is a summary of the disks and the catalog at one instant.
 type Health struct {
 	Disks []protocol.DiskStatus
+	// PathsWithoutInodes are those of the disks that are full because too few inodes are free.
+	PathsWithoutInodes []string
 	// IsFull is true if no disk has space for new blobs. While an archive disk works, only those count.
 	IsFull bool
 	// LacksLogDisk is true once the last usable log disk is declared lost. That does not set IsFull.
@@ -60,6 +62,7 @@ func (s *Store) Health() Health {
 		Disks: disks.Disks, IsFull: disks.IsFull, IsExhausted: disks.IsExhausted, HasAllDisks: disks.HasAllDisks, LacksLogDisk: disks.LacksLogDisk,
 		HasForwardSpace: s.disks.HasForwardSpace(), IsCatalogReady: s.catalog.IsReady(), ReusedSegmentCount: s.spares.reusedSegmentCount,
 		ChecksumErrors: s.checksumErrors.Load(), RemovedExtentCount: s.removedExtentCount, ArchivedBytes: s.archivedBytes.Load(),
+		PathsWithoutInodes: disks.PathsWithoutInodes,
 	}
 	s.receivedPacks = slices.DeleteFunc(s.receivedPacks, func(file segment.Segment) bool {
 		return file.Disk.IsLost() || s.ensureTable(file.Log).Indexed.Contains(file.PackID().Range)

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
@@ -452,7 +453,11 @@ func (s *Store) installReceivedPack(file segment.Segment, damaged rangeset.Set) 
 	case errors.Is(err, errExtentsChanged), errors.Is(err, errNoValidBlock), filesystem.IsNoSpace(err), filesystem.IsResourceShortage(err):
 	case !s.State(id.Log).Indexed.Contains(id.Range):
 		// The file may become the last copy, so the disk proves no loss until recovery has adopted it.
-		file.Disk.CheckRecoveryError(err)
+		if errors.Is(err, catalog.ErrNotReady) || !s.catalog.IsReady() {
+			file.Disk.MarkUncataloged()
+		} else {
+			file.Disk.CheckRecoveryError(err)
+		}
 	}
 	return err
 }

@@ -22,7 +22,6 @@ type bug struct {
 var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
-	{id: "audit-7", script: "audit_read_only_log_disk_fails_archive", isSlow: true, needs: "loop"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
 	{id: "storage-6", script: "storage_embedded_batch_is_adopted", isSlow: true, needs: "785233b"},

@@ -39,6 +39,8 @@ func IsResourceShortage(err error) bool {
 // Space is the capacity of the disk that holds a directory.
 type Space struct {
 	TotalBytes, AvailableBytes uint64
+	// LacksInodes is true if AvailableBytes is 0 because too few inodes are free.
+	LacksInodes bool
 	// IsInMemory is true for a filesystem without a device, whose syncs cost nothing.
 	IsInMemory bool
 	// Filesystem identifies a mounted filesystem among those of all machines. It is empty if unknown.

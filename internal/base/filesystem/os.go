@@ -142,12 +142,15 @@ func CreateAndLock(directory string) (io.Closer, error) {
 func (OS) MeasureSpace(directory string) (Space, error) {
 	var status unix.Statfs_t
 	err := callSystem("statfs", directory, func() error { return unix.Statfs(directory, &status) })
+	blockBytes := uint64(status.Bsize)
+	space := Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC, Filesystem: identifyFilesystem(status.Fsid)}
 	// A filesystem that allocates inodes on demand reports no total.
 	if status.Files > 0 && status.Ffree < reservedInodeCount {
-		status.Bavail = 0
+		// XFS derives its free inodes from its free blocks.
+		space.LacksInodes = status.Bavail >= reservedInodeCount
+		space.AvailableBytes = 0
 	}
-	blockBytes := uint64(status.Bsize)
-	return Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC, Filesystem: identifyFilesystem(status.Fsid)}, err
+	return space, err
 }
 
 var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })

@@ -65,7 +65,9 @@ type Disk struct {
 	isFailed, isHung       bool
 	// readErrorCount is positive while recovery has not read everything on the disk.
 	readErrorCount int
-	// isReopening is true until that is so for a disk that was missing at start-up.
+	// catalogErrorCount of those errors were the catalog's.
+	catalogErrorCount int
+	// isReopening is true until recovery has read a disk that was missing at start-up.
 	isReopening bool
 }
 
@@ -74,6 +76,11 @@ func (d *Disk) isUsable() bool   { return d.isPresent() && !d.isLost && !d.isFai
 func (d *Disk) isReadable() bool { return d.isPresent() && !d.isLost && !d.isHung }
 
 func (d *Disk) isFull() bool { return d.space.AvailableBytes < 2*d.set.config.ReserveBytes }
+
+// hasOwnFailure ignores errors of the catalog. The last log disk stays in use after its failure, so isFailed does not show that.
+func (d *Disk) hasOwnFailure() bool {
+	return d.isFailed || d.readErrorCount > d.catalogErrorCount || d.failureCount >= AttemptCount || d.isStalled()
+}
 
 func (s *Set) newDisk(known knownDisk) *Disk {
 	d := &Disk{
@@ -126,6 +133,7 @@ func (s *Set) MarginBytes() uint64 { return s.config.ReserveBytes / 2 }
 type Health struct {
 	Disks                                          []protocol.DiskStatus
 	IsFull, IsExhausted, HasAllDisks, LacksLogDisk bool
+	PathsWithoutInodes                             []string
 }
 
 // Health does no I/O.
@@ -133,6 +141,7 @@ func (s *Set) Health() Health {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	hasLogDisk := slices.ContainsFunc(s.disks, (*Disk).isUsableLogDisk)
+	hasFailedLogDisk := slices.ContainsFunc(s.disks, func(d *Disk) bool { return !d.IsArchive && !d.isLost && d.hasOwnFailure() })
 	health := Health{IsExhausted: s.isExhausted(), IsFull: hasLogDisk, HasAllDisks: s.hasAllDisks(), LacksLogDisk: !hasLogDisk}
 	for _, d := range s.disks {
 		// A listed disk that is not read must not count as one without bytes.
@@ -143,11 +152,14 @@ func (s *Set) Health() Health {
 			continue
 		case !d.isPresent() || d.isReopening:
 			state = protocol.DiskMissing
-		// The last log disk stays in use after its failure, so isFailed does not show that.
-		case d.isFailed || d.readErrorCount > 0 || d.failureCount >= AttemptCount || d.isStalled():
+		// Only a failed or missing disk makes `declare-lost range` refuse, so one is listed while any disk is unread.
+		case d.hasOwnFailure() || d.readErrorCount > 0 && !hasFailedLogDisk:
 			state = protocol.DiskFailed
 		case d.isFull():
 			state = protocol.DiskFull
+			if d.space.LacksInodes {
+				health.PathsWithoutInodes = append(health.PathsWithoutInodes, d.Path)
+			}
 		}
 		health.IsFull = health.IsFull && (!d.isUsableLogDisk() || d.isFull())
 		health.Disks = append(health.Disks, protocol.DiskStatus{ID: d.ID, Path: d.Path, IsArchive: d.IsArchive, State: state, TotalBytes: d.space.TotalBytes, AvailableBytes: d.space.AvailableBytes, Filesystem: d.space.Filesystem})

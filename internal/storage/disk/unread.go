@@ -32,9 +32,17 @@ func (d *Disk) CheckRecoveryError(err error) {
 		return
 	}
 	d.set.changeState(func() {
-		if d.readErrorCount == 0 {
+		if d.readErrorCount == d.catalogErrorCount {
 			d.set.logger.Error("recovery could not read a disk", "disk", d.ID, "error", err)
 		}
+		d.set.markUnread(d)
+	})
+}
+
+// MarkUncataloged marks d as unread, because the catalog could not record one of its files.
+func (d *Disk) MarkUncataloged() {
+	d.set.changeState(func() {
+		d.catalogErrorCount++
 		d.set.markUnread(d)
 	})
 }
@@ -67,6 +75,7 @@ func (d *Disk) Reread(read func(isReopening bool)) (err error) {
 			return
 		}
 		d.readErrorCount = 0
+		d.catalogErrorCount = 0
 		d.isReopening = false
 	})
 	return err
