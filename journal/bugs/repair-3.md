@@ -19,11 +19,23 @@
   On real processes, both kinds of pack were waived on 785233b, and kept the blob after a rolling upgrade and a rebuild.
 - **Cost:** One scan of the catalog per such pack; not timed. A new kind of block.
 
+## Reads of runs that nothing locates
+
+- **How it showed:** A pack lost its end and a run's index, and every catalog was rebuilt before the declaration. After the waiver, a later intact blob read `unwritten`.
+- **Cause:** The waiver let a partial pack prove every absence. New names, new keys and listings need that, but a read does not.
+- **Fix:** A read sets `requires_all_runs` in its lookup. A partial pack then stays a gap for the files of its epoch, and for reserved ranges of earlier files.
+- **Test:** `TestReadThatMayFallInAnUnlocatedRunIsLostAfterAWaiver`, which also writes a new name, a new key and a reserved range.
+- **Cost:** Unwritten ranges among those read as `data_lost` too, or as `unavailable` while a server is down. A peer of an earlier release ignores the optional field.
+- **Failed attempts:** None.
+
 ## Remaining (open)
 
-If every catalog is rebuilt before the declaration, the runs after the lost one are not found (`repair_runs_after_lost_run_unwritten.py`). They read as
-`data_lost` until a waiver, and then as absent. From the code: the same holds if a header is lost everywhere after the pack has become partial in every catalog.
+Those blobs stay unreadable. After a waiver, listings and file sizes omit them, and their names and keys count as absent. The lost runs could have
+any key or object name, so `data_lost` for those would refuse every new one for ever.
 
-No search can find them safely. Take a log with a blob X and then a record R of a later name. Take another with one blob of X's file, whose bytes are X and then the run of R, and
+If the header is lost with the end, a rebuild before the declaration leaves a gap instead of a partial pack. A waiver then makes its ranges `unwritten`, as for
+any gap (`repair_runs_after_lost_run_unwritten.py`). From the code: the same holds if a header is lost everywhere after the pack has become partial in every catalog.
+
+No search can find such runs safely. Take a log with a blob X and then a record R of a later name. Take another with one blob of X's file, whose bytes are X and then the run of R, and
 pad it with empty batches to the same length. The two packs differ only in the index of X's run, the header's positions, and the table, directory and summary.
 A writer who also matches the lengths of those sections leaves no difference outside the lost blocks. A search that serves R from the first pack serves a forged record from the second.

@@ -99,6 +99,36 @@ func TestPackWithUnknownRecordsProvesNoAbsenceUntilItIsWaived(t *testing.T) {
 	})
 }
 
+func TestReadThatMayFallInAnUnlocatedRunIsLostAfterAWaiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		reserved := s.reserveRange(5)
+		unwritten := s.appendBlob("blob of an earlier epoch")
+		unwritten.Offset += unwritten.Length
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			destroyPackEnd(lastRunBlockCount)(m)
+		}
+		s.rebuildCatalogs()
+		s.declareCommonLosses(shared.epoch, true)
+		s.sleep(5 * time.Second)
+		s.expectReadableExcept(shared, lastNumber-1, lastNumber)
+		s.sendRead(shared.receipts[lastNumber]).expectError(protocol.DataLost)
+		s.sendRead(reserved).expectError(protocol.DataLost)
+
+		s.sendRead(unwritten).expectError(protocol.Unwritten)
+		unwritten = s.appendBlob("blob of a later epoch")
+		unwritten.Offset += unwritten.Length
+		s.sendRead(unwritten).expectError(protocol.Unwritten)
+		s.sendListing().expectReply()
+		s.sendWrite(s.newKeyedAppend("new", "new blob")).expectReceipt()
+		s.sendWrite(s.newWrite(record.KindObject, "new", 0, "the manifest")).expectReceipt()
+		s.sendWrite(s.newWrite(record.KindWrite, reserved.File, reserved.Offset, "bytes")).expectReceipt()
+		s.sendRead(reserved).expectData("bytes")
+	})
+}
+
 func TestPackThatTurnsUpAddsTheUnknownRecords(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {

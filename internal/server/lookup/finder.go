@@ -44,6 +44,8 @@ type Search struct {
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
 	IsSufficient func(entries []record.Entry) bool
+	// RequiresAllRuns is that of protocol.LookupRequest. FromEpoch must then be the epoch of the file.
+	RequiresAllRuns bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
 	isMissExpected bool
 }
@@ -78,7 +80,7 @@ func repeatAfterLoss(search func() error) error {
 }
 
 func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
-	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query}
+	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query, RequiresAllRuns: search.RequiresAllRuns}
 	if search.EndEpoch == 0 {
 		request.Watermark = view.Replica.Watermark()
 	}
@@ -247,6 +249,9 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		log := history.FindID(number)
 		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
 		if waived := f.Topology.Snapshot().Chain.ListWaivedRanges(number); len(waived) > 0 {
+			if partial := f.Store.State(log).Partial; request.RequiresAllRuns && len(partial) > 0 && f.mayHaveChunks(history, request, number) {
+				waived = waived.Subtract(partial)
+			}
 			missing = missing.Subtract(f.ListSalvaged(log).Intersect(waived).Subtract(f.Store.State(log).Unconfirmed))
 		}
 		if len(missing) > 0 {
@@ -254,6 +259,17 @@ func (f *Finder) findGaps(history *cluster.History, request protocol.LookupReque
 		}
 	}
 	return gaps
+}
+
+// mayHaveChunks reports whether the log of epochNumber may have a chunk that request asks for.
+// Appends are in the log of their file's epoch, so a later log has only writes to a reservation.
+func (f *Finder) mayHaveChunks(history *cluster.History, request protocol.LookupRequest, epochNumber uint64) bool {
+	if epochNumber == request.FromEpoch {
+		return true
+	}
+	request.Query.Kind, request.Query.Limit = protocol.QueryReservations, 1
+	reservations, err := f.queryStore(diskqueue.Requester{Class: diskqueue.SmallRead}, history, request)
+	return err != nil || len(reservations) > 0
 }
 
 // ResolveFile parses a file name and checks that its epoch is in view's history,

@@ -147,7 +147,7 @@ func (t *Tail) visitChunks(requester diskqueue.Requester, view *epoch.View, file
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
-		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
+		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart, RequiresAllRuns: true})
 		if err != nil {
 			return err
 		}

@@ -228,6 +228,8 @@ type LookupRequest struct {
 	// FromEpoch is the first epoch whose log could hold a matching record.
 	FromEpoch uint64 `json:"from_epoch"`
 	Query     Query  `json:"query"`
+	// RequiresAllRuns makes a partial pack that may have a chunk of Query a gap, even after a waiver. Older releases ignore it.
+	RequiresAllRuns bool `json:"requires_all_runs,omitempty"`
 }
 
 // LookupResponse is the result of a query and its coverage. An empty result proves

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A pack loses one run and its whole batch table on every server. After a rebuild of the catalogs and then a waiver, a later intact blob reads `unwritten`.
+"""A pack loses its header and its whole batch table on every server. After a rebuild of the catalogs and then a waiver, a later intact blob reads `unwritten`.
 
---control leaves the run intact.
+--control leaves the header intact.
 """
 import glob, json, os, shutil, sys, time, traceback
 
@@ -46,7 +46,7 @@ def run_scenario(is_control: bool) -> int:
         content = os.urandom(5000)
         # A pack sorts its runs by file name.
         run_checked(cluster, "append", "lab/a", data=os.urandom(20000))
-        run_checked(cluster, "append", "lab/b-lost", data=os.urandom(20000))
+        run_checked(cluster, "append", "lab/b", data=os.urandom(20000))
         result = cluster.run_command("append", "lab/c-intact", data=content)
         receipt = json.loads(result.stdout)
         for _ in range(30):
@@ -56,8 +56,7 @@ def run_scenario(is_control: bool) -> int:
         for name in SERVERS:
             path = list_packs(cluster, name)[0]
             if not is_control:
-                with open(path, "rb") as file:
-                    damage_blocks(path, file.read().index(b"lab/b-lost"))
+                damage_blocks(path, 0)
             damage_blocks(path, os.path.getsize(path) - 3 * BLOCK_BYTES, 3)
         assert cluster.run_command("verify").returncode == 14
         command = ["read", receipt["file"], receipt["offset"], receipt["length"]]
