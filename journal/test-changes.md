@@ -1,6 +1,6 @@
 # Tests and promises that changed after 785233b
 
-A model that wrote none of these changes read the difference from 785233b to 5c43b78 of every test, checker, mutant and CI script that existed
+A model that wrote none of these changes read the difference from 785233b to c1fcc14 of every test, checker, mutant and CI script that existed
 at 785233b, and of the guarantees and the README's promises. `benchmarks/` is unchanged. Changes that only follow a new signature or text are left out.
 
 It did not read new test files, new top-level tests in old files, or the known bugs' scripts. Of the simulation's new files it read only the excuses for P4 and P5, and the waivers.
@@ -27,6 +27,7 @@ In that case they count from the last fault again. With that, the package's test
 | `TestCombinedFaultsWithPacks` | A lookup may miss a record in a range that the store itself reports as partial | No server takes that miss for proof ([repair-3](bugs/repair-3.md)). The old check fails in seeds 1585 and 4283 of 0 to 8999 |
 | Scenarios with the race detector | Peak memory is only logged | It includes the detector's ([ci-5](bugs/ci-5.md)). The ordinary run keeps the limit |
 | CI | Fewer packages run at once, and `test/cluster` and `test/independent` run alone. `go test ./...` omits their fault tests | Their limits need processor time. CI runs them with the same limits, but no longer meets [K20](bugs/K20.md) by chance |
+| CI's timeout for an ordinary package | 60 minutes instead of 10 | The simulation needs over 10 on two cores ([object-5](bugs/object-5.md)). No test's own limit changed |
 | `TestChainGoesOnWithoutAServerWhoseCertificateIsUnusable` | The tail has 15 s to leave its chain | Other members can answer first. The head must still be gone by the first receipt |
 | `TestStalledWritersHoldTheirBytesAndResume` | After the memory check, waiting writers send 16 KiB per transfer | On busy processors the last one exceeded the stall timeout |
 | `TestDiskIsAddedLostAndRepaired` | "2 complete copies" is checked only if repair has not begun | It raced with repair. A rule script checks it with repair blocked |
@@ -61,7 +62,7 @@ The text of P1 to P5 is unchanged.
   Its budget is 14.5 s instead of 14.3. A read can get `unavailable` for a commit record (R1). A retry's `copies` may omit a member (R4).
   A new chain does not wait for an older one that has never started (R8).
 - **Now stated, and true before:** long reads use other members (R7), a slow member is removed only after 10 s, a waiver lets names take other bytes, `--insecure`, and a rollback before a one-member epoch (R16).
-- **Stronger:** a receipt follows a commit record (R1), keyed and pinned appends are stored once, a hung registry node fits the budget, more lost bytes can be restored,
+- **Stronger:** a receipt follows a commit record (R1), keyed and pinned appends are stored once, running servers skip a hung registry node within the budget, more lost bytes can be restored,
   a final seal needs a member's report or a waiver (R12), and a replaced server needs three complete copies (R14).
 
 Outside the guarantees, uploads need `--assume-closed` for files with hidden writers, a gateway takes about 20 repeated uploads of old objects instead of 200,
