@@ -8,6 +8,9 @@ const (
 	// A throttled head reads the limit again within maxThrottleDelay.
 	minThrottleDelay = time.Millisecond
 	maxThrottleDelay = 20 * time.Millisecond
+	// maxDebtDuration bounds the delay after a batch while the limit is positive. It exceeds the age of a limit,
+	// so a limit that is still positive then shows that every member has space despite that batch.
+	maxDebtDuration = 2 * time.Second
 )
 
 // throttle is a token bucket whose rate can change at any time, and can be zero.
@@ -30,6 +33,7 @@ func (t *throttle) computeDelay(now time.Time, limit *uint64) time.Duration {
 	}
 	rate := float64(*limit)
 	t.debtBytes = max(t.debtBytes-rate*elapsed.Seconds(), -rate*throttleBurst.Seconds())
+	t.debtBytes = min(t.debtBytes, rate*maxDebtDuration.Seconds())
 	if t.debtBytes <= 0 {
 		return 0
 	}

@@ -28,3 +28,23 @@ func TestThrottleFollowsItsLimit(t *testing.T) {
 		t.Errorf("delay without a limit = %v, expected 0", actual)
 	}
 }
+
+func TestThrottleBoundsTheDelayAfterALargeBatch(t *testing.T) {
+	for limit, expected := range map[uint64]time.Duration{2 << 10: 2 * time.Second, 150 << 10: 2 * time.Second, 8 << 20: time.Second} {
+		now := time.Unix(0, 0)
+		limiter := throttle{debtBytes: 8 << 20, updateTime: now}
+		// The limit is 0 until the archiver has moved the batch.
+		for end := now.Add(time.Minute); now.Before(end); now = now.Add(maxThrottleDelay) {
+			if limiter.computeDelay(now, new(uint64(0))) == 0 {
+				t.Fatalf("a batch passed at %v with limit=0", now)
+			}
+		}
+		var actual time.Duration
+		for limiter.computeDelay(now.Add(actual), &limit) > 0 {
+			actual += maxThrottleDelay
+		}
+		if (actual - expected).Abs() > 2*maxThrottleDelay {
+			t.Errorf("limit=%d: delay = %v, expected about %v", limit, actual, expected)
+		}
+	}
+}
