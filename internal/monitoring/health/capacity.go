@@ -10,13 +10,15 @@ import (
 )
 
 // findCapacityProblems warns before the chains with space are too few for the recent peak. Chains that are
-// only down count, because they have their own problem and adding chains is not its remedy.
+// only down, or full from a member's failed archive disks, count, because they have their own problem and adding chains is not its remedy.
 func findCapacityProblems(status client.Status) []Problem {
 	peak := capacity.FindPeak(status.Servers, status.SimultaneousPeaks)
 	neededCount := peak.NeededChainCount
 	openCount := 0
+	reports := IndexReports(status)
 	for _, chain := range status.Chains {
-		if capacity.IsOpen(chain.Full, chain.Weight, chain.UsedPercent) {
+		isFull := chain.Full && findFullMemberWithoutArchive(assessServers(chain, reports)) == nil
+		if capacity.IsOpen(isFull, chain.Weight, chain.UsedPercent) {
 			openCount++
 		}
 	}

@@ -160,13 +160,14 @@ func describeReadOnly(c *Chain) []string {
 }
 
 func describeFull(c *Chain) []string {
-	outlook := cmp.Or(c.HandoverObstacle, "they pass to a chain with space; if there is none, add disks or chains")
+	outlook := cmp.Or(c.formatArchiveFailure(), c.HandoverObstacle, "they pass to a chain with space; if there is none, add disks or chains")
 	return describeIf(c.Full && c.SlotCount > 0, "no space for blobs, and it owns %s: %s", formatSlots(c), outlook)
 }
 
 // describeFullWithoutSlots needs no operator. The chains that own the slots report when space runs out everywhere.
 func describeFullWithoutSlots(c *Chain) []string {
-	return describeIf(c.Full && c.SlotCount == 0, "no space for blobs; if they have space, other chains take its share of new data")
+	outlook := cmp.Or(c.formatArchiveFailure(), "if they have space, other chains take its share of new data")
+	return describeIf(c.Full && c.SlotCount == 0, "no space for blobs; %s", outlook)
 }
 
 func describeHandoverObstacle(c *Chain) []string {
