@@ -30,7 +30,15 @@ func (s *Store) ListRecords(log cluster.EpochID, r rangeset.Range) (entries []re
 	}
 	found := scanner.Scan(r.Start, min(r.End, view.End))
 	if found.Batch != nil {
-		return found.Batch.Entries, found.End, true
+		entries, end = found.Batch.Entries, found.End
+		// The scanner has reproduced the following batches too, which the next call would repeat.
+		for limit := min(r.End, view.End, r.Start+segment.ReadAheadBytes); view.isPack && end < limit; end = found.End {
+			if found = scanner.Scan(end, limit); found.Batch == nil {
+				break
+			}
+			entries = append(entries, found.Batch.Entries...)
+		}
+		return entries, end, true
 	}
 	entries, isKnown = s.listIndexedRecords(view, found.Range)
 	slices.SortFunc(entries, func(a, b record.Entry) int { return cmp.Compare(a.Location.Position, b.Location.Position) })
