@@ -11,4 +11,7 @@
   it reported no invalid bytes, returned every blob, took an append and passed `verify`.
 - **Cost:** A recycled file grows by 4 KiB and the checksums of its zeros. Trimming a file without a footer reads one more block.
 - **Rejected designs, none of them built:** Deriving the footer from the table, or recognizing old batches, rests on bytes that a payload can imitate. Either could then cut off an
-  acknowledged batch, which is worse than this bug. Zeroing each freed segment would fix the rest, but a hard disk has no bandwidth for it.
+  acknowledged batch, which is worse than this bug.
+- **Prototype, which works but was not landed:** `Recycle` overwrites each freed segment with zeros. The script then fails in its setup, because no footer names recycled bytes.
+  A variant destroyed the table and the last footer after at least 205 appends. In one run each, recovery reported 204,800 invalid bytes per server: all zeros with the prototype, and
+  about 95,800 nonzero bytes without it. Zeroing doubles the writes to the log disk, and the target load already takes half of a hard disk's rate. That cost was not measured, and no other test was run.

@@ -9,6 +9,9 @@
 What remains: if the registry fails between a freeze and its publication, the frozen slots wait for the registry. In both runs of
 `names_frozen_slots_wait_for_registry.py`, 10 of 12 keyed appends failed, and none in its control.
 
-Rejected, not built: the recipient could start once the old owner reports that every member has stored the freeze. The map would then not name
+A prototype passes the script, but was not landed: the recipient starts once every member of the old owner reports that it has stored the freeze.
+No append failed in three runs, against 10 of 12 in one run without it, and the handover tests of the rules and the simulation passed.
+
+It was rejected for a risk that follows from the design and was not reproduced. The map would not name
 every chain that holds names of a slot. If the old owner were destroyed before the publication, those objects would read as absent and could
-be written again. A safe version first commits the intended grants to the map, which needs a new map format.
+be written again. A safe version first commits the intended grants to the map, which needs a new map format. That was not built.

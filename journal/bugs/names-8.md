@@ -7,3 +7,4 @@
 - **Cost:** A forwarded append takes four round trips and three commits instead of one, and needs two chains. Its latency was not measured. A balanced cluster forwards nothing.
 - **Rejected not built:** Handing over slots at each change of the shares. Every handover adds a lookup to its slots for good, and shuts older clients out.
 - **Remainder:** An object of up to 64 KiB is inside its manifest, which only the owner of its name stores. The script now shows that.
+- **Prototype for the remainder, which passes the script but was not landed:** `PutObject` stores content of over 4 KiB as a blob if the key balancer selects another chain for its name. In one run each, the chains stored 0.4, 5.4 and 1.6 MB, against 3.5, 3.5 and 0 without it. The client's tests passed. The two chains of equal weight stay uneven, and smaller objects do not move. A moved object needs a lookup, two commits and usually two chains. No time remained before the release to test that under faults or to measure it.

@@ -8,3 +8,8 @@
 - **Cost.** None.
 - **Remains.** A client of an earlier release still needs a restart, as `upgrade_rebuild_lost_strands_old_client.py` shows.
   By the code, so does one that cached a chain which the rebuilt map lacks.
+- **Attempts at the remainder,** one run each. Clients of 40110fd and 785233b adopt only a higher epoch (`observeProjection`), so the chain must pass the cached number.
+  - *Failed:* a chain with a lost server changed epochs until it passed the `KnownEpoch` of a topology request. The script still showed the bug. Those clients
+    send that number only in probes of the cached epoch's members (`probeServer`), and 0 in every other request.
+  - *Works within a limit, not landed:* the chain advances by 8 epochs after the rebuild. The script passed. With 12 restarts of the lost server instead of 2, it showed
+    the bug again. No survivor knows the number to pass, and a history has no gaps, so each number costs an epoch change. The prototype had no other test.
