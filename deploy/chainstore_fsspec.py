@@ -3,15 +3,15 @@
 It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE.
 """
 
-import contextlib, os, pathlib, re, ssl, urllib.parse
+import contextlib, itertools, os, pathlib, re, ssl, sys, urllib.parse
 from collections.abc import Awaitable, Callable, Iterator
 from http import HTTPStatus
 from typing import Any
 
 import aiohttp, yarl
 from fsspec.asyn import sync_wrapper
-from fsspec.caching import MMapCache
-from fsspec.implementations.http import AsyncStreamFile, HTTPFileSystem, HTTPStreamFile, has_magic
+from fsspec.caching import BaseCache, MMapCache
+from fsspec.implementations.http import AsyncStreamFile, HTTPFile, HTTPFileSystem, HTTPStreamFile, has_magic
 from fsspec.mapping import FSMap
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
@@ -36,6 +36,7 @@ class ChainstoreFileSystem(HTTPFileSystem):
     async def open_async(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
         file = await super().open_async(name, mode, size)
         file.__class__ = ChainstoreAsyncStreamFile
+        file.read_buffer = bytearray()
         file.kwargs = {**self.kwargs, **options}
         return file
 
@@ -126,8 +127,10 @@ class ChainstoreFileSystem(HTTPFileSystem):
         # HTTPFileSystem has no parameter for these classes.
         if isinstance(file, HTTPStreamFile):
             file.__class__ = ChainstoreStreamFile
-        elif isinstance(file.cache, MMapCache):
-            file.cache.__class__ = ChainstoreMMapCache
+            file.read_buffer = bytearray()
+        else:
+            file.__class__ = ChainstoreFile
+            file.cache = vars(file).pop("cache")  # Move the attribute into the property.
         return file
 
     async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, **options: Any) -> Any:
@@ -152,29 +155,68 @@ class ChainstoreMap(FSMap):
             return super().getitems(keys, on_error)
         return omit_missing_keys(super().getitems(keys, "return"), (KeyError,))
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        # FSMap would unpickle as FSMap.
+        return type(self), *super().__reduce__()[1:]
+
 
 class ChainstoreStreamFile(HTTPStreamFile):
+    read_buffer: bytearray
+
     async def _read(self, num: int = -1) -> bytes:
-        return await read_full_length(super()._read, num)
+        return await read_full_length(self, super()._read, num)
 
     read = sync_wrapper(_read)
 
 
 class ChainstoreAsyncStreamFile(AsyncStreamFile):
+    read_buffer: bytearray
+
     async def read(self, num: int = -1) -> bytes:
-        return await read_full_length(super().read, num)
+        return await read_full_length(self, super().read, num)
+
+
+class ChainstoreFile(HTTPFile):
+    """Converts every MMapCache, also the one that fsspec's blockcache filesystem assigns after _open."""
+
+    @property
+    def cache(self) -> BaseCache | None:
+        return self._cache
+
+    @cache.setter
+    def cache(self, cache: BaseCache | None) -> None:
+        if isinstance(cache, MMapCache):
+            cache.__class__ = ChainstoreMMapCache
+        self._cache = cache
 
 
 class ChainstoreMMapCache(MMapCache):
+    """Adds an index to blocks only once that block is stored. The blockcache filesystem shares, counts and persists that set.
+
+    MMapCache adds the index before the request, and also requests the empty block after the end.
+    """
+
     def _fetch(self, start: int | None, end: int | None) -> bytes:
-        if self.size % self.blocksize == 0:
-            self.blocks.add(self.size // self.blocksize)  # MMapCache would request this empty block.
-        try:
-            return super()._fetch(start, end)
-        except BaseException:
-            # MMapCache marks blocks before it fetches them, so a retry would read zeros.
-            self.blocks.clear()
-            raise
+        start = start or 0
+        end = self.size if end is None else min(end, self.size)
+        if start >= end:
+            return b""
+        block_range = range(start // self.blocksize, (end - 1) // self.blocksize + 1)
+        for is_cached, group in itertools.groupby(block_range, lambda index: index in self.blocks):
+            indexes = list(group)
+            if is_cached:
+                self.hit_count += len(indexes)
+            else:
+                self._fetch_consecutive_blocks(indexes)
+        return self.cache[start:end]
+
+    def _fetch_consecutive_blocks(self, indexes: list[int]) -> None:
+        start = indexes[0] * self.blocksize
+        end = min((indexes[-1] + 1) * self.blocksize, self.size)
+        self.miss_count += len(indexes)
+        self.total_requested_bytes += end - start
+        self.cache[start:end] = self.fetcher(start, end)
+        self.blocks.update(indexes)
 
 
 def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Exception], ...]) -> dict[str, bytes]:
@@ -185,14 +227,22 @@ def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Excepti
     return {key: result for key, result in results.items() if not isinstance(result, missing_types)}
 
 
-async def read_full_length(read_chunk: Callable[[int], Awaitable[bytes]], length: int) -> bytes:
-    """Return fewer than length bytes only at the end of the stream. read_chunk returns only those that have arrived."""
+async def read_full_length(file: ChainstoreStreamFile | ChainstoreAsyncStreamFile, read_chunk: Callable[[int], Awaitable[bytes]], length: int) -> bytes:
+    """Return fewer than length bytes only at the end of the stream. read_chunk returns only those that have arrived.
+
+    A canceled call leaves its bytes in file.read_buffer for the next call, and file.loc unchanged.
+    """
     if length < 0:
-        return await read_chunk(length)
-    content = bytearray()
-    while len(content) < length and (chunk := await read_chunk(length - len(content))):
-        content += chunk
-    return bytes(content)
+        length = sys.maxsize
+    buffer = file.read_buffer
+    while len(buffer) < length and (chunk := await read_chunk(length - len(buffer))):
+        buffer.extend(chunk)
+        file.loc -= len(chunk)  # read_chunk has advanced it.
+    with memoryview(buffer) as view:
+        content = bytes(view[:length])
+    del buffer[:length]
+    file.loc += len(content)
+    return content
 
 
 def is_directory(response: aiohttp.ClientResponse) -> bool:

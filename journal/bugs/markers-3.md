@@ -3,7 +3,7 @@
 - **Found by:** a model acting as a fixer, from a tester's lead.
 - **How it showed:** With `cache_type="mmap"`, a read to the end got status 400 if the size was a multiple of the block size. The retry of a failed read returned wrong bytes.
 - **Cause:** fsspec requests the empty block after the end. It also marks blocks as cached before it fetches them, so they stay zeros after an error.
-- **Fix:** `open` marks the empty block as cached, and empties the cache after an error. fsspec's `blockcache` filesystem creates its own cache, which the module cannot replace, and which was not tested.
+- **Fix:** `open` marks the empty block as cached, and empties the cache after an error. The fix for [reserve-3](reserve-3.md) replaced both steps.
 - **Test:** `check_mmap_cache` in the subtest `fsspec_methods` of test/tools. It fails without the fix.
 - **Cost:** Blocks are fetched again after an error.
 - **Failed attempts:** None.

@@ -1,9 +1,9 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import asyncio, http.server, pickle, socket, threading
+import asyncio, http.server, pickle, socket, tempfile, threading
 from pathlib import Path
 
-import aiohttp
+import aiohttp, fsspec
 from chainstore_fsspec import ChainstoreFileSystem
 
 filesystem = ChainstoreFileSystem()
@@ -80,8 +80,7 @@ def encode_refused_url(name):
     return filesystem.encode_url(name).with_port(refusing_socket.getsockname()[1])
 
 
-def check_omitted_keys():
-    mapper = ChainstoreFileSystem(skip_instance_cache=True).get_mapper("lab1/run-7")
+def check_omitted_keys(mapper):
     keys = ["d[1]/f", "absent"]
     names = ["lab1/run-7/" + key for key in keys]
     assert mapper.getitems(keys, on_error="omit") == {keys[0]: contents[keys[0]]}
@@ -115,7 +114,56 @@ def check_mmap_cache(name, content):
         assert remote.read(16) == content[:16]
 
 
-check_omitted_keys()
+def check_blockcache_filesystem(name, content):
+    uncached = ChainstoreFileSystem(skip_instance_cache=True)
+
+    def open_cached():
+        # The size is a multiple of block_size, so an empty block follows the end.
+        return fsspec.filesystem("blockcache", fs=uncached, cache_storage=cache_directory, skip_instance_cache=True).open(name, block_size=1)
+
+    with tempfile.TemporaryDirectory() as cache_directory:
+        with open_cached() as remote:
+            uncached.encode_url = encode_refused_url
+            expect_error(aiohttp.ClientError, remote.read, 1)
+            del uncached.encode_url
+        # With every block but the first, the cached file must not count as complete.
+        for offset in 1, 0:
+            with open_cached() as remote:
+                remote.seek(offset)
+                assert remote.read(len(content)) == content[offset:], offset
+        uncached.encode_url = encode_refused_url
+        with open_cached() as remote:
+            assert remote.read() == content
+
+
+class PausingHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 8\r\n\r\n0123")
+        self.server.resume_event.wait()
+        self.wfile.write(b"4567")
+
+
+async def check_canceled_read(length):
+    server = http.server.HTTPServer(("127.0.0.1", 0), PausingHandler)
+    server.resume_event = threading.Event()
+    threading.Thread(target=server.handle_request, daemon=True).start()
+    asynchronous = ChainstoreFileSystem(asynchronous=True, skip_instance_cache=True)
+    asynchronous.encode_url = lambda name: f"http://127.0.0.1:{server.server_port}/v1/objects/{name}"
+    async with await asynchronous.set_session(), await asynchronous.open_async("digits", size=8) as remote:
+        assert await remote.read(1) == b"0"
+        [result] = await asyncio.gather(asyncio.wait_for(remote.read(length), 0.1), return_exceptions=True)
+        assert isinstance(result, asyncio.TimeoutError), result
+        server.resume_event.set()
+        actual = [remote.tell(), await remote.read(1), remote.tell(), await remote.read(), remote.tell()]
+        assert actual == [1, b"1", 2, b"234567", 8], actual
+
+
+mapper = ChainstoreFileSystem(skip_instance_cache=True).get_mapper("lab1/run-7")
+check_omitted_keys(mapper)
+check_omitted_keys(pickle.loads(pickle.dumps(mapper)))
+check_blockcache_filesystem("lab1/run-7/d[1]/f", contents["d[1]/f"])
+for length in 6, -1:
+    asyncio.run(check_canceled_read(length))
 check_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"])
 asyncio.run(check_asynchronous_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"]))
 check_mmap_cache("lab1/run-7/reads.bam", contents["reads.bam"])
