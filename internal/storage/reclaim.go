@@ -85,6 +85,18 @@ type unusedSegment struct {
 	end uint64
 }
 
+// hasNoIntactBatch reports whether r is readable, and no intact batch starts in it.
+func (u *unusedSegment) hasNoIntactBatch(r rangeset.Range) bool {
+	scanner := segment.NewScanner(segment.Slice{Range: r, Segment: u.Segment, IsReadable: true, Requester: diskqueue.Requester{Class: diskqueue.Archive}})
+	defer scanner.Close()
+	for span := range scanner.ScanRange(r) {
+		if span.IsIntact {
+			return false
+		}
+	}
+	return !scanner.HasUnreadBytes
+}
+
 func (s *Store) reclaimLog(d *disk.Disk, log cluster.EpochID, verified verifiedCopies) {
 	if !d.IsUsable() {
 		return
@@ -152,10 +164,12 @@ func (s *Store) listUnusedSegments(d *disk.Disk, log cluster.EpochID) (segments 
 // It reports whether they cover that range, but the file could not be deleted yet.
 func (s *Store) reclaimSegment(unused *unusedSegment, verified verifiedCopies) (isPending bool) {
 	r := rangeset.Range{Start: unused.Start, End: unused.end}
+	visibleEnd := r.End
 	if a := s.archiver.Load(); a != nil {
 		// A torn write beyond the final length would keep the whole file on a log disk forever.
 		if committed := a.findCommitted(unused.Log); committed.IsFinal && committed.Bytes > r.Start {
 			r.End = min(r.End, max(committed.Bytes, s.State(unused.Log).Indexed.ContiguousEnd(r.Start)))
+			visibleEnd = committed.Bytes
 		}
 	}
 	var extents []*extent
@@ -181,6 +195,10 @@ func (s *Store) reclaimSegment(unused *unusedSegment, verified verifiedCopies) (
 	}
 	for _, e := range extents {
 		if verified[e] != e.segment && !s.isDurableCopy(e) {
+			// Damage beyond the final length is never repaired, so only an intact batch there is a reason to keep unused.
+			if e.segment.Start >= visibleEnd && unused.hasNoIntactBatch(rangeset.Range{Start: visibleEnd, End: r.End}) {
+				continue
+			}
 			return true
 		}
 		verified[e] = e.segment

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"math"
 	"path/filepath"
 	"slices"
@@ -139,4 +140,35 @@ func TestReclamationContinuesAfterAConcurrentDeletion(t *testing.T) {
 		waitForReclamation()
 		m.checkNoUnusedFiles(log)
 	})
+}
+
+func TestOnlyAnIntactBatchBeyondTheSealKeepsAnUnusedSegment(t *testing.T) {
+	for _, isIntact := range []bool{false, true} {
+		runArchiveMachine(t, 1, func(m *archiveMachine) {
+			m.writeUnarchived()
+			// The seal is before the last batch that is not the first of its segment.
+			path, offset := "", 0
+			for _, b := range m.log.batches {
+				for _, candidate := range m.findFiles(`\.log$`) {
+					if index := bytes.Index(m.disks.Content(candidate), b.Bytes); index > 0 {
+						path, offset, m.log.visibleLength = candidate, index, b.Offset
+					}
+				}
+			}
+			leftover := m.disks.Snapshot(path)
+			m.sealLog()
+			waitForBackgroundTasks()
+			m.kill()
+			m.disks.Restore(path, leftover)
+			if !isIntact {
+				m.disks.Overwrite(path, int64(offset), bytes.Repeat([]byte{1}, len(m.disks.Content(path))-offset))
+			}
+			m.disks.FlipBit(m.findFiles(`archive0/.*\.log$`)[0], 20)
+			m.start()
+			waitForReclamation()
+			if isKept := slices.Contains(m.findFiles(`\.log$`), path); isKept != isIntact {
+				t.Errorf("isIntact=%t: isKept=%t for %s", isIntact, isKept, path)
+			}
+		})
+	}
 }
