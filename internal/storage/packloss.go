@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
@@ -41,11 +42,61 @@ func (s *Store) selectDamagedPacks(log cluster.EpochID, ranges rangeset.Set, isS
 func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func() bool) error {
 	return s.overwritePackByID(id, func(o *packOverwriter) error {
 		err := o.repairDamage(fetch)
+		hasCopied, copyErr := o.copyRunIndexes(fetch)
+		if copyErr != nil {
+			return copyErr
+		}
+		if hasCopied {
+			// A copied index can make its block valid, or yield further rows.
+			o.invalidBlocks = nil
+			err = o.repairDamage(fetch)
+		}
 		if len(o.invalidBlocks) == 0 || !isExhaustive() {
 			return err
 		}
 		return o.recordLostBlocks()
 	})
+}
+
+// copyRunIndexes follows repairDamage. It replaces the damaged run indexes in o.invalidBlocks with intact ones from
+// fetch. An index has its own checksum, so a waiver would otherwise hide records here that a peer returns.
+func (o *packOverwriter) copyRunIndexes(fetch FetchPack) (hasCopied bool, err error) {
+	if len(o.invalidBlocks) == 0 {
+		return false, nil
+	}
+	summary, err := readPackSummary(diskqueue.Repair, o.view.Segment)
+	if err != nil {
+		return false, ignoreCorruption(err)
+	}
+	runs, err := summary.ListRuns(o.view.Range)
+	if err != nil {
+		return false, err
+	}
+	for _, run := range runs {
+		if !slices.ContainsFunc(o.invalidBlocks, pack.LocateRunBlocks(run.Run).Overlaps) {
+			continue
+		}
+		isCopied, err := o.copyRunIndex(run.Run, fetch)
+		if err != nil {
+			return false, err
+		}
+		hasCopied = hasCopied || isCopied
+	}
+	return hasCopied, nil
+}
+
+func (o *packOverwriter) copyRunIndex(run index.Run, fetch FetchPack) (isCopied bool, err error) {
+	if encoded, err := o.reader.ReadRun(run); encoded != nil || err != nil {
+		return false, err
+	}
+	for blocks := range fetch(pack.LocateRunBlocks(run)) {
+		encoded := pack.ExtractRun(run, blocks.Bytes)
+		blocks.Release()
+		if encoded != nil {
+			return true, o.reader.WriteRun(run, encoded, o.writeAndSyncBlocks)
+		}
+	}
+	return false, nil
 }
 
 // overwritePackByID is overwritePack that excludes transfers of the pack id. It does nothing if the pack is intact.
@@ -99,7 +150,7 @@ func (s *Store) noteInvalidBlocks(view extentView, invalid rangeset.Set) {
 func (s *Store) isRunConfirmedLost(run index.Run) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	blocks := pack.LocateBlocks(rangeset.Range{Start: run.Offset, End: run.Offset + run.Length})
+	blocks := pack.LocateRunBlocks(run)
 	e := s.logs[run.Log].findExtent(run.ExtentStart)
 	return e != nil && slices.ContainsFunc(e.lostBlocks, blocks.Overlaps)
 }

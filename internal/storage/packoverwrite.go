@@ -172,6 +172,10 @@ func (o *packOverwriter) repairBlocks(suspects rangeset.Set, fetch FetchPack) (u
 		for start := r.Start; start < r.End; start += receiveChunkBytes {
 			blocks := rangeset.Range{Start: start, End: min(start+receiveChunkBytes, r.End)}
 			data, missing := fetchValidBlocks(o.reader.ID, blocks, fetch)
+			if data == nil {
+				data = buffer.Get(int(blocks.Length()))
+			}
+			missing = o.store.mergeUnusedBlocks(diskqueue.Repair, o.view.Segment, data.Bytes, blocks.Start, missing)
 			err := o.writeBlocks(data, blocks.Start, missing.Gaps(blocks))
 			data.Release()
 			if err != nil {

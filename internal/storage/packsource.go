@@ -38,6 +38,7 @@ func (s *Store) FindPack(log cluster.EpochID, offset uint64) (id pack.ID, isFoun
 }
 
 // ReadPack returns a range of whole blocks of a pack's file from the device, valid or not.
+// A block that is valid only in another local file of the pack comes from that file.
 func (s *Store) ReadPack(requester diskqueue.Requester, id pack.ID, blocks rangeset.Range) (*buffer.Buffer, error) {
 	data := buffer.Get(int(blocks.Length()))
 	view, err := s.readExtent(requester, id.Log, id.Start, func(view extentView) error {
@@ -46,12 +47,17 @@ func (s *Store) ReadPack(requester diskqueue.Requester, id pack.ID, blocks range
 		}
 		return view.Segment.ReadPackBlocks(requester, data.Bytes, blocks.Start)
 	})
-	if view.isPack && view.Range == id.Range && (isDamage(err) || err == nil && len(id.FindInvalidBlocks(data.Bytes, blocks.Start)) > 0) {
+	var invalid rangeset.Set
+	if err == nil {
+		invalid = id.FindInvalidBlocks(data.Bytes, blocks.Start)
+	}
+	if view.isPack && view.Range == id.Range && (isDamage(err) || len(invalid) > 0) {
 		s.suspectBlocks(view, blocks)
 	}
 	if err != nil {
 		data.Release()
 		return nil, fmt.Errorf("read blocks %v of %v: %w", blocks, id, err)
 	}
+	s.mergeUnusedBlocks(requester.Class, view.Segment, data.Bytes, blocks.Start, invalid)
 	return data, nil
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -60,6 +61,32 @@ func (s *Store) SubstituteUnusedBatches(class diskqueue.Class, log cluster.Epoch
 			scanner.Close()
 		}
 	}
+}
+
+// mergeUnusedBlocks overwrites the file ranges invalid of data, which has the blocks of the pack cataloged from
+// fileOffset on, with the valid blocks of other local files of that pack. It returns the ranges that stay invalid.
+func (s *Store) mergeUnusedBlocks(class diskqueue.Class, cataloged segment.Segment, data []byte, fileOffset uint64, invalid rangeset.Set) rangeset.Set {
+	if len(invalid) == 0 {
+		return nil
+	}
+	id := cataloged.PackID()
+	for _, file := range s.listPackFiles(id) {
+		isTemporary := file.path != file.Path()
+		if file.Segment == cataloged || isTemporary || len(invalid) == 0 {
+			continue
+		}
+		other := buffer.Get(len(data))
+		// A later repair reads an unreadable file again.
+		if file.ReadPackBlocks(diskqueue.Requester{Class: class}, other.Bytes, fileOffset) == nil {
+			valid := invalid.Subtract(id.FindInvalidBlocks(other.Bytes, fileOffset))
+			for _, r := range valid {
+				copy(data[r.Start-fileOffset:], other.Bytes[r.Start-fileOffset:r.End-fileOffset])
+			}
+			invalid = invalid.Subtract(valid)
+		}
+		other.Release()
+	}
+	return invalid
 }
 
 // mayReach reports whether g may have bytes beyond the log offset. An earlier process may have

@@ -8,4 +8,17 @@
 - **Test:** `TestWaiverDoesNotCoverDamageOnOneServer`, `TestNewDamageInAWaivedPackIsRepaired`, `TestLostBlocksOutlastARestartWhileAServerIsDown`.
 - **Cost:** One more read of a declared pack. A new flag and field in its catalog row. After a rebuild of the catalog or a transfer, a partial pack proves absence only once every server has answered.
 - **Failed attempts:** None.
-- **Remaining:** The unit is a block of 4 KiB. If each copy of one block is damaged in other bytes, servers can disagree on whether a waived record in it exists. In `TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage` with `-open-bugs`, one tail answers `not_found`, and the next returns the object. No fix was tried.
+
+## Different damage in each copy of one block
+
+- **How it showed:** After the waiver, one tail answered `not_found`, and the next returned the object.
+- **Cause:** Repair copied only valid blocks. A run's index has its own checksum, so it could be intact in one server's copy of a lost block and skipped in another's.
+- **Fix:** Before a server records lost blocks, it replaces each damaged index in them with a peer's intact one. It writes only to invalid blocks, and keeps their substitutes.
+- **Test:** `TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage`, `TestWriteRunKeepsTheSubstitutes`.
+- **Cost:** Each confirmation reads the pack's summary, and sends each peer at most one request per damaged index. The time was not measured. No format changes.
+
+## Remaining
+
+The catalog records lost blocks, not lost indexes. New damage inside a recorded block therefore counts as waived, and that server answers `not_found` for an object that a peer returns.
+`TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock` shows it with `-open-bugs`. A fix needs the lost indexes in the catalog row, because a waiver must outlast a restart
+while a server is down. That format change was not tried.

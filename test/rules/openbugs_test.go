@@ -59,28 +59,21 @@ func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	})
 }
 
-func TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage(t *testing.T) {
+func TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock(t *testing.T) {
 	t.Parallel()
 	runOpenBugScript(t, func(s *script) {
 		s.archiveObjectAndWaivePackEnd()
-		s.c.destroyObjectIndex()
-		for _, m := range []*machine{s.a, s.b} {
-			path, offset := m.findPayload("the manifest")
-			m.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes+64, make([]byte, 32))
-		}
-		s.restartAll() // The servers have cached the intact run.
 		for _, m := range s.machines {
-			m.verifyReplica()
+			m.damageObjectBlock()
 		}
-		s.sleep(10 * time.Second)
-		var errs []error
-		for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.a, s.c, s.b}} {
-			s.reorderMembers(members...)
-			_, err := s.sendObjectRead("object").waitForResponse()
-			errs = append(errs, err)
-		}
-		if errors.Is(errs[0], protocol.NotFound) != errors.Is(errs[1], protocol.NotFound) {
-			s.reportOpenBug("the tails c and b returned the errors %v, expected equal ones", errs)
+		s.restartAndVerifyAll()
+		s.c.destroyObjectIndex()
+		s.restartAndVerifyAll()
+		s.reorderMembers(s.a, s.c, s.b)
+		s.sendObjectRead("object").expectData("the manifest")
+		s.reorderMembers(s.a, s.b, s.c)
+		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
+			s.reportOpenBug("error of the tail c = %v, expected the object that b returns", err)
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 )
 
@@ -52,6 +53,40 @@ func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
 			s.expectIntact(m, 2)
 		}
 	})
+}
+
+func TestP1TwoFilesOfAPackOnOneServerAreMergedByBlock(t *testing.T) {
+	t.Parallel()
+	for _, losesHeaderAndEnd := range []bool{false, true} {
+		t.Run(fmt.Sprint("loses_header_and_end=", losesHeaderAndEnd), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.addArchiveDisks(testPackBytes, s.machines...)
+				epoch := s.readLatestProjection().Epoch
+				receipt := s.appendBlob(newNumberedPayload(1))
+				s.archiveEverything()
+				s.killAll()
+				path := s.b.listLogFiles(epoch, ".pack")[0]
+				first, second := slices.Clone(s.b.disks.Content(path)), slices.Clone(s.b.disks.Content(path))
+				clear(first[2*pack.BlockBytes:][:pack.BlockBytes])
+				clear(second[3*pack.BlockBytes:][:pack.BlockBytes])
+				if losesHeaderAndEnd {
+					first = first[:5*pack.BlockBytes]
+					clear(first[:pack.BlockBytes])
+				}
+				for _, m := range s.machines {
+					for _, file := range slices.Concat(m.listLogFiles(epoch, ".log"), m.listLogFiles(epoch, ".pack")[:1]) {
+						m.disks.Delete(file)
+					}
+				}
+				fields := strings.Split(filepath.Base(path), "-")
+				secondPath := fmt.Sprintf("%s/%s-%016x-%s", filepath.Dir(path), fields[0], 1, fields[2])
+				s.requireNoError(filesystem.WriteFileAtomically(s.b.disks, path, first))
+				s.requireNoError(filesystem.WriteFileAtomically(s.b.disks, secondPath, second))
+				s.expectRestoredPacks(1)
+				s.sendRead(receipt).expectData(newNumberedPayload(1))
+			})
+		})
+	}
 }
 
 func TestP1ReadMergesABlockThatIsDamagedInEveryPack(t *testing.T) {

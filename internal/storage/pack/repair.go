@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/storage/index"
 )
 
 // ListBlocks returns the file ranges that hold the records of the batches in logRange, a
@@ -95,4 +98,48 @@ func (id ID) PatchBlocks(blocks, data []byte, position uint64) (changed rangeset
 		fileOffset += BlockBytes
 	}
 	return changed
+}
+
+// LocateRunBlocks returns the file range of the blocks that hold the index of run.
+func LocateRunBlocks(run index.Run) rangeset.Range {
+	return LocateBlocks(rangeset.Range{Start: run.Offset, End: run.Offset + run.Length})
+}
+
+// ExtractRun is ReadRun for blocks, an unverified copy of the file range LocateRunBlocks(run).
+func ExtractRun(run index.Run, blocks []byte) []byte {
+	if uint64(len(blocks)) != LocateRunBlocks(run).Length() {
+		return nil
+	}
+	encoded := make([]byte, run.Length)
+	copyContent(encoded, blocks, run.Offset)
+	if checksum.Compute(encoded) != run.Checksum {
+		return nil
+	}
+	return encoded
+}
+
+// WriteRun stores encoded, the verified index of run, in the invalid ones of its blocks. A substitute stays a substitute.
+func (r Reader) WriteRun(run index.Run, encoded []byte, write WriteBlocks) error {
+	header, err := r.RecoverHeader()
+	if err != nil {
+		return err
+	}
+	fileRange := LocateRunBlocks(run)
+	blocks := buffer.Get(int(fileRange.Length()))
+	defer blocks.Release()
+	if err := r.ReadBlocks(blocks.Bytes, fileRange.Start); err != nil {
+		return err
+	}
+	hasSubstituteHeader := r.ID.IsSubstituteHeader(blocks.Bytes, fileRange.Start)
+	substitutes := r.ID.FindSubstitutes(header, blocks.Bytes, fileRange.Start)
+	changed := r.ID.PatchBlocks(blocks.Bytes, encoded, run.Offset)
+	if hasSubstituteHeader {
+		r.ID.markSubstitute(blocks.Bytes, 0, 0)
+	}
+	for blockRange, block := range splitBlocks(blocks.Bytes, fileRange.Start) {
+		if substitutes.Contains(blockRange) {
+			r.ID.markSubstitute(block, blockRange.Start, header.summaryStart)
+		}
+	}
+	return write(blocks, fileRange.Start, changed)
 }

@@ -100,3 +100,42 @@ func TestSubstitutesOfVersion1AreRead(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	expectRecoveredRows(t, s.ID, file, collectPackRows(t, original))
 }
+
+func TestWriteRunKeepsTheSubstitutes(t *testing.T) {
+	for seed := range byte(20) {
+		checkRunWrites(t, buildSample(t, generateEveryKind(seed, 1+int(seed), 1000)))
+	}
+}
+
+func checkRunWrites(t *testing.T, s *sample) {
+	original, err := s.newReader().ReadSummary(s.Header)
+	testutil.RequireNoError(t, err)
+	runs, err := original.ListRuns(s.ID.Range)
+	testutil.RequireNoError(t, err)
+	rows := collectPackRows(t, original)
+	// A run shares its block with the substitute header, or with a substitute for the summary.
+	for _, keptBytes := range []int{0, BlockBytes} {
+		file := bytes.Clone(s.file)
+		clear(file[keptBytes:])
+		file = addSubstitutes(t, s.ID, file, rows)
+		reader := Reader{ID: s.ID, File: bytes.NewReader(file)}
+		writeBlocks := func(blocks *buffer.Buffer, fileOffset uint64, selected rangeset.Set) error {
+			for _, r := range selected {
+				copy(file[r.Start:r.End], blocks.Bytes[r.Start-fileOffset:])
+			}
+			return nil
+		}
+		for _, run := range runs {
+			blocks := LocateRunBlocks(run.Run)
+			if ExtractRun(run.Run, make([]byte, blocks.Length())) != nil || ExtractRun(run.Run, nil) != nil {
+				t.Fatalf("position=%d: ExtractRun accepted zeroed or missing blocks", run.Offset)
+			}
+			expected := ExtractRun(run.Run, s.file[blocks.Start:blocks.End])
+			testutil.RequireNoError(t, reader.WriteRun(run.Run, expected, writeBlocks))
+			if actual, err := reader.ReadRun(run.Run); actual == nil {
+				t.Fatalf("kept_bytes=%d position=%d: ReadRun = nil, %v; expected the written index", keptBytes, run.Offset, err)
+			}
+		}
+		expectRecoveredRows(t, s.ID, file, rows)
+	}
+}

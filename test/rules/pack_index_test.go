@@ -1,0 +1,49 @@
+package rules
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// damageObjectBlock invalidates the block of "object", and leaves its index and its payload intact.
+func (m *machine) damageObjectBlock() {
+	path, offset := m.findPayload("the manifest")
+	m.disks.Overwrite(path, offset/pack.BlockBytes*pack.BlockBytes+64, make([]byte, 32))
+}
+
+// restartAndVerifyAll drops the cached runs, and lets every server find and repair its damage.
+func (s *script) restartAndVerifyAll() {
+	s.restartAll()
+	for _, m := range s.machines {
+		m.verifyReplica()
+	}
+	s.sleep(10 * time.Second)
+}
+
+func TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage(t *testing.T) {
+	t.Parallel()
+	for _, hasCommonDamage := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_common_damage=", hasCommonDamage), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.archiveObjectAndWaivePackEnd()
+				s.a.damageObjectBlock()
+				s.b.damageObjectBlock()
+				if hasCommonDamage {
+					s.c.damageObjectBlock()
+				}
+				s.c.destroyObjectIndex()
+				s.restartAndVerifyAll()
+				for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.a, s.c, s.b}, {s.c, s.b, s.a}} {
+					s.reorderMembers(members...)
+					s.sendObjectRead("object").expectData("the manifest")
+					s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.Written)
+				}
+			})
+		})
+	}
+}
