@@ -38,7 +38,7 @@ func (e *environment) openInput(input io.Reader, flags sourceFlags) (io.ReadClos
 // replaces a closed descriptor with a read-write /dev/null, whereas "</dev/null" opens it read-only.
 func (e *environment) isClosedStdin(path string) bool {
 	file, isFile := e.stdin.(*os.File)
-	if !isFile || runtime.GOOS == "windows" || !slices.Contains([]string{standardStream, "/dev/stdin", "/dev/fd/0"}, path) {
+	if !isFile || runtime.GOOS == "windows" || !slices.Contains([]string{standardStream, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"}, path) {
 		return false
 	}
 	stdinInfo, stdinError := file.Stat()

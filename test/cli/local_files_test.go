@@ -82,7 +82,7 @@ func testClosedStdin(s *shell) {
 		c.Path = "/bin/sh"
 		return c
 	}
-	for _, path := range []string{"-", "/dev/stdin", "/dev/fd/0"} {
+	for _, path := range []string{"-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"} {
 		newPut(path, "stdin/closed", "<&-").requireExit("invalid argument", "stdin is closed")
 		newPut(path, "stdin/empty", "</dev/null").requireExit("")
 	}
