@@ -55,7 +55,8 @@ func TestSync(t *testing.T) {
 		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
 		"other run in same directory":    testOtherRunInTheSameDirectory,
 		"takeover ends a reservation":    testTakeoverEndsReservation,
-		"other run without a marker":     testOtherRunWithoutMarker,
+		"file named like a reservation":  testFileNamedLikeReservation,
+		"repeated pass appends nothing":  testRepeatedPassAppendsNothing,
 		"stored attempts":                testStoredAttempts,
 		"stored reservation":             testStoredReservation,
 		"dry run reports refusals":       testDryRunReportsRefusals,
@@ -567,7 +568,7 @@ func testOtherRunInTheSameDirectory(s *shell) {
 }
 
 func testTakeoverEndsReservation(s *shell) {
-	for name, isTakenOver := range map[string]bool{"takeover": true, "refused-takeover": false} {
+	for name, isTakenOver := range map[string]bool{"takeover": true, "failed-takeover": false} {
 		newSync := func(directory string, flags ...string) *command {
 			return s.newCommand(append([]string{"sync", directory, name, "--marker", "done", "--settle", "0s"}, flags...)...)
 		}
@@ -597,21 +598,27 @@ func testTakeoverEndsReservation(s *shell) {
 	}
 }
 
-func testOtherRunWithoutMarker(s *shell) {
-	s.writeFiles(map[string]string{
-		"first/done": "", "first/a": "1", "copy/done": "", "copy/a": "1", "second/b": "2", "third/done": "", "third/c": "3",
-	})
-	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/done"), time.Time{}, time.Unix(1e9, 0)))
-	s.run("sync", "first", "unmarked", "--marker", "done", "--settle", "0s")
-	for _, directory := range []string{"second", "third"} {
-		s.newCommand("sync", directory, "unmarked", "--settle", "0s").requireExit("written", "another NAME")
-		s.newCommand("sync", directory, "unmarked", "--dry-run").requireExit("written", "another NAME")
+// Without a marker, sync must not read the reservation. That read needs every chain, and fails for this object.
+func testFileNamedLikeReservation(s *shell) {
+	s.writeFiles(map[string]string{"run/.sync-marker": "1"})
+	for range 2 {
+		s.run("sync", "run", "unmarked", "--settle", "0s")
 	}
-	// A copy of the run adds nothing, and the run itself may add files.
-	s.run("sync", "copy", "unmarked", "--settle", "0s")
-	s.writeFiles(map[string]string{"first/report": "4"})
-	s.run("sync", "first", "unmarked", "--settle", "0s")
-	checkEqual(s, "names", s.listNames("-r", "unmarked/"), "unmarked/a|unmarked/done|unmarked/report")
+}
+
+func testRepeatedPassAppendsNothing(s *shell) {
+	s.writeFiles(map[string]string{"run/done": "", "run/a": "1", "run/changed": "2"})
+	s.run("put", "run/a", "repeated-pass/changed")
+	testutil.RequireNoError(s, os.Symlink("a", s.resolvePath("run/link")))
+	var reservations []string
+	for range 3 {
+		if s.newCommand("sync", "run", "repeated-pass", "--marker", "done", "--settle", "0s").Run() == nil {
+			s.Fatal("sync succeeded, expected the link and the changed file to fail")
+		}
+		reservations = append(reservations, s.run("cat", "repeated-pass/.sync-marker"))
+	}
+	checkEqual(s, "content", s.run("get", "repeated-pass/a", "-"), "1")
+	checkEqual(s, "reservation", reservations[2], reservations[0])
 }
 
 // The keys and the blobs are a fixture of the stored format.

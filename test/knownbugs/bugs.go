@@ -69,7 +69,8 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
-	{id: "object-4", script: "object_append_token_misses_reservation", isDeterministic: true},
+	{id: "object-4", script: "object_sync_without_marker_ignores_reservation", isDeterministic: true},
+	{id: "reserve-5", script: "reserve_takeover_during_upload_merges_runs"},
 	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", isDeterministic: true, needs: "overlay"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},

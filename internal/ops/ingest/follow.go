@@ -260,7 +260,7 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 			_, err = f.tree.ComputeSHA256(f.ctx, entry)
 		}
 		if err == nil {
-			result, err = f.storeFile(f.ctx, entry)
+			result, err = f.storeFile(f.ctx, entry, nil)
 		}
 	} else {
 		result = FileResult{Path: entry.Path, Status: StatusStaged, Name: f.formatName(entry.Path), Size: entry.Version.SizeBytes}

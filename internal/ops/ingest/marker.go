@@ -28,7 +28,7 @@ import (
 )
 
 // markerGate opens once the marker exists, and the whole tree has had no writer and no change
-// for the settle time. Only observe, hasMarker and checkComplete are safe for concurrent use.
+// for the settle time. Only observe, hasMarker, checkComplete and confirmReservation are safe for concurrent use.
 type markerGate struct {
 	*syncer
 	pattern string
@@ -49,6 +49,8 @@ type markerGate struct {
 	contents fingerprintSet
 	// obstacle says why the gate is closed.
 	obstacle error
+	// pendingAttempt runs appendAttempt at most once, and returns its result. It is nil if the pass may create names.
+	pendingAttempt atomic.Pointer[func() error]
 }
 
 // probeBatchCount files share a task, since starting one costs as much as a probe.
@@ -246,6 +248,7 @@ func (g *markerGate) listMarkers() []string {
 // reserveName binds the name of the run to a marker, since a listing shows no unfinished run, and some tokens
 // cannot list. It fails if the tree has neither the bound marker nor a stored one. newMarkers is from checkMarkers.
 func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool) error {
+	g.pendingAttempt.Store(nil)
 	prefix := g.formatName(reservationPath)
 	isLiteral := !strings.ContainsAny(g.pattern, wildcardCharacters)
 	if isLiteral && !newMarkers[g.pattern] || protocol.ValidateName(prefix) != nil {
@@ -288,13 +291,36 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 
 // reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.
 // An instrument may rewrite its marker, so the times of this directory's earlier attempts are accepted too, after checkEarlierAttempts.
-// Every attempt appends its time and must accept those of all earlier ones, so a run that has been taken over cannot continue elsewhere.
+// It leaves appendAttempt to confirmReservation, so that a repeated pass that creates no name appends no blob.
 func (g *markerGate) reserveMarkerTime(ctx context.Context, marker transfer.Entry) error {
 	if marker.Err != nil {
 		return errMarkerVanished
 	}
 	firstKey := fmt.Sprintf(timeKeyFormat, sha256.Sum256([]byte(marker.Path)))
 	times, paths := g.recordAttempt(marker)
+	g.pendingAttempt.Store(new(sync.OnceValue(func() error { return g.appendAttempt(ctx, marker, firstKey, times, paths) })))
+	_, err := g.bindTimeKey(ctx, firstKey, marker.Path, times)
+	return err
+}
+
+// confirmReservation must succeed before the pass stores an object under name.
+func (g *markerGate) confirmReservation(ctx context.Context, name string) error {
+	appendAttempt := g.pendingAttempt.Load()
+	if appendAttempt == nil {
+		return nil
+	}
+	switch _, err := g.Copier.Client.StatObject(ctx, name); {
+	case err == nil, errors.Is(err, client.ErrInvalidArgument):
+		return nil // An upload cannot create an existing or invalid name.
+	case transfer.IsOutage(err), ctx.Err() != nil:
+		return err
+	}
+	return (*appendAttempt)()
+}
+
+// appendAttempt appends the time of marker with the next unused key. It must accept the times of all earlier
+// attempts, so a run that has been taken over cannot continue elsewhere. times and paths are from recordAttempt.
+func (g *markerGate) appendAttempt(ctx context.Context, marker transfer.Entry, firstKey string, times, paths []string) error {
 	checkEarlierAttempts := sync.OnceValue(func() error { return g.checkEarlierAttempts(ctx, paths) })
 	key := firstKey
 	for nextIndex := 1; ; nextIndex++ {
@@ -640,9 +666,7 @@ func isAbsentOrUnstorable(err error) bool {
 // checkStorable fails if the name of one of entries is invalid or holds other bytes, before another one is stored.
 func (s *syncer) checkStorable(ctx context.Context, entries []transfer.Entry) error {
 	for _, entry := range entries {
-		if s.gate != nil {
-			entry.SeenTime = s.gate.quietStart
-		}
+		entry.SeenTime = s.gate.quietStart
 		switch _, err := s.Copier.CompareContent(ctx, s.tree, entry, s.formatName(entry.Path)); {
 		// An upload can restore lost bytes.
 		case err == nil, errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrDataLost):
@@ -685,7 +709,13 @@ func (s *syncer) bindFile(ctx context.Context, group *transfer.Group, entry tran
 	var result FileResult
 	err := s.recordDigest(ctx, entry)
 	if err == nil {
-		result, err = s.storeFile(ctx, entry)
+		result, err = s.storeFile(ctx, entry, func(name string) error {
+			err := s.gate.confirmReservation(ctx, name)
+			if err != nil {
+				group.Stop(err)
+			}
+			return err
+		})
 	}
 	switch {
 	case isIncomplete(err):

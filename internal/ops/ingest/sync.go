@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -169,58 +168,16 @@ func (s *syncer) connect(ctx context.Context) error {
 // checkName fails if the token does not cover Name, or Name holds another finished run.
 func (s *syncer) checkName(ctx context.Context) error {
 	if s.gate == nil {
-		if _, err := s.Copier.Client.StatObject(ctx, s.formatName("probe")); err != nil && !errors.Is(err, client.ErrNotFound) {
+		if _, err := s.Copier.Client.StatObject(ctx, s.formatName("probe")); !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		return s.checkReservation(ctx)
+		return nil
 	}
 	marker, err := s.gate.findForeignMarker(ctx)
 	if marker != "" {
 		return protocol.Errorf(protocol.Written, "object %q marks a finished run, but %q has no marker of that name; choose another NAME", marker, s.Directory)
 	}
 	return err
-}
-
-// checkReservation fails if a Sync without a marker would add files to a name that another run has reserved.
-// It passes if the reservation is lost or the token cannot read it, since an append would reserve the name.
-func (s *syncer) checkReservation(ctx context.Context) error {
-	prefix := s.formatName(reservationPath)
-	if protocol.ValidateName(prefix) != nil {
-		return nil
-	}
-	var contents []string
-	for blob, err := range s.Copier.Client.Cat(ctx, prefix) {
-		if errors.Is(err, protocol.PermissionDenied) || errors.Is(err, client.ErrDataLost) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		contents = append(contents, string(blob.Data))
-	}
-	if len(contents) == 0 {
-		return nil
-	}
-	// Cat returns no keys, so each blob is tried as the marker's path.
-	for _, markerPath := range contents {
-		if !fs.ValidPath(markerPath) {
-			continue
-		}
-		marker := s.tree.Stat(markerPath)
-		if marker.Err != nil || marker.IsDirectory {
-			continue
-		}
-		if slices.Contains(contents, formatMarkerTime(marker)) {
-			return nil
-		}
-		switch stored, err := s.Copier.Client.StatObject(ctx, s.formatName(markerPath)); {
-		case err == nil && hasOtherModificationTime(stored, marker):
-			return s.checkSameRun(ctx, stored.Name)
-		case !isAbsentOrUnstorable(err):
-			return err
-		}
-	}
-	return protocol.Errorf(protocol.Written, "the blobs under %q reserve the name for another run: %q has no marker with their path and modification time; choose another NAME", prefix, s.Directory)
 }
 
 func (s *syncer) isTemporary(entry transfer.Entry) bool {
@@ -235,8 +192,17 @@ func isIncomplete(err error) bool {
 }
 
 // storeFile stores entry under its name or, if that has other bytes, under its derived name.
-func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry) (FileResult, error) {
-	stored, err := s.Copier.PutEntry(ctx, s.tree, entry, s.formatName(entry.Path))
+// checkUpload, unless nil, can refuse each of those names before its upload.
+func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry, checkUpload func(name string) error) (FileResult, error) {
+	putEntry := func(name string) (transfer.Result, error) {
+		if checkUpload != nil {
+			if err := checkUpload(name); err != nil {
+				return transfer.Result{}, err
+			}
+		}
+		return s.Copier.PutEntry(ctx, s.tree, entry, name)
+	}
+	stored, err := putEntry(s.formatName(entry.Path))
 	switch {
 	case stored.IsSkipped && err == nil:
 		return newResult(entry, StatusEqual, stored), nil
@@ -247,7 +213,7 @@ func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry) (FileResul
 	if err != nil {
 		return FileResult{}, err
 	}
-	stored, err = s.Copier.PutEntry(ctx, s.tree, entry, s.formatDerivedName(entry.Path, digest))
+	stored, err = putEntry(s.formatDerivedName(entry.Path, digest))
 	if err == nil && stored.SHA256 != digest {
 		err = transfer.ErrSourceChanged
 	}
@@ -264,7 +230,7 @@ func (s *syncer) compareWithOptionalCount(ctx context.Context, tree transfer.Tre
 }
 
 // plan reports what is left to store, without waiting for anything. It fails where a real pass
-// would be refused, except by reserveName, which must append.
+// would be refused, except for a reservation, which only an append can test.
 func (s *syncer) plan(ctx context.Context) error {
 	if err := s.checkName(ctx); err != nil {
 		return err
