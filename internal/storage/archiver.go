@@ -37,6 +37,8 @@ type CommittedLength struct {
 	Lost rangeset.Set
 	// Waived holds those of Lost whose unknown records count as absent.
 	Waived rangeset.Set
+	// WaiverScopes restrict Waived within packs.
+	WaiverScopes []WaiverScope
 }
 
 // excludes reports whether the byte at offset will never be visible.

@@ -202,7 +202,11 @@ func (s *Store) readRunForQuery(requester diskqueue.Requester, kind protocol.Que
 	if !errors.Is(err, pack.ErrCorrupt) || !s.isOnlyCopy(requester, run) {
 		return data, err
 	}
-	waived := s.findCommitted(run.Log).Waived
+	committed := s.findCommitted(run.Log)
+	if slices.ContainsFunc(committed.WaiverScopes, func(scope WaiverScope) bool { return scope.excludesRun(run) }) {
+		return nil, newLostRunError(run)
+	}
+	waived := committed.Waived
 	isWaived := waived.ContiguousEnd(run.FirstBatchEnd-1) >= run.FirstBatchEnd && waived.ContiguousEnd(run.LastBatchEnd-1) >= run.LastBatchEnd
 	// The row itself shows that a range of a file is written or reserved.
 	if isWaived && kind != protocol.QueryChunks && kind != protocol.QueryReservations && s.isRunConfirmedLost(run) {

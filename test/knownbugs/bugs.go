@@ -30,6 +30,7 @@ var openBugs = []bug{
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
 	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock", isDeterministic: true, isSlow: true},
+	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossOnANewServer", isDeterministic: true, isSlow: true},
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},

@@ -85,6 +85,8 @@ type Chain struct {
 	LostRanges   []LostRange `json:"lost_ranges,omitempty"`
 	// WaivedEpochs may be sealed finally although none of their members was heard.
 	WaivedEpochs []uint64 `json:"waived_epochs,omitempty"`
+	// WaiverVersion is the map version of the latest waiver of LostRanges, or 0 if an earlier release wrote the map.
+	WaiverVersion uint64 `json:"waiver_version,omitempty"`
 }
 
 // FindServer returns the server called name, or nil.

@@ -241,6 +241,10 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 	if len(chain.LostRanges) == 0 && len(plan.Effects) == 0 {
 		return nil, refusef("chain %d has no range that all of its servers lack, so repair can still finish", chainID)
 	}
+	if waivesProof && len(chain.LostRanges) > 0 {
+		// A range that is waived already may have lost further blocks.
+		chain.WaiverVersion = plan.Next.Version
+	}
 	for index := range chain.LostRanges {
 		lost := &chain.LostRanges[index]
 		lost.WaiveProof = lost.WaiveProof || waivesProof

@@ -291,3 +291,14 @@ func TestWaiverOfAnEpochNeedsUpgradedServers(t *testing.T) {
 		t.Errorf("plan = %+v, %v; expected a waived epoch", plan, err)
 	}
 }
+
+func TestRepeatedWaiverRecordsItsMapVersion(t *testing.T) {
+	s := buildSnapshot()
+	s.Map.Chains[0].LostRanges = []cluster.LostRange{{Epoch: 1, Range: rangeset.Range{End: 4096}, WaiveProof: true}}
+	if plan, err := PlanDeclareRangesLost(s, 0, false); err != nil || plan.Next != nil {
+		t.Errorf("plan without a waiver = %+v, %v; expected no new map", plan, err)
+	}
+	if plan, err := PlanDeclareRangesLost(s, 0, true); err != nil || plan.Next == nil || plan.Next.Chains[0].WaiverVersion != s.Map.Version+1 {
+		t.Errorf("plan = %+v, %v; expected waiver_version=%d", plan, err, s.Map.Version+1)
+	}
+}

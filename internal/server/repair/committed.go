@@ -9,14 +9,15 @@ import (
 // FindCommittedLength returns the visible length of log, which never decreases. It does not block.
 func (r *Repairer) FindCommittedLength(log cluster.EpochID) storage.CommittedLength {
 	view := r.Epochs.View()
+	scopes := r.listWaiverScopes(r.Topology.Snapshot().Chain, log)
 	switch {
 	case !view.History.Contains(log):
 		return storage.CommittedLength{}
 	case log.Number == view.History.Length():
-		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log)}
+		return storage.CommittedLength{Bytes: r.findWatermark(view), Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log), WaiverScopes: scopes}
 	}
 	seal := view.History.FindSeal(log.Number)
-	return storage.CommittedLength{Bytes: seal.Bytes, IsFinal: seal.IsFinal, Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log)}
+	return storage.CommittedLength{Bytes: seal.Bytes, IsFinal: seal.IsFinal, Lost: r.listLostRanges(log.Number), Waived: r.listWaived(log), WaiverScopes: scopes}
 }
 
 // listWaived returns the ranges of log whose waiver applies on this server.

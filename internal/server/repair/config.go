@@ -46,6 +46,7 @@ type PackStore interface {
 	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
+	ListLostBlocks(id pack.ID) rangeset.Set
 	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error

@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -39,6 +40,7 @@ type salvageResult struct {
 	version                     uint64
 	time                        time.Time
 	retryDelay                  time.Duration
+	waiverScopes                []storage.WaiverScope
 }
 
 // salvageInput is everything that decides the outcome of an attempt, apart from failures.
@@ -158,11 +160,13 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	a := &salvageAttempt{Repairer: r, salvageInput: input, log: log, peers: peers, failedPeers: map[string]bool{}}
 	// A copy that has turned up is missing from now on.
 	interim := *previous
+	interim.waiverScopes = r.extendWaiverScopes(log)
 	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
 	r.salvageResults.Store(log, &interim)
 	r.saveSalvageResults()
 
 	result := a.run(view)
+	result.waiverScopes = interim.waiverScopes
 	if input.local.Version == previous.version {
 		result.salvaged = result.salvaged.Union(r.ListSalvaged(log))
 	}

@@ -1,0 +1,60 @@
+package rules
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+func (s *script) verifyAndWaitForSalvage() {
+	for _, m := range s.machines {
+		m.verifyReplica()
+	}
+	s.sleep(10 * time.Second)
+}
+
+// destroyObjectAfterWaiver destroys every index of "object", in a pack that was waived for other blocks.
+func (s *script) destroyObjectAfterWaiver() {
+	s.archiveObjectAndWaivePackEnd()
+	s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+	for _, m := range s.machines {
+		m.destroyObjectIndex()
+	}
+	s.restartAll() // The servers have cached the intact run.
+	s.verifyAndWaitForSalvage()
+}
+
+func TestWaiverDoesNotCoverALaterLoss(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.destroyObjectAfterWaiver()
+		for _, restart := range []func(){func() {}, s.restartAll} {
+			restart()
+			s.verifyAndWaitForSalvage()
+			s.sendObjectRead("object").expectError(protocol.DataLost)
+			s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.DataLost)
+		}
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
+		s.sleep(10 * time.Second)
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+		s.restartAll()
+		s.verifyAndWaitForSalvage()
+		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectReceipt()
+	})
+}
+
+func TestWaiverDoesNotCoverALaterLossOnANewServer(t *testing.T) {
+	t.Parallel()
+	runOpenBugScript(t, func(s *script) {
+		s.destroyObjectAfterWaiver()
+		s.replaceServer(s.c)
+		s.verifyAndWaitForSalvage()
+		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
+			s.reportOpenBug("error = %v, expected data_lost", err)
+		}
+	})
+}
