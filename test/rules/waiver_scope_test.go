@@ -2,9 +2,14 @@ package rules
 
 import (
 	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -56,5 +61,26 @@ func TestWaiverDoesNotCoverALaterLossOnANewServer(t *testing.T) {
 		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
 			s.reportOpenBug("error = %v, expected data_lost", err)
 		}
+	})
+}
+
+func TestUnusedFileRepairsAPackWithADeclaredLoss(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		s.killAll()
+		path, _ := s.b.findPayload("the manifest")
+		content := slices.Clone(s.b.disks.Content(path))
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		fields := strings.Split(filepath.Base(path), "-")
+		unusedPath := fmt.Sprintf("%s/%s-%016x-%s", filepath.Dir(path), fields[0], 1, fields[2])
+		s.requireNoError(filesystem.WriteFileAtomically(s.b.disks, unusedPath, content))
+		s.restartAll()
+		s.verifyAndWaitForSalvage()
+		s.replaceServer(s.b)
+		s.sendObjectRead("object").expectData("the manifest")
 	})
 }
