@@ -5,5 +5,5 @@
 - **Cause:** Since the fix of object-2, every pass appended an attempt, and repeated the appends of all earlier ones.
 - **Fix:** A pass appends its attempt only before its first upload to a name that does not exist. Only such an upload can merge two runs.
 - **Test:** `TestSync/repeated_pass_appends_nothing` in test/cli. It fails without the fix. The tester's scripts for this bug and for object-2 passed.
-- **Cost:** One more lookup per file until that upload. A pass that begins such an upload and fails, as on a full chain, still adds two small blobs, and two repeated appends to each later attempt.
+- **Cost:** One more lookup per file in the naming pass of an unfinished run. A pass that begins such an upload and fails, as on a full chain, still adds two small blobs, and two repeated appends to each later attempt.
 - **Failed attempts:** None. Skipping the check for an unchanged marker time was rejected on paper: it would miss a takeover from another state file.
