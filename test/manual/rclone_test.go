@@ -11,7 +11,7 @@ func TestRcloneRecipesDisableNormalization(t *testing.T) {
 	for _, page := range []string{"tools.md", "s3.md"} {
 		text, err := os.ReadFile("../../docs/" + page)
 		expected := strings.Count(string(text), "RCLONE_CONFIG_STORE_TYPE=")
-		for _, setting := range []string{"RCLONE_NO_UNICODE_NORMALIZATION=true", "RCLONE_CONFIG_STORE_ENCODING=Raw", "RCLONE_LOCAL_ENCODING=Raw"} {
+		for _, setting := range []string{"RCLONE_NO_UNICODE_NORMALIZATION=true", "RCLONE_CONFIG_STORE_ENCODING=Slash,Dot,Ctl,Del", "RCLONE_LOCAL_ENCODING=Slash,Dot,Ctl,Del"} {
 			if actual := strings.Count(string(text), setting); err != nil || actual != expected {
 				t.Errorf("%s: %d recipes have %s, expected %d; err=%v", page, actual, setting, expected, err)
 			}
