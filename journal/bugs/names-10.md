@@ -10,5 +10,3 @@
 - **Cost:** One batch of the margin is used briefly.
 - **Failed attempts:** None.
 - **Remaining:** Without space for a new segment, the other batches of a truncated one count as missing, and `verify` reports them as lost: 84 MB in `names_full_chain_cannot_restore_truncation.py`. From the code, a merge of damaged copies and a read error also need that space.
-- **Prototype:** Recovery, the file check and `ReadRaw` mark a truncated segment's whole extent as damaged. With a scan that marks only the batches that are not intact,
-  `verify` and `declare-lost range` named 4,096 bytes in that case. It passed the rule tests and the simulation, but missed the deadline for changes to the product.

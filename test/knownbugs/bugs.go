@@ -53,7 +53,6 @@ var openBugs = []bug{
 	{id: "history-2", script: "history_read_only_log_disks_churn_epochs", isSlow: true, needs: "loop"},
 	{id: "trace-1", script: "trace_nearly_full_log_disk_delays_appends", isSlow: true, needs: "loop"},
 	{id: "migrate-2", script: "migrate_failed_archive_disk_fills_chain", isSlow: true, needs: "loop"},
-	{id: "migrate-3", script: "migrate_absent_archive_disk_counts_as_full", isSlow: true},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
