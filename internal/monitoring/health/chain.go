@@ -43,7 +43,7 @@ type Chain struct {
 	Problems []Problem
 	// Servers holds the members in chain order, and then the absent servers.
 	Servers []Server
-	// FreeBytes is the least that a member, or a server with a usable disk of each class, has. It is nil if no such server responded.
+	// FreeBytes is the least of the servers that limit appends: see addDiskUsage. It is nil if no such server responded.
 	FreeBytes *uint64
 	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
@@ -117,8 +117,10 @@ func (c *Chain) addDiskUsage(server *Server) {
 		c.UsedFraction, c.fullest = usage, server
 	}
 	// An absent server without a usable log disk cannot rejoin, so it does not limit appends.
-	// One without a usable archive disk has no measure of its space, and is not full.
-	limitsAppends := server.Role != roleAbsent || !server.hasOnlyUnusableLogDisks() && (!hasArchive || protocol.HasWorkingArchiveDisk(report.Disks))
+	// One without a usable archive disk has no measure of its space, so it counts only as a member of a full chain.
+	isMember := server.Role != roleAbsent
+	isMeasured := !hasArchive || protocol.HasWorkingArchiveDisk(report.Disks)
+	limitsAppends := isMember && c.Full || isMeasured && (isMember || !server.hasOnlyUnusableLogDisks())
 	if limitsAppends && (c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes) {
 		c.FreeBytes = server.FreeBytes
 	}

@@ -134,3 +134,20 @@ func TestFreeSpaceOmitsAbsentServersWithoutUsableArchiveDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestFreeSpaceOmitsMembersWithoutUsableArchiveDiskUnlessFull(t *testing.T) {
+	newReport := func(name string, archive protocol.DiskStatus) client.ServerStatus {
+		archive.IsArchive = true
+		return client.ServerStatus{Name: name, UnarchivedBytes: new(uint64), Disks: []protocol.DiskStatus{{State: protocol.DiskHealthy}, archive}}
+	}
+	reports := IndexReports(client.Status{Servers: []client.ServerStatus{
+		newReport("a", protocol.DiskStatus{State: protocol.DiskHealthy, AvailableBytes: 900}),
+		newReport("b", protocol.DiskStatus{State: protocol.DiskMissing}),
+	}})
+	for isFull, expected := range map[bool]uint64{false: 900, true: 0} {
+		status := client.ChainStatus{Members: []client.MemberStatus{{Name: "a"}, {Name: "b"}}, Full: isFull}
+		if actual := *AssessChain(status, reports).FreeBytes; actual != expected {
+			t.Errorf("full=%t: FreeBytes = %d, expected %d", isFull, actual, expected)
+		}
+	}
+}

@@ -18,14 +18,19 @@ const (
 )
 
 // sumAvailableBytes counts the archive disks if there are any, and otherwise the log disks.
-func sumAvailableBytes(disks []protocol.DiskStatus) (availableBytes uint64) {
+// It returns nil if no archive disk works: the space is then unknown, not used up.
+func sumAvailableBytes(disks []protocol.DiskStatus) *uint64 {
 	hasArchive := slices.ContainsFunc(disks, func(disk protocol.DiskStatus) bool { return disk.IsArchive })
+	if hasArchive && !protocol.HasWorkingArchiveDisk(disks) {
+		return nil
+	}
+	var availableBytes uint64
 	for _, disk := range disks {
 		if disk.IsArchive == hasArchive {
 			availableBytes += disk.AvailableBytes
 		}
 	}
-	return availableBytes
+	return &availableBytes
 }
 
 // computeUsedPercent counts only the chain's own data as used, so other files on a disk lower its capacity.
@@ -34,15 +39,22 @@ func computeUsedPercent(storedBytes, availableBytes uint64) int {
 }
 
 // planUsageChange returns the next map if the map has misstated the chain's use for delay, and nil otherwise.
-// The member with the least space decides. The caller holds mutex.
+// The member with the least known space decides. The caller holds mutex.
 func (m *Manager) planUsageChange(snapshot *topology.Snapshot, view *epoch.View, own protocol.Heartbeat, delay time.Duration) *cluster.Map {
-	availableBytes := *own.AvailableBytes
+	var availableBytes []uint64
+	if own.AvailableBytes != nil {
+		availableBytes = append(availableBytes, *own.AvailableBytes)
+	}
 	for _, peer := range snapshot.Peers {
 		if peerBytes := peer.LastHeartbeat().AvailableBytes; peerBytes != nil && view.Projection.FindMember(peer.Name) >= 0 {
-			availableBytes = min(availableBytes, *peerBytes)
+			availableBytes = append(availableBytes, *peerBytes)
 		}
 	}
-	usedPercent := computeUsedPercent(view.History.SealedBytes()+own.Watermark, availableBytes)
+	if len(availableBytes) == 0 {
+		m.usageChangeTime = time.Time{}
+		return nil
+	}
+	usedPercent := computeUsedPercent(view.History.SealedBytes()+own.Watermark, slices.Min(availableBytes))
 	now := m.Runtime.Now()
 	switch difference := usedPercent - snapshot.Chain.UsedPercent; {
 	case max(difference, -difference) < usageStepPercent:

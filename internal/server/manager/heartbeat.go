@@ -75,7 +75,7 @@ func (m *Manager) buildHeartbeat(view *epoch.View) protocol.Heartbeat {
 	heartbeat.IsLogUnwritable = probes.FailedAt.After(probes.SucceededAt) && !protocol.HasWorkingLogDisk(health.Disks)
 	heartbeat.IsFetching = m.IsFetching != nil && m.IsFetching()
 	heartbeat.AcceptIdleTime = m.monitor.MeasureSince(m.LastAcceptTime())
-	heartbeat.AvailableBytes = new(sumAvailableBytes(health.Disks))
+	heartbeat.AvailableBytes = sumAvailableBytes(health.Disks)
 	heartbeat.IngestLimit = health.IngestLimit
 	m.ownIngestLimit.Store(health.IngestLimit)
 	heartbeat.MapFormat = cluster.LatestFormat
