@@ -292,6 +292,28 @@ func (s *Store) markDamaged(view extentView, r rangeset.Range) {
 	s.markRangesDamaged(view, rangeset.Set{}.Add(r))
 }
 
+// markTruncated marks the damage of an extent whose file ends at the log offset storedEnd, below view.End.
+// The intact batches of a segment stay held: a full server cannot rewrite them, and a range that is Damaged
+// on every server can be declared lost. Unless the truncation is marked already, it scans the whole segment.
+func (s *Store) markTruncated(view extentView, storedEnd uint64) {
+	if view.Segment.IsPack() || storedEnd <= view.Start {
+		s.markDamaged(view, view.Range)
+		return
+	}
+	if view.Segment.Disk.IsUsable() && s.State(view.Segment.Log).Damaged.Contains(rangeset.Range{Start: storedEnd, End: view.End}) {
+		return
+	}
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	var intact rangeset.Set
+	for found := range scanner.ScanRange(rangeset.Range{Start: view.Start, End: storedEnd}) {
+		if found.IsIntact && found.End <= storedEnd {
+			intact = intact.Add(found.Range)
+		}
+	}
+	s.markRangesDamaged(view, intact.Gaps(view.Range))
+}
+
 func (s *Store) markRangesDamaged(view extentView, ranges rangeset.Set) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -78,8 +78,11 @@ func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 	if err := excludeFileFault(view.Segment, err); err != nil {
 		return err
 	}
-	if err != nil || end < view.End {
+	if err != nil {
 		s.markDamaged(view, view.Range)
+	} else if end < view.End {
+		view.Requester.Class = diskqueue.Repair
+		s.markTruncated(view, end)
 	}
 	if view.isPack {
 		if disk.IsAbsent(err) {

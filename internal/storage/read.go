@@ -208,10 +208,21 @@ func (s *Store) ReadRaw(class diskqueue.Class, log cluster.EpochID, r rangeset.R
 			result.Release()
 			return nil, err
 		case err != nil:
-			// The batch boundaries are unknown here. Restore fetches only what is invalid.
-			s.markDamaged(view, view.Range)
+			s.markRawReadFailure(view, err)
 		}
 		offset = view.End
 	}
 	return result, nil
+}
+
+// markRawReadFailure marks the damage that err, the result of reading a part of view, shows.
+func (s *Store) markRawReadFailure(view extentView, err error) {
+	if disk.IsAbsent(err) && !view.Segment.IsPack() {
+		if storedEnd, err := view.Segment.MeasureStoredEnd(view.Requester.Class); err == nil && storedEnd < view.End {
+			s.markTruncated(view, storedEnd)
+			return
+		}
+	}
+	// The batch boundaries are unknown here. Restore fetches only what is invalid.
+	s.markDamaged(view, view.Range)
 }

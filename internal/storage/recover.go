@@ -194,7 +194,7 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 	})
 	for _, view := range suspects {
 		if end, err := view.Segment.MeasureForRecovery(false); (err == nil || disk.IsAbsent(err)) && end < view.End {
-			s.markDamaged(view, view.Range)
+			s.markTruncated(view, end)
 		}
 	}
 	var stored []segment.Slice
@@ -232,7 +232,7 @@ func (s *Store) adoptIndex(handle *catalog.Handle, e *extent, storedEnd uint64) 
 		return
 	}
 	if s.adoptExtent(handle, e, summary) && storedEnd < e.End {
-		s.markDamaged(view, e.Range)
+		s.markTruncated(view, storedEnd)
 	}
 }
 

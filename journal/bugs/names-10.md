@@ -9,4 +9,20 @@
 - **Test:** `TestRepeatedKeyRestoresALostBlockOnFullDisks`, `TestRepeatedKeyRestoresATruncatedBlockOnFullDisks`, `TestFailedRestoreReportsItsCause`.
 - **Cost:** One batch of the margin is used briefly.
 - **Failed attempts:** None.
-- **Remaining:** Without space for a new segment, the other batches of a truncated one count as missing, and `verify` reports them as lost: 84 MB in `names_full_chain_cannot_restore_truncation.py`. From the code, a merge of damaged copies and a read error also need that space.
+
+## The intact batches of a truncated segment counted as lost
+
+- **How it showed:** On a full chain with the end of one segment truncated in every copy, `verify` reported 84 MB as lost instead of 4,096 bytes.
+- **Cause:** Recovery, the file check and a peer's raw read marked the whole extent as damaged. Only a rewrite cleared that, and it needs space.
+- **Fix:** All three scan a truncated segment and mark only the batches that are not intact. In the same case, `verify` and `declare-lost range` now name 4,096 bytes.
+- **Test:** `TestTruncationLeavesEarlierBatchesHeld`.
+- **Cost:** One scan of each truncated segment, which can delay a start or a fetch.
+- **Failed attempts:** None.
+
+## Remaining
+
+- A full server does not repair a truncated segment from its peers: `names_full_chain_cannot_restore_truncation.py`. `verify` says that a peer has the bytes.
+  From the code, a merge of damaged copies and a read error also need space for a new segment.
+- From the code, not reproduced: a read error during a peer's raw read still marks the whole extent, and a mark that an earlier release stored stays.
+  Until the server has space, those intact batches count as missing, and `declare-lost range` includes the ones that every other server lacks too.
+  A restore without space could clear them after a sync and a scan. That was not attempted, for lack of time to test it.

@@ -1,8 +1,8 @@
-"""On a full chain, the intact batches of a truncated segment count as missing, even after a repeat has restored its last blob.
+"""A full server does not repair a truncated segment, although its peers have the missing batches.
 
---control doubles the disks' size before the repeat.
+--control doubles the size of its disk before the restart.
 """
-import glob, json, os, sys, time
+import glob, os, sys, time
 
 import harness
 from disk_faults import enter_mount_namespace, is_healthy, release_mounts, run_tool
@@ -10,11 +10,7 @@ from scenarios import run_script
 
 SERVERS = ["server-0", "server-1", "server-2"]
 CONTENT = os.urandom(30_000)
-EXIT_NO_SPACE, EXIT_DATA_LOST = 13, 14
-
-
-def append_keyed_blob(cluster):
-    return cluster.run_command("append", "lab/sequencer", "--idempotency-key", "frame-1", "--json", "--timeout", "8s", data=CONTENT)
+EXIT_NO_SPACE = 13
 
 
 def truncate_copy(directory):
@@ -25,8 +21,7 @@ def truncate_copy(directory):
 
 
 def is_restore_refused(cluster, mount_points):
-    receipt = json.loads(append_keyed_blob(cluster).stdout)
-    read_arguments = "read", receipt["file"], receipt["offset"], receipt["length"]
+    cluster.run_json("append", "lab/sequencer", "--json", data=CONTENT)
     # An epoch change closes the segment, so the truncation removes no other blob.
     for command in "drain", "undrain":
         assert cluster.run_command("admin", command, "server-2").returncode == 0
@@ -34,22 +29,15 @@ def is_restore_refused(cluster, mount_points):
     harness.wait_until(lambda: cluster.run_command("append", "lab/filler", data=bytes(2 << 20)).returncode == EXIT_NO_SPACE)
     time.sleep(3)
     cluster.kill_nodes(*SERVERS)
-    for path in mount_points:
-        truncate_copy(path)
-        if "--control" in sys.argv:
-            run_tool("mount", "-o", "remount,size=400m", path)
+    truncate_copy(mount_points[0])
+    if "--control" in sys.argv:
+        run_tool("mount", "-o", "remount,size=400m", mount_points[0])
     cluster.start_nodes(*SERVERS)
-    time.sleep(6)
-    harness.wait_until(lambda: cluster.run_command(*read_arguments).returncode == EXIT_DATA_LOST)
-    repeat = append_keyed_blob(cluster)
-    is_readable = cluster.run_command(*read_arguments).stdout == CONTENT
-    assert repeat.returncode == 0 and is_readable, harness.describe_result(repeat)
-    time.sleep(15)
-    members = json.loads(cluster.run_command("status", "--json").stdout)["chains"][0]["members"]
-    missing_bytes = max(member["missing_bytes"] for member in members)
-    print("expected: only the truncated empty batch of 4096 bytes is missing")
-    print(f"got: missing_bytes={missing_bytes}")
-    return missing_bytes > len(CONTENT)
+    time.sleep(20)
+    result = cluster.run_command("verify")
+    print("expected: verify exits with 0")
+    print("got:", harness.describe_result(result))
+    return result.returncode != 0
 
 
 def run_scenario():
