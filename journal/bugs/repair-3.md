@@ -25,7 +25,7 @@
 - **Cause:** The waiver let a partial pack prove every absence. New names, new keys and listings need that, but a read does not.
 - **Fix:** A read sets `requires_all_runs` in its lookup. A partial pack then stays a gap for the files of its epoch, and for reserved ranges of earlier files.
 - **Test:** `TestReadThatMayFallInAnUnlocatedRunIsLostAfterAWaiver`, which also writes a new name, a new key and a reserved range.
-- **Cost:** Unwritten ranges among those read as `data_lost` too, or as `unavailable` while a server is down. A peer of an earlier release ignores the optional field.
+- **Cost:** Unwritten ranges among those read as `data_lost` too, or as `unavailable` while a server is down. A peer of an earlier release ignores the optional field ([partial-2](partial-2.md)).
 - **Failed attempts:** None.
 
 ## Remaining (open)

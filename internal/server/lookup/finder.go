@@ -109,7 +109,8 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 		// A request search has no next page, so a full one may have displaced the record.
 		isTruncated := search.Kind == protocol.QueryRequest && len(response.Entries) >= search.Limit
 		search.restrictResponse(&response)
-		if isSufficient(response.Entries) || !isTruncated && len(provisional) == 0 && len(response.Gaps) == 0 {
+		mayOmitGaps := request.RequiresAllRuns && !response.RequiresAllRuns && f.mayHaveWaivedRuns(view.History, search, local.Gaps)
+		if isSufficient(response.Entries) || !isTruncated && !mayOmitGaps && len(provisional) == 0 && len(response.Gaps) == 0 {
 			return response.Entries, nil
 		}
 		responses = append(responses, response)
@@ -127,6 +128,15 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)
 	}
 	return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
+}
+
+// mayHaveWaivedRuns reports whether a peer may have a waived partial pack in a log that search covers.
+// A partial pack in localGaps counts even without a waiver, since the peer may have a later map.
+func (f *Finder) mayHaveWaivedRuns(history *cluster.History, search Search, localGaps []protocol.LogRanges) bool {
+	isWaived := func(lost cluster.LostRange) bool { return lost.WaiveProof && search.coversEpoch(lost.Epoch) }
+	isPartial := func(gap protocol.LogRanges) bool { return len(f.Store.State(history.FindID(gap.Epoch)).Partial) > 0 }
+	chain := f.Topology.Snapshot().Chain
+	return chain != nil && slices.ContainsFunc(chain.LostRanges, isWaived) || slices.ContainsFunc(localGaps, isPartial)
 }
 
 // isRunLost reports whether every server has answered, with the loss of the same run or with an
@@ -208,6 +218,7 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 		response = protocol.LookupResponse{HasAllDisks: health.HasAllDisks && !health.HasUninstalledPack, Gaps: f.findGaps(history, request)}
 		response.HasAllDisks = response.HasAllDisks && !f.hasUnconfirmedGap(history, response.Gaps)
 	}
+	response.RequiresAllRuns = request.RequiresAllRuns
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)
 	if len(response.Gaps) == 0 {

@@ -27,6 +27,7 @@ type fakeServer struct {
 	salvaged, partial, unconfirmed         rangeset.Set
 	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
+	isEarlierRelease                       bool
 }
 
 func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
@@ -63,6 +64,7 @@ func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.P
 		if err := request.DecodeJSON(&lookup); err != nil {
 			t.Error(err)
 		}
+		lookup.RequiresAllRuns = lookup.RequiresAllRuns && !s.isEarlierRelease
 		request.ReplyJSON(finder.Answer(diskqueue.Requester{}, history, lookup))
 	})
 }
@@ -122,6 +124,41 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 			if len(entries) != testCase.expectedCount {
 				t.Errorf("entries = %v, expected %d", entries, testCase.expectedCount)
 			}
+		})
+	}
+}
+
+func TestPeerThatIgnoresRequiresAllRunsProvesNoAbsenceAfterAWaiver(t *testing.T) {
+	packRange := rangeset.Range{End: logBytes / 2}
+	incomplete := fakeServer{missing: packRange}
+	partial := fakeServer{partial: rangeset.Set{packRange}, salvaged: rangeset.Set{packRange}}
+	// An earlier release reports no gap for a waived partial pack, as for a complete one.
+	oldPeer := fakeServer{isEarlierRelease: true}
+	waived := []cluster.LostRange{{Epoch: 1, Range: packRange, WaiveProof: true}}
+	for _, testCase := range []struct {
+		name          string
+		local, peer   fakeServer
+		fromEpoch     uint64
+		lostRanges    []cluster.LostRange
+		expectedError error
+	}{
+		{name: "waived partial pack", local: partial, peer: oldPeer, lostRanges: waived, expectedError: protocol.Unavailable},
+		{name: "local map without the waiver", local: partial, peer: oldPeer, expectedError: protocol.Unavailable},
+		{name: "no local pack", local: incomplete, peer: oldPeer, lostRanges: waived, expectedError: protocol.Unavailable},
+		{name: "entry on the peer", local: partial, peer: fakeServer{isEarlierRelease: true, hasEntry: true}, lostRanges: waived},
+		{name: "complete upgraded peer", local: partial, lostRanges: waived},
+		{name: "no waiver", local: incomplete, peer: oldPeer},
+		{name: "waiver before the first epoch searched", local: fakeServer{isStalled: true}, peer: oldPeer, fromEpoch: 2, lostRanges: waived},
+	} {
+		servertest.RunCase(t, testCase.name, func(t *testing.T) {
+			first := servertest.NewProjection(nil, nil, "a", "b")
+			second := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1, Length: logBytes}}, "a", "b")
+			view := &epoch.View{History: servertest.NewHistory(t, first, second), Projection: second, Replica: servertest.StartReplica(t, second, "a")}
+			snapshot := servertest.NewSnapshot(testCase.peer.newPeer(t, view.History))
+			snapshot.Chain.LostRanges = testCase.lostRanges
+
+			_, err := testCase.local.newFinder(snapshot).Find(view, Search{FromEpoch: max(testCase.fromEpoch, first.Epoch), IsSufficient: HasEntry, RequiresAllRuns: true})
+			servertest.ExpectError(t, err, testCase.expectedError)
 		})
 	}
 }

@@ -239,4 +239,6 @@ type LookupResponse struct {
 	// Gaps are the visible log ranges that the index does not cover.
 	Gaps        []LogRanges `json:"gaps,omitempty"`
 	HasAllDisks bool        `json:"has_all_disks"`
+	// RequiresAllRuns echoes that of the request. Older releases omit it.
+	RequiresAllRuns bool `json:"requires_all_runs,omitempty"`
 }
