@@ -41,7 +41,7 @@ var _ = registerMutants([]mutant{
 	{"R2", "A patch succeeds although its pack was not replaced", testID{"internal/storage", "TestPatchOfADestroyedPackFails"}, []edit{
 		{"storage/patch.go", "view.isPack && len(remaining) > 0", "view.isPack && len(remaining) < 0"},
 	}},
-	{"R17", "A server with a damaged pack offers no batch of a shorter file", nameScript("TestP1DestroyedPacksAreRestoredFromLeftoversOfDifferentRanges"), []edit{
+	{"R17", "A server with a damaged pack offers no batch of a shorter file", nameScript("TestFetchFromADestroyedPackReturnsTheBatchOfAShorterLeftover"), []edit{
 		{"storage/unused.go", "e.isPack && len(damage) > 0", "false"},
 	}},
 	{"R17", "A restore ignores the other files of a peer that has the damaged pack", nameScript("TestP1DestroyedPacksAreRestoredFromDamagedLeftoversOfTheLargestBlob"), []edit{

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 func TestP1DestroyedPacksAreRestoredFromTheLeftoversOfTwoServers(t *testing.T) {
@@ -176,5 +177,24 @@ func TestP1DestroyedPacksAreRestoredFromDamagedLeftoversOfTheLargestBlob(t *test
 			addSegment(m, 0, damaged)
 		}
 		s.expectRestoredPacks(1)
+	})
+}
+
+func TestFetchFromADestroyedPackReturnsTheBatchOfAShorterLeftover(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		content, addSegment := s.destroyPacksOf(formatMarker(1), formatMarker(2))
+		addSegment(s.a, 0, content[:bytes.Index(content, []byte(formatMarker(2)))/batch.Alignment*batch.Alignment])
+		history := s.readHistory()
+		fetch := protocol.FetchRequest{Mode: protocol.FetchRaw}
+		for epoch := uint64(1); epoch < history.Length(); epoch++ {
+			if len(s.a.listLogFiles(epoch, ".pack")) > 0 {
+				fetch.Log, fetch.Range.End = history.FindID(epoch), history.FindSeal(epoch).Bytes
+			}
+		}
+		s.restartAll()
+		s.a.verifyReplica()
+		data := s.sendJSON(s.a, protocol.TypeFetch, fetch).expectReply()
+		expectEqual(s, "the response has the first blob", bytes.Contains(data, []byte(formatMarker(1))), true)
 	})
 }
