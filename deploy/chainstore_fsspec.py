@@ -3,7 +3,7 @@
 It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE.
 """
 
-import contextlib, itertools, os, pathlib, re, ssl, sys, urllib.parse
+import contextlib, itertools, os, pathlib, re, shutil, ssl, sys, urllib.parse, uuid
 from collections.abc import Awaitable, Callable, Iterator
 from http import HTTPStatus
 from typing import Any
@@ -141,7 +141,8 @@ class ChainstoreFileSystem(HTTPFileSystem):
 
     async def _get_file(self, name: str, local_path: Any, *arguments: Any, **options: Any) -> None:
         try:
-            await super()._get_file(name, local_path, *arguments, **options)
+            with stage_download(local_path) as destination:
+                await super()._get_file(name, destination, *arguments, **options)
         except IsADirectoryError:
             # A recursive get passes each directory too. The error can also be about local_path.
             if not await self._isdir(name):
@@ -272,6 +273,34 @@ async def check_response(response: aiohttp.ClientResponse) -> None:
     elif "Range" in response.request_info.headers and response.status != HTTPStatus.PARTIAL_CONTENT and response.content_length != 0:
         response.close()
         raise aiohttp.ClientError(f"the request for a range of {name!r} got status {response.status}, expected 206")
+
+
+@contextlib.contextmanager
+def stage_download(local_path: Any) -> Iterator[Any]:
+    """Yield a temporary path whose content reaches local_path only on success: fsspec's caches treat any existing file as complete."""
+    if not can_stage_download(local_path):
+        yield local_path
+        return
+    temporary_path = pathlib.Path(local_path).with_name(f".chainstore-{uuid.uuid4().hex}.tmp")
+    try:
+        yield temporary_path
+        if os.path.exists(local_path):
+            # Copying preserves the owner, mode and hard links. Truncating last lets a concurrent reader of the same object see all bytes.
+            with open(temporary_path, "rb") as source, open(local_path, "r+b") as destination:
+                shutil.copyfileobj(source, destination)
+                destination.truncate()
+        else:
+            os.replace(temporary_path, local_path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def can_stage_download(local_path: Any) -> bool:
+    """Return whether local_path is in a writable directory, and is absent or a regular file with read and write access."""
+    if not isinstance(local_path, (str, pathlib.PurePath)) or os.path.islink(local_path):
+        return False
+    is_absent_or_regular = not os.path.exists(local_path) or (os.path.isfile(local_path) and os.access(local_path, os.R_OK | os.W_OK))
+    return is_absent_or_regular and os.access(os.path.dirname(local_path) or ".", os.W_OK)
 
 
 @contextlib.contextmanager

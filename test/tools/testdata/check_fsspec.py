@@ -1,6 +1,6 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import asyncio, http.server, pickle, socket, tempfile, threading
+import asyncio, http.server, io, os, pickle, socket, tempfile, threading
 from pathlib import Path
 
 import aiohttp, fsspec
@@ -167,6 +167,68 @@ for length in 6, -1:
 check_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"])
 asyncio.run(check_asynchronous_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"]))
 check_mmap_cache("lab1/run-7/reads.bam", contents["reads.bam"])
+
+
+class TruncatingHandler(http.server.BaseHTTPRequestHandler):
+    def do_HEAD(self) -> None:
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 8\r\n\r\n")
+
+    def do_GET(self) -> None:
+        self.do_HEAD()
+        self.wfile.write(self.server.body)
+
+
+def check_interrupted_download(protocol: str) -> None:
+    server = http.server.HTTPServer(("127.0.0.1", 0), TruncatingHandler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    uncached = ChainstoreFileSystem(skip_instance_cache=True)
+    uncached.encode_url = lambda name: f"http://127.0.0.1:{server.server_port}/v1/objects/{name}"
+    with tempfile.TemporaryDirectory() as cache_directory:
+        cached = fsspec.filesystem(protocol, fs=uncached, cache_storage=cache_directory)
+        server.body = b"0123"
+        expect_error(aiohttp.ClientError, cached.open, "digits")
+        assert os.listdir(cache_directory) == []
+        server.body = b"01234567"
+        with cached.open("digits") as file:
+            assert file.read() == b"01234567"
+        # filecache downloads an expired entry to its existing file.
+        server.body = b"0123"
+        expect_error(aiohttp.ClientError, uncached.get_file, "digits", file.name)
+        assert Path(file.name).read_bytes() == b"01234567"
+
+
+def check_download_destinations(name: str, content: bytes, output_directory: Path) -> None:
+    buffer = io.BytesIO()
+    filesystem.get_file(name, buffer)
+    assert buffer.getvalue() == content
+
+    paths = [output_directory / base_name for base_name in ("n" * 255, "existing", "hard_link", "symlink", "fifo")]
+    new_path, existing_path, hard_link, symlink, fifo = paths
+    symlink.symlink_to(existing_path)
+    for path in new_path, symlink:
+        filesystem.get_file(name, path)
+    assert new_path.read_bytes() == existing_path.read_bytes() == content
+    assert new_path.stat().st_mode == existing_path.stat().st_mode
+
+    existing_path.chmod(0o600)
+    os.link(existing_path, hard_link)
+    for path in existing_path, hard_link, symlink:
+        existing_path.write_bytes(content + b"old")
+        filesystem.get([name], [str(path)])
+        assert hard_link.read_bytes() == existing_path.read_bytes() == content, path
+        assert path.stat().st_mode & 0o777 == 0o600, path
+
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        filesystem.get_file(name, fifo)
+        assert reader.read() == content
+    assert set(output_directory.iterdir()) == set(paths)
+
+
+with tempfile.TemporaryDirectory() as output_directory:
+    check_download_destinations("lab1/run-7/d[1]/f", contents["d[1]/f"], Path(output_directory))
+for protocol in "simplecache", "filecache":
+    check_interrupted_download(protocol)
 
 
 class MaintenanceHandler(http.server.BaseHTTPRequestHandler):
