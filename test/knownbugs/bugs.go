@@ -37,6 +37,7 @@ var openBugs = []bug{
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
+	{id: "merge-4", script: "merge_verify_fails_healthy_archive_disks", isSlow: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
@@ -72,6 +73,9 @@ var openBugs = []bug{
 
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
+	{id: "merge-1", script: "merge_decompressing_cache_keeps_partial_file", isDeterministic: true, isSlow: true, needs: "s3fs"},
+	{id: "merge-2", script: "merge_cache_mapper_reads_other_key", isDeterministic: true, isSlow: true, needs: "s3fs"},
+	{id: "merge-3", script: "merge_blockcache_fetches_ranges_sequentially", isDeterministic: true, isSlow: true, needs: "s3fs"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "object-4", script: "object_sync_without_marker_ignores_reservation", isDeterministic: true},
 	{id: "reserve-5", script: "reserve_takeover_during_upload_merges_runs"},
