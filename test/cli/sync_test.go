@@ -55,6 +55,7 @@ func TestSync(t *testing.T) {
 		"unfinished run keeps its name":  testUnfinishedRunKeepsItsName,
 		"other run in same directory":    testOtherRunInTheSameDirectory,
 		"takeover ends a reservation":    testTakeoverEndsReservation,
+		"takeover checks omitted paths":  testTakeoverChecksOmittedPaths,
 		"file named like a reservation":  testFileNamedLikeReservation,
 		"repeated pass appends nothing":  testRepeatedPassAppendsNothing,
 		"stored attempts":                testStoredAttempts,
@@ -594,6 +595,30 @@ func testTakeoverEndsReservation(s *shell) {
 			newSync(name).requireExit("written", "another NAME")
 			newSync(name+"-moved", "--exclude", "link").requireExit("")
 			checkEqual(s, "names", s.listNames("-r", name+"/"), name+"/a|"+name+"/done")
+		}
+	}
+}
+
+func testTakeoverChecksOmittedPaths(s *shell) {
+	for name, testCase := range map[string]struct{ path, content, exclusion, expectedError string }{
+		"omitted-file":      {"logs/a", "2", "a", "written"},
+		"omitted-parent":    {"logs/a", "2", "logs/", "written"},
+		"omitted-directory": {"logs/a/part", "2", "link", "written"},
+		"omitted-equal":     {"logs/a", "1", "a", ""},
+	} {
+		newSync := func(markerSeconds int64, flags ...string) *command {
+			testutil.RequireNoError(s, os.Chtimes(s.resolvePath(name+"/done"), time.Time{}, time.Unix(markerSeconds, 0)))
+			return s.newCommand(append([]string{"sync", name, name, "--marker", "done", "--settle", "0s"}, flags...)...)
+		}
+		// The link fails the first pass after it has stored logs/a.
+		s.writeFiles(map[string]string{name + "/done": "", name + "/logs/a": "1"})
+		testutil.RequireNoError(s, os.Symlink("done", s.resolvePath(name+"/link")))
+		newSync(1e9).requireExit("invalid argument", "the marker is not stored")
+		testutil.RequireNoError(s, os.RemoveAll(s.resolvePath(name)))
+		s.writeFiles(map[string]string{name + "/done": "", name + "/" + testCase.path: testCase.content})
+		newSync(1e9+1, "--exclude", testCase.exclusion).requireExit(testCase.expectedError)
+		if testCase.expectedError != "" {
+			checkEqual(s, "names", s.listNames("-r", name+"/"), name+"/logs/a")
 		}
 	}
 }

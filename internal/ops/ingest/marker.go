@@ -386,11 +386,21 @@ func (g *markerGate) checkEarlierAttempts(ctx context.Context, paths []string) e
 		return protocol.Errorf(protocol.Written, "object %q belongs to an unfinished run whose marker had another modification time, and %q lacks its bytes; choose another NAME", g.formatName(entryPath), g.Directory)
 	}
 	for _, entryPath := range paths {
-		if g.tree.Stat(entryPath).Err == nil {
-			continue
+		entry := g.tree.Stat(entryPath)
+		isFile := entry.Err == nil && !entry.IsDirectory
+		if isFile && g.Filter.selects(entry) && !g.isBelowExcludedDirectory(path.Dir(entryPath)) {
+			continue // The walk below compares it.
 		}
-		if _, err := g.Copier.Client.StatObject(ctx, g.formatName(entryPath)); !isAbsentOrUnstorable(err) {
+		switch _, err := g.Copier.Client.StatObject(ctx, g.formatName(entryPath)); {
+		case isAbsentOrUnstorable(err):
+			continue
+		case err != nil || !isFile:
 			return cmp.Or(err, newConflict(entryPath))
+		}
+		if err := g.checkStorable(ctx, []transfer.Entry{entry}); errors.Is(err, protocol.Written) {
+			return newConflict(entryPath)
+		} else if err != nil {
+			return err
 		}
 	}
 	group, ctx := transfer.NewGroup(ctx)
