@@ -49,6 +49,9 @@ func (c *catCommand) Run(env *environment) error {
 	}
 	ctx := env.ctx
 	if positionPath != "" {
+		if isClosedStream(env.stdout) {
+			return protocol.Errorf(protocol.InvalidArgument, "--position-file is %q, but stdout is closed or a read-write /dev/null; to skip blobs, redirect stdout with >/dev/null", positionPath)
+		}
 		unlock, err := lockPosition(positionPath)
 		if err != nil {
 			return err

@@ -34,20 +34,26 @@ func (e *environment) openInput(input io.Reader, flags sourceFlags) (io.ReadClos
 	return transfer.NewStreamReader(e.ctx, input), nil
 }
 
-// isClosedStdin reports whether path selects stdin, and that was closed at the start. The Go runtime
-// replaces a closed descriptor with a read-write /dev/null, whereas "</dev/null" opens it read-only.
+// isClosedStdin reports whether path selects stdin, and that was closed at the start.
 func (e *environment) isClosedStdin(path string) bool {
-	file, isFile := e.stdin.(*os.File)
-	if !isFile || runtime.GOOS == "windows" || !slices.Contains([]string{standardStream, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"}, path) {
+	return slices.Contains([]string{standardStream, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"}, path) && isClosedStream(e.stdin)
+}
+
+// isClosedStream reports whether a standard stream was closed at the start. The Go runtime replaces a closed
+// descriptor with a read-write /dev/null, whereas "</dev/null" opens it read-only, and ">/dev/null" write-only.
+func isClosedStream(stream any) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile || runtime.GOOS == "windows" {
 		return false
 	}
-	stdinInfo, stdinError := file.Stat()
+	streamInfo, streamError := file.Stat()
 	nullInfo, nullError := os.Stat(os.DevNull)
-	if errors.Join(stdinError, nullError) != nil || !os.SameFile(stdinInfo, nullInfo) {
+	if errors.Join(streamError, nullError) != nil || !os.SameFile(streamInfo, nullInfo) {
 		return false
 	}
-	_, err := file.Write([]byte{0})
-	return err == nil
+	_, readError := file.Read([]byte{0})
+	_, writeError := file.Write([]byte{0})
+	return errors.Is(readError, io.EOF) && writeError == nil
 }
 
 // isStdout reports whether path is a link or a device that leads to stdout, as /dev/fd/1 does.

@@ -75,12 +75,15 @@ func (s *shell) findPartialFile() string {
 	return paths[0]
 }
 
+func (c *command) addRedirection(redirection string) *command {
+	c.Args = append([]string{"sh", "-c", `exec "$0" "$@" ` + redirection, c.Path}, c.Args[1:]...)
+	c.Path = "/bin/sh"
+	return c
+}
+
 func testClosedStdin(s *shell) {
 	newPut := func(path, name, redirection string) *command {
-		c := s.newCommand("put", path, name)
-		c.Args = append([]string{"sh", "-c", `exec "$0" "$@" ` + redirection, c.Path}, c.Args[1:]...)
-		c.Path = "/bin/sh"
-		return c
+		return s.newCommand("put", path, name).addRedirection(redirection)
 	}
 	for _, path := range []string{"-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"} {
 		newPut(path, "stdin/closed", "<&-").requireExit("invalid argument", "stdin is closed")

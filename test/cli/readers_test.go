@@ -188,7 +188,12 @@ func testPositionFollowsOutput(s *shell) {
 	s.writeFiles(map[string]string{"read-only": ""})
 	failing.Stdout = s.openFile("read-only", os.O_RDONLY)
 	failing.requireFailure("error")
-	checkEqual(s, "output after a failed write", s.run("cat", "refused", "--position-file", "position"), "a")
+	cat := []string{"cat", "refused", "--position-file", "position"}
+	s.newCommand(cat...).addRedirection(">&-").requireExit("invalid argument", "stdout is closed")
+	checkEqual(s, "output after a failed write", s.run(cat...), "a")
+	s.appendBlob("b", "refused")
+	s.newCommand(cat...).addRedirection(">/dev/null").requireExit("")
+	checkEqual(s, "output after >/dev/null", s.run(cat...), "")
 }
 
 func testBadTimesAndPositions(s *shell) {
