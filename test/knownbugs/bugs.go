@@ -79,6 +79,7 @@ var openBugs = []bug{
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "object-4", script: "object_sync_without_marker_ignores_reservation", isDeterministic: true},
 	{id: "reserve-5", script: "reserve_takeover_during_upload_merges_runs"},
+	{id: "takeover-1", script: "takeover_misses_file_from_moved_run", isSlow: true},
 	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "upload-7", script: "upload_overlay_misses_writer_of_lower_file", isDeterministic: true, needs: "overlay"},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
