@@ -36,6 +36,7 @@ var openBugs = []bug{
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
+	{id: "probation-2", script: "probation_verify_reports_loss_on_full_disks", isSlow: true, needs: "tmpfs"},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 	{id: "merge-4", script: "merge_verify_fails_healthy_archive_disks", isSlow: true},
 
@@ -57,6 +58,7 @@ var openBugs = []bug{
 	{id: "history-2", script: "history_read_only_log_disks_churn_epochs", isSlow: true, needs: "loop"},
 	{id: "trace-1", script: "trace_nearly_full_log_disk_delays_appends", isSlow: true, needs: "loop"},
 	{id: "migrate-2", script: "migrate_failed_archive_disk_fills_chain", isSlow: true, needs: "loop"},
+	{id: "probation-3", script: "probation_ended_hang_removes_member", isSlow: true, needs: "loop"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},

@@ -84,3 +84,39 @@ func TestUnusedFileRepairsAPackWithADeclaredLoss(t *testing.T) {
 		s.sendObjectRead("object").expectData("the manifest")
 	})
 }
+
+func TestRepeatedWaiverOutlastsAMapWithoutItsVersion(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.destroyObjectAfterWaiver()
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
+		s.sleep(10 * time.Second)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = 0 })
+		s.sleep(10 * time.Second)
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+	})
+}
+
+func TestRepeatedWaiverCoversDamageThatIsNotYetConfirmed(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		// A confirmation needs every server.
+		s.killAll()
+		s.startMembers(s.b, s.c)
+		s.b.verifyReplica()
+		s.c.verifyReplica()
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
+		s.sleep(10 * time.Second)
+		s.a.start()
+		s.sleep(20 * time.Second)
+		s.verifyAndWaitForSalvage()
+		s.a.kill()
+		s.waitForMembers(s.b, s.c)
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+	})
+}

@@ -52,6 +52,9 @@ type salvageInput struct {
 	hasAllDisks bool
 	// unconfirmedPacks overlap declared, and have damage that a peer may not have.
 	unconfirmedPacks []pack.ID
+	// waived and waiverVersion are from the cluster map.
+	waived        rangeset.Set
+	waiverVersion uint64
 	// reports has the peers that answered, of peerCount.
 	reports   map[string]peerReport
 	peerCount int
@@ -142,6 +145,9 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	input.unconfirmedPacks = r.Store.ListUnconfirmedPacks(log, input.declared)
 	snapshot := r.Topology.Snapshot()
 	input.peerCount = len(snapshot.Peers)
+	if chain := snapshot.Chain; chain != nil {
+		input.waived, input.waiverVersion = chain.ListWaivedRanges(log.Number), chain.WaiverVersion
+	}
 	var peers []*topology.Peer
 	for _, peer := range snapshot.ListAnsweringPeers() {
 		if report, err := fetchDamageReport(peer, log, input.unheld); err == nil {

@@ -25,9 +25,17 @@ func (r *Repairer) extendWaiverScopes(log cluster.EpochID) []storage.WaiverScope
 	if snapshot.Chain == nil {
 		return scopes
 	}
-	for _, id := range r.Store.ListDamagedPacks(log, snapshot.Chain.ListWaivedRanges(log.Number)) {
-		hasScope := slices.ContainsFunc(scopes, func(scope storage.WaiverScope) bool { return scope.Pack == id.Range })
-		if blocks := r.Store.ListLostBlocks(id); !hasScope && len(blocks) > 0 {
+	recordedScopes, waived := r.findSalvageResult(log).waiverScopes, snapshot.Chain.ListWaivedRanges(log.Number)
+	unconfirmedPacks := r.Store.ListUnconfirmedPacks(log, waived)
+	for _, id := range r.Store.ListDamagedPacks(log, waived) {
+		matchesPack := func(scope storage.WaiverScope) bool { return scope.Pack == id.Range }
+		if slices.ContainsFunc(scopes, matchesPack) {
+			continue
+		}
+		if index := slices.IndexFunc(recordedScopes, matchesPack); index >= 0 && slices.Contains(unconfirmedPacks, id) {
+			// The later waiver covers the damage that awaits its confirmation. Until then, the superseded scope has no effect.
+			scopes = append(scopes, recordedScopes[index])
+		} else if blocks := r.Store.ListLostBlocks(id); len(blocks) > 0 {
 			scopes = append(scopes, storage.WaiverScope{Pack: id.Range, Blocks: blocks, MapVersion: snapshot.Map.Version})
 		}
 	}
