@@ -234,7 +234,8 @@ func (s *simulation) listHolders(request dataRequest, key receiptKey) (holders [
 	for _, m := range s.machines {
 		isHeld := func(id batchID) bool {
 			return s.registry.projections[id.log].Chain == request.chain &&
-				(holdsBatch(m, id) || m.ledger.isLost(id, request.epoch) || holdsSalvagedRecord(m, id, key) || canReproduceBatch(m, id, ""))
+				(holdsBatch(m, id) || m.ledger.isLost(id, request.epoch) || holdsSalvagedRecord(m, id, key) || canReproduceBatch(m, id, "") ||
+					s.holdsPackedRecord(m, id, key))
 		}
 		if slices.ContainsFunc(batches, isHeld) {
 			holders = append(holders, m.name)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type decodedPack struct {
 	logRange rangeset.Range
 	// batches is reproducible if the summary is intact too, and otherwise empty: a server holds only such a pack.
 	batches, reproducible []packedBatch
+	// records has every record of an intact pack.
+	records []packedRecord
 
 	content     []byte
 	validBlocks rangeset.Set
@@ -73,6 +76,36 @@ func decodePack(path string, data []byte) *decodedPack {
 		}
 	}
 	return p
+}
+
+// packedRecord locates a record's run index and payload in decodedPack.content.
+type packedRecord struct {
+	key          receiptKey
+	batchOffset  uint64
+	run, payload rangeset.Range
+}
+
+// holdsPackedRecord is holdsSalvagedRecord for a synced pack with injected or inherited damage. The record's
+// run index and payload must equal those of the intact pack.
+func (s *simulation) holdsPackedRecord(m *machine, id batchID, expected receiptKey) (isHeld bool) {
+	m.disks.VisitDurable("/", func(path string, data []byte) {
+		if isHeld || classifyFile(path) != "pack" || !holdsBatches(path) || parsePackID(path).log != id.log || len(m.ledger.damagedPackBlocks[parsePackStart(path)]) == 0 {
+			return
+		}
+		intactFile := s.findIntactPack(path)
+		if intactFile == nil || len(data) != len(intactFile) {
+			return
+		}
+		intact, actual := decodePack(path, intactFile), &decodedPack{}
+		actual.verifyBlocks(0, data) // Only its content is used.
+		isEqual := func(r rangeset.Range) bool {
+			return bytes.Equal(actual.content[r.Start:r.End], intact.content[r.Start:r.End])
+		}
+		isHeld = slices.ContainsFunc(intact.records, func(r packedRecord) bool {
+			return r.key == expected && r.batchOffset == id.logRange.Start && isEqual(r.run) && isEqual(r.payload)
+		})
+	})
+	return isHeld
 }
 
 func (p *decodedPack) verifyBlocks(seed checksum.Sum, data []byte) {
@@ -143,6 +176,7 @@ func (p *decodedPack) decodeBatch(path string, table *codec.Decoder, offset uint
 		if p.isValid(dependencies) {
 			items[index] = decodeItem(p.content[run.Start:run.End], recordOffset, p.content[payload.Start:payload.End])
 			items[index].Record.Acknowledged = items[index].Record.Request.Sequence - unacknowledgedCount
+			p.records = append(p.records, packedRecord{newReceiptKey(&items[index].Record), offset, run, payload})
 		}
 	}
 	if p.isValid(dependencies) {
