@@ -65,7 +65,7 @@ func TestPrintStatusShowsTheLargestUnarchivedSize(t *testing.T) {
 	members := []client.MemberStatus{{Name: "a", UnarchivedBytes: new(uint64(1e9))}, {Name: "b", UnarchivedBytes: new(uint64(3e9))}, {Name: "c"}}
 	status := client.Status{
 		Chains:  []client.ChainStatus{{Epoch: 1, Writable: true, StoredBytes: 9e9, Members: members}, {ID: 1, IsStoredUnknown: true}},
-		Servers: []client.ServerStatus{{Name: "a", UnarchivedBytes: members[0].UnarchivedBytes}},
+		Servers: []client.ServerStatus{{Name: "a", UnarchivedBytes: members[0].UnarchivedBytes, Disks: []protocol.DiskStatus{{IsArchive: true, State: protocol.DiskHealthy}}}},
 	}
 	var actual strings.Builder
 	if err := printStatus(&environment{stdout: &actual}, status); err != nil {
