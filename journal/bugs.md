@@ -105,7 +105,7 @@ so its passing at a later commit proves nothing.
 | Seed, at commit | Bug |
 | --- | --- |
 | 12400243, 5074420 | [seed-6](bugs/seed-6.md) |
-| 12401426, c1402c4; with an unconfirmed cause: 14004302, 5be14a0; 16034871, ce646b4; 16043024, abb6862 | [seed-7](bugs/seed-7.md) |
+| 12401426, c1402c4; 16061712, f739b3b; with an unconfirmed cause: 14004302, 5be14a0; 16034871, ce646b4; 16043024, abb6862 | [seed-7](bugs/seed-7.md) |
 | 14001540, 3a07730 | [K8](bugs/K8.md) |
 | 14017926, 2207d63 | [record-7](bugs/record-7.md) |
 | 16055442, 527fc26 | [seed-11](bugs/seed-11.md) |

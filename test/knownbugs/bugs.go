@@ -77,6 +77,7 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "merge-1", script: "merge_decompressing_cache_keeps_partial_file", isDeterministic: true, isSlow: true, needs: "s3fs"},
+	{id: "last-1", script: "last_killed_download_leaves_temporary_files", isSlow: true, needs: "s3fs"},
 	{id: "merge-2", script: "merge_cache_mapper_reads_other_key", isDeterministic: true, isSlow: true, needs: "s3fs"},
 	{id: "merge-3", script: "merge_blockcache_fetches_ranges_sequentially", isDeterministic: true, isSlow: true, needs: "s3fs"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},

@@ -26,7 +26,7 @@ func TestSegmentThatIsRestoredAfterATruncationIsIndexed(t *testing.T) {
 		s.killAll()
 		path, offset := s.a.findPayload("second blob")
 		backup := s.a.disks.Snapshot(path)
-		s.a.disks.Truncate(path, int64(offset)/batch.Alignment*batch.Alignment)
+		s.a.disks.Truncate(path, offset/batch.Alignment*batch.Alignment)
 		measureHeldBytesAfterStart()
 		s.a.deleteCatalog() // The new catalog takes the index of the truncated segment for that of the whole file.
 		truncatedBytes := measureHeldBytesAfterStart()

@@ -21,7 +21,8 @@ import (
 // RegistryTimeout bounds one registry request.
 const RegistryTimeout = 1500 * time.Millisecond
 
-const storeRetryInterval = 30 * time.Second
+// storeRetryInterval counts towards P5, because a seal can wait until a disk's loss is stored.
+const storeRetryInterval = 3 * time.Second
 
 // Store is the durable copy of the cluster map.
 type Store interface {

@@ -67,7 +67,7 @@ func TestFailedStoreOfAMapAndItsListIsRetried(t *testing.T) {
 		first.RevokedTokens = []string{strings.Repeat("a", 16)}
 		compacted, lists := first.CompactRevocations()
 		latest := compacted.Next()
-		store := &fakeStore{writableTime: time.Now().Add(time.Minute)}
+		store := &fakeStore{writableTime: time.Now().Add(61 * time.Second)}
 		tracker := topology.NewTracker(topology.Config{
 			ClusterID: servertest.ClusterID, Name: "spare", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
 			Registry: fakeRegistry{value: lists[0].Encode()}, Store: store,
@@ -75,7 +75,7 @@ func TestFailedStoreOfAMapAndItsListIsRetried(t *testing.T) {
 		testutil.RequireNoError(t, tracker.InstallMap(compacted))
 		testutil.RequireNoError(t, tracker.InstallMap(latest))
 
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Until(store.writableTime) + 5*time.Second)
 		store.mutex.Lock()
 		defer store.mutex.Unlock()
 		if store.mapVersion != latest.Version || store.encodedList == nil {
