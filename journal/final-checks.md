@@ -1,1 +1,22 @@
 # Final checks
+
+Each ran once, on one machine with 32 cores, beside other tests. Unless stated, the code was that of e666a3f.
+
+| Check | Extent | Result |
+| --- | --- | --- |
+| Independent check with TLS, S3 and archive disks, every episode | 241,188 operations, 26 faults | Pass |
+| The same checker with TLS, on 2 chains whose ext4 and XFS devices lose unflushed writes | 106,125 operations, 43 power cuts, 6 handovers | Pass; R18 untested |
+| Rolling upgrades under load from b6cd9d4, 40110fd and 785233b, with kills and read-only log disks while versions are mixed | 1,423, 1,469 and 1,271 acknowledged writes | All read back exactly |
+| [The testers' scripts](reproduction-results.md) | 144 | 140 pass |
+| The README's tests in a clean clone of e9a51e9, on 2 cores | 29 minutes | Pass |
+| The README's quick start at 5c43b78, followed by a model | | Found [object-3](bugs/object-3.md) and [object-5](bugs/object-5.md) |
+| Seeds 16,000,000 to 16,079,999, on successive commits before e666a3f | 80,000 | 8 failed: 3 like [seed-7](bugs/seed-7.md), [seed-10](bugs/seed-10.md), [seed-11](bugs/seed-11.md), 2 of [seed-12](bugs/seed-12.md), and [seed-13](bugs/seed-13.md) |
+
+Nearly every model that tested the last fixes found a further bug, most of them in waived packs, `sync --marker` and the fsspec module. So more are likely there.
+
+## Leads without a test
+
+- `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)).
+- Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries.
+- Ctrl-C during a synchronous stream read of the fsspec module leaves that read running. Once, the next read skipped 1 MB.
+- After a fork of the registry, the simulation stops checking R11 on that chain.

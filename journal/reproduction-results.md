@@ -8,10 +8,12 @@ Models acting as testers wrote a black-box script for each bug that they showed 
 | f4a3257 | 10 for earlier bugs | 10 | 0 | 0 |
 | c1402c4 | The same 134 | 130 | 1 | 3 |
 | c1402c4 | The same 10 | 10 | 0 | 0 |
+| e666a3f | The same 134 | 130 | 1 | 3 |
+| e666a3f | The same 10 | 10 | 0 | 0 |
 
 ## Scripts that do not pass
 
-They are the same on both commits, and none is a regression.
+They are the same on all three commits, and none is a regression. The adapted copies last ran on c1402c4.
 
 | Script | Exit | Reason | Adapted copy, with the same checks |
 | --- | --- | --- | --- |

@@ -67,3 +67,8 @@ The text of P1 to P5 is unchanged.
 
 Outside the guarantees, uploads need `--assume-closed` for files with hidden writers, a gateway takes about 20 repeated uploads of old objects instead of 200,
 and the first handover can wait a day for old clients. The macOS service still restarts after exit codes 2 and 5.
+
+## After c1fcc14
+
+Another model read the changed lines of tests and checkers up to e3cf807, and accepted them. The check of R2 counts an intact record in a partly damaged pack ([seed-12](bugs/seed-12.md));
+it does not prove that the server can locate it. Go's timeout per package is 60 minutes ([object-5](bugs/object-5.md)). One mutant has a new, direct test, because a second source of its batches let it survive.
