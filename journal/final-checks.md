@@ -11,6 +11,7 @@ Each ran once, on one machine with 32 cores, beside other tests. Unless stated, 
 | The README's tests in a clean clone of e9a51e9, on 2 cores | 29 minutes | Pass |
 | The README's quick start at 5c43b78, followed by a model | | Found [object-3](bugs/object-3.md) and [object-5](bugs/object-5.md) |
 | Seeds 16,000,000 to 16,079,999, on successive commits before e666a3f | 80,000 | 8 failed: 3 like [seed-7](bugs/seed-7.md), [seed-10](bugs/seed-10.md), [seed-11](bugs/seed-11.md), 2 of [seed-12](bugs/seed-12.md), and [seed-13](bugs/seed-13.md) |
+| Seeds 16,080,000 to 16,129,999 | 50,000 | 1 failed: [seed-14](bugs/seed-14.md) |
 
 Nearly every model that tested the last fixes found a further bug, most of them in waived packs, `sync --marker` and the fsspec module. So more are likely there.
 
