@@ -199,6 +199,9 @@ func TestAdoptDecidesWhetherTheProcessServes(t *testing.T) {
 func TestUnsubscribeEndsOnlyItsNotifications(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tracker := openTracker(t)
+		// The replica reaches no successor, and notifies the subscribers of that until it is sealed.
+		tracker.SealThrough(secondEpoch.Epoch)
+		synctest.Wait()
 		removed, kept := tracker.Subscribe(), tracker.Subscribe()
 		tracker.Unsubscribe(removed)
 		tracker.NotifySubscribers()
