@@ -58,15 +58,20 @@ func insertAndSync(c catalog.Catalog, key string) error {
 	return c.Sync()
 }
 
+func readKeys(c catalog.Catalog) (keys string, err error) {
+	rows, err := c.NewIterator()
+	if err != nil {
+		return "", err
+	}
+	for isValid := rows.SeekGE(nil); isValid; isValid = rows.Next() {
+		keys += string(rows.Key())
+	}
+	return keys, rows.Close()
+}
+
 func checkKeys(t *testing.T, c catalog.Catalog, expectedPrefix string) {
 	t.Helper()
-	rows, err := c.NewIterator()
-	requireNoError(t, err)
-	var actual string
-	for isValid := rows.SeekGE(nil); isValid; isValid = rows.Next() {
-		actual += string(rows.Key())
-	}
-	if err := rows.Close(); err != nil || !strings.HasPrefix(actual, expectedPrefix) {
+	if actual, err := readKeys(c); err != nil || !strings.HasPrefix(actual, expectedPrefix) {
 		t.Errorf("keys = %q, %v; expected the prefix %q", actual, err, expectedPrefix)
 	}
 }
@@ -161,12 +166,18 @@ func TestLackOfDescriptorsAtEachOpenLeavesTheCatalogUsable(t *testing.T) {
 			})
 			requireNoError(t, err)
 			remainingOpens.Store(openCount + 1)
+			var isErrorReturned bool
 			for _, key := range strings.Split("abcdefgh", "") {
 				if insertAndSync(c, key) != nil {
+					isErrorReturned = true
 					requireNoError(t, insertAndSync(c, key))
 				}
 			}
 			remainingOpens.Store(0)
+			// A read shares the result of a background open of its table that is in progress.
+			if _, err := readKeys(c); err != nil && (isErrorReturned || !filesystem.IsResourceShortage(err)) {
+				t.Errorf("read error = %v, expected only the injected error, and only if no insertion returned it", err)
+			}
 			checkKeys(t, c, "abcdefgh")
 			requireNoError(t, c.Close())
 		})
