@@ -70,8 +70,10 @@ func TestBadUploadsAreRefused(t *testing.T) {
 	}
 
 	expectStatus(t, "huge Content-Length without a body", readResponse(t, sendRaw(t, server, formatUploadHead(1<<40))), http.StatusRequestEntityTooLarge)
-	chunked := io.MultiReader(bytes.NewReader(make([]byte, record.MaxBlobBytes+1)))
-	expectStatus(t, "chunked body above the limit", sendRequest(t, server, "PUT", "/test/a", chunked), http.StatusRequestEntityTooLarge)
+	const chunkBytes = record.MaxBlobBytes + 1
+	conn := sendRaw(t, server, fmt.Sprintf("PUT /test/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s", chunkBytes, make([]byte, chunkBytes)))
+	_, _ = io.WriteString(conn, "\r\n0\r\n\r\n") // The server may already have responded and closed the connection.
+	expectStatus(t, "chunked body above the limit", readResponse(t, conn), http.StatusRequestEntityTooLarge)
 }
 
 func TestIncompleteBodyIsNeverEndOfFile(t *testing.T) {
