@@ -41,12 +41,14 @@ var openBugs = []bug{
 	{id: "probation-2", script: "probation_verify_reports_loss_on_full_disks", isSlow: true, needs: "tmpfs"},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 	{id: "merge-4", script: "merge_verify_fails_healthy_archive_disks", isSlow: true},
+	{id: "restore-3", script: "restore_usage_omits_restored_range", isSlow: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
 	{id: "quorum-8", script: "go_test_shows_open_bug", argument: "./test/registry TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart", isSlow: true},
+	{id: "restore-2", script: "restore_damaged_registry_node_exits", isSlow: true},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
 	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
