@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,18 +26,15 @@ func (c *verifyCommand) Run(env *environment) error {
 }
 
 // checkRemainingDamage returns DataLost for lost epochs and unrepaired bytes, or Unavailable
-// if every chain with such bytes has an intact server and lists no loss.
+// if every chain with such bytes lists no loss. Only that list shows whether the damage of its servers overlaps.
 func checkRemainingDamage(reports []verifyReport) (err error) {
 	for _, report := range reports {
 		if report.UnrepairedBytes > 0 {
-			intactIndex := slices.IndexFunc(reports, func(peer verifyReport) bool {
-				return peer.Chain == report.Chain && peer.Done && peer.UnrepairedBytes == 0
-			})
-			if intactIndex < 0 || report.Lost == nil || len(describeLosses(report.Chain, report.Lost, nil)) > 0 {
+			if report.Lost == nil || len(describeLosses(report.Chain, report.Lost, nil)) > 0 {
 				return protocol.Errorf(protocol.DataLost, "no peer supplied %d damaged bytes of server %s; see 'chainstore status'", report.UnrepairedBytes, report.Server)
 			}
-			err = protocol.Errorf(protocol.Unavailable, "server %s could not repair %d damaged bytes, which are intact on %s; see 'chainstore status'",
-				report.Server, report.UnrepairedBytes, reports[intactIndex].Server)
+			err = protocol.Errorf(protocol.Unavailable, "server %s could not repair %d damaged bytes, but chain %d has lost no file or object; see 'chainstore status'",
+				report.Server, report.UnrepairedBytes, report.Chain)
 		}
 		if len(report.LostEpochs) > 0 {
 			return protocol.Errorf(protocol.DataLost, "an unknown part of the appends of epochs %v of chain %d was lost with their members; see 'chainstore status'", report.LostEpochs, report.Chain)
