@@ -6,15 +6,11 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-// WaiverScope restricts the waivers of the cluster maps up to MapVersion to Blocks, the file
-// ranges that were then lost of the pack with the log range Pack.
-type WaiverScope struct {
-	Pack       rangeset.Range `json:"pack"`
-	Blocks     rangeset.Set   `json:"blocks"`
-	MapVersion uint64         `json:"map_version"`
-}
+// WaiverScope is the stored form of protocol.WaiverScope.
+type WaiverScope protocol.WaiverScope
 
 // excludesRun reports whether run is in w.Pack, and its index has none of w.Blocks.
 func (w WaiverScope) excludesRun(run index.Run) bool {

@@ -52,11 +52,98 @@ func TestWaiverDoesNotCoverALaterLoss(t *testing.T) {
 	})
 }
 
+func (s *script) expectObjectIsLost() {
+	s.Helper()
+	s.sendObjectRead("object").expectError(protocol.DataLost)
+	s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.DataLost)
+}
+
+func (s *script) repeatWaiver() {
+	s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
+	s.sleep(10 * time.Second)
+}
+
+func (s *script) replaceAllServers() {
+	for _, m := range slices.Clone(s.machines) {
+		s.replaceServer(m)
+	}
+	s.verifyAndWaitForSalvage()
+}
+
+// deleteSalvageFiles needs a stopped server.
+func (s *script) deleteSalvageFiles(m *machine) {
+	s.Helper()
+	fileCount := 0
+	for _, path := range m.disks.ListFiles("/") {
+		if filepath.Base(path) == "salvage" {
+			m.disks.Delete(path)
+			fileCount++
+		}
+	}
+	expectEqual(s, m.name+" had a salvage file", fileCount > 0, true)
+}
+
 func TestWaiverDoesNotCoverALaterLossOnANewServer(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.destroyObjectAfterWaiver()
+		s.replaceServer(s.c)
+		s.verifyAndWaitForSalvage()
+		s.expectObjectIsLost()
+		s.restartAndVerifyAll()
+		s.replaceAllServers()
+		s.expectObjectIsLost()
+		s.repeatWaiver()
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+	})
+}
+
+func TestRepeatedWaiverAppliesOnNewServers(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.destroyObjectAfterWaiver()
+		s.repeatWaiver()
+		s.replaceAllServers()
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectReceipt()
+	})
+}
+
+func TestWaiverDoesNotCoverALaterLossWithoutTheSalvageFiles(t *testing.T) {
+	t.Parallel()
+	for _, startsAlone := range []bool{false, true} {
+		t.Run(fmt.Sprint("starts_alone=", startsAlone), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.destroyObjectAfterWaiver()
+				s.killAll()
+				s.deleteSalvageFiles(s.c)
+				if startsAlone {
+					s.c.start()
+					s.sleep(20 * time.Second)
+					s.a.start()
+					s.b.start()
+					s.waitForMembers(s.machines...)
+				} else {
+					s.startMembers(s.machines...)
+				}
+				s.verifyAndWaitForSalvage()
+				s.expectObjectIsLost()
+				s.repeatWaiver()
+				s.sendObjectRead("object").expectError(protocol.NotFound)
+			})
+		})
+	}
+}
+
+func TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile(t *testing.T) {
 	t.Parallel()
 	runOpenBugScript(t, func(s *script) {
 		s.destroyObjectAfterWaiver()
-		s.replaceServer(s.c)
+		s.killAll()
+		for _, m := range s.machines {
+			s.deleteSalvageFiles(m)
+		}
+		s.startMembers(s.machines...)
 		s.verifyAndWaitForSalvage()
 		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
 			s.reportOpenBug("error = %v, expected data_lost", err)

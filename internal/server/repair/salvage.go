@@ -96,6 +96,10 @@ func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
 	if hasAllDisks {
 		report.Examined = r.findSalvageResult(log).examined
 	}
+	// A scope is stored before the ranges that it restricts, so it is read after them.
+	for _, scope := range r.listWaiverScopes(r.Topology.Snapshot().Chain, log) {
+		report.WaiverScopes = append(report.WaiverScopes, protocol.WaiverScope(scope))
+	}
 	return report
 }
 
@@ -166,7 +170,7 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	a := &salvageAttempt{Repairer: r, salvageInput: input, log: log, peers: peers, failedPeers: map[string]bool{}}
 	// A copy that has turned up is missing from now on.
 	interim := *previous
-	interim.waiverScopes = r.extendWaiverScopes(log)
+	interim.waiverScopes = a.extendWaiverScopes()
 	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
 	r.salvageResults.Store(log, &interim)
 	r.saveSalvageResults()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
 // listWaiverScopes returns the recorded scopes of log that no later waiver of chain, which may be nil, has superseded.
@@ -17,26 +18,58 @@ func (r *Repairer) listWaiverScopes(chain *cluster.Chain, log cluster.EpochID) (
 	return scopes
 }
 
-// extendWaiverScopes returns listWaiverScopes with a scope for each other waived pack that has lost blocks.
+// extendWaiverScopes returns listWaiverScopes with a scope for each other waived pack that has one on a peer, or lost blocks.
 // It precedes confirmPacks, so that a waiver does not cover the blocks that are lost after it.
-func (r *Repairer) extendWaiverScopes(log cluster.EpochID) []storage.WaiverScope {
-	snapshot := r.Topology.Snapshot()
-	scopes := r.listWaiverScopes(snapshot.Chain, log)
+func (a *salvageAttempt) extendWaiverScopes() []storage.WaiverScope {
+	snapshot := a.Topology.Snapshot()
+	scopes := a.listWaiverScopes(snapshot.Chain, a.log)
 	if snapshot.Chain == nil {
 		return scopes
 	}
-	recordedScopes, waived := r.findSalvageResult(log).waiverScopes, snapshot.Chain.ListWaivedRanges(log.Number)
-	unconfirmedPacks := r.Store.ListUnconfirmedPacks(log, waived)
-	for _, id := range r.Store.ListDamagedPacks(log, waived) {
+	recordedScopes, waived := a.findSalvageResult(a.log).waiverScopes, snapshot.Chain.ListWaivedRanges(a.log.Number)
+	salvaged := a.ListSalvaged(a.log)
+	for _, scope := range a.mergePeerScopes(snapshot.Chain) {
+		id := pack.ID{Log: a.log, Range: scope.Pack}
+		isRecorded := slices.ContainsFunc(recordedScopes, func(recorded storage.WaiverScope) bool { return recorded.Pack == scope.Pack })
+		// Any other server is new, or has lost its checkpoint or catalog. It cannot tell which blocks were lost before the waiver.
+		knowsWaivedBlocks := slices.ContainsFunc(salvaged, id.Overlaps) && len(a.Store.ListLostBlocks(id)) > 0
+		if !isRecorded && !knowsWaivedBlocks {
+			scopes = append(scopes, scope)
+		}
+	}
+	// Outside these ranges, a peer may have a scope that it has not reported yet. No waiver applies there, and no block is confirmed.
+	settled := salvaged.Union(a.listExamined(a.declared))
+	unconfirmedPacks := a.Store.ListUnconfirmedPacks(a.log, waived)
+	for _, id := range a.Store.ListDamagedPacks(a.log, waived) {
 		matchesPack := func(scope storage.WaiverScope) bool { return scope.Pack == id.Range }
 		if slices.ContainsFunc(scopes, matchesPack) {
 			continue
 		}
-		if index := slices.IndexFunc(recordedScopes, matchesPack); index >= 0 && slices.Contains(unconfirmedPacks, id) {
+		index := slices.IndexFunc(recordedScopes, matchesPack)
+		if index >= 0 && slices.Contains(unconfirmedPacks, id) {
 			// The later waiver covers the damage that awaits its confirmation. Until then, the superseded scope has no effect.
 			scopes = append(scopes, recordedScopes[index])
-		} else if blocks := r.Store.ListLostBlocks(id); len(blocks) > 0 {
+		} else if blocks := a.Store.ListLostBlocks(id); len(blocks) > 0 && (index >= 0 || slices.ContainsFunc(settled, id.Overlaps)) {
 			scopes = append(scopes, storage.WaiverScope{Pack: id.Range, Blocks: blocks, MapVersion: snapshot.Map.Version})
+		}
+	}
+	return scopes
+}
+
+// mergePeerScopes returns one scope per pack from the reported ones that no later waiver of chain has superseded.
+// It has the union of their blocks, because a lookup accepts any server's proof of absence.
+func (a *salvageAttempt) mergePeerScopes(chain *cluster.Chain) (scopes []storage.WaiverScope) {
+	for _, peer := range a.peers {
+		for _, reported := range a.reports[peer.Name].WaiverScopes {
+			if reported.MapVersion < chain.WaiverVersion {
+				continue
+			}
+			if index := slices.IndexFunc(scopes, func(scope storage.WaiverScope) bool { return scope.Pack == reported.Pack }); index >= 0 {
+				scopes[index].Blocks = scopes[index].Blocks.Union(reported.Blocks)
+				scopes[index].MapVersion = max(scopes[index].MapVersion, reported.MapVersion)
+			} else {
+				scopes = append(scopes, storage.WaiverScope(reported))
+			}
 		}
 	}
 	return scopes

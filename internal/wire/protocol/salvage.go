@@ -17,6 +17,16 @@ type DamageReport struct {
 	Examined rangeset.Set `json:"examined,omitempty"`
 	// Salvaged holds ranges that were declared lost, and of which the server has all that its chain has.
 	Salvaged rangeset.Set `json:"salvaged,omitempty"`
+	// WaiverScopes are those that the server applies. An earlier release reports none.
+	WaiverScopes []WaiverScope `json:"waiver_scopes,omitempty"`
+}
+
+// WaiverScope restricts the waivers of the cluster maps up to MapVersion to Blocks, the file
+// ranges that were then lost of the pack with the log range Pack.
+type WaiverScope struct {
+	Pack       rangeset.Range `json:"pack"`
+	Blocks     rangeset.Set   `json:"blocks"`
+	MapVersion uint64         `json:"map_version"`
 }
 
 // RecordList holds, in log order, the records of the batches that overlap a prefix of a log range.
