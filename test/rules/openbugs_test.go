@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -59,21 +60,19 @@ func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	})
 }
 
-func TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock(t *testing.T) {
+func TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded(t *testing.T) {
 	t.Parallel()
 	runOpenBugScript(t, func(s *script) {
-		s.archiveObjectAndWaivePackEnd()
-		for _, m := range s.machines {
-			m.damageObjectBlock()
-		}
-		s.restartAndVerifyAll()
+		s.loseBlockOfIntactObject()
 		s.c.destroyObjectIndex()
 		s.restartAndVerifyAll()
-		s.reorderMembers(s.a, s.c, s.b)
-		s.sendObjectRead("object").expectData("the manifest")
 		s.reorderMembers(s.a, s.b, s.c)
-		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
-			s.reportOpenBug("error of the tail c = %v, expected the object that b returns", err)
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
+		for range 100 {
+			if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
+				s.reportOpenBug("error of the tail c = %v, expected the object that b returns", err)
+			}
+			s.sleep(50 * time.Millisecond)
 		}
 	})
 }

@@ -47,3 +47,53 @@ func TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage(t *testing.T) {
 		})
 	}
 }
+
+// loseBlockOfIntactObject has every server confirm the block of "object" as lost, with its index and its payload intact.
+func (s *script) loseBlockOfIntactObject() {
+	s.archiveObjectAndWaivePackEnd()
+	s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+	for _, m := range s.machines {
+		m.damageObjectBlock()
+	}
+	s.restartAndVerifyAll()
+}
+
+func TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock(t *testing.T) {
+	t.Parallel()
+	for _, precedesWaiver := range []bool{false, true} {
+		t.Run(fmt.Sprint("precedes_waiver=", precedesWaiver), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.loseBlockOfIntactObject()
+				if precedesWaiver {
+					s.c.destroyObjectIndex()
+				}
+				s.repeatWaiver()
+				s.c.destroyObjectIndex()
+				s.restartAndVerifyAll()
+				for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.c, s.a, s.b}} {
+					s.reorderMembers(members...)
+					s.sendObjectRead("object").expectData("the manifest")
+					s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.Written)
+				}
+			})
+		})
+	}
+}
+
+func TestWaiverDoesNotCoverALaterLossInALostBlock(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.loseBlockOfIntactObject()
+		s.repeatWaiver()
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		s.restartAndVerifyAll()
+		s.expectObjectIsLost()
+		s.replaceServer(s.c)
+		s.verifyAndWaitForSalvage()
+		s.expectObjectIsLost()
+		s.repeatWaiver()
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+	})
+}

@@ -47,6 +47,7 @@ type PackStore interface {
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
 	ListLostBlocks(id pack.ID) rangeset.Set
+	ListIntactRuns(id pack.ID, blocks rangeset.Set) ([]uint64, error)
 	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error

@@ -28,7 +28,8 @@ func (a *salvageAttempt) extendWaiverScopes() []storage.WaiverScope {
 	}
 	recordedScopes, waived := a.findSalvageResult(a.log).waiverScopes, snapshot.Chain.ListWaivedRanges(a.log.Number)
 	salvaged := a.ListSalvaged(a.log)
-	for _, scope := range a.mergePeerScopes(snapshot.Chain) {
+	peerScopes := a.mergePeerScopes(snapshot.Chain)
+	for _, scope := range peerScopes {
 		id := pack.ID{Log: a.log, Range: scope.Pack}
 		isRecorded := slices.ContainsFunc(recordedScopes, func(recorded storage.WaiverScope) bool { return recorded.Pack == scope.Pack })
 		// Any other server is new, or has lost its checkpoint or catalog. It cannot tell which blocks were lost before the waiver.
@@ -50,7 +51,19 @@ func (a *salvageAttempt) extendWaiverScopes() []storage.WaiverScope {
 			// The later waiver covers the damage that awaits its confirmation. Until then, the superseded scope has no effect.
 			scopes = append(scopes, recordedScopes[index])
 		} else if blocks := a.Store.ListLostBlocks(id); len(blocks) > 0 && (index >= 0 || slices.ContainsFunc(settled, id.Overlaps)) {
-			scopes = append(scopes, storage.WaiverScope{Pack: id.Range, Blocks: blocks, MapVersion: snapshot.Map.Version})
+			intactRuns, err := a.Store.ListIntactRuns(id, blocks)
+			if err != nil {
+				a.Logger.Warn("reading the indexes in the lost blocks of a waived pack failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
+			}
+			scopes = append(scopes, storage.WaiverScope{Pack: id.Range, Blocks: blocks, MapVersion: snapshot.Map.Version, IntactRuns: intactRuns})
+		}
+	}
+	// The waiver does not cover an index that was damaged only here.
+	for index, scope := range scopes {
+		for _, peerScope := range peerScopes {
+			if peerScope.Pack == scope.Pack {
+				scopes[index].IntactRuns = mergePositions(scope.IntactRuns, peerScope.IntactRuns)
+			}
 		}
 	}
 	return scopes
@@ -66,11 +79,17 @@ func (a *salvageAttempt) mergePeerScopes(chain *cluster.Chain) (scopes []storage
 			}
 			if index := slices.IndexFunc(scopes, func(scope storage.WaiverScope) bool { return scope.Pack == reported.Pack }); index >= 0 {
 				scopes[index].Blocks = scopes[index].Blocks.Union(reported.Blocks)
-				scopes[index].MapVersion = max(scopes[index].MapVersion, reported.MapVersion)
+				scopes[index].MapVersion = min(scopes[index].MapVersion, reported.MapVersion)
+				scopes[index].IntactRuns = mergePositions(scopes[index].IntactRuns, reported.IntactRuns)
 			} else {
 				scopes = append(scopes, storage.WaiverScope(reported))
 			}
 		}
 	}
 	return scopes
+}
+
+// mergePositions returns the sorted union of a and b.
+func mergePositions(a, b []uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

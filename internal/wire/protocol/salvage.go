@@ -27,6 +27,8 @@ type WaiverScope struct {
 	Pack       rangeset.Range `json:"pack"`
 	Blocks     rangeset.Set   `json:"blocks"`
 	MapVersion uint64         `json:"map_version"`
+	// IntactRuns are the sorted positions of the runs that overlap Blocks, and whose index was then intact on some server.
+	IntactRuns []uint64 `json:"intact_runs,omitempty"`
 }
 
 // RecordList holds, in log order, the records of the batches that overlap a prefix of a log range.
