@@ -17,8 +17,17 @@
 - **Test:** `TestServersAgreeOnAWaivedObjectInABlockWithDifferentDamage`, `TestWriteRunKeepsTheSubstitutes`.
 - **Cost:** Each confirmation reads the pack's summary, and sends each peer at most one request per damaged index. The time was not measured. No format changes.
 
+## New damage in a lost block
+
+- **How it showed:** One server's copy of an intact index was destroyed inside a waived block. That server answered `not_found` for an object that a peer returned. If all copies were destroyed, all did, without a further waiver.
+- **Cause:** A waiver's scope listed lost blocks, not lost indexes.
+- **Fix:** The scope also lists the intact indexes in those blocks, as `intact_runs`, and the waiver does not cover them. Each server adds those that its peers report.
+- **Test:** `TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock` and `TestWaiverDoesNotCoverALaterLossInALostBlock` fail without it.
+  The former had stopped showing the bug with the fix of [migrate-5](migrate-5.md), because it lost the block after the waiver. It now repeats the waiver.
+- **Cost:** An optional field in `salvage` and in a `DamageReport`. Each waiver reads the pack's summary, and the indexes in its lost blocks. The time was not measured.
+
 ## Remaining
 
-The catalog records lost blocks, not lost indexes. New damage inside a recorded block therefore counts as waived, and that server answers `not_found` for an object that a peer returns.
-`TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock` shows it with `-open-bugs`. A fix needs the lost indexes in the catalog row, because a waiver must outlast a restart
-while a server is down. That format change was not tried.
+A waiver applies before its scope is recorded and exchanged, which takes a salvage on two servers. If an index in a lost block was destroyed on one server before the waiver, that server answers `not_found` until then.
+`TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded` shows it with `-open-bugs`. A fix must delay each waiver until every peer has reported its scope, which earlier releases never do. That was not tried.
+From the code, the index is not repaired either, so that server asks its peers.

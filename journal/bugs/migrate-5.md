@@ -6,6 +6,21 @@
 - **Fix:** Before it adds any, a server records the lost blocks of a waived pack and the map's version in its `salvage` file. Runs in other blocks answer `data_lost` until `--waive-proof` is repeated, which raises the map's `waiver_version`.
 - **Test:** `TestWaiverDoesNotCoverALaterLoss`, `TestRepeatedWaiverRecordsItsMapVersion`, and the fixture `loss/format-5.zip`. In the tester's script both commands now exit with 14.
 - **Cost:** An optional field in the map, and one in `salvage`. Each waiver of ranges commits a map. It must be repeated if a server confirms further lost blocks only afterwards, or if an earlier release drops `waiver_version`.
-- **Remainder:** The record is local. A server that joins after the later loss applies the waiver to all lost blocks: see `TestWaiverDoesNotCoverALaterLossOnANewServer` with `-open-bugs`.
-  From the code, so does one that has lost its `salvage` files, or that confirmed the loss under an earlier release. `status` says `healthy` after the later loss, and only `verify` names it.
-- **Failed attempts:** None. A complete fix needs the blocks in the map, but servers confirm them only after the declaration. That was not tried.
+- **Failed attempts:** None.
+
+## A server without the record
+
+- **How it showed:** A server that joined after the later loss, or had lost its disks or its `salvage` files, applied the waiver to all lost blocks. The object was `not_found` again.
+- **Cause:** The record was local.
+- **Fix:** A `DamageReport` has the server's scopes. A server without a record of its own takes the union of its peers' ones, before it confirms any block or applies the waiver. It records none of its own until its peers have reported.
+- **Test:** `TestWaiverDoesNotCoverALaterLossOnANewServer` and `TestWaiverDoesNotCoverALaterLossWithoutTheSalvageFiles` fail without it. `TestRepeatedWaiverAppliesOnNewServers` covers the opposite case.
+  In one run each with real processes, `get` exited with 3 after a server was emptied, and with the fix with 14.
+- **Cost:** An optional field in the report. A change of a peer's scopes starts one more salvage.
+
+## Remaining
+
+If no server has the record, the waiver covers all blocks that are lost by then. That follows the loss of every `salvage` file, as in `TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile` with `-open-bugs`,
+and, from the code, an upgrade after the later loss. A fix for the former needs the blocks in the cluster map. Servers confirm them only after the declaration, so they would have to commit maps for that, which earlier releases
+would drop. That was not tried. An earlier release recorded nothing, so the latter has no fix.
+
+`status` says `healthy` after the later loss, as after any declared one, and only `verify` names it.

@@ -7,4 +7,7 @@
 - **Test:** `TestBlobThatIsLostWithItsIndexIsNamed`, `TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver`. Two cases of `TestBlockThatIsLostEverywhereCostsNothingElse` now expect `data_lost`.
 - **Cost:** Such a lookup lists the log's directories.
 - **Failed attempts:** None.
-- **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`. `TestChunksOfAReadableRunWithALostIndexAreListed` with `-open-bugs` shows that. No fix was tried.
+- **Remaining:** The intact bytes of that run are readable by range, but a listing of its chunks answers `data_lost`. `TestChunksOfAReadableRunWithALostIndexAreListed` with `-open-bugs` shows that.
+- **Why it stays:** This follows from the pack format; no fix was written. A chunk has its own range, checksum, time and request ID, which the lost index held. The catalog row has only the range of the whole run, and the batch table only each record's length and each batch's time.
+  A checksum can be computed again only for a wholly intact payload, but the first payload normally shares the lost block. The request ID, which the client compares to identify a writer, is nowhere else.
+  So the listed fields are lost although bytes are readable. Invented or omitted chunks would be wrong answers. A fix needs a second copy of each run index in a new pack format, and would not help existing packs.
