@@ -31,14 +31,13 @@ var openBugs = []bug{
 
 	// Verification and declared losses
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
-	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock", isDeterministic: true, isSlow: true},
-	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossOnANewServer", isDeterministic: true, isSlow: true},
+	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded", isDeterministic: true, isSlow: true},
+	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile", isDeterministic: true, isSlow: true},
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
-	{id: "probation-2", script: "probation_verify_reports_loss_on_full_disks", isSlow: true, needs: "tmpfs"},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
 	{id: "merge-4", script: "merge_verify_fails_healthy_archive_disks", isSlow: true},
 	{id: "restore-3", script: "restore_usage_omits_restored_range", isSlow: true},
