@@ -28,6 +28,8 @@ type extent struct {
 	latestAttempt *restoreAttempt
 	// isWholeFile is true if the segment has no other bytes that recovery must examine.
 	isWholeFile bool
+	// hasWholeFileRow is true while recovery has cleared isWholeFile, and the catalog may still have it set.
+	hasWholeFileRow bool
 	// isTrimmed is true if this process knows that the file has no content of an earlier segment.
 	isTrimmed bool
 	// isPack is true if segment is a pack, Range is all of it and the rows are those of its summary. It never

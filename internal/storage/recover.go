@@ -183,18 +183,24 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 	}
 	var suspects []extentView
 	s.withMutex(func() {
-		// Sizes are checked only at the end of the log, which a seal reports.
+		// Sizes are checked only at the end of the log, which a seal reports, and before a gap.
 		const checkedExtentCount = 8
 		for position, e := range table.extents {
-			isCataloged[e.segment] = e.isWholeFile
-			if (!isListed[e.segment] || position >= len(table.extents)-checkedExtentCount) && slices.Contains(disks, e.segment.Disk) {
+			isCataloged[e.segment] = e.isWholeFile || e.hasWholeFileRow
+			needsCheck := !isListed[e.segment] || position >= len(table.extents)-checkedExtentCount || !e.isPack && table.findExtent(e.End) == nil
+			if needsCheck && slices.Contains(disks, e.segment.Disk) {
 				suspects = append(suspects, e.view())
 			}
 		}
 	})
 	for _, view := range suspects {
-		if end, err := view.Segment.MeasureForRecovery(false); (err == nil || disk.IsAbsent(err)) && end < view.End {
+		end, err := view.Segment.MeasureForRecovery(false)
+		if (err == nil || disk.IsAbsent(err)) && end < view.End {
 			s.markTruncated(view, end)
+		}
+		hasGrown := err == nil && !view.Segment.IsPack() && !view.hasBuilder && end >= view.End+batch.Alignment
+		if hasGrown && isCataloged[view.Segment] && s.clearWholeFile(view) {
+			isCataloged[view.Segment] = false
 		}
 	}
 	var stored []segment.Slice
@@ -217,6 +223,49 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		stored = append(stored, segment.Slice{Range: r, Segment: files.Segment, IsReadable: true})
 	}
 	s.adoptBatches(stored, s.finalLengths[log], false)
+}
+
+// clearWholeFile follows a measurement that found the segment of a whole-file extent to be longer than view, as after
+// its restore from a backup. It reports whether the rest must be scanned. The catalog has then durably recorded
+// that the file is shared, since a later process would otherwise delete it with this extent. The caller has locked the log.
+func (s *Store) clearWholeFile(view extentView) (isCleared bool) {
+	e, g := view.extent, view.Segment
+	var isCurrent, isLocked bool
+	s.withMutex(func() {
+		isCurrent = e.segment == g && s.logs[g.Log].findExtent(e.Start) == e
+		if isCurrent {
+			// From here on, this process neither deletes the rest of the file nor trims new batches off it.
+			e.isWholeFile, e.isTrimmed, e.hasWholeFileRow = false, false, true
+			// lockExtent could wait for a task that waits for the log's lock.
+			isLocked = !e.isLocked
+			e.isLocked = true
+		}
+	})
+	if !isCurrent {
+		return false
+	}
+	// After each failure, rereading the disk repeats this call.
+	if !isLocked {
+		g.Disk.MarkUncataloged()
+		return false
+	}
+	defer s.unlockExtent(e)
+	if err := s.trimSegment(g); err != nil {
+		g.Disk.CheckRecoveryError(err)
+		return false
+	}
+	end, err := g.MeasureForRecovery(false)
+	if err != nil {
+		return false
+	}
+	// A power loss can undo the trimming of a spare file. Its old content is no reason to change the row.
+	isCleared = end >= view.End+batch.Alignment
+	if isCleared && s.publishExtent(e, nil) != nil {
+		g.Disk.MarkUncataloged()
+		return false
+	}
+	s.withMutex(func() { e.isWholeFile, e.hasWholeFileRow = !isCleared, false })
+	return isCleared
 }
 
 // adoptIndex adds e if its index file is valid and none of its range is Indexed. Its
