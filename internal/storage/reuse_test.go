@@ -222,6 +222,25 @@ func TestSegmentWithADestroyedFooterOffersNoOldContent(t *testing.T) {
 	})
 }
 
+func TestCatalogedSegmentWhoseTrimmingIsUndoneOffersNoOldContent(t *testing.T) {
+	runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+		log := newFilledLog(2, 2, 'n')
+		m.writeLog(log)
+		path := m.findFiles(newLogPattern)[0]
+		untrimmed := m.disks.Snapshot(path)
+		m.CloseSegments(log.id)
+		waitForBackgroundTasks()
+		m.losePower(nil)
+		m.disks.Restore(path, untrimmed)
+		m.start()
+		if actual := m.disks.Content(path); !bytes.Equal(actual, log.data) {
+			t.Errorf("the recovered segment has %d bytes or other content, expected the %d that were written", len(actual), log.length())
+		}
+		m.checkHeld(log, log.length())
+		m.checkNoOldContent(log)
+	})
+}
+
 // New bytes can equal the old ones. Trimming must not take them from a batch that was synced and then damaged.
 func TestTrimmingKeepsCorruptBatches(t *testing.T) {
 	const lastStart = 2 * reuseBatchBytes
