@@ -1,10 +1,13 @@
-# seed-11: a segment that is restored after its truncation is not examined again (open)
+# seed-11: a segment that is restored after its truncation is not examined again
 
 - **Found by:** seed 16055442 of the simulation, at 527fc26.
 - **How it showed:** A segment was truncated, and then cataloged. Its disk, but not the catalog's, was restored from a backup. The server did not index the restored batches, although it claimed to have read all its disks (R14).
-- **Cause:** The catalog says that the extent is the whole file, so recovery skips that file. From the code, a later trim cuts those batches off. That matters only if no other server has them.
-- **Fix:** None.
-- **Test:** `TestSegmentThatIsRestoredAfterATruncationIsIndexed` with `-open-bugs` is expected to fail.
-- **Cost:** None.
-- **Failed attempts:** Clearing `isWholeFile` in recovery if the file has grown made the first start index the batches. But the flag stays set in the catalog. From the code, a restore or an archiving
-  after the next start would then delete a file that two extents use, which is worse. A safe fix must first store the cleared flag; it was not built.
+- **Cause:** The catalog says that the extent is the whole file, so recovery skipped that file, and a later trim cut those batches off. That mattered only if no other server had them.
+- **Fix:** Recovery measures the segments at the end of a log and, now, those before a gap. If one is longer than its whole-file extent, it trims any old content of a spare file, durably clears the flag
+  in the catalog, and only then scans the rest. While the catalog refuses that row, the disk counts as unread, and the flag stays cleared in RAM. Other segments are not measured, so
+  restored batches stay unindexed if the batch that follows the extent is held in another file.
+- **Test:** `TestSegmentThatIsRestoredAfterATruncationIsIndexed`, and `TestP1RestoreOfOneExtentKeepsTheOtherOfARestoredSegment`, which also fails if the flag is not stored.
+  `TestCatalogedSegmentWhoseTrimmingIsUndoneOffersNoOldContent` covers the ordinary cause of a longer file.
+- **Cost:** One more measurement per gap at a start. If a power loss undoes the trimming of a cataloged segment, that segment now depends on its footer, as an open one does (K19).
+- **Failed attempts:** Clearing `isWholeFile` only in RAM made the first start index the batches, but a restore after the next start deleted the file that two extents used.
+  Setting the flag again after a failed write of the catalog lost the restored batches before the retry.
