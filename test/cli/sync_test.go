@@ -63,6 +63,9 @@ func TestSync(t *testing.T) {
 		"dry run reports refusals":       testDryRunReportsRefusals,
 		"stored marker without a time":   testStoredMarkerWithoutTime,
 		"other literal marker":           testOtherLiteralMarker,
+		"later wildcard marker":          testLaterWildcardMarker,
+		"reserved path without a time":   testReservedPathWithoutTime,
+		"retargeted link":                testRetargetedLink,
 		"unusable state directory":       testUnusableState,
 	})
 }
@@ -720,4 +723,53 @@ func testOtherLiteralMarker(s *shell) {
 	s.writeFiles(map[string]string{"first/analyzed": ""})
 	s.run("sync", "first", "literal", "--marker", "analyzed", "--settle", "0s")
 	checkEqual(s, "names", s.listNames("-r", "literal"), "literal/analyzed|literal/done-1")
+}
+
+func testLaterWildcardMarker(s *shell) {
+	s.writeFiles(map[string]string{"first/copied": "", "second/final-2": "", "third/copied": "", "third/final-3": ""})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/copied"), time.Time{}, time.Unix(1e9, 0)))
+	newSync := func(directory, marker string) *command {
+		return s.newCommand("sync", directory, "later-wildcard", "--marker", marker, "--settle", "0s")
+	}
+	newSync("first", "copied").requireExit("")
+	s.writeFiles(map[string]string{"first/analysis": "1", "first/final-1": ""})
+	for range 2 {
+		newSync("second", "final-*").requireExit("written", "another NAME")
+		newSync("third", "final-*").requireExit("written", "another NAME")
+		newSync("first", "final-*").requireExit("")
+	}
+	checkEqual(s, "names", s.listNames("-r", "later-wildcard"), "later-wildcard/analysis|later-wildcard/copied|later-wildcard/final-1")
+}
+
+// A pass that finds its wildcard marker stored reserves only the path, so the stored object has the only time.
+func testReservedPathWithoutTime(s *shell) {
+	s.writeFiles(map[string]string{"first/copied": "", "second/copied": "", "second/final-2": ""})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("first/copied"), time.Time{}, time.Unix(1e9, 0)))
+	newSync := func(directory, marker string) *command {
+		return s.newCommand("sync", directory, "path-only", "--marker", marker, "--settle", "0s")
+	}
+	s.run("put", "-r", "first", "path-only")
+	newSync("first", "cop*").requireExit("")
+	for _, marker := range []string{"final-*", "final-2"} {
+		newSync("second", marker).requireExit("written", "another NAME")
+	}
+	s.writeFiles(map[string]string{"first/final-1": ""})
+	newSync("first", "final-*").requireExit("")
+	checkEqual(s, "names", s.listNames("-r", "path-only"), "path-only/copied|path-only/final-1")
+}
+
+// Sync finishes the directory that it has resolved. Compare fails, since its caller deletes through the link.
+func testRetargetedLink(s *shell) {
+	s.writeFiles(map[string]string{"first/a": "1", "first/done": "", "second/b": "2", "second/done": ""})
+	setLinkTarget := func(target string) {
+		testutil.RequireNoError(s, errors.Join(os.Symlink(target, s.resolvePath("next")), os.Rename(s.resolvePath("next"), s.resolvePath("run"))))
+	}
+	config := s.newIngestConfig("retargeted", func(ingest.FileResult) { setLinkTarget("second") })
+	setLinkTarget("first")
+	_, err := ingest.Sync(s.Context(), ingest.SyncConfig{Config: config, Marker: "done"})
+	testutil.RequireNoError(s, err)
+	checkEqual(s, "names", s.listNames("-r", "retargeted"), "retargeted/a|retargeted/done")
+	setLinkTarget("first")
+	_, err = ingest.Compare(s.Context(), config, 2)
+	checkContains(s, fmt.Sprint(err), "no longer leads to")
 }

@@ -53,6 +53,9 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 		err = r.checkResults()
 	}
 	if err == nil {
+		err = r.checkRoot()
+	}
+	if err == nil {
 		err = r.checkUnchanged(ctx, compared)
 	}
 	if err != nil {
@@ -104,12 +107,17 @@ func (r *run) recordDigest(ctx context.Context, entry transfer.Entry) error {
 	return err
 }
 
-// checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
-// No task may be running.
-func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet) error {
+// checkRoot fails if Directory, which the caller of Compare deletes, no longer resolves to the compared tree.
+func (r *run) checkRoot() error {
 	if current, err := transfer.OpenTree(r.Directory); err != nil || current.Root != r.tree.Root {
 		return fmt.Errorf("%w: %q no longer leads to %q", errTreeChanged, r.Directory, r.tree.Root)
 	}
+	return nil
+}
+
+// checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
+// No task may be running.
+func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet) error {
 	count := 0
 	group, ctx := transfer.NewGroup(ctx)
 	for entry := range r.walk(".", nil, nil) {

@@ -128,6 +128,11 @@ func (g *markerGate) checkMarker() error {
 	return nil
 }
 
+// computeGatePause returns the pause after a scan that began at start.
+func computeGatePause(start time.Time) time.Duration {
+	return min(scanPauseFactor/4*time.Since(start), maxStallPause)
+}
+
 // check returns the files of the tree if the gate is open, and else nil. It can be called often.
 func (g *markerGate) check(ctx context.Context) fingerprintSet {
 	start := time.Now()
@@ -135,7 +140,7 @@ func (g *markerGate) check(ctx context.Context) fingerprintSet {
 		return nil
 	}
 	files, err := g.surveyTree(ctx)
-	pause := scanPauseFactor / 4 * time.Since(start)
+	pause := computeGatePause(start)
 	if err != nil {
 		g.files = nil
 		g.close(err, time.Now().Add(pause))
@@ -196,7 +201,7 @@ func (g *markerGate) startFlushing(ctx context.Context) (stop func()) {
 		for interval := probeInterval; sleep(ctx, interval) == nil; {
 			start := time.Now()
 			matches, _ := fs.Glob(os.DirFS(g.tree.Root), g.pattern) // The pattern is valid.
-			interval = max(probeInterval, scanPauseFactor/4*time.Since(start))
+			interval = max(probeInterval, computeGatePause(start))
 			if g.hasMarker() || slices.ContainsFunc(matches, func(match string) bool { return g.isMarkerFile(g.tree.Stat(match)) }) {
 				g.tree.Flush(g.isBelowExcludedDirectory)
 			}
@@ -275,18 +280,32 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 	if len(matches) == 0 || !g.hasMarker() {
 		return errMarkerVanished
 	}
-	if isLiteral {
-		// An earlier command may have had another file of this run as its marker.
-		for entry := range g.walk(".", nil, nil) {
-			switch err := reservePath(entry.Path); {
-			case err == nil && entry.Err == nil:
-				return g.reserveMarkerTime(ctx, entry)
-			case err != nil && !errors.Is(err, client.ErrInvalidArgument):
+	// An earlier command may have had another file of this run as its marker.
+	for entry := range g.walk(".", nil, nil) {
+		switch err := reservePath(entry.Path); {
+		case err == nil && entry.Err == nil:
+			if err := g.checkEarlierMarker(ctx, entry); err != nil {
 				return err
 			}
+			return g.reserveMarkerTime(ctx, entry)
+		case err != nil && !errors.Is(err, client.ErrInvalidArgument):
+			return err
 		}
 	}
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
+}
+
+// checkEarlierMarker applies checkSameRun if marker is stored with another modification time.
+// A reservation has no time if its marker was stored before it, as by put -r.
+func (g *markerGate) checkEarlierMarker(ctx context.Context, marker transfer.Entry) error {
+	stored, err := g.Copier.Client.StatObject(ctx, g.formatName(marker.Path))
+	switch {
+	case isAbsentOrUnstorable(err):
+		return nil
+	case err == nil && hasOtherModificationTime(stored, marker):
+		return g.checkSameRun(ctx, stored.Name)
+	}
+	return err
 }
 
 // reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.

@@ -20,6 +20,10 @@ const (
 	// maxScanPause applies to a network filesystem, where a scan waits instead of working.
 	maxScanPause    = time.Second
 	minScanInterval = 2 * time.Second
+	// maxStallPause bounds the other pauses that are a multiple of an elapsed time, which may include a stall of the filesystem.
+	maxStallPause = 10 * time.Second
+	// The content scan may pause one second longer for each contentBytesPerSecond of a file.
+	contentBytesPerSecond = 10 << 20
 
 	// These bound the memory of the notifications, here and in the kernel.
 	maxWatchCount = 100_000
@@ -204,7 +208,8 @@ func (w *treeWatcher) scanContentRepeatedly() {
 					w.visit(entry)
 				}
 			}
-			if sleep(w.ctx, scanPauseFactor*time.Since(start)) != nil {
+			maxPause := maxStallPause + time.Duration(entry.Version.SizeBytes/contentBytesPerSecond)*time.Second
+			if sleep(w.ctx, min(scanPauseFactor*time.Since(start), maxPause)) != nil {
 				return
 			}
 		}
