@@ -23,10 +23,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/manifest"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -43,8 +45,8 @@ const (
 )
 
 // WithCheckpoint makes an upload resumable. The upload reads storage to its end, and then
-// appends a line to it before and after each blob. Calls of Write may overlap. A file
-// opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
+// appends a line to it before and after each blob. Calls of Write may overlap, and the upload
+// returns only once they have ended. A file opened with os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC survives a reboot.
 //
 // The caller always passes the whole content. A recorded blob is not sent again if the
 // content has the same bytes at its offset, and the cluster can still read it. So a
@@ -86,6 +88,22 @@ type checkpoint struct {
 	offsets []uint64
 	// unavailableChains has as keys the IDs of the chains that isBlobReadable has waited for in vain.
 	unavailableChains sync.Map
+
+	// writeCount is the number of running calls of writeLine. Each notifies writeEnded.
+	writeCount atomic.Int64
+	writeEnded platform.Signal
+	isClosed   atomic.Bool
+}
+
+var errCheckpointClosed = errors.New("the upload has returned, so its checkpoint is closed")
+
+// close waits for the running writes to storage, and refuses later ones, since canceled tasks outlive their upload.
+// A blob whose receipt is refused still has its requestLine.
+func (c *checkpoint) close() {
+	c.isClosed.Store(true)
+	for c.writeCount.Load() > 0 {
+		c.writeEnded.Wait(context.Background(), platform.NoTimeout)
+	}
 }
 
 // recordedBlob is one line of a checkpoint.
@@ -113,6 +131,7 @@ func (u *upload) loadCheckpoint(ctx context.Context) error {
 	if c.storage == nil {
 		return nil
 	}
+	c.writeEnded = u.client.runtime.NewSignal()
 	clusterID, err := u.client.ClusterID(ctx)
 	if err != nil {
 		return err
@@ -142,6 +161,14 @@ func (c *checkpoint) addLine(blob recordedBlob) {
 
 // writeLine starts with a line break too, which ends a line that a crash has torn.
 func (c *checkpoint) writeLine(kind byte, blob recordedBlob, body []byte) error {
+	c.writeCount.Add(1)
+	defer func() {
+		c.writeCount.Add(-1)
+		c.writeEnded.Notify()
+	}()
+	if c.isClosed.Load() {
+		return errCheckpointClosed
+	}
 	encoded := slices.Concat(codec.AppendVarint([]byte{kind}, blob.contentOffset), blob.key[:], blob.tag[:], body)
 	if err := writeAll(c.storage, fmt.Appendf(nil, "\n%x\n", codec.AppendUint64(encoded, uint64(c.scope.Extend(encoded))))); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)

@@ -3,10 +3,13 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
@@ -68,4 +71,62 @@ func testResumptionWithStoppedChain(t *testing.T, contextTimeout time.Duration) 
 			t.Errorf("PutObject: error=%v elapsed=%v, expected success after one timeout", err, elapsed)
 		}
 	})
+}
+
+// slowCheckpoint counts the calls of Write that have ended. Each takes writeDuration.
+type slowCheckpoint struct {
+	bytes.Buffer
+	runtime       platform.Runtime
+	writeDuration time.Duration
+	writeCount    int
+}
+
+func (s *slowCheckpoint) Write(line []byte) (int, error) {
+	platform.Sleep(s.runtime, s.writeDuration)
+	s.writeCount++
+	return len(line), nil
+}
+
+// delayedErrorReader calls onRead, and then fails with io.ErrClosedPipe.
+type delayedErrorReader struct{ onRead func() }
+
+func (r delayedErrorReader) Read([]byte) (int, error) {
+	r.onRead()
+	return 0, io.ErrClosedPipe
+}
+
+func TestFailedUploadWritesNoCheckpointAfterItsReturn(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		readDelay, writeDuration time.Duration
+		expectedCount            int
+	}{
+		"before the write":  {0, time.Second, 0},
+		"during the write":  {time.Millisecond, time.Second, 1},
+		"during the append": {time.Second, time.Millisecond, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runMock(t, 1, func(m *mockCluster, c *Client) {
+				c.objectLayout.InlineBytes, c.objectLayout.BlobBytes = 10, 100
+				m.chains[0].isHolding = true
+				checkpoint := &slowCheckpoint{runtime: c.runtime, writeDuration: testCase.writeDuration}
+				var failureTime time.Time
+				source := io.MultiReader(bytes.NewReader(make([]byte, 100)), delayedErrorReader{func() {
+					if testCase.readDelay > 0 {
+						platform.Sleep(c.runtime, testCase.readDelay)
+					}
+					failureTime = c.runtime.Now()
+				}})
+				_, err := c.PutObject(t.Context(), "object", source, WithCheckpoint(checkpoint))
+				if delay := c.runtime.Now().Sub(failureTime); !errors.Is(err, io.ErrClosedPipe) || delay > testCase.writeDuration {
+					t.Errorf("PutObject: error=%v delay=%v, expected the source's error within %v", err, delay, testCase.writeDuration)
+				}
+				countAtReturn := checkpoint.writeCount
+				m.chains[0].isHolding = false
+				platform.Sleep(c.runtime, time.Minute)
+				if countAtReturn != testCase.expectedCount || checkpoint.writeCount != countAtReturn {
+					t.Errorf("writeCount = %d at the return and %d later, expected %d", countAtReturn, checkpoint.writeCount, testCase.expectedCount)
+				}
+			})
+		})
+	}
 }

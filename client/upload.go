@@ -125,7 +125,10 @@ func (c *Client) startUpload(ctx context.Context, name string, source io.Reader,
 	return u, nil
 }
 
-func (u *upload) close() { u.pending.Release() }
+func (u *upload) close() {
+	u.checkpoint.close()
+	u.pending.Release()
+}
 
 // hashPending adds u.pending, which must not grow afterwards, to the hash once.
 func (u *upload) hashPending() {
