@@ -2,7 +2,7 @@
 
 - **Found by:** a model acting as a tester. 785233b has it too.
 - **How it showed:** With the default timeouts and retries, `walk` returned no file and raised nothing, after 414 and 417 s.
-- **Cause:** Probably a read timeout is an `OSError`, which `walk` takes for an empty directory. That was not traced. Only a running gateway can prevent the timeout.
-- **Fix:** None is possible in the server, which sends nothing while it is paused.
+- **Cause:** By default `walk` takes a read timeout for an empty directory. Only a running gateway can prevent the timeout.
+- **Fix:** None is possible in the server, which sends nothing while it is paused. With `on_error="raise"`, `walk` raised `ReadTimeoutError` after 422 s.
 - **Test:** `stream_s3fs_walk_of_paused_server_is_empty.py` in test/knownbugs, expected to fail.
 - **Failed attempts:** None.
