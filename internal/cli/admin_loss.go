@@ -52,18 +52,21 @@ type lostRangeCommand struct {
 }
 
 func (c *lostRangeCommand) Run(env *environment) error {
-	return c.applyPlan(env, 0, func(s admin.Snapshot) (*admin.Plan, error) {
-		plan, err := admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
-		if err != nil {
-			return nil, err
-		}
-		return plan, c.withClient(func(store *client.Client) error {
-			losses, err := store.ListLosses(env.ctx, int(c.Chain))
+	return c.withSession(func(session *admin.Session) error {
+		return c.applyChange(env, session, 0, admin.Change{Plan: func(s admin.Snapshot) (*admin.Plan, error) {
+			plan, err := admin.PlanDeclareRangesLost(s, c.Chain, c.WaiveProof)
 			if err != nil {
-				return fmt.Errorf("no range is declared lost while a server cannot read its copies: %w", err)
+				return nil, err
 			}
-			plan.Effects = append(plan.Effects, describeLosses(int(c.Chain), losses, nil)...)
-			return nil
-		})
+			return plan, c.withClient(func(store *client.Client) error {
+				losses, err := store.ListLosses(env.ctx, int(c.Chain))
+				if err != nil {
+					return fmt.Errorf("no range is declared lost while a server cannot read its copies: %w", err)
+				}
+				plan.Effects = append(plan.Effects, describeLosses(int(c.Chain), losses, nil)...)
+				// ListLosses does not examine a range that a server has repaired since s was taken.
+				return session.ConfirmRangesLost(env.ctx, s, plan, c.Chain)
+			})
+		}})
 	})
 }

@@ -86,16 +86,28 @@ func (s *Store) IsDamageProven(log cluster.EpochID, r rangeset.Range) bool {
 }
 
 // CheckReadable reads r again from every file. It fails if a disk or a byte cannot be read, since that may be intact.
+// It also fails if a Damaged batch in the segment at r.Start is intact.
 func (s *Store) CheckReadable(log cluster.EpochID, r rangeset.Range) error {
-	return s.visitCopies(log, r, func(g segment.Segment) error {
+	view, _ := s.viewExtent(log, r.Start) // Without an extent the view is empty.
+	var intact rangeset.Range
+	err := s.visitCopies(log, r, func(g segment.Segment) error {
 		// r may span many files, so each scan stops at the end of its own.
 		end, err := g.FindEnd()
 		if err != nil {
 			return err
 		}
 		stored := rangeset.Range{Start: r.Start, End: min(r.End, end-end%batch.Alignment+batch.Alignment)}
-		return scanCopy(g, stored, func(segment.Span) error { return nil })
+		return scanCopy(g, stored, func(found segment.Span) error {
+			if found.IsIntact && g == view.Segment && !view.isPack && view.Contains(found.Range) && s.isDamaged(view, found.Range) {
+				intact = found.Range
+			}
+			return nil
+		})
 	})
+	if err != nil || intact.IsEmpty() {
+		return err
+	}
+	return s.checkDamageCleared(view, intact)
 }
 
 // scanCopy calls visit for each span of g that starts in r. It fails if bytes could not be read.

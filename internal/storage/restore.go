@@ -87,7 +87,7 @@ func (s *Store) Restore(class diskqueue.Class, log cluster.EpochID, damaged rang
 		if remaining, err = r.overwriteDamage(damage); err != nil {
 			remaining, err = r.replaceFile()
 		}
-		if err != nil {
+		if err != nil && !r.clearIntactBatches(damage, err) {
 			return fmt.Errorf("restore range %v of log %v: %w", view.Range, log, err)
 		}
 	}

@@ -146,6 +146,8 @@ type Store struct {
 	incomingPacks []*incomingPack
 	// receivedPacks has at least the complete files of those whose range is not Indexed yet.
 	receivedPacks []segment.Segment
+	// recheckTimes has the extents in which clearIntactBatches has recently found no intact batch.
+	recheckTimes map[*extent]time.Time
 	// writers holds the open segments, least recently written first.
 	writers []*segmentWriter
 	// overwriters has the segments in spare files until they are closed, and trimming those that a task trims.
@@ -168,6 +170,7 @@ func Open(config Config) (*Store, error) {
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
 		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
 		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
+		recheckTimes: map[*extent]time.Time{},
 	}
 	s.disks = disk.NewSet(disk.Config{
 		ClusterID: config.ClusterID, ServerName: config.ServerName, Directories: config.Directories, ArchiveDirectories: config.ArchiveDirectories,

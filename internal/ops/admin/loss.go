@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -252,6 +253,37 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 			lost.Range, lost.Epoch, chainID, lost.Range.Length(), describeConsequence(lost.WaiveProof))
 	}
 	return plan.finish(s.Map)
+}
+
+// ConfirmRangesLost refuses plan, a result of PlanDeclareRangesLost for previous, if a server has
+// repaired a part of its new ranges since previous was taken.
+func (s *Session) ConfirmRangesLost(ctx context.Context, previous Snapshot, plan *Plan, chainID uint32) error {
+	if plan.Next == nil {
+		return nil
+	}
+	chain := &previous.Map.Chains[chainID]
+	added := plan.Next.Chains[chainID].LostRanges[len(chain.LostRanges):]
+	if len(added) == 0 {
+		return nil
+	}
+	current, err := s.takeSnapshot(ctx, previous.Map, plan.listWatchedServers)
+	if err != nil {
+		return err
+	}
+	return current.checkRangesMissing(chain, added)
+}
+
+func (s Snapshot) checkRangesMissing(chain *cluster.Chain, ranges []cluster.LostRange) error {
+	commonLogs, err := s.intersectMissingRanges(chain)
+	if err != nil {
+		return err
+	}
+	for _, lost := range ranges {
+		if !slices.ContainsFunc(commonLogs, func(log protocol.LogRanges) bool { return log.Epoch == lost.Epoch && log.Ranges.Contains(lost.Range) }) {
+			return refusef("a server has just repaired a part of range %s of the log of epoch %d of chain %d: repeat the command", lost.Range, lost.Epoch, chain.ID)
+		}
+	}
+	return nil
 }
 
 // checkWaiversPreserved refuses while a server runs that omits WaivedEpochs from each map that it commits or relays.
