@@ -151,10 +151,10 @@ func (s *Store) endIncoming(incoming *incomingPack) {
 // runIncoming runs work on file and then ends incoming. It stops waiting if the disk hangs.
 func (s *Store) runIncoming(incoming *incomingPack, file segment.Segment, work func() error) error {
 	s.withMutex(func() { incoming.file = file })
-	return s.disks.RunOnDisks([]*disk.Disk{file.Disk}, func(*disk.Disk) error {
+	return s.disks.RunTask(file.Disk, func() error {
 		defer s.endIncoming(incoming)
 		return work()
-	})[0]
+	})
 }
 
 // fetchValidBlocks returns a range of a pack's file, with each block from the first peer whose copy is

@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		{"storage/packreceive.go", "_, removed, err := s.replaceWithPack(file, damaged)", "removed, err := []summarizedExtent(nil), s.installPack(file)"},
 	}},
 	{"R18", "A transfer waits for a hung archive disk", nameScript("TestHungArchiveDiskDoesNotStopARebuild"), []edit{
-		{"storage/packreceive.go", "return s.disks.RunOnDisks([]*disk.Disk{file.Disk}, func(*disk.Disk) error {", "return func(run func() error) []error { return []error{run()} }(func() error {"},
+		{"storage/packreceive.go", "return s.disks.RunTask(file.Disk, func() error {", "return func(run func() error) error { return run() }(func() error {"},
 		// Either guard alone ends the wait.
 		{"storage/disk/monitor.go", "if d.isStalled() && d.isHung {", "if false {"},
 	}},

@@ -55,7 +55,8 @@ type Disk struct {
 	isExhausted bool
 	spaceSince  time.Time
 	// writeCount writes or calls of RunOnDisks are in progress, and none has ended for stalledTickCount intervals.
-	writeCount, stalledTickCount int
+	// While only the taskCount calls of RunTask are, stalledTickCount is at most the age of the oldest call to the disk.
+	writeCount, taskCount, stalledTickCount int
 	// hungQueueTickCount is the number of intervals for which Queue has been hung, and readTickCount the age of its oldest read.
 	hungQueueTickCount, readTickCount int
 	// failureCount is the number of consecutive failed writes.

@@ -58,6 +58,18 @@ func (d *Disk) endOperation() {
 	d.isHung = d.isHung && d.Queue.HasAbandonedCalls()
 }
 
+// beginTask makes the monitor watch for a hung call until endTask.
+func (d *Disk) beginTask() {
+	d.set.withMutex(func() {
+		d.taskCount++
+		d.isActive = true
+		d.wakeup.Notify()
+	})
+}
+
+// endTask needs the mutex.
+func (d *Disk) endTask() { d.taskCount-- }
+
 func (d *Disk) trackWrite(sizeBytes uint64, write func() error) error {
 	d.beginOperation(sizeBytes)
 	err := write()
@@ -105,14 +117,21 @@ func (s *Set) monitorDisk(d *Disk) {
 		var isIdle bool
 		isQueueHung := d.Queue.Status().IsHung
 		s.changeState(func() {
-			d.readTickCount = d.Queue.TickReads()
+			var callTickCount int
+			d.readTickCount, callTickCount = d.Queue.TickCalls()
 			d.hungQueueTickCount++
 			if !isQueueHung {
 				d.hungQueueTickCount = 0
 			}
-			if d.writeCount > 0 {
+			switch {
+			case d.writeCount > 0:
 				d.stalledTickCount++
+			case d.taskCount > 0:
+				d.stalledTickCount = min(d.stalledTickCount+1, callTickCount)
+			default:
+				d.stalledTickCount = 0
 			}
+			isInUse := d.writeCount > 0 || d.taskCount > 0
 			if d.isStalled() && !d.isHung {
 				s.failDisk(d, fmt.Errorf("no operation completed in %v", hangTickCount*activeInterval))
 				d.isHung = d.isFailed
@@ -122,10 +141,10 @@ func (s *Set) monitorDisk(d *Disk) {
 				d.Queue.AbandonCalls()
 			}
 			isFailing := d.isFailed || d.failureCount > 0
-			if isFailing && d.writeCount == 0 && !isQueueHung && tickCount%probeTickCount == 0 {
+			if isFailing && !isInUse && !isQueueHung && tickCount%probeTickCount == 0 {
 				s.startProbe(d)
 			}
-			isIdle = !d.isActive && !isQueueHung && d.writeCount == 0 && d.readTickCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
+			isIdle = !d.isActive && !isQueueHung && !isInUse && d.readTickCount == 0 && !isFailing && !d.isFull() && !d.isExhausted && !s.isStopped
 			d.isActive = false
 		})
 		if isIdle {

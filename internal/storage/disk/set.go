@@ -181,15 +181,25 @@ func (s *Set) findDisk(id diskID) *Disk {
 var errInProgress = errors.New("write did not complete")
 
 // RunOnDisks calls action for all disks in parallel. It stops waiting for a disk that
-// hangs, which stays unusable until that call returns.
+// hangs, which stays unusable until that call returns. The whole action counts as one operation of its disk.
 func (s *Set) RunOnDisks(disks []*Disk, action func(*Disk) error) (results []error) {
+	return s.runUntilHung(disks, action, func(d *Disk) { d.beginOperation(0) }, (*Disk).endOperation)
+}
+
+// RunTask is RunOnDisks for an action that also waits for locks, peers or other disks. Only its calls to d can show a hang.
+func (s *Set) RunTask(d *Disk, action func() error) error {
+	return s.runUntilHung([]*Disk{d}, func(*Disk) error { return action() }, (*Disk).beginTask, (*Disk).endTask)[0]
+}
+
+// runUntilHung calls begin before each action, and end with the mutex held after it.
+func (s *Set) runUntilHung(disks []*Disk, action func(*Disk) error, begin, end func(*Disk)) (results []error) {
 	pending := slices.Repeat([]error{errInProgress}, len(disks))
 	for index, d := range disks {
 		s.tasks.Start(func() {
-			d.beginOperation(0)
+			begin(d)
 			err := action(d)
 			s.withMutex(func() {
-				d.endOperation()
+				end(d)
 				pending[index] = err
 				s.changed.Broadcast()
 			})

@@ -122,17 +122,18 @@ func (q *Queue) CloseFile(file filesystem.File) error {
 	return nil
 }
 
-// TickReads returns how often it has been called during the oldest RunRead that has a waiting caller.
-func (q *Queue) TickReads() (tickCount int) {
+// TickCalls returns how often it has been called during the oldest RunRead, and the oldest call of any kind, that has a waiting caller.
+func (q *Queue) TickCalls() (readTickCount, callTickCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, pending := range q.calls.pending {
+		pending.tickCount++
+		callTickCount = max(callTickCount, pending.tickCount)
 		if pending.isRead {
-			pending.tickCount++
-			tickCount = max(tickCount, pending.tickCount)
+			readTickCount = max(readTickCount, pending.tickCount)
 		}
 	}
-	return tickCount
+	return readTickCount, callTickCount
 }
 
 // AbandonCalls fails the detached calls in progress with ErrStalled, and every new one until those have returned.
