@@ -19,10 +19,23 @@
 - **Cost:** One scan of each truncated segment, which can delay a start or a fetch.
 - **Failed attempts:** None.
 
+## A stale mark let `declare-lost range` include intact batches
+
+- **Found by:** a model, from the code. It was then reproduced on real processes.
+- **How it showed:** On a full chain, 785233b started while one segment was absent on every server, and marked all of it. The files returned, with the last
+  batch truncated. After an upgrade, `declare-lost range` declared 84,250,624 bytes instead of 36,864. A read error during a peer's raw read leaves the same mark.
+- **Cause:** Only a rewrite cleared the mark of an intact batch, and it needs space. The command checked only that the copies were readable, not that they were invalid.
+- **Fix:** A restore that lacks space syncs the segment, scans its damaged ranges from the device, and clears the intact batches.
+  Until then `ListLosses` answers `unavailable`, so the command refuses. It also asks for each server's status again afterwards, and refuses if a range has shrunk.
+  In the same case it now refuses once, and then declares 36,864 bytes.
+- **Test:** `TestFullServerClearsTheDamageOfIntactBatches`, `TestFullServerClearsNoDamageWhileAReadOrASyncFails`, `TestIntactBatchThatCountsAsDamagedProvesNoLoss`,
+  `TestRangeIsDeclaredLostOnlyIfEveryServerStillLacksIt`.
+- **Cost:** While a restore lacks space, one sync and one scan of the damaged ranges every 10 s. A full server whose segment has also lost its index blocks the declaration until it has space.
+- **Failed attempts:** None. Marking only the unreadable batches after a raw read was rejected: a scan isolates errors in units of 64 KiB from its own start,
+  so two scans can disagree, and would mark and clear the same batches forever. Nothing is cleared while a read fails, and the command refuses then.
+
 ## Remaining
 
 - A full server does not repair a truncated segment from its peers: `names_full_chain_cannot_restore_truncation.py`. `verify` says that a peer has the bytes.
-  From the code, a merge of damaged copies and a read error also need space for a new segment.
-- From the code, not reproduced: a read error during a peer's raw read still marks the whole extent, and a mark that an earlier release stored stays.
-  Until the server has space, those intact batches count as missing, and `declare-lost range` includes the ones that every other server lacks too.
-  A restore without space could clear them after a sync and a scan. That was not attempted, for lack of time to test it.
+  From the code, a merge of damaged copies and a lasting read error also need space for a new segment.
+- A declared range still consists of whole batches, and can be a whole pack. Salvage copies their intact blocks, as before.
