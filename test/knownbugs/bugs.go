@@ -38,7 +38,6 @@ var openBugs = []bug{
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
-	{id: "merge-4", script: "merge_verify_fails_healthy_archive_disks", isSlow: true},
 	{id: "restore-3", script: "restore_usage_omits_restored_range", isSlow: true},
 
 	// Registry, servers and upgrades
