@@ -79,11 +79,28 @@ func (s *staleMember) replace(ctx context.Context, inject func(t *Testbed, name 
 	if err := platform.SleepContext(ctx, 10*staleRequestInterval); err != nil {
 		return err
 	}
+	if err := platform.PollUntil(ctx, history.RecoveryTimeout, s.checkServedRequest); err != nil {
+		return err
+	}
 	undo, err := inject(s.Testbed, s.name)
 	if err != nil {
 		return err
 	}
 	return errors.Join(s.writeInNextEpoch(ctx, reserved.Result), platform.SleepContext(ctx, stalePeriod), undo(), platform.SleepContext(ctx, stalePeriod))
+}
+
+// checkServedRequest fails until the member has served a direct request, which a head does only after a commit.
+func (s *staleMember) checkServedRequest() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.ContainsFunc(s.requests, isRequestServed) {
+		return fmt.Errorf("%s served none of %d requests in epoch %d before the fault", s.name, len(s.requests), s.epoch)
+	}
+	return nil
+}
+
+func isRequestServed(request history.Operation) bool {
+	return request.Error == "" || request.Error == protocol.Unwritten || request.Error == protocol.Written
 }
 
 // writeInNextEpoch makes the stale member's state wrong: the prefix gets a new
@@ -148,7 +165,7 @@ func (s *staleMember) startRequests(ctx context.Context, saved, reserved history
 func (s *staleMember) summarize() []Figure {
 	var servedBefore, sentAfter, servedAfter, refusedAfter int
 	for _, request := range s.requests {
-		isServed := request.Error == "" || request.Error == protocol.Unwritten || request.Error == protocol.Written
+		isServed := isRequestServed(request)
 		switch {
 		case request.Start < s.changeTime && isServed:
 			servedBefore++
