@@ -3,12 +3,10 @@
 package cluster_test
 
 import (
-	"debug/buildinfo"
-	"runtime/debug"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/scenario"
 )
 
@@ -80,7 +78,7 @@ func runScenario(t *testing.T, scenarioName, caseName string, options scenario.O
 	}
 	for _, figure := range report.Figures {
 		// Resident memory includes the detector's shadow memory, so only the run without it enforces that limit.
-		if figure.Name == "peak_memory_mib" && hasRaceDetector(t, options.Executable) {
+		if figure.Name == "peak_memory_mib" && clustertest.HasRaceDetector(t, options.Executable) {
 			t.Logf("%s = %g with the race detector", figure.Name, figure.Value)
 			continue
 		}
@@ -88,13 +86,4 @@ func runScenario(t *testing.T, scenarioName, caseName string, options scenario.O
 			t.Errorf("%s = %g, expected %s", figure.Name, figure.Value, figure.Target)
 		}
 	}
-}
-
-func hasRaceDetector(t *testing.T, executable string) bool {
-	t.Helper()
-	info, err := buildinfo.ReadFile(executable)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -15,6 +16,8 @@ import (
 // The tail drops the responses that the readers do not take, and reads them again in pieces.
 func TestStalledReadersDelayNoOtherAndResume(t *testing.T) {
 	const readerCount, skippedBytes = 20, 12345
+	// This many responses fill the pool large_responses.
+	const pooledResponseCount = 12
 	cluster := startCluster(t, 1)
 	store := newClient(t, cluster)
 	content := generateData(1, client.MaxBlobBytes)
@@ -23,12 +26,21 @@ func TestStalledReadersDelayNoOtherAndResume(t *testing.T) {
 	expected := content[skippedBytes:]
 	read := protocol.ReadRequest{Epoch: projection.ID(), Name: receipt.File, Offset: uint64(receipt.Offset) + skippedBytes, Length: uint64(len(expected))}
 
-	var readers []*transport.Conn
-	for range readerCount {
-		readers = append(readers, transport.NewConn(platform.System{}, sendBytes(t, projection.Tail().Address, encodeFrame(protocol.TypeRead, read.Append(nil)))))
-	}
 	tail := transport.NewClient(platform.System{}, platform.TCP{}, projection.Tail().Address, "")
 	defer tail.Disconnect()
+	hasRaceDetector := clustertest.HasRaceDetector(t, clustertest.BuildExecutable(t))
+	var readers []*transport.Conn
+	for index := range readerCount {
+		// With the detector, the first responses take about the 1 s after which the pool refuses its waiters.
+		if hasRaceDetector && index == pooledResponseCount {
+			testutil.WaitUntilTrue(t, "the first responses are read", func() bool {
+				var status protocol.ServerStatus
+				err := tail.CallJSON(t.Context(), protocol.TypeStatus, nil, &status, testutil.WaitTimeout)
+				return err == nil && status.Counters.Reads >= pooledResponseCount
+			})
+		}
+		readers = append(readers, transport.NewConn(platform.System{}, sendBytes(t, projection.Tail().Address, encodeFrame(protocol.TypeRead, read.Append(nil)))))
+	}
 	testutil.RequireNoError(t, platform.PollUntil(t.Context(), testutil.WaitTimeout, func() error {
 		var status protocol.ServerStatus
 		err := tail.CallJSON(t.Context(), protocol.TypeStatus, nil, &status, testutil.WaitTimeout)

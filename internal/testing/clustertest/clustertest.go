@@ -3,11 +3,14 @@ package clustertest
 
 import (
 	"context"
+	"debug/buildinfo"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -68,6 +71,16 @@ func BuildExecutable(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+// HasRaceDetector reports whether executable was built with -race.
+func HasRaceDetector(t testing.TB, executable string) bool {
+	t.Helper()
+	info, err := buildinfo.ReadFile(executable)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // Start starts a cluster that is stopped when the test ends. Executable defaults
