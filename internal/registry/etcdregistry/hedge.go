@@ -35,6 +35,9 @@ const (
 // one after a failure or a delay. Earlier attempts keep running. It continues
 // past the first round, because etcd silently drops a request that a follower
 // forwarded to a failed leader. An unconfirmedError is a failure until enough nodes return it.
+//
+// After a timeout, the next call starts at the last endpoint that this one added. Failed nodes would otherwise
+// use up every call's timeout. That endpoint has been dialed, so a slow registry gets no further handshake.
 func callHedged[Response any](c *Client, timeout time.Duration,
 	call func(context.Context, *grpc.ClientConn) (Response, error),
 ) (response Response, attemptCount int, err error) {
@@ -47,7 +50,9 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	results := make(chan result)
-	nextIndex := int(c.preferredIndex.Load())
+	startIndex := int(c.preferredIndex.Load())
+	nextIndex, lastAddedIndex := startIndex, startIndex
+	isAttempted := make([]bool, len(c.endpoints))
 	pendingCount := 0
 	hedgeDelay := max(minHedgeDelay, latencyFactor*time.Duration(c.recentLatency.Load()))
 	timer := time.NewTimer(0)
@@ -71,6 +76,9 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 				case <-ctx.Done():
 				}
 			}()
+			if !isAttempted[index] {
+				isAttempted[index], lastAddedIndex = true, index
+			}
 			nextIndex = index + 1
 			attemptCount++
 			pendingCount++
@@ -101,6 +109,7 @@ func callHedged[Response any](c *Client, timeout time.Duration,
 				timer.Reset(retryDelay)
 			}
 		case <-ctx.Done():
+			c.preferredIndex.CompareAndSwap(int64(startIndex), int64(lastAddedIndex))
 			c.recordLatency(timeout)
 			return response, attemptCount, fmt.Errorf("no answer from a quorum within %s: %w", timeout, cmp.Or(lastError, ctx.Err()))
 		}

@@ -51,7 +51,7 @@ type Client struct {
 	clusterID string
 	keyPrefix string
 	endpoints []*endpoint
-	// preferredIndex is the endpoint that answered last.
+	// preferredIndex is the endpoint at which a call starts.
 	preferredIndex atomic.Int64
 	// recentLatency is a time.Duration: the moving average of recent attempts.
 	recentLatency atomic.Int64
@@ -61,6 +61,8 @@ type Client struct {
 	registryID atomic.Uint64
 	// latestNumbers maps a stream to the last result of LatestNumber.
 	latestNumbers sync.Map
+	// numberHints maps a stream to the last latest number that any node returned, which may be invalid.
+	numberHints sync.Map
 }
 
 var _ registry.Registry = (*Client)(nil)
@@ -107,17 +109,18 @@ func (c *Client) LatestNumber(stream string, timeout time.Duration) (uint64, err
 
 type latestResponse struct{ number, registryID uint64 }
 
-// loadLatestNumber returns the last result of LatestNumber for stream, or 0.
-func (c *Client) loadLatestNumber(stream string) uint64 {
-	stored, _ := c.latestNumbers.Load(stream)
+// loadNumber returns the value of stream in numbers, or 0.
+func loadNumber(numbers *sync.Map, stream string) uint64 {
+	stored, _ := numbers.Load(stream)
 	number, _ := stored.(uint64)
 	return number
 }
 
 // fetchLatestNumber asks one node. The number has no checksum, so the same transaction counts the
-// entries at and above it. That takes a second request only if the number has changed.
+// entries at and above it. That takes a second request only if the number differs from its hint.
+// The hint outlasts a timeout, so the next call needs one request.
 func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, stream string) (latestResponse, error) {
-	for expected := c.loadLatestNumber(stream); ; {
+	for expected := loadNumber(&c.numberHints, stream); ; {
 		start, end := c.formatEntryRange(stream, expected)
 		response, err := etcdserverpb.NewKVClient(conn).Txn(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{
 			newRangeOperation(&etcdserverpb.RangeRequest{Key: c.formatLatestKey(stream)}),
@@ -136,6 +139,7 @@ func (c *Client) fetchLatestNumber(ctx context.Context, conn *grpc.ClientConn, s
 		}
 		if latest.number != expected {
 			expected = latest.number
+			c.numberHints.Store(stream, expected)
 			continue
 		}
 		for _, counted := range response.Responses[1:] {
@@ -188,7 +192,7 @@ func (c *Client) Append(stream string, entry registry.Entry, timeout time.Durati
 		},
 	}
 	// Once the registry has a map, a node without one belongs to another registry, and must not commit.
-	requiresMap := c.loadLatestNumber(registry.MapStream) > 0
+	requiresMap := loadNumber(&c.latestNumbers, registry.MapStream) > 0
 	if requiresMap {
 		request.Compare = append(request.Compare, &etcdserverpb.Compare{
 			Key: mapKey, Target: etcdserverpb.Compare_CREATE, Result: etcdserverpb.Compare_GREATER, TargetUnion: &etcdserverpb.Compare_CreateRevision{},

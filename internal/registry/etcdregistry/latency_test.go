@@ -1,0 +1,121 @@
+package etcdregistry
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	callTimeout = 1500 * time.Millisecond
+	storedEpoch = 7
+)
+
+// openMockClient returns a client that never dials. Each of its nodes waits for handleRequest,
+// and then answers the transaction of fetchLatestNumber for a stream whose only entry is storedEpoch.
+func openMockClient(t *testing.T, nodeCount int, handleRequest func(ctx context.Context, client *Client, nodeIndex int) error) *Client {
+	t.Helper()
+	client := &Client{}
+	client.recentLatency.Store(int64(maxRecentLatency))
+	for index := range nodeCount {
+		interceptCall := func(ctx context.Context, _ string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			if err := handleRequest(ctx, client, index); err != nil {
+				return err
+			}
+			entryKey, _ := client.formatEntryRange("stream", storedEpoch)
+			response := reply.(*etcdserverpb.TxnResponse)
+			for _, operation := range request.(*etcdserverpb.TxnRequest).Success {
+				query, page := operation.GetRequestRange(), &etcdserverpb.RangeResponse{}
+				if order := slices.Compare(query.Key, entryKey); !query.CountOnly {
+					page.Kvs = []*mvccpb.KeyValue{{Value: []byte{'0' + storedEpoch}}}
+				} else if order == 0 || order < 0 && query.RangeEnd != nil {
+					page.Count = 1
+				}
+				response.Responses = append(response.Responses, &etcdserverpb.ResponseOp{Response: &etcdserverpb.ResponseOp_ResponseRange{ResponseRange: page}})
+			}
+			return nil
+		}
+		conn, err := grpc.NewClient(targetScheme+"node.invalid:1", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(interceptCall))
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.endpoints = append(client.endpoints, &endpoint{conn: conn})
+	}
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func delayResponse(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// checkSecondCallSucceeds allows one timeout of LatestNumber.
+func checkSecondCallSucceeds(t *testing.T, client *Client) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		_, _ = client.LatestNumber("stream", callTimeout)
+		if actual, err := client.LatestNumber("stream", callTimeout); err != nil || actual != storedEpoch {
+			t.Errorf("second LatestNumber = %d, %v; expected %d", actual, err, storedEpoch)
+		}
+	})
+}
+
+func TestLatestNumberSucceedsIfOnlyOneRequestFitsItsTimeout(t *testing.T) {
+	checkSecondCallSucceeds(t, openMockClient(t, 3, func(ctx context.Context, _ *Client, _ int) error {
+		return delayResponse(ctx, 800*time.Millisecond)
+	}))
+}
+
+func TestSlowNodeIsReachedAfterTwoHungNodes(t *testing.T) {
+	checkSecondCallSucceeds(t, openMockClient(t, 5, func(ctx context.Context, _ *Client, nodeIndex int) error {
+		if nodeIndex < 2 {
+			return delayResponse(ctx, time.Hour)
+		}
+		return delayResponse(ctx, 350*time.Millisecond)
+	}))
+}
+
+func TestNodeIsReachedAfterAHungNodeAndOneThatClosesConnections(t *testing.T) {
+	for closingIndex := range 2 {
+		checkSecondCallSucceeds(t, openMockClient(t, 5, func(ctx context.Context, client *Client, nodeIndex int) error {
+			switch nodeIndex {
+			case closingIndex:
+				client.lastConnect.Store(new(time.Now()))
+				return errors.New("connection closed")
+			case 1 - closingIndex:
+				return delayResponse(ctx, time.Hour)
+			}
+			return nil
+		}))
+	}
+}
+
+func TestTimeoutDoesNotDialAnotherNodeWithinTheConnectInterval(t *testing.T) {
+	client := openMockClient(t, 3, func(ctx context.Context, _ *Client, nodeIndex int) error {
+		if nodeIndex != 0 {
+			t.Errorf("node %d got a request, expected only node 0", nodeIndex)
+		}
+		return delayResponse(ctx, time.Hour)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		client.lastConnect.Store(new(time.Now()))
+		for range 2 {
+			if _, err := client.LatestNumber("stream", connectInterval/3); err == nil {
+				t.Error("LatestNumber succeeded, expected a timeout")
+			}
+		}
+	})
+}
