@@ -60,6 +60,7 @@ var openBugs = []bug{
 	{id: "trace-1", script: "trace_nearly_full_log_disk_delays_appends", isSlow: true, needs: "loop"},
 	{id: "migrate-2", script: "migrate_failed_archive_disk_fills_chain", isSlow: true, needs: "loop"},
 	{id: "probation-3", script: "probation_ended_hang_removes_member", isSlow: true, needs: "loop"},
+	{id: "fence-4", script: "fence_hung_log_disk_delays_adoption", isSlow: true, needs: "loop"},
 	{id: "reply-1", script: "reply_new_key_blocked_by_provisional_seal"},
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
