@@ -326,7 +326,6 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 			return err
 		}
 	}
-	fetch = w.addLocalBlocks(fetch, existing)
 	var err error
 	// Store.mutex guards writtenEnd and err.
 	writtenEnd := start
@@ -338,7 +337,8 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 		if s.waitUntil(0, hasFailed) {
 			return
 		}
-		data, invalid := fetchValidBlocks(id, blocks, fetch)
+		var isExistingUnreadable bool
+		data, invalid := fetchValidBlocks(id, blocks, w.addLocalBlocks(fetch, existing, func() { isExistingUnreadable = true }))
 		s.waitUntil(platform.NoTimeout, func() bool { return writtenEnd == blocks.Start || hasFailed() })
 		var chunkErr error
 		switch {
@@ -347,6 +347,13 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 		case data == nil || len(invalid.Subtract(rangeset.Set{}.Add(w.dispensable))) > 0:
 			data.Release()
 			chunkErr = newNoValidBlockError(id, invalid)
+		case isExistingUnreadable && len(invalid) > 0 && w.existingPath == w.target.Path():
+			// A read error may end, and a complete file may have the last valid copy of those blocks.
+			w.invalid = w.invalid.Union(invalid)
+			if chunkErr = w.waitForChunk(); chunkErr == nil {
+				chunkErr = overwriteRanges(w.target.Disk, w.class, w.file, data, blocks.Start, invalid.Gaps(blocks))
+			}
+			data.Release()
 		default:
 			w.invalid = w.invalid.Union(invalid)
 			chunkErr = w.writeAndSyncChunk(data, blocks)
@@ -361,7 +368,8 @@ func (w *packWriter) receive(header pack.Header, fetch FetchPack) error {
 
 // addLocalBlocks extends fetch with the blocks that the new file replaces: those of existing, which may be nil,
 // and those of the pack that the catalog names. If no peer answers it yields nothing, which interrupts the transfer.
-func (w *packWriter) addLocalBlocks(fetch FetchPack, existing *pack.Reader) FetchPack {
+// It calls onReadError if it cannot read existing.
+func (w *packWriter) addLocalBlocks(fetch FetchPack, existing *pack.Reader, onReadError func()) FetchPack {
 	return func(blocks rangeset.Range) iter.Seq[*buffer.Buffer] {
 		return func(yield func(*buffer.Buffer) bool) {
 			hasAnswer := false
@@ -378,6 +386,7 @@ func (w *packWriter) addLocalBlocks(fetch FetchPack, existing *pack.Reader) Fetc
 				data := buffer.Get(int(blocks.Length()))
 				if existing.ReadBlocks(data.Bytes, blocks.Start) != nil {
 					data.Release()
+					onReadError()
 				} else if !yield(data) {
 					return
 				}
