@@ -108,7 +108,6 @@ so its passing at a later commit proves nothing.
 | 12401426, c1402c4; 16061712, f739b3b; with an unconfirmed cause: 14004302, 5be14a0; 16034871, ce646b4; 16043024, abb6862 | [seed-7](bugs/seed-7.md) |
 | 14001540, 3a07730 | [K8](bugs/K8.md) |
 | 14017926, 2207d63 | [record-7](bugs/record-7.md) |
-| 16128721, a7b095f | [seed-14](bugs/seed-14.md) |
 | 67000001, with the fix of [epoch-3](bugs/epoch-3.md) | A server never regained a segment's index. The cause was not confirmed |
 
 Two limits are by design:
