@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -71,17 +72,25 @@ func TestLostDiskIsListedUntilTheIdentitiesAreWritten(t *testing.T) {
 		m.start()
 		lostID := m.Health().Disks[1].ID
 		var isPending atomic.Bool
+		// If the lost disk held the catalog, its rebuild lists the other disk and then writes the identities again.
+		rebuildAllowed := make(chan struct{})
 		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationList {
+				<-rebuildAllowed
+			}
 			if operation == memoryfilesystem.OperationWrite && strings.Contains(path, "identity") {
 				health := m.Health()
 				isPending.Store(len(health.Disks) == 2 && !health.HasAllDisks)
 			}
 			return nil
 		})
-		m.check(m.DeclareDisksLost([]string{lostID}))
+		err := m.DeclareDisksLost([]string{lostID})
+		synctest.Wait()
 		if !isPending.Load() {
 			t.Error("the loss showed before the last write, expected 2 disks and HasAllDisks=false")
 		}
+		close(rebuildAllowed)
+		m.check(err)
 		m.checkDiskStates(true, protocol.DiskHealthy)
 	})
 }
