@@ -21,3 +21,17 @@ func TestP5RequiredChangeWaitsWhileTheRegistryRefusesWrites(t *testing.T) {
 		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, 1)
 	})
 }
+
+func TestP5EpochChangesWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const expectedLimit = 15 * time.Second
+		first := s.appendBlob("first")
+		s.registry.appendResponseDelay = 3 * time.Second
+		member.kill()
+		s.sleep(expectedLimit)
+		expectEqual(s, "member count", len(s.readLatestProjection().Members), 2)
+		s.sendRead(first).expectData("first")
+		s.sendRead(s.appendBlob("second")).expectData("second")
+	})
+}

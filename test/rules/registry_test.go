@@ -17,6 +17,8 @@ type memoryRegistry struct {
 	latency, busyDuration time.Duration
 	// isFull makes every append fail, as at etcd's quota.
 	isFull bool
+	// appendResponseDelay follows the effect of each append, which times out if its timeout is shorter.
+	appendResponseDelay time.Duration
 }
 
 func (r *memoryRegistry) findLatestNumber(stream string) uint64 {
@@ -71,7 +73,7 @@ func (c registryClient) Read(stream string, from uint64, limit int, _ time.Durat
 	return entries, nil
 }
 
-func (c registryClient) Append(stream string, entry registry.Entry, _ time.Duration) (bool, error) {
+func (c registryClient) Append(stream string, entry registry.Entry, timeout time.Duration) (bool, error) {
 	if err := c.waitForQuorum(); err != nil {
 		return false, err
 	}
@@ -82,7 +84,14 @@ func (c registryClient) Append(stream string, entry registry.Entry, _ time.Durat
 		c.beforeAppend = nil
 		hook(entry)
 	}
-	return c.appendEntry(stream, entry), nil
+	isStored := c.appendEntry(stream, entry)
+	if delay := c.appendResponseDelay; delay > 0 {
+		c.machine.script.sleep(min(delay, timeout))
+		if delay > timeout {
+			return false, errors.New("the append timed out")
+		}
+	}
+	return isStored, nil
 }
 
 func (c registryClient) ListNodes(time.Duration) []protocol.RegistryNode { return nil }

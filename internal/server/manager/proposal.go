@@ -25,6 +25,9 @@ const (
 	drainTimeout = 500 * time.Millisecond
 	// registryRetryStagger applies per position in the proposed chain.
 	registryRetryStagger = 3 * time.Second
+	// registryWriteCheckTimeout covers three syncs of the registry: one in progress, the leader's and a follower's.
+	// Unlike a commit, which takes effect after its timeout too, the check needs its response.
+	registryWriteCheckTimeout = 3 * topology.RegistryTimeout
 )
 
 var errSuperseded = errors.New("another proposal was committed")
@@ -108,7 +111,7 @@ func (p *proposal) changeEpoch() error {
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
 		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
-	isCommitted, err := p.appendProjection(next)
+	isCommitted, err := p.appendProjection(next, topology.RegistryTimeout)
 	if err != nil {
 		return fmt.Errorf("commit epoch %d: %w", next.Epoch, err)
 	}
@@ -128,8 +131,8 @@ func (p *proposal) recordRegistryFailure() {
 	p.monitor.RecordRegistryFailure(p.plan)
 }
 
-func (p *proposal) appendProjection(projection *cluster.Projection) (isStored bool, err error) {
-	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, topology.RegistryTimeout)
+func (p *proposal) appendProjection(projection *cluster.Projection, timeout time.Duration) (isStored bool, err error) {
+	return p.Registry.Append(registry.ChainStream(p.chain.ID), registry.Entry{Number: projection.Epoch, Value: projection.Encoded()}, timeout)
 }
 
 // checkRegistryWrite keeps the epoch unsealed while the registry answers reads but refuses writes,
@@ -140,7 +143,7 @@ func (p *proposal) checkRegistryWrite() error {
 	if p.base.Projection == nil || !p.base.Projection.IsWritable() || !slices.ContainsFunc(p.plan.Reporters, p.isMemberProcess) {
 		return nil
 	}
-	if _, err := p.appendProjection(p.base.Projection); err != nil {
+	if _, err := p.appendProjection(p.base.Projection, registryWriteCheckTimeout); err != nil {
 		return fmt.Errorf("the registry takes no writes: %w", err)
 	}
 	return nil
