@@ -64,6 +64,7 @@ var openBugs = []bug{
 	{id: "names-2", script: "names_forwarded_key_stays_no_space", isSlow: true, needs: "tmpfs"},
 	{id: "names-4", script: "names_frozen_slots_wait_for_registry"},
 	{id: "record-11", script: "go_test_shows_open_bug", argument: "./test/rules TestChainServesIfTheRegistryFailsDuringAnOptionalChange", isDeterministic: true, isSlow: true},
+	{id: "fence-5", script: "fence_slow_registry_sync_blocks_epoch", isSlow: true, needs: "strace"},
 	{id: "K23", script: "registry_two_hung_nodes_delay_server"},
 	{id: "names-8", script: "names_small_objects_ignore_weight", isDeterministic: true},
 	{id: "keys-3", script: "keys_reads_cause_epoch_change", isSlow: true, needs: "nft tc"},

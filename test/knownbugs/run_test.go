@@ -45,6 +45,7 @@ var requirementProbes = map[string]string{
 	"cgroup":     "test -w /sys/fs/cgroup/cpu/cpu.cfs_quota_us",
 	"memory":     "awk '/^MemAvailable:/ { exit $2 < 48 * 2^20 }' /proc/meminfo", // 48 GiB
 	"curl":       "curl --version",
+	"strace":     "strace -o /dev/null true",
 	"rclone":     "rclone version",
 	"aws":        "aws --version",
 	"s3fs":       "python3 -c 'import s3fs'",
