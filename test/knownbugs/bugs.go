@@ -21,6 +21,7 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
+	{id: "restore-1", script: "restore_overwritten_segment_counts_as_complete", isSlow: true},
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
