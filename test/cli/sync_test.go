@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -66,6 +67,9 @@ func TestSync(t *testing.T) {
 		"later wildcard marker":          testLaterWildcardMarker,
 		"reserved path without a time":   testReservedPathWithoutTime,
 		"retargeted link":                testRetargetedLink,
+		"earlier marker, other bytes":    testEarlierMarkerWithOtherBytes,
+		"rewritten earlier marker":       testRewrittenEarlierMarker,
+		"parent replaced by a link":      testParentReplacedByLink,
 		"unusable state directory":       testUnusableState,
 	})
 }
@@ -772,4 +776,54 @@ func testRetargetedLink(s *shell) {
 	setLinkTarget("first")
 	_, err = ingest.Compare(s.Context(), config, 2)
 	checkContains(s, fmt.Sprint(err), "no longer leads to")
+}
+
+func testEarlierMarkerWithOtherBytes(s *shell) {
+	s.writeFiles(map[string]string{"first/copied": "1", "second/copied": "2", "second/reads": "2", "second/final-2": ""})
+	for _, path := range []string{"first/copied", "second/copied"} {
+		testutil.RequireNoError(s, os.Chtimes(s.resolvePath(path), time.Time{}, time.Unix(1e9, 0)))
+	}
+	s.run("sync", "first", "earlier-bytes", "--marker", "copied", "--settle", "0s")
+	for _, marker := range []string{"final-*", "final-2"} {
+		s.newCommand("sync", "second", "earlier-bytes", "--marker", marker, "--settle", "0s").requireExit("written")
+	}
+	checkEqual(s, "names", s.listNames("-r", "earlier-bytes"), "earlier-bytes/copied")
+}
+
+func testRewrittenEarlierMarker(s *shell) {
+	s.writeFiles(map[string]string{"run/copied": "", "run/reads": "1"})
+	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("run/copied"), time.Time{}, time.Unix(1e9, 0)))
+	newSync := func(marker string) *command {
+		return s.newCommand("sync", "run", "earlier-time", "--marker", marker, "--settle", "0s")
+	}
+	// The link fails each pass before its marker, so the second pass stores "copied" as an ordinary file.
+	testutil.RequireNoError(s, os.Symlink("reads", s.resolvePath("run/link")))
+	newSync("copied").requireExit("invalid argument", "symbolic link")
+	s.writeFiles(map[string]string{"run/final": ""})
+	newSync("final").requireExit("invalid argument", "symbolic link")
+	s.writeFiles(map[string]string{"run/copied": "", "run/analysis": ""})
+
+	// Without a stored file, the directory may hold another run.
+	testutil.RequireNoError(s, errors.Join(os.Remove(s.resolvePath("run/link")), os.Remove(s.resolvePath("run/reads"))))
+	newSync("final").requireExit("written", "another NAME")
+	checkEqual(s, "names", s.listNames("-r", "earlier-time"), "earlier-time/copied|earlier-time/reads")
+
+	s.writeFiles(map[string]string{"run/reads": "1"})
+	newSync("final").requireExit("")
+	checkEqual(s, "names", s.listNames("-r", "earlier-time"), "earlier-time/analysis|earlier-time/copied|earlier-time/final|earlier-time/reads")
+}
+
+func testParentReplacedByLink(s *shell) {
+	s.writeFiles(map[string]string{"parent/run/a": "1", "other/run/b": "2", "other/run/done": ""})
+	config := s.newIngestConfig("replaced-parent", func(ingest.FileResult) {})
+	config.Directory = s.resolvePath("parent/run")
+	// The first notice reports the missing marker.
+	replaceParent := sync.OnceFunc(func() {
+		testutil.RequireNoError(s, errors.Join(os.Rename(s.resolvePath("parent"), s.resolvePath("moved")), os.Symlink("other", s.resolvePath("parent"))))
+	})
+	_, err := ingest.Sync(s.Context(), ingest.SyncConfig{Config: config, Marker: "done", IsWatching: true, OnNotice: func(string) { replaceParent() }})
+	checkContains(s, fmt.Sprint(err), "now resolves to")
+	if _, err := config.Copier.Client.StatObject(s.Context(), "replaced-parent/b"); !errors.Is(err, client.ErrNotFound) {
+		s.Fatalf("StatObject of the other tree's file: err=%v, expected ErrNotFound", err)
+	}
 }

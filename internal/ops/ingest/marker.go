@@ -295,17 +295,24 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
 }
 
-// checkEarlierMarker applies checkSameRun if marker is stored with another modification time.
+// checkEarlierMarker fails if marker is stored with other bytes. If it is stored with another modification time,
+// checkSameRun applies, or checkEarlierAttempts if that is the time of an attempt of this directory.
 // A reservation has no time if its marker was stored before it, as by put -r.
 func (g *markerGate) checkEarlierMarker(ctx context.Context, marker transfer.Entry) error {
 	stored, err := g.Copier.Client.StatObject(ctx, g.formatName(marker.Path))
-	switch {
-	case isAbsentOrUnstorable(err):
+	if isAbsentOrUnstorable(err) {
 		return nil
-	case err == nil && hasOtherModificationTime(stored, marker):
-		return g.checkSameRun(ctx, stored.Name)
 	}
-	return err
+	if err == nil {
+		err = g.checkStorable(ctx, []transfer.Entry{marker})
+	}
+	if err != nil || !hasOtherModificationTime(stored, marker) {
+		return err
+	}
+	if times, paths := g.readAttempts(); slices.Contains(times, strconv.FormatInt(stored.ModificationTime.UnixNano(), 10)) {
+		return g.checkEarlierAttempts(ctx, paths)
+	}
+	return g.checkSameRun(ctx, stored.Name)
 }
 
 // reserveMarkerTime binds the path of marker to its modification time, which distinguishes two runs with that marker.
@@ -378,12 +385,17 @@ func formatMarkerTime(marker transfer.Entry) string {
 	return strconv.FormatInt(marker.Version.ModificationUnixNanos, 10)
 }
 
+// readAttempts returns the last result of recordAttempt, or nothing if the file at timesPath is unreadable.
+func (g *markerGate) readAttempts() (times, paths []string) {
+	content, _ := os.ReadFile(g.timesPath)
+	fields := strings.Split(string(content), "\x00")
+	return strings.Fields(fields[0]), fields[1:]
+}
+
 // recordAttempt adds the modification time of marker and the paths of the tree to the file at timesPath, and returns
 // all that it has: a time per line, marker's first, then each path after a NUL. It ignores the errors of that file, whose loss can only cause a refusal.
 func (g *markerGate) recordAttempt(marker transfer.Entry) (times, paths []string) {
-	content, _ := os.ReadFile(g.timesPath)
-	fields := strings.Split(string(content), "\x00")
-	times, paths = strings.Fields(fields[0]), fields[1:]
+	times, paths = g.readAttempts()
 	currentTime := formatMarkerTime(marker)
 	times = slices.DeleteFunc(times, func(markerTime string) bool { return markerTime == currentTime })
 	times = slices.Insert(times, 0, currentTime)
@@ -556,6 +568,10 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	for path := range maps.Clone(s.problems) {
 		s.forgetProblem(path)
 	}
+	// A link that appears after this check changes the fingerprints, unless it leads to the same files.
+	if err := s.checkResolvedRoot(); err != nil {
+		return fmt.Errorf("the marker is not stored: %w", err)
+	}
 	// Another run may have finished since connect.
 	if err := s.checkName(ctx); err != nil {
 		return fmt.Errorf("the marker is not stored: %w", err)
@@ -610,6 +626,18 @@ func (s *syncer) bindNames(ctx context.Context, files fingerprintSet) error {
 	_ = os.Remove(s.index.file.Name())
 	_ = os.Remove(s.gate.timesPath)
 	return s.checkOwnMarkers(ctx, slices.DeleteFunc(last, func(entry transfer.Entry) bool { return !newMarkers[entry.Path] }))
+}
+
+// checkResolvedRoot fails if a component of tree.Root has become a symbolic link, which may lead to another run.
+func (s *syncer) checkResolvedRoot() error {
+	current, err := transfer.OpenTree(s.tree.Root)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errTreeChanged, err)
+	}
+	if current.Root != s.tree.Root {
+		return protocol.Errorf(protocol.InvalidArgument, "%q now resolves to %q through a new symbolic link; run sync again with the current path of the run", s.tree.Root, current.Root)
+	}
+	return nil
 }
 
 // checkMarkers applies checkSameRun to the stored markers of the tree, and returns the paths of the others.
