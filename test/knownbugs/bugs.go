@@ -83,6 +83,7 @@ var openBugs = []bug{
 	{id: "last-1", script: "last_killed_download_leaves_temporary_files", isSlow: true, needs: "s3fs"},
 	{id: "merge-2", script: "merge_cache_mapper_reads_other_key", isDeterministic: true, isSlow: true, needs: "s3fs"},
 	{id: "merge-3", script: "merge_blockcache_fetches_ranges_sequentially", isDeterministic: true, isSlow: true, needs: "s3fs"},
+	{id: "link-3", script: "link_stalled_checkpoint_exceeds_deadline", isDeterministic: true, isSlow: true, needs: "modules"},
 	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
 	{id: "object-4", script: "object_sync_without_marker_ignores_reservation", isDeterministic: true},
 	{id: "reserve-5", script: "reserve_takeover_during_upload_merges_runs"},
