@@ -33,6 +33,7 @@ var openBugs = []bug{
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
 	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded", isDeterministic: true, isSlow: true},
 	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile", isDeterministic: true, isSlow: true},
+	{id: "waiver-4", script: "waiver_verify_skips_index_in_lost_block", isSlow: true},
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
