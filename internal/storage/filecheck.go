@@ -28,8 +28,8 @@ type diskCheck struct {
 	pending []*extent
 }
 
-// startFileCheck marks the extents on d as Damaged whose file is absent or too short, and rebuilds absent
-// index files. It runs in the background, so that it does not delay the start. It needs the mutex.
+// startFileCheck marks the extents on d as Damaged whose file is absent, too short or an older version, and rebuilds
+// absent index files. It runs in the background, so that it does not delay the start. It needs the mutex.
 func (s *Store) startFileCheck(d *disk.Disk) {
 	var extents []*extent
 	for _, log := range slices.SortedFunc(maps.Keys(s.logs), compareLogs) {
@@ -67,7 +67,9 @@ func (s *Store) takePendingExtent(check *diskCheck) *extent {
 
 func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 	var view extentView
-	s.withMutex(func() { view = e.view() })
+	var isWholeFile bool
+	s.withMutex(func() { view, isWholeFile = e.view(), e.isWholeFile })
+	view.Requester.Class = diskqueue.Repair
 	switch {
 	case view.Segment.Disk != d || d.IsLost() || s.tasks.IsStopped():
 		return nil
@@ -81,8 +83,11 @@ func (s *Store) checkExtentFiles(e *extent, d *disk.Disk) error {
 	if err != nil {
 		s.markDamaged(view, view.Range)
 	} else if end < view.End {
-		view.Requester.Class = diskqueue.Repair
 		s.markTruncated(view, end)
+	} else if isSuspect, err := mayBeOlderVersion(view, isWholeFile, end); isSuspect || err != nil {
+		if _, err := s.markInvalidBatches(view); err != nil {
+			return err
+		}
 	}
 	if view.isPack {
 		if disk.IsAbsent(err) {

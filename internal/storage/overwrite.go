@@ -28,6 +28,9 @@ func (r *restorer) overwriteDamage(damage rangeset.Set) (remaining rangeset.Set,
 	if !isEligible || r.view.Segment.IsPack() || r.scanner.Err != nil {
 		return nil, errNeedsNewFile
 	}
+	if err := s.trimBeforeOverwrite(r.view); err != nil {
+		return nil, err
+	}
 	// Unsynced blocks read as intact after a restart, so the catalog records the damage first.
 	if err := s.publishExtent(e, nil); err != nil {
 		return nil, err

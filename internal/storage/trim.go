@@ -45,9 +45,14 @@ func (s *Store) trimSegment(g segment.Segment) error {
 func (s *Store) trimClosedSegment(g segment.Segment) error {
 	var last *extent
 	var state extent
+	var cataloged []extentView
 	findLastExtent := func(end uint64) {
+		cataloged = nil
 		s.withMutex(func() {
 			for _, e := range s.logs[g.Log].listExtentsIn(rangeset.Range{Start: g.Start, End: end}) {
+				if e.segment == g && e.builder == nil {
+					cataloged = append(cataloged, e.view())
+				}
 				if e.segment == g {
 					last = e
 					state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile}
@@ -63,6 +68,9 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 		return nil
 	}
 	fileEnd, err := g.FindEnd()
+	if err == nil && len(cataloged) > 0 && fileEnd > state.End {
+		fileEnd, err = s.trimOlderVersion(cataloged, state.isWholeFile, fileEnd)
+	}
 	switch syncedEnd := max(g.Start, state.End); {
 	case err != nil || fileEnd <= syncedEnd:
 	case state.isWholeFile:
@@ -74,6 +82,84 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 		s.withMutex(func() { last.isTrimmed = true })
 	}
 	return err
+}
+
+// A segment is trimmed before it is cataloged. If it is untrimmed afterwards, either a power loss has reverted the
+// truncation, or the file is an older version, as from a backup, with old content in place of the later batches.
+
+// mayBeOlderVersion reports whether the segment of the cataloged extent view, which ends at fileEnd, is untrimmed.
+func mayBeOlderVersion(view extentView, isWholeFile bool, fileEnd uint64) (bool, error) {
+	if fileEnd <= view.End || view.Segment.IsPack() {
+		return false, nil
+	}
+	if isWholeFile {
+		return true, nil
+	}
+	return view.Segment.HasFooter(fileEnd-view.Segment.Start, view.End)
+}
+
+// markInvalidBatches scans the extent of view, and marks what is invalid as Damaged. All of it
+// that follows invalidStart was read and is invalid. Unlike verifyBatches, it does not lock the log.
+func (s *Store) markInvalidBatches(view extentView) (invalidStart uint64, err error) {
+	scanner := segment.NewScanner(view.Slice)
+	defer scanner.Close()
+	var intact rangeset.Set
+	invalidStart = view.Start
+	for found := range scanner.ScanRange(view.Range) {
+		if found.IsIntact {
+			intact = intact.Add(found.Range)
+			invalidStart = found.End
+		}
+	}
+	if !view.IsReadable || disk.IsInconclusive(scanner.Err) {
+		return view.End, scanner.Err
+	}
+	s.markRangesDamaged(view, intact.Gaps(view.Range))
+	if scanner.HasUnreadBytes {
+		return view.End, nil
+	}
+	return invalidStart, nil
+}
+
+// trimOlderVersion verifies the cataloged extents of one segment, which ends at fileEnd, if that is untrimmed. If it
+// lacks their last batches, it is trimmed to a size below their end: the next process then finds the damage even
+// if the catalog has not recorded it. It returns the new end of the file.
+func (s *Store) trimOlderVersion(cataloged []extentView, isWholeFile bool, fileEnd uint64) (uint64, error) {
+	last := cataloged[len(cataloged)-1]
+	isSuspect, err := mayBeOlderVersion(last, isWholeFile, fileEnd)
+	if !isSuspect {
+		return fileEnd, err
+	}
+	var invalidStart uint64
+	for _, view := range cataloged {
+		if invalidStart, err = s.markInvalidBatches(view); err != nil {
+			return fileEnd, err
+		}
+	}
+	if invalidStart == last.End {
+		return fileEnd, nil
+	}
+	if err := last.Segment.Trim(fileEnd-last.Segment.Start, invalidStart); err != nil {
+		return fileEnd, err
+	}
+	return last.Segment.FindEnd()
+}
+
+// trimBeforeOverwrite precedes a repair in place of the locked extent of view. A concurrent
+// trimOlderVersion could otherwise truncate the repaired batches, which it does only while the file has a footer.
+func (s *Store) trimBeforeOverwrite(view extentView) error {
+	if view.hasBuilder {
+		return nil
+	}
+	fileEnd, err := view.Segment.FindEnd()
+	if err != nil {
+		return err
+	}
+	hasFooter, err := mayBeOlderVersion(view, false, fileEnd)
+	if !hasFooter {
+		return err
+	}
+	return s.trimSegment(view.Segment)
 }
 
 // trimUnlessOpen is trimSegment for a caller that makes no use of an open segment.

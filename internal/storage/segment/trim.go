@@ -38,14 +38,7 @@ func (g Segment) Truncate(end uint64) error {
 // Trim removes the old content from g, which has fileBytes and no writer. Its bytes below the log
 // offset syncedEnd are known to be new. It does nothing to a file without a footer or its copy.
 func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
-	if fileBytes < footerBytes || fileBytes%batch.Alignment != 0 {
-		return nil
-	}
-	f, isValid, err := g.readFooter(fileBytes-footerBytes, fileBytes)
-	if copyOffset := locateFooterCopy(fileBytes); err == nil && !isValid && g.Start+copyOffset >= syncedEnd {
-		// Most files without a footer have a batch there, whose read error must not fail the trimming.
-		f, isValid, _ = g.readFooter(copyOffset, fileBytes)
-	}
+	f, isValid, err := g.findFooter(fileBytes, syncedEnd)
 	if !isValid {
 		return err
 	}
@@ -76,6 +69,24 @@ func (g Segment) Trim(fileBytes, syncedEnd uint64) error {
 		return err
 	}
 	return g.Truncate(end)
+}
+
+// HasFooter reports whether Trim with the same arguments would find a footer or its copy.
+func (g Segment) HasFooter(fileBytes, syncedEnd uint64) (bool, error) {
+	_, isValid, err := g.findFooter(fileBytes, syncedEnd)
+	return isValid, err
+}
+
+func (g Segment) findFooter(fileBytes, syncedEnd uint64) (f footer, isValid bool, err error) {
+	if fileBytes < footerBytes || fileBytes%batch.Alignment != 0 {
+		return footer{}, false, nil
+	}
+	f, isValid, err = g.readFooter(fileBytes-footerBytes, fileBytes)
+	if copyOffset := locateFooterCopy(fileBytes); err == nil && !isValid && g.Start+copyOffset >= syncedEnd {
+		// Most files without a footer have a batch there, whose read error must not fail the trimming.
+		f, isValid, _ = g.readFooter(copyOffset, fileBytes)
+	}
+	return f, isValid, err
 }
 
 // readFooter decodes the block at fileOffset of g, which has fileBytes.

@@ -1,0 +1,166 @@
+package storage_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
+	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
+)
+
+const backupLogBatchCount = 4
+
+// runWithRestoredSegment runs test on a stopped machine whose cataloged segment of log, at path, was
+// replaced with a backup from the time when it overwrote a spare file and had batchCount batches.
+func runWithRestoredSegment(t *testing.T, batchCount int, test func(m *archiveMachine, log *modelLog, path string)) {
+	// Only an extent that its writer has closed is cataloged as the whole file.
+	for name, closeSegment := range map[string]func(m *archiveMachine, log *modelLog){
+		"closed": func(m *archiveMachine, log *modelLog) { m.CloseSegments(log.id) },
+		"recovered": func(m *archiveMachine, _ *modelLog) {
+			m.losePower(nil)
+			m.start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+				log := newFilledLog(2, backupLogBatchCount, 'n')
+				m.check(m.Write(log.batches[:batchCount]))
+				path := m.findFiles(newLogPattern)[0]
+				backup := m.disks.Snapshot(path)
+				m.writeLog(log)
+				closeSegment(m, log)
+				waitForBackgroundTasks()
+				// Indexing may defer the sync of the extent's row, but not that of new damage in another log.
+				m.ReportDamage(m.log.id, m.log.batches[0].Range())
+				waitForBackgroundTasks()
+				m.losePower(nil)
+				m.disks.Restore(path, backup)
+				test(m, log, path)
+			})
+		})
+	}
+}
+
+// startWithFinalLength makes recovery skip log, so that only the check of the files examines it.
+func (m *archiveMachine) startWithFinalLength(log *modelLog) {
+	m.t.Helper()
+	m.check(m.tryStart(map[cluster.EpochID]uint64{log.id: log.length()}))
+}
+
+// checkDamagedFrom fails unless the files are checked, and exactly the batches from batchIndex on are Damaged.
+func (m *archiveMachine) checkDamagedFrom(log *modelLog, batchIndex uint64) {
+	m.t.Helper()
+	expected := rangeset.Set{}.Add(rangeset.Range{Start: batchIndex * reuseBatchBytes, End: log.length()})
+	_, isChecked := m.ListUnreliable()
+	if actual := m.State(log.id).Damaged; !isChecked || !slices.Equal(actual, expected) {
+		m.t.Errorf("Damaged = %v, is_checked=%t; expected %v and true", actual, isChecked, expected)
+	}
+}
+
+func TestOlderVersionOfASegmentIsDamagedAndRepaired(t *testing.T) {
+	for name, start := range map[string]func(m *archiveMachine, log *modelLog){
+		"current log": func(m *archiveMachine, _ *modelLog) { m.start() },
+		"final log":   (*archiveMachine).startWithFinalLength,
+		"catalog rebuild": func(m *archiveMachine, _ *modelLog) {
+			m.disks.Delete(m.findFiles(`rows$`)[0])
+			m.start()
+			waitForBackgroundTasks()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithRestoredSegment(t, 2, func(m *archiveMachine, log *modelLog, _ string) {
+				start(m, log)
+				m.checkDamagedFrom(log, 2)
+				m.repairLog(log)
+				m.losePower(nil)
+				start(m, log)
+				m.checkHeld(log, log.length())
+				m.checkNoOldContent(log)
+			})
+		})
+	}
+}
+
+func TestTrimmedOlderVersionIsDamagedAfterARestartWithoutACatalogWrite(t *testing.T) {
+	runWithRestoredSegment(t, 2, func(m *archiveMachine, log *modelLog, _ string) {
+		rowsPath := m.findFiles(`rows$`)[0]
+		rows := m.disks.Snapshot(rowsPath)
+		m.startWithFinalLength(log)
+		m.checkNoOldContent(log) // The search trims the segment.
+		m.kill()
+		m.disks.Restore(rowsPath, rows)
+		m.startWithFinalLength(log)
+		m.checkDamagedFrom(log, 2)
+	})
+}
+
+func TestUntrimmedSegmentWithAllBatchesStaysHeld(t *testing.T) {
+	runWithRestoredSegment(t, backupLogBatchCount, func(m *archiveMachine, log *modelLog, path string) {
+		// A lack of resources during the scan proves no damage.
+		m.setFault(failMatching(newLogPattern, syscall.ENOMEM, math.MaxInt, memoryfilesystem.OperationRead))
+		m.startWithFinalLength(log)
+		waitForBackgroundTasks()
+		if _, isChecked := m.ListUnreliable(); isChecked {
+			m.t.Error("is_checked=true although no read of the segment has succeeded")
+		}
+		m.clearFault()
+		waitForBackgroundTasks()
+		m.checkDamagedFrom(log, backupLogBatchCount)
+		m.checkNoOldContent(log)
+		if actual := m.disks.Content(path); !bytes.Equal(actual, log.data) {
+			m.t.Errorf("the trimmed segment has %d bytes or other content, expected the %d that were written", len(actual), log.length())
+		}
+	})
+}
+
+func TestTrimmingAnUntrimmedCatalogedSegmentKeepsACorruptBatch(t *testing.T) {
+	for _, offsetBytes := range []int64{2, 2000} {
+		runWithRestoredSegment(t, backupLogBatchCount, func(m *archiveMachine, log *modelLog, path string) {
+			m.disks.FlipBit(path, (backupLogBatchCount-1)*reuseBatchBytes+offsetBytes)
+			expected := m.disks.Content(path)[:log.length()]
+			m.startWithFinalLength(log)
+			_, err := m.ListFragments(log.id, rangeset.Range{End: log.length()}, nil)
+			m.check(err)
+			m.checkDamagedFrom(log, backupLogBatchCount-1)
+			if actual := m.disks.Content(path); !bytes.Equal(actual, expected) {
+				m.t.Errorf("offset=%d: the trimmed segment has %d bytes or other content, expected %d", offsetBytes, len(actual), len(expected))
+			}
+		})
+	}
+}
+
+func TestTrimmingAnOlderVersionKeepsAConcurrentRepair(t *testing.T) {
+	runWithRestoredSegment(t, 2, func(m *archiveMachine, log *modelLog, _ string) {
+		m.startWithFinalLength(log)
+		var isBlocked atomic.Bool
+		resume := make(chan struct{})
+		m.setFault(func(operation memoryfilesystem.Operation, path string) error {
+			if operation == memoryfilesystem.OperationTruncate && strings.HasSuffix(path, ".log") && isBlocked.CompareAndSwap(false, true) {
+				<-resume
+			}
+			return nil
+		})
+		results := make(chan error, 2)
+		go func() {
+			_, err := m.ListFragments(log.id, rangeset.Range{End: log.length()}, nil)
+			results <- err
+		}()
+		synctest.Wait()
+		go func() {
+			results <- m.Restore(diskqueue.Repair, log.id, rangeset.Range{Start: 2 * reuseBatchBytes, End: log.length()}, newFetch(log.data))
+		}()
+		synctest.Wait()
+		close(resume)
+		m.check(errors.Join(<-results, <-results))
+		m.checkHeld(log, log.length())
+	})
+}
