@@ -19,8 +19,24 @@ import (
 
 const backupLogBatchCount = 4
 
-// runWithRestoredSegment runs test on a stopped machine whose cataloged segment of log, at path, was
-// replaced with a backup from the time when it overwrote a spare file and had batchCount batches.
+// restoreSegment writes and catalogs log, stops m, and replaces the segment at path with a backup
+// from the time when it overwrote a spare file and had batchCount batches.
+func (m *archiveMachine) restoreSegment(log *modelLog, batchCount int, closeSegment func(*archiveMachine, *modelLog)) (path string) {
+	m.check(m.Write(log.batches[:batchCount]))
+	path = m.findFiles(newLogPattern)[0]
+	backup := m.disks.Snapshot(path)
+	m.writeLog(log)
+	closeSegment(m, log)
+	waitForBackgroundTasks()
+	// Indexing may defer the sync of the extent's row, but not that of new damage in another log.
+	m.ReportDamage(m.log.id, m.log.batches[0].Range())
+	waitForBackgroundTasks()
+	m.losePower(nil)
+	m.disks.Restore(path, backup)
+	return path
+}
+
+// runWithRestoredSegment runs test after restoreSegment, for both kinds of catalog row.
 func runWithRestoredSegment(t *testing.T, batchCount int, test func(m *archiveMachine, log *modelLog, path string)) {
 	// Only an extent that its writer has closed is cataloged as the whole file.
 	for name, closeSegment := range map[string]func(m *archiveMachine, log *modelLog){
@@ -33,18 +49,7 @@ func runWithRestoredSegment(t *testing.T, batchCount int, test func(m *archiveMa
 		t.Run(name, func(t *testing.T) {
 			runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
 				log := newFilledLog(2, backupLogBatchCount, 'n')
-				m.check(m.Write(log.batches[:batchCount]))
-				path := m.findFiles(newLogPattern)[0]
-				backup := m.disks.Snapshot(path)
-				m.writeLog(log)
-				closeSegment(m, log)
-				waitForBackgroundTasks()
-				// Indexing may defer the sync of the extent's row, but not that of new damage in another log.
-				m.ReportDamage(m.log.id, m.log.batches[0].Range())
-				waitForBackgroundTasks()
-				m.losePower(nil)
-				m.disks.Restore(path, backup)
-				test(m, log, path)
+				test(m, log, m.restoreSegment(log, batchCount, closeSegment))
 			})
 		})
 	}
@@ -86,6 +91,22 @@ func TestOlderVersionOfASegmentIsDamagedAndRepaired(t *testing.T) {
 				m.checkHeld(log, log.length())
 				m.checkNoOldContent(log)
 			})
+		})
+	}
+}
+
+func TestIncompleteCopyOfAnOlderVersionIsDamaged(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+			log := newFilledLog(2, backupLogBatchCount, 'n')
+			path := m.restoreSegment(log, 2, func(m *archiveMachine, log *modelLog) { m.CloseSegments(log.id) })
+			m.disks.Truncate(path, int64(log.length())+reuseBatchBytes) // This removes the footer and its copy.
+			if isFinal {
+				m.startWithFinalLength(log)
+			} else {
+				m.start()
+			}
+			m.checkDamagedFrom(log, 2)
 		})
 	}
 }

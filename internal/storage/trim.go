@@ -55,7 +55,7 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 				}
 				if e.segment == g {
 					last = e
-					state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile}
+					state = extent{Range: e.Range, isTrimmed: e.isTrimmed, isWholeFile: e.isWholeFile, hasWholeFileRow: e.hasWholeFileRow}
 				}
 			}
 		})
@@ -69,7 +69,7 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 	}
 	fileEnd, err := g.FindEnd()
 	if err == nil && len(cataloged) > 0 && fileEnd > state.End {
-		fileEnd, err = s.trimOlderVersion(cataloged, state.isWholeFile, fileEnd)
+		fileEnd, err = s.trimOlderVersion(cataloged, state.isWholeFile || state.hasWholeFileRow, fileEnd)
 	}
 	switch syncedEnd := max(g.Start, state.End); {
 	case err != nil || fileEnd <= syncedEnd:
