@@ -21,7 +21,6 @@ type bug struct {
 
 var openBugs = []bug{
 	// Disks and repair
-	{id: "restore-1", script: "restore_overwritten_segment_counts_as_complete", isSlow: true},
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
 	{id: "trim-1", script: "trim_restored_segment_is_truncated", isSlow: true},
