@@ -66,6 +66,8 @@ func TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded(t *testing.T) {
 		s.loseBlockOfIntactObject()
 		s.c.destroyObjectIndex()
 		s.restartAndVerifyAll()
+		s.reorderMembers(s.a, s.c, s.b)
+		s.sendObjectRead("object").expectData("the manifest")
 		s.reorderMembers(s.a, s.b, s.c)
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
 		for range 100 {

@@ -97,3 +97,20 @@ func TestWaiverDoesNotCoverALaterLossInALostBlock(t *testing.T) {
 		s.sendObjectRead("object").expectError(protocol.NotFound)
 	})
 }
+
+func TestServersAgreeOnAnObjectInABlockThatWasLostAfterTheWaiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		for _, m := range s.machines {
+			m.damageObjectBlock()
+		}
+		s.restartAndVerifyAll()
+		s.c.destroyObjectIndex()
+		s.restartAndVerifyAll()
+		for _, members := range [][]*machine{{s.a, s.c, s.b}, {s.a, s.b, s.c}} {
+			s.reorderMembers(members...)
+			s.sendObjectRead("object").expectData("the manifest")
+		}
+	})
+}
