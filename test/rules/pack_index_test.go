@@ -114,3 +114,25 @@ func TestServersAgreeOnAnObjectInABlockThatWasLostAfterTheWaiver(t *testing.T) {
 		}
 	})
 }
+
+func TestCachedIndexDoesNotHideItsLossFromTheList(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
+		s.appendSharedBatch()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		// Each tail caches the index.
+		for _, members := range [][]*machine{{s.a, s.c, s.b}, {s.a, s.b, s.c}} {
+			s.reorderMembers(members...)
+			s.sendObjectRead("object").expectData("the manifest")
+		}
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		s.verifyAndWaitForSalvage()
+		for _, m := range s.machines {
+			expectEqual(s, "lost names of "+m.name, fmt.Sprint(s.listLostNames(m)), "[object]")
+		}
+	})
+}

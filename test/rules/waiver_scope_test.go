@@ -207,3 +207,64 @@ func TestRepeatedWaiverCoversDamageThatIsNotYetConfirmed(t *testing.T) {
 		s.sendObjectRead("object").expectError(protocol.NotFound)
 	})
 }
+
+func TestServerWithASupersededScopeAndNoCatalogTakesThePeersScope(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.repeatWaiver()
+		s.killAll()
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		s.c.deleteCatalog()
+		s.startMembers(s.machines...)
+		s.verifyAndWaitForSalvage()
+		s.expectObjectIsLost()
+		s.restartAndVerifyAll()
+		s.expectObjectIsLost()
+		s.repeatWaiver()
+		s.sendObjectRead("object").expectError(protocol.NotFound)
+	})
+}
+
+func TestWaiverOfARestoredPackDoesNotCoverALaterLoss(t *testing.T) {
+	t.Parallel()
+	for _, repeatsWaiver := range []bool{false, true} {
+		t.Run(fmt.Sprint("repeats_waiver=", repeatsWaiver), func(t *testing.T) {
+			runScript(t, func(s *script) {
+				s.addArchiveDisks(testPackBytes, s.machines...)
+				s.sendWrite(s.newWrite(record.KindObject, "object", 0, "the manifest")).expectReceipt()
+				shared := s.appendSharedBatch()
+				s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+				path, _ := s.a.findPayload("the manifest")
+				content := slices.Clone(s.a.disks.Content(path))
+				for _, m := range s.machines {
+					m.destroyObjectIndex()
+				}
+				s.declareCommonLosses(shared.epoch, false)
+				s.killAll()
+				s.a.disks.Overwrite(path, 0, content)
+				s.startMembers(s.machines...)
+				s.verifyAndWaitForSalvage()
+				s.sendObjectRead("object").expectData("the manifest")
+				// The servers first see the waived pack intact, as if the range had been restored in a segment.
+				s.waiveAllProofs()
+				s.sleep(10 * time.Second)
+				if repeatsWaiver {
+					s.repeatWaiver()
+				}
+				for _, m := range s.machines {
+					m.destroyObjectIndex()
+				}
+				s.restartAndVerifyAll()
+				s.expectObjectIsLost()
+				s.repeatWaiver()
+				s.sendObjectRead("object").expectError(protocol.NotFound)
+			})
+		})
+	}
+}

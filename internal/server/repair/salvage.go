@@ -133,6 +133,7 @@ func (r *Repairer) salvageLogs() {
 		r.salvageLog(view, log)
 		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
 	}
+	r.recordEmptyWaiverScopes(view)
 	r.saveSalvageResults()
 }
 

@@ -3,7 +3,10 @@ package repair
 import (
 	"slices"
 
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/epoch"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
@@ -31,10 +34,10 @@ func (a *salvageAttempt) extendWaiverScopes() []storage.WaiverScope {
 	peerScopes := a.mergePeerScopes(snapshot.Chain)
 	for _, scope := range peerScopes {
 		id := pack.ID{Log: a.log, Range: scope.Pack}
-		isRecorded := slices.ContainsFunc(recordedScopes, func(recorded storage.WaiverScope) bool { return recorded.Pack == scope.Pack })
+		matchesPack := func(recorded storage.WaiverScope) bool { return recorded.Pack == scope.Pack }
 		// Any other server is new, or has lost its checkpoint or catalog. It cannot tell which blocks were lost before the waiver.
-		knowsWaivedBlocks := slices.ContainsFunc(salvaged, id.Overlaps) && len(a.Store.ListLostBlocks(id)) > 0
-		if !isRecorded && !knowsWaivedBlocks {
+		knowsWaivedBlocks := (slices.ContainsFunc(recordedScopes, matchesPack) || slices.ContainsFunc(salvaged, id.Overlaps)) && len(a.Store.ListLostBlocks(id)) > 0
+		if !slices.ContainsFunc(scopes, matchesPack) && !knowsWaivedBlocks {
 			scopes = append(scopes, scope)
 		}
 	}
@@ -67,6 +70,44 @@ func (a *salvageAttempt) extendWaiverScopes() []storage.WaiverScope {
 		}
 	}
 	return scopes
+}
+
+// recordEmptyWaiverScopes records a scope without blocks for each waived pack that has no current scope and
+// is intact on every server. extendWaiverScopes would otherwise take its next loss for the waived one.
+func (r *Repairer) recordEmptyWaiverScopes(view *epoch.View) {
+	snapshot := r.Topology.Snapshot()
+	if snapshot.Chain == nil || !r.checkpoint.isLoaded {
+		return
+	}
+	for _, lost := range snapshot.Chain.LostRanges {
+		if !lost.WaiveProof || lost.Epoch == 0 || lost.Epoch > view.History.Length() {
+			continue
+		}
+		log := view.History.FindID(lost.Epoch)
+		unscoped := rangeset.Set{lost.Range}.Intersect(r.Held(log))
+		for _, scope := range r.listWaiverScopes(snapshot.Chain, log) {
+			unscoped = unscoped.Subtract(rangeset.Set{scope.Pack})
+		}
+		for _, location := range r.Store.ListPacks(log, unscoped).Packs {
+			if !r.Held(log).Contains(location.Range) || !isHeldByAllPeers(snapshot, log, location.Range) {
+				continue
+			}
+			result := *r.findSalvageResult(log)
+			result.waiverScopes = slices.DeleteFunc(slices.Clone(result.waiverScopes), func(scope storage.WaiverScope) bool { return scope.Pack == location.Range })
+			result.waiverScopes = append(result.waiverScopes, storage.WaiverScope{Pack: location.Range, MapVersion: snapshot.Map.Version})
+			r.salvageResults.Store(log, &result)
+		}
+	}
+}
+
+// isHeldByAllPeers reports whether every peer of snapshot holds the range target of log. The local state
+// does not suffice, because a rebuilt catalog lacks the known damage.
+func isHeldByAllPeers(snapshot *topology.Snapshot, log cluster.EpochID, target rangeset.Range) bool {
+	peers := snapshot.ListAnsweringPeers()
+	return len(peers) == len(snapshot.Peers) && !slices.ContainsFunc(peers, func(peer *topology.Peer) bool {
+		report, err := fetchDamageReport(peer, log, rangeset.Set{target})
+		return err != nil || !report.Held.Contains(target)
+	})
 }
 
 // mergePeerScopes returns one scope per pack from the reported ones that no later waiver of chain has superseded.
