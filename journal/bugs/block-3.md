@@ -23,11 +23,11 @@
 - **Cause:** A waiver's scope listed lost blocks, not lost indexes.
 - **Fix:** The scope also lists the intact indexes in those blocks, as `intact_runs`, and the waiver does not cover them. Each server adds those that its peers report.
 - **Test:** `TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock` and `TestWaiverDoesNotCoverALaterLossInALostBlock` fail without it.
-  The former had stopped showing the bug with the fix of [migrate-5](migrate-5.md), because it lost the block after the waiver. It now repeats the waiver.
+  The former had stopped showing the bug with the fix of [migrate-5](migrate-5.md), because it lost the block after the waiver. It now repeats the waiver. `TestServersAgreeOnAnObjectInABlockThatWasLostAfterTheWaiver` has the original sequence.
 - **Cost:** An optional field in `salvage` and in a `DamageReport`. Each waiver reads the pack's summary, and the indexes in its lost blocks. The time was not measured.
 
 ## Remaining
 
 A waiver applies before its scope is recorded and exchanged, which takes a salvage on two servers. If an index in a lost block was destroyed on one server before the waiver, that server answers `not_found` until then.
 `TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded` shows it with `-open-bugs`. A fix must delay each waiver until every peer has reported its scope, which earlier releases never do. That was not tried.
-From the code, the index is not repaired either, so that server asks its peers.
+From the code, the index is not repaired either, so that server asks its peers. See [waiver-4](waiver-4.md).

@@ -24,3 +24,5 @@ and, from the code, an upgrade after the later loss. A fix for the former needs 
 would drop. That was not tried. An earlier release recorded nothing, so the latter has no fix.
 
 `status` says `healthy` after the later loss, as after any declared one, and only `verify` names it.
+
+From the code, a waiver also covers a loss that precedes the record of its scope: see [waiver-2](waiver-2.md) and [waiver-3](waiver-3.md).
