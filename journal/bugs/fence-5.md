@@ -5,7 +5,7 @@ Found by a model acting as a tester. With 1 s per sync and a killed member, 4 of
 **Cause.** The write check of [ledger-2](ledger-2.md) had to be answered within 1.5 s. A commit takes effect after its timeout too, but a late check
 achieved nothing, and its hedges delayed the next attempt.
 
-**Fix.** The check waits for 4.5 s. It applies to the same proposals as before.
+**Fix.** The check of a required change waits for 4.5 s (see [hedge-1](hedge-1.md)). It applies to the same proposals as before.
 
 **Rejected.** Skipping the check for a stopped member would end the reads that the others still serve at the quota, and would not help for a silent member.
 Ignoring a timeout would seal a chain whose registry hangs at its first write.

@@ -10,7 +10,7 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R10", "A proposer seals without reading the registry", nameScript("TestR10NobodyIsSealedWhileTheRegistryIsUnreachable"), []edit{
 		{"server/manager/proposal.go", "p.Epochs.SynchronizeWithRegistry()", "error(nil)"},
-		{"server/manager/proposal.go", "p.appendProjection(p.base.Projection, registryWriteCheckTimeout)", "false, error(nil)"},
+		{"server/manager/proposal.go", "p.appendProjection(p.base.Projection, timeout)", "timeout, error(nil)"},
 	}},
 	{"R10", "A seal request only reports", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
 		{"server/manager/report.go", "m.Epochs.SealThrough(request.Epoch.Number)", ""},

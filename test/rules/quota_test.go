@@ -35,3 +35,23 @@ func TestP5EpochChangesWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
 		s.sendRead(s.appendBlob("second")).expectData("second")
 	})
 }
+
+func TestP5OptionalChangeWaitsWhileRegistryWritesExceedTheCommitTimeout(t *testing.T) {
+	t.Parallel()
+	runScriptPerMember(t, func(s *script, member *machine) {
+		const expectedLimit = 15 * time.Second
+		first := s.appendBlob("first")
+		member.kill()
+		s.sleep(expectedLimit)
+		servingEpoch := s.readLatestProjection().Epoch
+		s.registry.appendResponseDelay = 3 * time.Second
+		member.start()
+		s.sleep(expectedLimit)
+		expectEqual(s, "latest epoch", s.readLatestProjection().Epoch, servingEpoch)
+		s.sendRead(first).expectData("first")
+		s.sendRead(s.appendBlob("second")).expectData("second")
+		s.registry.appendResponseDelay = 0
+		s.sleep(expectedLimit)
+		expectEqual(s, "member count", len(s.readLatestProjection().Members), 3)
+	})
+}

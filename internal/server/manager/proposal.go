@@ -143,7 +143,12 @@ func (p *proposal) checkRegistryWrite() error {
 	if p.base.Projection == nil || !p.base.Projection.IsWritable() || !slices.ContainsFunc(p.plan.Reporters, p.isMemberProcess) {
 		return nil
 	}
-	if _, err := p.appendProjection(p.base.Projection, registryWriteCheckTimeout); err != nil {
+	timeout := registryWriteCheckTimeout
+	if p.plan.IsOptional {
+		// A working epoch is sealed only if the registry is fast enough to answer the commit.
+		timeout = topology.RegistryTimeout
+	}
+	if _, err := p.appendProjection(p.base.Projection, timeout); err != nil {
 		return fmt.Errorf("the registry takes no writes: %w", err)
 	}
 	return nil
