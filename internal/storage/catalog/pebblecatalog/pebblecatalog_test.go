@@ -175,8 +175,9 @@ func TestLackOfDescriptorsAtEachOpenLeavesTheCatalogUsable(t *testing.T) {
 			}
 			remainingOpens.Store(0)
 			// A read shares the result of a background open of its table that is in progress.
-			if _, err := readKeys(c); err != nil && (isErrorReturned || !filesystem.IsResourceShortage(err)) {
-				t.Errorf("read error = %v, expected only the injected error, and only if no insertion returned it", err)
+			keys, err := readKeys(c)
+			if isSharedError := !isErrorReturned && filesystem.IsResourceShortage(err); !isSharedError && (err != nil || keys != "abcdefgh") {
+				t.Errorf("keys = %q, %v; expected every key, or the injected error if no insertion returned it", keys, err)
 			}
 			checkKeys(t, c, "abcdefgh")
 			requireNoError(t, c.Close())
