@@ -68,7 +68,7 @@ func TestSync(t *testing.T) {
 		"reserved path without a time":   testReservedPathWithoutTime,
 		"retargeted link":                testRetargetedLink,
 		"earlier marker, other bytes":    testEarlierMarkerWithOtherBytes,
-		"rewritten earlier marker":       testRewrittenEarlierMarker,
+		"state of a finished run":        testStateOfFinishedRun,
 		"parent replaced by a link":      testParentReplacedByLink,
 		"unusable state directory":       testUnusableState,
 	})
@@ -790,27 +790,21 @@ func testEarlierMarkerWithOtherBytes(s *shell) {
 	checkEqual(s, "names", s.listNames("-r", "earlier-bytes"), "earlier-bytes/copied")
 }
 
-func testRewrittenEarlierMarker(s *shell) {
+func testStateOfFinishedRun(s *shell) {
 	s.writeFiles(map[string]string{"run/copied": "", "run/reads": "1"})
 	testutil.RequireNoError(s, os.Chtimes(s.resolvePath("run/copied"), time.Time{}, time.Unix(1e9, 0)))
-	newSync := func(marker string) *command {
-		return s.newCommand("sync", "run", "earlier-time", "--marker", marker, "--settle", "0s")
+	newSync := func(marker, stateDirectory string) *command {
+		return s.newCommand("sync", "run", "stale-state", "--marker", marker, "--settle", "0s", "--state-dir", s.resolvePath(stateDirectory))
 	}
-	// The link fails each pass before its marker, so the second pass stores "copied" as an ordinary file.
+	// The link fails the pass before its marker, so its state file remains.
 	testutil.RequireNoError(s, os.Symlink("reads", s.resolvePath("run/link")))
-	newSync("copied").requireExit("invalid argument", "symbolic link")
-	s.writeFiles(map[string]string{"run/final": ""})
-	newSync("final").requireExit("invalid argument", "symbolic link")
-	s.writeFiles(map[string]string{"run/copied": "", "run/analysis": ""})
+	newSync("copied", "first-state").requireExit("invalid argument", "symbolic link")
+	testutil.RequireNoError(s, os.Remove(s.resolvePath("run/link")))
+	newSync("copied", "second-state").requireExit("")
 
-	// Without a stored file, the directory may hold another run.
-	testutil.RequireNoError(s, errors.Join(os.Remove(s.resolvePath("run/link")), os.Remove(s.resolvePath("run/reads"))))
-	newSync("final").requireExit("written", "another NAME")
-	checkEqual(s, "names", s.listNames("-r", "earlier-time"), "earlier-time/copied|earlier-time/reads")
-
-	s.writeFiles(map[string]string{"run/reads": "1"})
-	newSync("final").requireExit("")
-	checkEqual(s, "names", s.listNames("-r", "earlier-time"), "earlier-time/analysis|earlier-time/copied|earlier-time/final|earlier-time/reads")
+	s.writeFiles(map[string]string{"run/copied": "", "run/next-reads": "2", "run/final": ""})
+	newSync("final", "first-state").requireExit("written", "another NAME")
+	checkEqual(s, "names", s.listNames("-r", "stale-state"), "stale-state/copied|stale-state/reads")
 }
 
 func testParentReplacedByLink(s *shell) {

@@ -295,8 +295,7 @@ func (g *markerGate) reserveName(ctx context.Context, newMarkers map[string]bool
 	return protocol.Errorf(protocol.Written, "the blob under %q names the marker of another run, which %q lacks; choose another NAME", prefix, g.Directory)
 }
 
-// checkEarlierMarker fails if marker is stored with other bytes. If it is stored with another modification time,
-// checkSameRun applies, or checkEarlierAttempts if that is the time of an attempt of this directory.
+// checkEarlierMarker fails if marker is stored with other bytes, and applies checkSameRun if it has another modification time.
 // A reservation has no time if its marker was stored before it, as by put -r.
 func (g *markerGate) checkEarlierMarker(ctx context.Context, marker transfer.Entry) error {
 	stored, err := g.Copier.Client.StatObject(ctx, g.formatName(marker.Path))
@@ -308,9 +307,6 @@ func (g *markerGate) checkEarlierMarker(ctx context.Context, marker transfer.Ent
 	}
 	if err != nil || !hasOtherModificationTime(stored, marker) {
 		return err
-	}
-	if times, paths := g.readAttempts(); slices.Contains(times, strconv.FormatInt(stored.ModificationTime.UnixNano(), 10)) {
-		return g.checkEarlierAttempts(ctx, paths)
 	}
 	return g.checkSameRun(ctx, stored.Name)
 }
@@ -385,17 +381,12 @@ func formatMarkerTime(marker transfer.Entry) string {
 	return strconv.FormatInt(marker.Version.ModificationUnixNanos, 10)
 }
 
-// readAttempts returns the last result of recordAttempt, or nothing if the file at timesPath is unreadable.
-func (g *markerGate) readAttempts() (times, paths []string) {
-	content, _ := os.ReadFile(g.timesPath)
-	fields := strings.Split(string(content), "\x00")
-	return strings.Fields(fields[0]), fields[1:]
-}
-
 // recordAttempt adds the modification time of marker and the paths of the tree to the file at timesPath, and returns
 // all that it has: a time per line, marker's first, then each path after a NUL. It ignores the errors of that file, whose loss can only cause a refusal.
 func (g *markerGate) recordAttempt(marker transfer.Entry) (times, paths []string) {
-	times, paths = g.readAttempts()
+	content, _ := os.ReadFile(g.timesPath)
+	fields := strings.Split(string(content), "\x00")
+	times, paths = strings.Fields(fields[0]), fields[1:]
 	currentTime := formatMarkerTime(marker)
 	times = slices.DeleteFunc(times, func(markerTime string) bool { return markerTime == currentTime })
 	times = slices.Insert(times, 0, currentTime)
