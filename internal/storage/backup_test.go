@@ -185,3 +185,95 @@ func TestTrimmingAnOlderVersionKeepsAConcurrentRepair(t *testing.T) {
 		m.checkHeld(log, log.length())
 	})
 }
+
+// catalogTruncatedSegment leaves m stopped, with a whole-file extent of the first two batches of log.
+// It returns the path of that segment, and a function that restores all batches to it.
+func (m *archiveMachine) catalogTruncatedSegment(log *modelLog, isBackupTrimmed bool) (path string, restoreBackup func()) {
+	m.writeLog(log)
+	path = m.findFiles(newLogPattern)[0]
+	backup := m.disks.Snapshot(path)
+	m.losePower(nil)
+	if isBackupTrimmed {
+		m.start()
+		waitForBackgroundTasks()
+		backup = m.disks.Snapshot(path)
+		m.losePower(nil)
+	}
+	m.disks.Truncate(path, 2*reuseBatchBytes)
+	for _, other := range m.findFiles(`logs/0000000002-[^/]*/`) {
+		if other != path {
+			m.disks.Delete(other)
+		}
+	}
+	// The first start writes the index, and the second adopts it as the whole file.
+	for range 2 {
+		m.disks.Delete(m.findFiles(`rows$`)[0])
+		m.start()
+		waitForBackgroundTasks()
+		m.losePower(nil)
+	}
+	return path, func() { m.disks.Restore(path, backup) }
+}
+
+// startWithTruncatedLength makes recovery skip log after catalogTruncatedSegment.
+func (m *archiveMachine) startWithTruncatedLength(log *modelLog) {
+	m.t.Helper()
+	m.check(m.tryStart(map[cluster.EpochID]uint64{log.id: 2 * reuseBatchBytes}))
+	waitForBackgroundTasks()
+}
+
+func TestTrimmingKeepsRestoredBatchesAfterAWholeFileExtent(t *testing.T) {
+	for _, isBackupTrimmed := range []bool{false, true} {
+		runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+			log := newFilledLog(2, backupLogBatchCount, 'n')
+			path, restoreBackup := m.catalogTruncatedSegment(log, isBackupTrimmed)
+			restoreBackup()
+			// The first search after each start trims the segment.
+			for range 2 {
+				m.startWithTruncatedLength(log)
+				m.checkNoOldContent(log)
+				if actual := m.disks.Content(path); !bytes.Equal(actual, log.data) {
+					m.t.Fatalf("is_backup_trimmed=%t: the segment has %d bytes or other content, expected %d", isBackupTrimmed, len(actual), log.length())
+				}
+				m.losePower(nil)
+			}
+			m.startWithTruncatedLength(log)
+			m.check(m.AdoptCorrupt(log.id, rangeset.Range{End: log.length()}))
+			m.checkHeld(log, log.length())
+		})
+	}
+}
+
+func TestReplacingAWholeFileExtentKeepsAnotherExtentOfItsSegment(t *testing.T) {
+	runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+		log := newFilledLog(2, backupLogBatchCount, 'n')
+		path, restoreBackup := m.catalogTruncatedSegment(log, true)
+		restoreBackup()
+		m.startWithTruncatedLength(log)
+		m.check(m.AdoptCorrupt(log.id, rangeset.Range{End: log.length()}))
+		waitForBackgroundTasks()
+		// New damage in another log syncs the catalog.
+		m.ReportDamage(m.log.id, m.log.batches[0].Range())
+		waitForBackgroundTasks()
+		m.losePower(nil)
+		m.startWithFinalLength(log)
+		waitForBackgroundTasks()
+		// The write error makes the repair move the first extent to a new file.
+		m.disks.FlipBit(path, 2000)
+		m.ReportDamage(log.id, log.batches[0].Range())
+		m.setFault(func(operation memoryfilesystem.Operation, candidate string) error {
+			if operation == memoryfilesystem.OperationWrite && candidate == path {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for range 2 {
+			_ = m.Restore(diskqueue.Repair, log.id, log.batches[0].Range(), newFetch(log.data)) // checkHeld verifies the result.
+			waitForBackgroundTasks()
+		}
+		if paths := m.findFiles(newLogPattern); len(paths) != 2 {
+			m.t.Fatalf("segments = %v, expected %s and the replacement of its first extent", paths, path)
+		}
+		m.checkHeld(log, log.length())
+	})
+}

@@ -160,6 +160,10 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 		s.hasPacks.Store(true)
 		t.updatePartial(e)
 	}
+	// The row of a segment that was restored from a backup may claim the whole file, which would be deleted with that extent.
+	if first := t.findExtent(e.segment.Start); first != nil && first.segment == e.segment && !e.segment.IsPack() {
+		first.isWholeFile = false
+	}
 	t.extents = slices.Insert(t.extents, len(t.extents)-len(t.listExtentsFrom(e.Start)), e)
 	t.addCoverage(e, watermark)
 	s.notifyArchiver(e)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -71,6 +72,14 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 	if err == nil && len(cataloged) > 0 && fileEnd > state.End {
 		fileEnd, err = s.trimOlderVersion(cataloged, state.isWholeFile || state.hasWholeFileRow, fileEnd)
 	}
+	if err == nil && len(cataloged) > 0 && fileEnd > state.End && state.isWholeFile {
+		var isShared bool
+		if isShared, err = hasLaterBatch(cataloged[len(cataloged)-1], fileEnd); isShared {
+			// The row may keep the flag: the next process repeats this scan, and insertExtent corrects it for a second extent.
+			state.isWholeFile = false
+			s.withMutex(func() { last.isWholeFile = last.isWholeFile && last.segment != g })
+		}
+	}
 	switch syncedEnd := max(g.Start, state.End); {
 	case err != nil || fileEnd <= syncedEnd:
 	case state.isWholeFile:
@@ -82,6 +91,24 @@ func (s *Store) trimClosedSegment(g segment.Segment) error {
 		s.withMutex(func() { last.isTrimmed = true })
 	}
 	return err
+}
+
+// hasLaterBatch reports whether a batch with valid metadata lies between the extent of view and fileEnd,
+// as after the restore of a truncated segment from a backup.
+func hasLaterBatch(view extentView, fileEnd uint64) (bool, error) {
+	rest := view.Slice
+	rest.Range = rangeset.Range{Start: view.End, End: fileEnd - fileEnd%batch.Alignment}
+	scanner := segment.NewScanner(rest)
+	defer scanner.Close()
+	for found := range scanner.ScanRange(rest.Range) {
+		if found.Batch != nil {
+			return true, nil
+		}
+	}
+	if !rest.IsReadable || disk.IsInconclusive(scanner.Err) {
+		return false, scanner.Err
+	}
+	return false, nil
 }
 
 // A segment is trimmed before it is cataloged. If it is untrimmed afterwards, either a power loss has reverted the
