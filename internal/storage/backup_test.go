@@ -277,3 +277,23 @@ func TestReplacingAWholeFileExtentKeepsAnotherExtentOfItsSegment(t *testing.T) {
 		m.checkHeld(log, log.length())
 	})
 }
+
+func TestRecoveryIndexesRestoredBatchesThatFollowAnotherSegment(t *testing.T) {
+	runReuseMachine(t, newFilledLog(1, 8, 'o'), func(m *archiveMachine) {
+		_, restoreBackup := m.catalogTruncatedSegment(newFilledLog(2, backupLogBatchCount, 'n'), true)
+		// Recovery always measures the last 8 extents, so more than those follow the gap at batch 3.
+		log := newFilledLog(2, backupLogBatchCount+9*8, 'n')
+		m.start()
+		m.check(m.Write(log.batches[2:3]))
+		m.check(m.Write(log.batches[backupLogBatchCount:]))
+		m.CloseSegments(log.id)
+		waitForBackgroundTasks()
+		// New damage in another log syncs the catalog.
+		m.ReportDamage(m.log.id, m.log.batches[0].Range())
+		waitForBackgroundTasks()
+		m.losePower(nil)
+		restoreBackup()
+		m.startWithFinalLength(log)
+		m.checkHeld(log, log.length())
+	})
+}

@@ -188,6 +188,10 @@ func (s *Store) recoverLog(handle *catalog.Handle, log cluster.EpochID, disks []
 		for position, e := range table.extents {
 			isCataloged[e.segment] = e.isWholeFile || e.hasWholeFileRow
 			needsCheck := !isListed[e.segment] || position >= len(table.extents)-checkedExtentCount || !e.isPack && table.findExtent(e.End) == nil
+			// A restored segment can also reach a gap that follows batches in other files.
+			if end := table.Indexed.ContiguousEnd(e.Start); !e.isPack && end < table.extents[len(table.extents)-1].End {
+				needsCheck = needsCheck || end < e.segment.Start+s.config.SegmentBytes+batch.MaxBytes
+			}
 			if needsCheck && slices.Contains(disks, e.segment.Disk) {
 				suspects = append(suspects, e.view())
 			}
