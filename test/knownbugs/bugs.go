@@ -23,7 +23,6 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
-	{id: "trim-1", script: "trim_restored_segment_is_truncated", isSlow: true},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
 	{id: "storage-6", script: "storage_embedded_batch_is_adopted", isSlow: true, needs: "785233b"},
 	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
