@@ -72,3 +72,15 @@ and the first handover can wait a day for old clients. The macOS service still r
 
 Another model read the changed lines of tests and checkers up to e3cf807, and accepted them. The check of R2 counts an intact record in a partly damaged pack ([seed-12](bugs/seed-12.md));
 it does not prove that the server can locate it. Go's timeout per package is 60 minutes ([object-5](bugs/object-5.md)). One mutant has a new, direct test, because a second source of its batches let it survive.
+
+## After be346cd
+
+Other models read each changed test. They judged the replacements of [ci-6](bugs/ci-6.md), [ci-8](bugs/ci-8.md), [ci-9](bugs/ci-9.md) and [ci-20](bugs/ci-20.md), and the edited mutants, to be as strict. These are weaker:
+
+| Test | Change |
+| --- | --- |
+| `TestLackOfDescriptorsAtEachOpenLeavesTheCatalogUsable` | One read may return the injected error if no insertion did ([ci-7](bugs/ci-7.md)) |
+| `TestStalledReadersDelayNoOtherAndResume` | With the race detector only, 12 requests arrive together instead of 20 ([ci-21](bugs/ci-21.md)) |
+| The case "no intact peer" of `verify` | It expects `unavailable` if the chain lists no loss ([probation-2](bugs/probation-2.md)). New cases cover real losses |
+
+The test of [link-2](bugs/link-2.md) was removed with its fix. `TestFailedStoreOfAMapAndItsListIsRetried` covers only the failure of both writes.

@@ -23,6 +23,8 @@ var openBugs = []bug{
 	// Disks and repair
 	{id: "K18", script: "storage_reserves_end_epoch_changes", isSlow: true, needs: "tmpfs"},
 	{id: "K19", script: "storage_lost_checksums_keep_old_content", isSlow: true},
+	{id: "backup-1", script: "backup_segment_closed_during_copy_counts_as_complete", isSlow: true},
+	{id: "backup-3", script: "backup_read_error_deletes_restored_segment", isSlow: true, needs: "strace"},
 	{id: "names-10", script: "names_full_chain_cannot_restore_truncation", isSlow: true, needs: "tmpfs"},
 	{id: "storage-6", script: "storage_embedded_batch_is_adopted", isSlow: true, needs: "785233b"},
 	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
@@ -31,6 +33,8 @@ var openBugs = []bug{
 	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
 	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded", isDeterministic: true, isSlow: true},
 	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile", isDeterministic: true, isSlow: true},
+	{id: "backup-2", script: "backup_waiver_covers_later_loss", isSlow: true},
+	{id: "backup-4", script: "backup_cached_index_hides_waived_object", isSlow: true},
 	{id: "waiver-4", script: "waiver_verify_skips_index_in_lost_block", isSlow: true},
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
