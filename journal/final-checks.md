@@ -15,8 +15,28 @@ Each ran once, on one machine with 32 cores, beside other tests. Unless stated, 
 
 Nearly every model that tested the last fixes found a further bug, most of them in waived packs, `sync --marker` and the fsspec module. So more are likely there.
 
+## On the last product code
+
+These ran on 8673fc72, beside the full CI.
+
+| Check | Extent | Result |
+| --- | --- | --- |
+| Independent check with TLS, S3 and archive disks | 224,277 operations, 26 faults | Pass |
+| The same checker with TLS and power cuts, on ext4 | 285,611 operations, 45 cuts, 6 handovers | Pass; R18 untested. A first run with XFS too ended after 15 cuts, when XFS could not replay its own log, and was not checked |
+| Rolling upgrades under load from b6cd9d4, 40110fd and 785233b, with random damage and runbook operations, by a tester's script | 1,913, 1,765 and 1,864 acknowledged writes | All read back. A first run from 40110fd ended when it overwrote a disk's identity with another's, which a server refuses |
+| The testers' scripts for the bugs of 785233b | 134 | The same 130 pass |
+| Seeds 18,010,000 to 18,028,999 | 19,000 | 1 failed: [18013062](bugs.md#still-open) |
+| Against 785233b on a quiet machine, medians of 3 alternating runs | | 4 KiB: 80,000 to 54,900 appends/s. Mixed: 653 to 502 MB/s. One client's p50: 0.92 to 2.16 ms |
+
 ## Leads without a test
 
+- With a paused member and no registry quorum, a 503 took 35 to 39 s instead of 30. The trigger was not isolated.
+- Registry writes of 1.5 to 4.5 s should block handovers, drains and the end of provisional seals ([hedge-1](bugs/hedge-1.md)).
+- A crash between trimming a segment of several extents and recording its damage may hide that damage. A hang only in `close()` may escape `RunTask`.
+- A pack that was copied back into a running server after a rebuild of its catalog was once ignored until a restart.
+- One name with U+FFFE fails rclone's S3 listing of its directory. The first SIGTERM does not end a `put` or `get` that waits for a FIFO.
+- A client that is still sending a large upload can get a broken pipe instead of the 413 or 503.
+- `sync` without `--marker`, and `put -r`, may follow a parent directory that a link has replaced.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries.
 - Ctrl-C during a synchronous stream read of the fsspec module leaves that read running. Once, the next read skipped 1 MB.

@@ -10,10 +10,11 @@ Models acting as testers wrote a black-box script for each bug that they showed 
 | c1402c4 | The same 10 | 10 | 0 | 0 |
 | e666a3f | The same 134 | 130 | 1 | 3 |
 | e666a3f | The same 10 | 10 | 0 | 0 |
+| c81e947d, on a busy machine | The same 134 | 130 | 1 | 3 |
 
 ## Scripts that do not pass
 
-They are the same on all three commits, and none is a regression. The adapted copies last ran on c1402c4.
+They are the same on all four commits, and none is a regression. The adapted copies last ran on c1402c4.
 
 | Script | Exit | Reason | Adapted copy, with the same checks |
 | --- | --- | --- | --- |
