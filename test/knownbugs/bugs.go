@@ -1,5 +1,5 @@
 // Package knownbugs lists the open bugs, each with a script that is expected to fail.
-// With a bug's fix, remove its row, its script and its line under "Known issues" in the README.
+// With a bug's fix, remove its row, its script and its line in the README or docs/known-issues.md.
 package knownbugs
 
 type bug struct {

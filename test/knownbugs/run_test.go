@@ -115,7 +115,7 @@ func (s sandbox) expectBug(t *testing.T, bug bug) {
 	}
 	switch {
 	case lastErr == nil:
-		t.Errorf("%s exits with 0: if %s is fixed, remove it from the list in bugs.go, from scripts/ and from the README", bug.script, bug.id)
+		t.Errorf("%s exits with 0: if %s is fixed, remove it from the list in bugs.go, from scripts/ and from the known issues", bug.script, bug.id)
 	case bug.isDeterministic:
 		t.Errorf("%s did not show %s in %d attempts, and its setup failed: %v", bug.script, bug.id, maxAttemptCount, lastErr)
 	default:
