@@ -84,14 +84,14 @@ measure_trees() {
 }
 
 store_with_put() { "$chainstore" put -r "$1" "$1"; }
-store_with_sync() { "$chainstore" sync "$1" "$1" --settle 0s; }
+store_with_sync() { "$chainstore" sync "$1" "$1" --settle 0s --assume-complete; }
 store_with_marker() { "$chainstore" sync "$1" "$1" --settle 0s --marker 'done'; }
 store_with_rclone() { run_rclone copy "$2" ":s3:bucket/$1/$2" --transfers "$1" --s3-no-check-bucket; }
 
 measure_latency() {
   rm -rf live
   mkdir live
-  "$chainstore" sync live live --watch --settle 5s >/dev/null 2>&1 &
+  "$chainstore" sync live live --watch --assume-complete --settle 5s >/dev/null 2>&1 &
   watch_pid=$!
   head -c 1000000000 /dev/urandom >live/file
   local start=$EPOCHREALTIME
@@ -104,7 +104,7 @@ has_stored_all() { sleep 1 && (($(wc -l <idle.log) > IDLE_FILES)); }
 
 measure_idle() {
   generate_tree idle "$IDLE_FILES" 0
-  "$chainstore" sync idle idle --watch --settle 1s >idle.log &
+  "$chainstore" sync idle idle --watch --assume-complete --settle 1s >idle.log &
   watch_pid=$!
   wait_until has_stored_all
   print_idle_usage idle

@@ -6,6 +6,7 @@ $ErrorActionPreference = 'Stop'
 $taskName = 'chainstore-sync-run-42'
 $directory = 'D:\Runs\run-42'
 $name = 'lab1/sequencer-12/run-42'
+# If no file ends the run, replace --marker with --assume-complete.
 $options = '--endpoints store01:7100,store02:7100 --marker CopyComplete.txt'
 # Holds chainstore.exe, ca.crt and token. Let only administrators and the task's account read the token.
 $programDirectory = 'C:\Program Files\chainstore'

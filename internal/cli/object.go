@@ -99,43 +99,6 @@ func (f *transferFlags) copyTree(env *environment, run func(*transfer.Copier) (t
 
 var errRecursiveStream = protocol.Errorf(protocol.InvalidArgument, "PATH is %q, but -r needs a directory", standardStream)
 
-type putCommand struct {
-	Path string `arg:"" help:"Local file, - for stdin, or with -r a directory."`
-	Name string `arg:"" help:"Name of the object, or with -r of the tree."`
-	uploadFlags
-	transferFlags
-}
-
-func (c *putCommand) Run(env *environment) error {
-	switch {
-	case c.Recursive && c.Path == standardStream:
-		return errRecursiveStream
-	case env.isClosedStdin(c.Path):
-		return protocol.Errorf(protocol.InvalidArgument, "PATH is %q, but stdin is closed or a read-write /dev/null; to store an empty object, pass /dev/null as PATH", c.Path)
-	case c.Recursive:
-		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
-			if err := c.configureUploads(copier); err != nil {
-				return transfer.Summary{}, err
-			}
-			return copier.PutTree(env.ctx, c.Path, c.Name)
-		})
-	}
-	return c.copyFile(env, func(copier *transfer.Copier) (transfer.Result, error) {
-		if err := c.configureUploads(copier); err != nil {
-			return transfer.Result{}, err
-		}
-		if c.Path != standardStream {
-			return copier.PutFile(env.ctx, c.Path, c.Name)
-		}
-		input, err := env.openInput(env.stdin, c.sourceFlags)
-		if err != nil {
-			return transfer.Result{}, fmt.Errorf("read stdin: %w", err)
-		}
-		defer input.Close()
-		return copier.PutStream(env.ctx, input, c.Name)
-	})
-}
-
 type getCommand struct {
 	Name      string `arg:"" help:"Name of the object, or with -r of the tree."`
 	Path      string `arg:"" help:"Local file or directory, or - for stdout."`

@@ -134,6 +134,9 @@ func (c *syncCommand) readSyncFlags() (config ingest.SyncConfig, err error) {
 		err = protocol.Errorf(protocol.InvalidArgument, "--settle is %v, expected 0s to %v", config.SettleTime, maxSettleTime)
 	case c.Watch && c.DryRun:
 		err = protocol.Errorf(protocol.InvalidArgument, "--dry-run makes one pass, so omit --watch")
+	case config.Marker == "" && !c.AssumeComplete && !c.DryRun:
+		err = protocol.Errorf(protocol.InvalidArgument, "nothing shows that a closed file will not be written again, and a name is permanent; "+
+			"give --marker the file that ends the run, or add --assume-complete (CHAINSTORE_ASSUME_COMPLETE=true) to name each file after --settle")
 	}
 	return config, err
 }

@@ -18,11 +18,15 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
-const commandTimeout = 2 * time.Minute
+const (
+	commandTimeout = 2 * time.Minute
+	// assumeCompleteVariable lets a test pass input through a pipe. TestCompleteness runs without it.
+	assumeCompleteVariable = "CHAINSTORE_ASSUME_COMPLETE=true"
+)
 
 // exitCodes is the table in docs/cli.md.
 var exitCodes = map[string]int{
-	"error": 1, "invalid argument": 2, "not found": 3, "unwritten": 4, "written": 5, "too large": 6,
+	"error": 1, "invalid argument": 2, "not found": 3, "unwritten": 4, "written": 5, "too large": 6, "checksum mismatch": 7,
 	"unauthenticated": 8, "wrong epoch": 10, "unavailable": 11, "data lost": 14, "interrupted": 130,
 }
 
@@ -62,7 +66,7 @@ func (s *shell) newCommand(arguments ...string) *command {
 	s.Cleanup(cancel)
 	c := &command{Cmd: exec.CommandContext(ctx, clustertest.BuildExecutable(s), arguments...), t: s.T}
 	c.Dir = s.directory
-	c.Env = []string{"TMPDIR=" + s.directory, "XDG_STATE_HOME=" + s.stateHome}
+	c.Env = []string{"TMPDIR=" + s.directory, "XDG_STATE_HOME=" + s.stateHome, assumeCompleteVariable}
 	c.Stdout = &c.stdout
 	c.Stderr = &c.stderr
 	if s.cluster != nil {

@@ -81,7 +81,7 @@ func decodeReceipt(text string, err error) (receipt client.Receipt, _ error) {
 func newCommandStore(f *fixture) namedStore {
 	return namedStore{
 		putObject: func(name, content string) error {
-			_, err := f.runCommand(content, "put", "-", name)
+			_, err := f.runCommand(content, "put", "-", name, "--assume-complete")
 			return err
 		},
 		getObject: func(name string) (string, error) { return f.runCommand("", "get", name, "-") },

@@ -19,6 +19,18 @@ var _ = registerMutants([]mutant{
 	{"P1", "An interrupted pipe ends like a complete one", testID{"internal/ops/transfer", "TestStreamFailsIfItsEndOvertakesTheCancellationOfASignal"}, []edit{
 		{"ops/transfer/stream.go", "if len(signals) > 0 {", "if false {"},
 	}},
+	{"P1", "put takes the end of a pipe for the end of its content", testID{"test/cli", "TestCompleteness/pipe_needs_an_option"}, []edit{
+		{"ops/transfer/completeness.go", "|| hasDefiniteEnd(input) {", "|| true {"},
+	}},
+	{"P1", "put names the output of a failed command", testID{"test/cli", "TestCompleteness/command"}, []edit{
+		{"ops/transfer/completeness.go", "if err := r.command.Wait(); err != nil {", "if err := r.command.Wait(); false {"},
+	}},
+	{"P1", "put accepts fewer bytes than --size", testID{"test/cli", "TestCompleteness/size_and_digest"}, []edit{
+		{"ops/transfer/completeness.go", "isEnd && r.readBytes < *sizeBytes", "false"},
+	}},
+	{"P1", "sync names settled files without an option", testID{"test/cli", "TestCompleteness/sync_needs_an_option"}, []edit{
+		{"cli/sync.go", "!c.AssumeComplete &&", "false &&"},
+	}},
 	{"P1", "A resumed download is not verified", testID{"test/cli", "TestResumption/get"}, []edit{
 		{"ops/transfer/partial.go", "isEqual || err != nil {", "isEqual || true {"},
 	}},

@@ -18,7 +18,7 @@ import (
 // PutStream stores everything that content returns as the object name.
 func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string, options ...client.PutOption) (result Result, err error) {
 	options = slices.Concat(options, c.Bandwidth.listPutOptions(), []client.PutOption{client.ReportCopies(&result.Copies)})
-	result.Object, err = c.Client.PutObject(ctx, name, c.trackProgress(ctx, content), options...)
+	result.Object, err = c.Client.PutObject(ctx, name, c.trackProgress(ctx, c.Expected.newReader(content)), options...)
 	return result, err
 }
 
@@ -36,6 +36,9 @@ func (c *Copier) PutFile(ctx context.Context, path, name string) (Result, error)
 	case info.IsDir():
 		return Result{}, protocol.Errorf(protocol.InvalidArgument, "%q is a directory; use -r to store a tree", path)
 	case !info.Mode().IsRegular():
+		if err := c.Expected.CheckInput(file); err != nil {
+			return Result{}, err
+		}
 		stream := NewStreamReader(ctx, file)
 		defer stream.Close()
 		return c.PutStream(ctx, stream, name)

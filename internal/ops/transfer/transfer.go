@@ -28,7 +28,9 @@ type Copier struct {
 	Overwrite bool
 	// AssumesClosed lets an upload read a file whose writers are hidden. Otherwise that fails with ErrSourceOpen.
 	AssumesClosed bool
-	Progress      Progress
+	// Expected applies to the content of every upload.
+	Expected Expectation
+	Progress Progress
 	// OnFailure receives, one at a time, each failure that a tree transfer continues after.
 	OnFailure func(error)
 	// OnWarning receives the first occurrence of each problem that fails no transfer.

@@ -48,7 +48,7 @@ func (d cliDriver) send(ctx context.Context, operation *history.Operation, data 
 		setContent(operation, content)
 		return err
 	case history.Put:
-		_, err := d.target.RunCommand(ctx, data, "put", "-", operation.Name)
+		_, err := d.target.RunCommand(ctx, data, "put", "-", operation.Name, "--size", fmt.Sprint(len(data)))
 		return err
 	case history.Get:
 		return d.getObject(ctx, operation, data)
