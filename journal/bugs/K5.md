@@ -7,4 +7,4 @@
 - **Test:** `TestSync/changed_file`.
 - **Cost:** A documented default changed.
 - **Failed attempts:** None.
-- **Remainder:** `instrument_closed_fragment_gets_name.py`. No fix is possible: until the writer returns, a paused run and a finished one give the same result for every system call, `sync` must name the finished one after `--settle`, and a name is permanent.
+- **The default:** `sync` still named the fragment without being asked to. No detection is possible: until the writer returns, a paused run and a finished one give the same result for every system call. So `sync` now exits with 2 unless it has `--marker` or `--assume-complete`. A dry run stores nothing, and needs neither. `TestCompleteness/sync_needs_an_option` has a mutant.

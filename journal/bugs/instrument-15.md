@@ -7,4 +7,4 @@
 - **Test:** `TestStreamFailsIfItsEndOvertakesTheCancellationOfASignal`, with a mutant. `TestLocalFiles/interrupted_pipe` covers the three commands, but the old code usually wins its race.
 - **Cost:** 50 ms for each command that reads a pipe or a terminal. A signal that is sent over 25 ms after the producer died comes too late, and a producer that fails by itself cannot be detected.
 - **Failed attempts:** None. Go cannot block a signal in all threads, which would allow an exact check of the pending set.
-- **Remainder:** `instrument_dead_producer_truncates_object.py`. No fix is possible: a pipe ends in the same way for a dead and a finished producer, whose exit status only its parent gets, and a signal can follow after any delay.
+- **The default:** `put` still stored the stream of a producer that died by itself. A pipe ends in the same way for a dead and a finished producer, whose exit status only its parent gets. So `put NAME -- COMMAND` becomes that parent, and any other pipe, socket or terminal needs `--size`, `--sha256` or `--assume-complete`. The signal barrier stays, also for a `COMMAND`, which may answer Ctrl-C with exit code 0. `TestCompleteness` has three mutants for this.

@@ -6,5 +6,5 @@
 - **Fix:** A file on overlayfs counts as open, unless `--assume-closed` is given. The root mount is exempt if every process of the PID namespace can be inspected.
 - **Test:** `TestFileWithWriterInLowerLayerCountsAsOpen` in internal/ops/transfer. The tester's script exits with 0. `TestFileOnRootOverlayIsClosedIfEveryProcessIsVisible` fails without the exemption, and also without its condition.
 - **Cost:** Such a file needs the flag, and `get` into an empty one needs `--overwrite`.
-- **Remainder:** A process of the host that writes into a container's own layers is missed (`upload_overlay_misses_writer_of_lower_file.py`).
+- **Limit:** A process of the host that writes into a container's own layers is missed. docs/storing-data.md states that.
 - **Failed attempts:** Refusing the root mount too closed the bug, but then the README's `put` example and the CLI's tests failed on overlayfs, as every upload from a container's own files would. That was judged worse than the remainder, and undone (`TestFileOnRootOverlayIsClosedIfEveryProcessIsVisible`). A lease on the layer's own file, and a scan of the descriptors in /proc, were rejected on paper: a container sees neither its layers nor the host's processes.

@@ -40,7 +40,6 @@ var requirementProbes = map[string]string{
 	"iptables":   "iptables -A INPUT -m length --length 1 -m statistic --mode random --probability 0.5 -j DROP",
 	"tc":         "ip link add type veth && tc qdisc add dev veth0 root tbf rate 1mbit burst 4k limit 4k",
 	"tun":        "ip tuntap add mode tun && ip rule add fwmark 1 table 100",
-	"overlay":    "mount -t tmpfs tmpfs $TMPDIR && cd $TMPDIR && mkdir lower upper work && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay lower",
 	"fuse":       "test -w /dev/fuse",
 	"cgroup":     "test -w /sys/fs/cgroup/cpu/cpu.cfs_quota_us",
 	"memory":     "awk '/^MemAvailable:/ { exit $2 < 48 * 2^20 }' /proc/meminfo", // 48 GiB
