@@ -55,7 +55,7 @@ func (s *subject) fillFirstChain(context.Context) error {
 		if err := unix.Statfs(path, &usage); err != nil {
 			return err
 		}
-		sizeBytes := (usage.Blocks-usage.Bfree)*uint64(usage.Bsize) + remainingBytes
+		sizeBytes := (usage.Blocks-usage.Bfree)*uint64(usage.Frsize) + remainingBytes
 		if err := unix.Mount("", path, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", sizeBytes)); err != nil {
 			return fmt.Errorf("shrink %s: %w", path, err)
 		}

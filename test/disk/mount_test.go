@@ -47,7 +47,7 @@ func consumeSpace(t *testing.T, directory string, remainingBytes int64) (release
 	var status unix.Statfs_t
 	testutil.RequireNoError(t, unix.Statfs(directory, &status))
 	if remainingBytes > 0 {
-		testutil.RequireNoError(t, unix.Fallocate(int(file.Fd()), 0, 0, int64(status.Bavail)*status.Bsize-remainingBytes))
+		testutil.RequireNoError(t, unix.Fallocate(int(file.Fd()), 0, 0, int64(status.Bavail)*status.Frsize-remainingBytes))
 		return release
 	}
 	for sizeBytes := 1 << 20; sizeBytes > 0; {

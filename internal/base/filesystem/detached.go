@@ -150,9 +150,10 @@ func (f *detachedFile) Truncate(sizeBytes int64) error {
 	return RunDetached(f.detacher, func() error { return f.file.Truncate(sizeBytes) })
 }
 
-func (f *detachedFile) Sync() error          { return RunDetached(f.detacher, f.file.Sync) }
-func (f *detachedFile) Size() (int64, error) { return callForResult(f.detacher, f.file.Size) }
-func (f *detachedFile) Close() error         { return f.detacher.CloseFile(f.file) }
+func (f *detachedFile) Sync() error           { return RunDetached(f.detacher, f.file.Sync) }
+func (f *detachedFile) Size() (int64, error)  { return callForResult(f.detacher, f.file.Size) }
+func (f *detachedFile) Stamp() (Stamp, error) { return callForResult(f.detacher, f.file.Stamp) }
+func (f *detachedFile) Close() error          { return f.detacher.CloseFile(f.file) }
 
 type detachedCachedFile struct {
 	*detachedFile

@@ -83,6 +83,7 @@ type File interface {
 	// are lost, even if a later Sync succeeds and buffered reads return them.
 	Sync() error
 	Size() (int64, error)
+	Stamp() (Stamp, error)
 }
 
 // ReadFile returns the content of the file at path.

@@ -142,7 +142,12 @@ func CreateAndLock(directory string) (io.Closer, error) {
 func (OS) MeasureSpace(directory string) (Space, error) {
 	var status unix.Statfs_t
 	err := callSystem("statfs", directory, func() error { return unix.Statfs(directory, &status) })
-	blockBytes := uint64(status.Bsize)
+	return convertSpace(status), err
+}
+
+func convertSpace(status unix.Statfs_t) Space {
+	// Frsize is the unit of the counts. Bsize is the preferred size of a transfer, and differs on FUSE and virtiofs.
+	blockBytes := uint64(status.Frsize)
 	space := Space{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes, IsInMemory: status.Type == unix.TMPFS_MAGIC, Filesystem: identifyFilesystem(status.Fsid)}
 	// A filesystem that allocates inodes on demand reports no total.
 	if status.Files > 0 && status.Ffree < reservedInodeCount {
@@ -150,7 +155,7 @@ func (OS) MeasureSpace(directory string) (Space, error) {
 		space.LacksInodes = status.Bavail >= reservedInodeCount
 		space.AvailableBytes = 0
 	}
-	return space, err
+	return space
 }
 
 var readBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
@@ -217,11 +222,16 @@ func (f osFile) Sync() error {
 }
 
 func (f osFile) Size() (int64, error) {
+	stamp, err := f.Stamp()
+	return stamp.SizeBytes, err
+}
+
+func (f osFile) Stamp() (Stamp, error) {
 	information, err := f.Stat()
 	if err != nil {
-		return 0, err
+		return Stamp{}, err
 	}
-	return information.Size(), nil
+	return NewStamp(information), nil
 }
 
 // call runs function with a descriptor that a concurrent Close cannot release.

@@ -44,7 +44,12 @@ func newSelector(random *rand.Rand) func() bool {
 
 func (n *node) crash(random *rand.Rand) {
 	if n.entries == nil {
+		sizeBytes, isSynced := n.size(), len(n.dirty) == 0 && len(n.lost) == 0
 		n.crashContent(random)
+		if isSynced && n.size() == sizeBytes {
+			n.durableChangeTime = n.changeTime
+		}
+		n.changeTime = n.durableChangeTime
 		return
 	}
 	n.syncEntries(newSelector(random))
@@ -191,13 +196,26 @@ func (f *FileSystem) Snapshot(path string) Snapshot {
 }
 
 // Restore durably replaces the tree at path with snapshot, which may come from
-// another path or filesystem, and creates the parents of path.
+// another path or filesystem, and creates the parents of path. The files are copies, with new stamps.
 func (f *FileSystem) Restore(path string, snapshot Snapshot) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	restored := snapshot.root.clone()
+	f.assignInodes(restored)
+	f.replaceTree(path, restored)
+}
+
+// RestoreDevice is Restore for a disk of f that is mounted again, or for an image of it. The files keep their stamps.
+func (f *FileSystem) RestoreDevice(path string, snapshot Snapshot) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.replaceTree(path, snapshot.root.clone())
+}
+
+func (f *FileSystem) replaceTree(path string, replacement *node) {
 	names := splitPath(path)
 	if len(names) == 0 {
-		f.root = snapshot.root.clone()
+		f.root = replacement
 		if f.root == nil {
 			f.root = newDirectory()
 		}
@@ -210,7 +228,7 @@ func (f *FileSystem) Restore(path string, snapshot Snapshot) {
 		}
 		parent = parent.entries[name]
 	}
-	parent.setDurableEntry(names[len(names)-1], snapshot.root.clone())
+	parent.setDurableEntry(names[len(names)-1], replacement)
 }
 
 // setDurableEntry binds name to child, or removes it if child is nil.
@@ -228,7 +246,10 @@ func (n *node) clone() *node {
 		return nil
 	}
 	if n.entries == nil {
-		return &node{content: content{data: slices.Clone(n.data), durable: slices.Clone(n.data), allocatedBytes: n.allocatedBytes}}
+		return &node{
+			content: content{data: slices.Clone(n.data), durable: slices.Clone(n.data), allocatedBytes: n.allocatedBytes},
+			inode:   n.inode, changeTime: n.changeTime, durableChangeTime: n.changeTime,
+		}
 	}
 	directory := newDirectory()
 	for name, child := range n.entries {

@@ -162,6 +162,7 @@ func (f *file) WriteBuffers(buffers [][]byte, offset int64) error {
 		}
 		for _, data := range buffers {
 			if offset < end {
+				f.fileSystem.recordChange(f.node)
 				f.node.write(data[:min(int64(len(data)), end-offset)], offset)
 			}
 			offset += int64(len(data))
@@ -178,6 +179,7 @@ func (f *file) Allocate(sizeBytes int64) error {
 		if sizeBytes > f.computeSizeLimit() {
 			return syscall.ENOSPC
 		}
+		f.fileSystem.recordChange(f.node)
 		f.node.allocatedBytes = max(f.node.allocatedBytes, sizeBytes)
 		return nil
 	})
@@ -189,6 +191,7 @@ func (f *file) Truncate(sizeBytes int64) error {
 			return syscall.EINVAL
 		}
 		if injected == nil {
+			f.fileSystem.recordChange(f.node)
 			f.node.truncate(int(sizeBytes))
 		}
 		return injected
@@ -203,18 +206,24 @@ func (f *file) Sync() error {
 			return injected
 		}
 		f.node.sync()
+		f.node.durableChangeTime = f.node.changeTime
 		return nil
 	})
 }
 
-func (f *file) Size() (size int64, err error) {
+func (f *file) Size() (int64, error) {
+	stamp, err := f.Stamp()
+	return stamp.SizeBytes, err
+}
+
+func (f *file) Stamp() (stamp filesystem.Stamp, err error) {
 	err = f.run(OperationSize, func(injected error) error {
 		if injected == nil {
-			size = f.node.size()
+			stamp = filesystem.Stamp{SizeBytes: f.node.size(), Inode: f.node.inode, ChangeTimeNanoseconds: f.node.changeTime}
 		}
 		return injected
 	})
-	return size, err
+	return stamp, err
 }
 
 func (f *file) Close() error {

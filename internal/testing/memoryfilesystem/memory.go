@@ -51,6 +51,8 @@ type FileSystem struct {
 	root  *node
 	// generation invalidates the handles of earlier processes.
 	generation uint64
+	// clock numbers the creations and changes of files.
+	clock      int64
 	locks      map[*node]bool
 	capacities map[string]uint64
 }
@@ -58,6 +60,9 @@ type FileSystem struct {
 // node is a directory if entries is not nil, and a file otherwise.
 type node struct {
 	content
+	inode uint64
+	// A power loss reverts changeTime to durableChangeTime, unless it drops no change of the content.
+	changeTime, durableChangeTime int64
 
 	entries, durableEntries map[string]*node
 	pendingChanges          []change
@@ -168,6 +173,7 @@ func (f *FileSystem) Open(path string, flags filesystem.Flags) (filesystem.File,
 			return syscall.EEXIST
 		case operation == OperationCreate:
 			opened.node = &node{}
+			f.assignInodes(opened.node)
 			directory.applyChange(change{addedName: filepath.Base(path), added: opened.node})
 		case opened.node == nil:
 			return syscall.ENOENT
@@ -231,6 +237,7 @@ func (f *FileSystem) Rename(oldPath, newPath string) error {
 			renaming.removedName = ""
 		}
 		directory.applyChange(renaming)
+		f.recordChange(renamed)
 		return nil
 	})
 }

@@ -148,7 +148,7 @@ func (t *Testbed) withFullChains(ctx context.Context, chainCount int, run func()
 		return err
 	}
 	// A disk is full below twice its reserve, and changes epochs above half of it.
-	reserveFlag := fmt.Sprint("--reserve=", space.Bavail*uint64(space.Bsize))
+	reserveFlag := fmt.Sprint("--reserve=", space.Bavail*uint64(space.Frsize))
 	if err := forEach(names, func(name string) error { return t.cluster.Restart(name, reserveFlag) }); err != nil {
 		return err
 	}

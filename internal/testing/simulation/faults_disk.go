@@ -233,7 +233,7 @@ func (s *simulation) unmountDirectory(target *machine, directory string) {
 		if s.DrawBool(0.5) {
 			s.stopServer(target, s.DrawBool(0.5))
 		}
-		target.disks.Restore(directory, content)
+		target.disks.RestoreDevice(directory, content)
 	})
 }
 
