@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -24,13 +25,13 @@ const (
 // TransferOption changes one ReadTo, WriteRange or PutObject.
 type TransferOption struct{ bufferBytes int }
 
-// BufferBytes bounds the data that a transfer holds in memory. The default is 96 MiB
-// and the minimum 1 MiB. A lower bound means smaller requests and fewer in flight.
+// BufferBytes bounds the data that a transfer holds in memory. The default is 96 MiB, or a quarter of
+// the cgroup's memory limit if that is less. The minimum is 1 MiB. A lower bound means smaller requests and fewer in flight.
 func BufferBytes(limit int) TransferOption { return TransferOption{max(limit, minBufferBytes)} }
 
 func selectBufferBytes(options []TransferOption) int {
 	if len(options) == 0 {
-		return defaultBufferBytes
+		return max(resources.ReadLimits().LimitClientBytes(defaultBufferBytes), minBufferBytes)
 	}
 	return max(options[len(options)-1].bufferBytes, minBufferBytes)
 }

@@ -105,7 +105,7 @@ func (c *Client) newUpload(name string, source io.Reader, options []PutOption) (
 	if err := protocol.ValidateName(name); err != nil {
 		return nil, err
 	}
-	u := &upload{client: c, name: name, source: source, bufferBytes: defaultBufferBytes, layout: c.objectLayout, hasher: newContentHasher(c.runtime)}
+	u := &upload{client: c, name: name, source: source, bufferBytes: selectBufferBytes(nil), layout: c.objectLayout, hasher: newContentHasher(c.runtime)}
 	for _, option := range options {
 		option.applyToUpload(u)
 	}

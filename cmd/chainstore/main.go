@@ -8,10 +8,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/cli"
 )
 
 func main() {
+	resources.LimitHeap()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks the command to clean up; a second one ends the process.
 	context.AfterFunc(ctx, stop)

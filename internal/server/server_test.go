@@ -141,7 +141,7 @@ func TestCloseUnderLoadLeaksNoGoroutine(t *testing.T) {
 	testutil.WaitUntilTrue(t, "appends and reads", func() bool { return readCount.Load() >= 100 })
 	for _, s := range servers {
 		closeServer(t, s)
-		if actual := s.ConnectionCount(); actual != 0 {
+		if actual := s.transport.ConnectionCount(); actual != 0 {
 			t.Errorf("%s has %d connections after Close, expected 0", s.config.Name, actual)
 		}
 	}

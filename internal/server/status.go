@@ -16,9 +16,6 @@ const maxReportedLogs = 16
 // statusConfirmationTimeout keeps a server that cannot confirm its epoch from counting as down.
 const statusConfirmationTimeout = time.Second
 
-// ConnectionCount returns the number of open connections of the wire protocol.
-func (s *Server) ConnectionCount() int { return s.transport.ConnectionCount() }
-
 // confirmStatus is Status after an attempt to confirm the epoch. It blocks.
 func (s *Server) confirmStatus() protocol.ServerStatus {
 	view := s.epochs.View()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
@@ -172,7 +173,7 @@ func (a *archiver) startNextJob(logs []unarchivedLog) bool {
 		for _, job := range a.listActiveJobs() {
 			memoryBytes += job.memoryBytes
 		}
-		isOverBudget = memoryBytes > maxJobMemoryBytes
+		isOverBudget = memoryBytes > resources.ReadLimits().ScaleServerBytes(maxJobMemoryBytes, 0)
 		for position := 0; position < len(logs) && found == nil && !isOverBudget; position++ {
 			found = a.findWindow(logs[position])
 		}

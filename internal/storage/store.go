@@ -43,6 +43,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/disk"
@@ -90,7 +91,7 @@ type Config struct {
 	// ReserveBytes is the size of each disk's main reserve file, and scales the margins of
 	// free space. Zero means 64 MiB.
 	ReserveBytes uint64
-	// CacheBytes bounds the cache of index runs. Zero means 32 MiB.
+	// CacheBytes bounds the cache of index runs. Zero means 32 MiB, or less if the process has little memory.
 	CacheBytes int
 }
 
@@ -168,7 +169,7 @@ func Open(config Config) (*Store, error) {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
 		config: config, runtime: config.Runtime, logger: logger, tasks: task.NewGroup(config.Runtime, logger),
-		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, defaultCacheBytes)),
+		files: segment.NewFileCache(), runs: newRunCache(cmp.Or(config.CacheBytes, resources.ReadLimits().ScaleServerBytes(defaultCacheBytes, 0))),
 		logs: map[cluster.EpochID]*logTable{}, invalidRanges: map[cluster.EpochID]rangeset.Set{}, overwriters: map[segment.Segment]*segmentWriter{}, trimming: map[segment.Segment]bool{},
 		recheckTimes: map[*extent]time.Time{},
 	}

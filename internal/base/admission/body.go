@@ -116,7 +116,7 @@ func (b *Body) acquireBuffer(attemptCount int) (reservation Reservation, err err
 // counts as fast if it is small, or if there is no memory for the sample.
 func (b *Body) receiveSample() (isFast bool, err error) {
 	sampleBytes := b.SizeBytes / int(maxHoldTime/PaceInterval)
-	if b.SizeBytes <= SmallBytes || !b.tryReserveChunks(sampleBytes, prefixCeilingBytes) {
+	if b.SizeBytes <= SmallBytes || !b.tryReserveChunks(sampleBytes, prefixCeiling) {
 		return true, nil
 	}
 	b.Source.SetReadTimeout(PaceInterval)

@@ -9,12 +9,13 @@ import (
 func roundUpToChunk(sizeBytes int) int { return (sizeBytes + chunkBytes - 1) / chunkBytes * chunkBytes }
 
 // tryReserveChunks extends chunkReservation so that it covers sizeBytes of the body.
-func (b *Body) tryReserveChunks(sizeBytes, ceilingBytes int) bool {
+func (b *Body) tryReserveChunks(sizeBytes int, ceiling float64) bool {
 	missingBytes := roundUpToChunk(sizeBytes) - b.chunkReservation.SizeBytes()
 	if missingBytes <= 0 {
 		return true
 	}
-	extension, isReserved := b.controller.tryAcquireSlow(b.Caller.ID, missingBytes, ceilingBytes)
+	slow := b.controller.Slow
+	extension, isReserved := slow.TryAcquire(b.Caller.ID, missingBytes, slow.ComputeCeiling(ceiling))
 	if isReserved {
 		b.chunkReservation.Merge(extension)
 	}
@@ -23,7 +24,7 @@ func (b *Body) tryReserveChunks(sizeBytes, ceilingBytes int) bool {
 
 // reserveNextChunk falls back to a reservation of the whole body, which needs no other to finish.
 func (b *Body) reserveNextChunk() error {
-	if b.tryReserveChunks(b.ReceivedBytes+1, chunkCeilingBytes) {
+	if b.tryReserveChunks(b.ReceivedBytes+1, chunkCeiling) {
 		return nil
 	}
 	whole, err := b.controller.completion.Acquire(b.Caller, roundUpToChunk(b.SizeBytes), b.ObserveWait)
@@ -46,7 +47,7 @@ func (b *Body) readIntoChunk() error {
 
 // splitIntoChunks must not wait, because the body still holds the memory of a fast transfer.
 func (b *Body) splitIntoChunks(received []byte) error {
-	if !b.tryReserveChunks(len(received), prefixCeilingBytes) {
+	if !b.tryReserveChunks(len(received), prefixCeiling) {
 		return b.controller.Slow.Refuse(b.SizeBytes)
 	}
 	for part := range slices.Chunk(received, chunkBytes) {

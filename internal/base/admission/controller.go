@@ -5,16 +5,21 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 const (
 	// SmallBytes is the largest size of the small class: a 64 KiB block and its framing.
 	SmallBytes = 68 << 10
 
+	// However short memory is, a pool of the large class holds a frame of 16 MiB, or two blobs.
+	minSmallPoolBytes = 2 << 20
+	minLargePoolBytes = 18 << 20
+
 	// Bodies leave the rest of Controller.Slow to responses. A body that is not refused at
 	// its start can continue in the completion pool, so its later chunks stop earlier.
-	chunkCeilingBytes  = 80 << 20
-	prefixCeilingBytes = 104 << 20
+	chunkCeiling  = 5.0 / 8
+	prefixCeiling = 13.0 / 16
 )
 
 // Classes has a pool per size class, so that neither class waits for the other.
@@ -52,18 +57,24 @@ type Controller struct {
 	// so half-received bodies cannot deadlock.
 	completion *Pool
 
-	runtime      platform.Runtime
-	pools        []*Pool
-	limitDivisor int
-	streamCount  atomic.Int64
+	runtime     platform.Runtime
+	pools       []*Pool
+	streamCount atomic.Int64
 }
 
-// NewController returns a controller whose pools total 896 MiB. Those of the clients are
-// divided by limitDivisor, which is 1 except in tests.
+// NewController returns a controller whose pools total 896 MiB, or less if the process has little memory.
+// Those of the clients are divided by limitDivisor, which is 1 except in tests.
 func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
-	c := &Controller{runtime: runtime, limitDivisor: limitDivisor}
+	return newController(runtime, resources.ReadLimits(), limitDivisor)
+}
+
+func newController(runtime platform.Runtime, limits resources.Limits, limitDivisor int) *Controller {
+	c := &Controller{runtime: runtime}
+	scale := func(defaultBytes, minBytes int) int {
+		return limits.ScaleServerBytes(defaultBytes, minBytes) / limitDivisor
+	}
 	addPool := func(name string, limitBytes int, stallTimeout, waitTimeout time.Duration) *Pool {
-		pool := NewPool(runtime, PoolConfig{name, limitBytes / limitDivisor, stallTimeout, waitTimeout})
+		pool := NewPool(runtime, PoolConfig{name, limitBytes, stallTimeout, waitTimeout})
 		c.pools = append(c.pools, pool)
 		return pool
 	}
@@ -73,21 +84,16 @@ func NewController(runtime platform.Runtime, limitDivisor int) *Controller {
 			addPool("large_"+name, largeBytes, time.Second, 4*time.Second),
 		}
 	}
-	c.Requests = addClasses("requests", 64<<20, 96<<20)
+	c.Requests = addClasses("requests", scale(64<<20, minSmallPoolBytes), scale(96<<20, minLargePoolBytes))
 	// A page of a listing and a chunk of a log must fit, however small the blobs of a test are.
-	c.Responses = addClasses("responses", 16<<20, max(96<<20, limitDivisor*2<<20))
-	c.Peers = addClasses("peers", limitDivisor*8<<20, limitDivisor*56<<20)
-	c.Gateway = addClasses("http", 32<<20, 48<<20)
-	c.Streams = addPool("http_streams", 288<<20, time.Second, 4*time.Second)
-	c.Excess = NewPool(runtime, PoolConfig{"http_streams_excess", (160 << 20) / limitDivisor, time.Second, 4 * time.Second})
-	c.Slow = addPool("slow_transfers", 128<<20, time.Second, 4*time.Second)
-	c.completion = addPool("slow_completions", 64<<20, time.Second, platform.NoTimeout)
+	c.Responses = addClasses("responses", scale(16<<20, minSmallPoolBytes), max(scale(96<<20, minLargePoolBytes), 2<<20))
+	c.Peers = addClasses("peers", limits.ScaleServerBytes(8<<20, minSmallPoolBytes), limits.ScaleServerBytes(56<<20, minLargePoolBytes))
+	c.Gateway = addClasses("http", scale(32<<20, minSmallPoolBytes), scale(48<<20, minLargePoolBytes))
+	c.Streams = addPool("http_streams", scale(288<<20, 2*minLargePoolBytes), time.Second, 4*time.Second)
+	c.Excess = NewPool(runtime, PoolConfig{"http_streams_excess", scale(160<<20, minLargePoolBytes), time.Second, 4 * time.Second})
+	c.Slow = addPool("slow_transfers", scale(128<<20, minSmallPoolBytes), time.Second, 4*time.Second)
+	c.completion = addPool("slow_completions", scale(64<<20, minLargePoolBytes), time.Second, platform.NoTimeout)
 	return c
-}
-
-// tryAcquireSlow takes sizeBytes of Slow up to ceilingBytes, which it divides like the limit.
-func (c *Controller) tryAcquireSlow(client ClientID, sizeBytes, ceilingBytes int) (Reservation, bool) {
-	return c.Slow.TryAcquire(client, sizeBytes, ceilingBytes/c.limitDivisor)
 }
 
 // Status returns the usage of every pool.

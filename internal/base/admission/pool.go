@@ -142,6 +142,11 @@ func (p *Pool) TryAcquire(client ClientID, sizeBytes, ceilingBytes int) (Reserva
 	return Reservation{p, client, sizeBytes}, true
 }
 
+// ComputeCeiling returns a fraction of the pool's limit, for TryAcquire.
+func (p *Pool) ComputeCeiling(fraction float64) int {
+	return int(fraction * float64(p.config.LimitBytes))
+}
+
 // Acquire waits for sizeBytes. It returns an *OverloadError after a timeout, if caller is
 // canceled, and at once if the queue is full and caller's client already has a waiter.
 // observe may be nil.

@@ -5,9 +5,9 @@ import "sync/atomic"
 const (
 	// The Nth concurrent stream buffers maxStreamBytes/N, or MinStreamBytes if that is more or
 	// memory is short. So a lone stream runs at full speed, and over 200 fit in Controller.Streams.
-	MinStreamBytes        = 1 << 20
-	maxStreamBytes        = 48 << 20
-	readAheadCeilingBytes = 72 << 20
+	MinStreamBytes   = 1 << 20
+	maxStreamBytes   = 48 << 20
+	readAheadCeiling = 1.0 / 4
 )
 
 // Stream is the buffer of a gateway's transfer of any length. The zero value holds nothing.
@@ -23,7 +23,7 @@ func (c *Controller) AcquireStream(caller Caller, transferBytes int64) (Stream, 
 	shareBytes := min(maxStreamBytes/c.streamCount.Add(1), transferBytes)
 	for ; shareBytes > MinStreamBytes; shareBytes /= 2 {
 		var isReserved bool
-		stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(shareBytes), readAheadCeilingBytes/c.limitDivisor)
+		stream.Reservation, isReserved = c.Streams.TryAcquire(caller.ID, int(shareBytes), c.Streams.ComputeCeiling(readAheadCeiling))
 		if isReserved {
 			return stream, nil
 		}

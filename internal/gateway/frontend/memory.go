@@ -16,8 +16,8 @@ const (
 	RequestBytes = 16 << 10
 	// ListingBytes is the memory charge for a listing: one page of the longest names.
 	ListingBytes = 2 << 20
-	// fullWindowCeilingBytes leaves over half of the streams' pool to ordinary transfers.
-	fullWindowCeilingBytes = 128 << 20
+	// fullWindowCeiling leaves over half of the streams' pool to ordinary transfers.
+	fullWindowCeiling = 4.0 / 9
 	// relayBytes is the unit in which a large blob passes from net/http to its buffer.
 	relayBytes = 64 << 10
 )
@@ -79,7 +79,7 @@ func (l *MemoryLease) AcquireWindow(transferBytes int64) (windowBytes int, err e
 // AcquireFullWindow is AcquireWindow for a transfer that other streams wait for. It gets
 // all of sizeBytes, and not only a stream's share, unless memory is short.
 func (l *MemoryLease) AcquireFullWindow(sizeBytes int) (windowBytes int, err error) {
-	reservation, isReserved := l.Controller.Streams.TryAcquire(l.Caller.ID, sizeBytes, fullWindowCeilingBytes)
+	reservation, isReserved := l.Controller.Streams.TryAcquire(l.Caller.ID, sizeBytes, l.Controller.Streams.ComputeCeiling(fullWindowCeiling))
 	if !isReserved {
 		return l.AcquireWindow(int64(sizeBytes))
 	}

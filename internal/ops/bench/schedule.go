@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 const (
@@ -61,7 +63,7 @@ func (l *Load) runOpenLoop(ctx context.Context, perSecond float64, drawSize func
 	queue := make(chan operation)
 	defer close(queue)
 
-	capacity := int64(maxOutstandingBytes)
+	capacity := int64(max(resources.ReadLimits().LimitClientBytes(maxOutstandingBytes), largeBlobBytes+operationOverheadBytes))
 	computeCost := func(next operation) int64 { return int64(next.sizeBytes + operationOverheadBytes) }
 	if l.config.InFlight > 0 {
 		capacity = int64(l.config.InFlight * l.config.Connections)

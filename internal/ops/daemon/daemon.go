@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
 	"github.com/rivenmoor/chainstore/internal/server"
 	"github.com/rivenmoor/chainstore/internal/storage"
@@ -121,7 +122,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	configureRuntime()
+	limits := resources.ReadLimits()
+	if err := limits.CheckServer(); err != nil {
+		return err
+	}
+	configureRuntime(limits)
 	auditLog, stopAuditLog, err := startAuditLog(config)
 	if err != nil {
 		return err
@@ -156,10 +161,8 @@ func startServices(config Config, serve func(task func() error)) error {
 		}
 		serve(func() error { return newProfileServer().Serve(listener) })
 	}
-	descriptors, err := newDescriptorPool()
-	if err != nil {
-		return err
-	}
+	connectionLimit := resources.ReadLimits().ComputeConnectionLimit()
+	descriptors := semaphore.NewWeighted(int64(connectionLimit))
 	registryClient, err := config.OpenRegistry()
 	if err != nil {
 		return err
@@ -171,8 +174,8 @@ func startServices(config Config, serve func(task func() error)) error {
 	if err := startGateways(config, storageServer, registryClient, descriptors, serve); err != nil {
 		return err
 	}
-	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "s3_address", config.S3Address, "tls", config.Credentials != nil)
-	go adjustMemoryLimit(storageServer.ConnectionCount, storageServer.Admission())
+	config.Logger.Info("server started", "address", config.Address, "http_address", config.HTTPAddress, "s3_address", config.S3Address, "tls", config.Credentials != nil,
+		"connection_limit", connectionLimit, "pool_bytes", storageServer.Admission().SumStatus().LimitBytes)
 	serve(storageServer.Run)
 	return nil
 }

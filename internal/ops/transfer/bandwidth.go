@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 )
 
 const (
@@ -138,5 +139,5 @@ func (b *BandwidthLimit) listPutOptions() []client.PutOption {
 	if b == nil {
 		return nil
 	}
-	return []client.PutOption{client.WithRateLimit(b.waitToSend), client.BufferBytes(int(min(b.selectRate(time.Now()), budgetBytes)))}
+	return []client.PutOption{client.WithRateLimit(b.waitToSend), client.BufferBytes(resources.ReadLimits().LimitClientBytes(int(min(b.selectRate(time.Now()), budgetBytes))))}
 }

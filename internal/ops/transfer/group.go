@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -15,8 +16,10 @@ const (
 	// budgetBytes bounds the total size of the files in flight. A larger file runs
 	// alone: the client buffers no more than this for it, and uses every chain.
 	budgetBytes = 96 << 20
-	// minimumWeightBytes allows 256 files in flight, enough to fill group commits.
-	minimumWeightBytes = budgetBytes / 256
+	// maxFileCount files in flight are enough to fill group commits.
+	maxFileCount = 256
+	// descriptorsPerFile covers a file, its checkpoint or partial download, and a share of the connections.
+	descriptorsPerFile = 4
 )
 
 var (
@@ -39,18 +42,24 @@ type Group struct {
 	stop   context.CancelCauseFunc
 	budget *semaphore.Weighted
 	tasks  sync.WaitGroup
+	// A file takes between minWeightBytes and maxWeightBytes of budget, which has maxWeightBytes.
+	minWeightBytes, maxWeightBytes int64
 }
 
 // NewGroup returns a group, and the context for its tasks, which ends when the group stops.
 // The caller must end with Wait.
 func NewGroup(ctx context.Context) (*Group, context.Context) {
 	ctx, stop := context.WithCancelCause(ctx)
-	return &Group{ctx: ctx, stop: stop, budget: semaphore.NewWeighted(budgetBytes)}, ctx
+	limits := resources.ReadLimits()
+	totalBytes := int64(limits.LimitClientBytes(budgetBytes))
+	fileCount := min(max(limits.DescriptorCount/descriptorsPerFile, 1), maxFileCount)
+	minWeightBytes := min(max(totalBytes/int64(fileCount), budgetBytes/maxFileCount), totalBytes)
+	return &Group{ctx: ctx, stop: stop, budget: semaphore.NewWeighted(totalBytes), minWeightBytes: minWeightBytes, maxWeightBytes: totalBytes}, ctx
 }
 
 // Go starts task once the budget has room for a file of sizeBytes. It returns false if the group has stopped.
 func (g *Group) Go(sizeBytes int64, task func()) bool {
-	weight := min(max(sizeBytes, minimumWeightBytes), budgetBytes)
+	weight := min(max(sizeBytes, g.minWeightBytes), g.maxWeightBytes)
 	if g.budget.Acquire(g.ctx, weight) != nil {
 		return false
 	}

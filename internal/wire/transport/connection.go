@@ -77,7 +77,7 @@ func (c *serverConn) waitForFirstFrame(isReserved bool) error {
 		return err
 	}
 	c.server.refusedConnectionCount.Add(1)
-	return protocol.Errorf(protocol.Overloaded, "the server has no file descriptor for another client; raise its RLIMIT_NOFILE")
+	return protocol.Errorf(protocol.Overloaded, "the server has no file descriptor or memory for another client; raise its RLIMIT_NOFILE or its memory limit")
 }
 
 func (c *serverConn) serveRequests(isReserved bool) {

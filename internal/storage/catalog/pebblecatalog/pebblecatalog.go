@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/base/resources"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
 	"github.com/rivenmoor/chainstore/internal/storage/index"
@@ -26,6 +27,7 @@ import (
 
 const (
 	cacheBytes    = 64 << 20
+	minCacheBytes = 4 << 20
 	memTableBytes = 8 << 20
 	// maxUnflushedBytes replaces Pebble's write stall, which no error ends.
 	maxUnflushedBytes = 2 * memTableBytes
@@ -137,7 +139,7 @@ func (c *database) openInstance(filter *errorFilter) (err error) {
 	options := &pebble.Options{
 		FS: fileSystem, ReadOnly: filter == nil, ErrorIfNotExists: c.exists, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest,
 		Logger: quietLogger{filter, c.directory}, DisableTableStats: true,
-		CacheSize: cacheBytes, MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
+		CacheSize: int64(resources.ReadLimits().ScaleServerBytes(cacheBytes, minCacheBytes)), MemTableSize: memTableBytes, MaxOpenFiles: maxOpenFiles,
 		MemTableStopWritesThreshold: math.MaxInt16, L0StopWritesThreshold: math.MaxInt32,
 		// Reads seek once in each level-0 sublevel.
 		L0CompactionThreshold: 2, LBaseMaxBytes: 256 << 20,
