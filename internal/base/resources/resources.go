@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
-	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -41,14 +40,11 @@ type Limits struct {
 
 // ReadLimits returns the limits that this process had at the first call.
 var ReadLimits = sync.OnceValue(func() Limits {
-	limits := Limits{MemoryBytes: Unlimited}
+	limits := Limits{MemoryBytes: Unlimited, DescriptorCount: readDescriptorLimit()}
 	// Any error means that no limit is visible, as on another system or without the cgroup filesystem.
 	if memoryBytes, err := memlimit.FromCgroup(); err == nil {
 		limits.MemoryBytes = int(min(memoryBytes, Unlimited))
 	}
-	var descriptors syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // The arguments are valid.
-	limits.DescriptorCount = int(min(descriptors.Cur, math.MaxInt32))
 	return limits
 })
 
