@@ -31,7 +31,6 @@ type route struct {
 
 func (s *Server) buildRoutes() map[protocol.Type]route {
 	return map[protocol.Type]route{
-		protocol.TypeHello:          {"", smallRequestBytes, true, (*session).handleHello},
 		protocol.TypeTopology:       {access.Discover, smallRequestBytes, true, handleJSON(s.handleTopology)},
 		protocol.TypeWrite:          {access.Write, record.MaxBlobBytes + smallRequestBytes, false, s.handleWrite},
 		protocol.TypeSpace:          {access.Write, smallRequestBytes, false, answerJSONAsync(s.head.CheckSpace)},

@@ -74,8 +74,6 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 		return false, protocol.Errorf(protocol.InvalidArgument, "frame type %d is not a request", header.Type)
 	case header.BodyBytes > route.maxBodyBytes:
 		return false, protocol.Errorf(protocol.TooLarge, "request of type %d has %d bytes, the limit is %d", header.Type, header.BodyBytes, route.maxBodyBytes)
-	case header.Type == protocol.TypeHello:
-		return true, nil
 	case !s.isAuthenticated:
 		s.authenticate("")
 	}
@@ -139,17 +137,12 @@ func (s *session) Handle(request *transport.Request) {
 	}
 }
 
-func (s *session) handleHello(request *transport.Request) error {
-	var hello protocol.HelloRequest
-	if err := request.DecodeJSON(&hello); err != nil {
-		return err
-	}
+// Authenticate implements transport.AuthenticatingSession.
+func (s *session) Authenticate(hello protocol.HelloRequest) error {
 	s.authenticate(hello.Token)
 	s.mapFormat = hello.MapFormat
 	// Only the deadline matters here: the next request gets the refusal of a revoked token.
 	_ = s.authorize(access.Discover)
-	if s.failure == nil {
-		request.Reply(nil, nil)
-	}
+	s.auditRequest(transport.Header{Type: protocol.TypeHello}, s.failure)
 	return s.failure
 }

@@ -21,7 +21,6 @@ func TestScreenChecksSizeCredentialAndPermission(t *testing.T) {
 		header    transport.Header
 		expected  error
 	}{
-		{"hello without a credential", access.Principal{}, transport.Header{Type: protocol.TypeHello}, nil},
 		{"topology without a credential", access.Principal{}, transport.Header{Type: protocol.TypeTopology}, protocol.Unauthenticated},
 		{"not a request", newToken(access.RoleAdmin), transport.Header{Type: protocol.TypeReply}, protocol.InvalidArgument},
 		{"largest listing", newToken(access.RoleRead), transport.Header{Type: protocol.TypeList, BodyBytes: smallRequestBytes}, nil},

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -18,12 +17,16 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// earlierReleaseNetwork hides its TLS from a transport.Client, which then sends no hello.
-type earlierReleaseNetwork struct{ platform.Network }
-
-func (n earlierReleaseNetwork) Dial(address string, timeout time.Duration) (platform.Conn, error) {
-	conn, err := n.Network.Dial(address, timeout)
-	return struct{ platform.Conn }{conn}, err
+// callOnConn sends one request on conn, which has none in flight, and returns its refusal.
+func callOnConn(t *testing.T, conn *transport.Conn, requestType protocol.Type, request any) error {
+	conn.Send(transport.Frame{Type: requestType, CallID: 1, Prefix: transport.EncodeJSON(request)})
+	for {
+		header, body, err := conn.ReadFrame()
+		testutil.RequireNoError(t, err)
+		if err := transport.DecodeResponse(header, body); err != nil || header.CallID != 0 {
+			return err
+		}
+	}
 }
 
 func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
@@ -45,30 +48,27 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	for _, testCase := range []struct {
 		name, directory string
-		sendsHello      bool
 		statedFormat    int
 		expected        error
 	}{
-		{"this release", unlisted, true, 0, nil},
-		{"server whose status has the format", listed, false, 0, nil},
-		{"server of an unknown format", unlisted, false, 0, protocol.Unavailable},
-		{"server of an older format", listed, false, cluster.RevocationListFormat - 1, protocol.Unavailable},
+		{"this release", unlisted, cluster.LatestFormat, nil},
+		{"server whose status has the format", listed, 0, nil},
+		{"server of an unknown format", unlisted, 0, protocol.Unavailable},
+		{"server of an older format", listed, cluster.RevocationListFormat - 1, protocol.Unavailable},
 	} {
 		config := loadNodeTLS(t, testCase.directory)
-		var network platform.Network = platform.TLS{Client: func() *tls.Config { return config }}
-		if !testCase.sendsHello {
-			network = earlierReleaseNetwork{network}
-		}
-		relay := transport.NewClient(platform.System{}, network, projections[len(projections)-1].Head().Address, "")
-		defer relay.Disconnect()
+		stream, err := platform.TLS{Client: func() *tls.Config { return config }}.Dial(projections[len(projections)-1].Head().Address, requestTimeout)
+		testutil.RequireNoError(t, err)
+		relay := transport.NewConn(platform.System{}, stream)
+		defer relay.Close()
 		if testCase.statedFormat != 0 {
-			testutil.RequireNoError(t, relay.CallJSON(t.Context(), protocol.TypeHello, protocol.HelloRequest{MapFormat: testCase.statedFormat}, nil, requestTimeout))
+			testutil.RequireNoError(t, callOnConn(t, relay, protocol.TypeHello, protocol.HelloRequest{MapFormat: testCase.statedFormat}))
 		}
-		if err := relay.CallJSON(t.Context(), protocol.TypeSpace, epoch, nil, requestTimeout); !errors.Is(err, testCase.expected) {
+		if err := callOnConn(t, relay, protocol.TypeSpace, epoch); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: relayed request = %v, expected %v", testCase.name, err, testCase.expected)
 		}
 		heartbeat := protocol.Heartbeat{ClusterID: next.ClusterID, Name: c.Inventory.Servers[1].Name}
-		if err := relay.CallJSON(t.Context(), protocol.TypeHeartbeat, heartbeat, nil, requestTimeout); !errors.Is(err, testCase.expected) {
+		if err := callOnConn(t, relay, protocol.TypeHeartbeat, heartbeat); !errors.Is(err, testCase.expected) {
 			t.Errorf("%s: heartbeat = %v, expected %v", testCase.name, err, testCase.expected)
 		}
 	}

@@ -8,7 +8,6 @@ package replication
 // its durable offset from the chain only while the direct streams deliver watermarks in time.
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -62,9 +61,6 @@ func (r *Replica) startDirectStreams() {
 // streamDirect runs one direct stream to the tail at address.
 func (r *Replica) streamDirect(address string) error {
 	stream, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log, Kind: protocol.StreamDirect, ID: uint64(r.Index)})
-	if errors.Is(err, protocol.InvalidArgument) {
-		return errStreamUnsupported // A tail of an earlier release. The epoch ends with that process.
-	}
 	if err != nil {
 		return err
 	}

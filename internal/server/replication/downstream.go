@@ -18,16 +18,13 @@ const (
 	maximumRetryDelay = 250 * time.Millisecond
 )
 
-// errStreamUnsupported ends keepStream.
-var errStreamUnsupported = errors.New("the member does not support this stream version")
-
 // keepStream calls stream with member's address until the replica is sealed. A new stream
 // resumes at the member's offset, so a broken connection needs no epoch change.
 func (r *Replica) keepStream(member cluster.Member, stream func(address string) error) {
 	for delay := minimumRetryDelay; !r.IsSealed(); delay = min(2*delay, maximumRetryDelay) {
 		watermark := r.Watermark()
 		err := stream(member.Address)
-		if r.IsSealed() || errors.Is(err, errStreamUnsupported) {
+		if r.IsSealed() {
 			return
 		}
 		if r.Watermark() > watermark {
@@ -67,9 +64,13 @@ func (r *Replica) openStream(address string, request protocol.ReplicateRequest) 
 		return openedStream{}, err
 	}
 	conn, start := transport.NewBulkConn(r.Runtime, stream), r.Runtime.Now()
+	conn.SendHello("")
 	conn.Send(transport.Frame{Type: protocol.TypeReplicate, CallID: 1, Prefix: request.Append(nil), IsImmediate: true})
 	_ = stream.SetReadDeadline(start.Add(handshakeTimeout)) // Fails only if the read does.
-	offset, err := readOffset(conn, protocol.TypeReply)
+	var offset uint64
+	if err = conn.ReadHelloResponse(); err == nil {
+		offset, err = readOffset(conn, protocol.TypeReply)
+	}
 	if err != nil {
 		conn.Close()
 		return openedStream{}, err

@@ -55,7 +55,7 @@ type stripeStream struct {
 }
 
 // openStripes stripes the stream chain to the successor at address, unless a request shows a
-// short round trip. chain stays usable if that fails, as it does with an earlier release.
+// short round trip. chain stays usable if that fails.
 func (r *Replica) openStripes(chain *transport.Conn, address string) {
 	sender, roundTrip := &stripeSender{chain: chain}, handshakeTimeout
 	for range stripeCount {

@@ -38,6 +38,9 @@ func (n successorNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 	_ = far.SetDeadline(time.Now().Add(time.Minute))
 	go func() {
 		conn := transport.NewConn(platform.System{}, pipeConn{far})
+		if hello, _, err := conn.ReadFrame(); err == nil {
+			conn.Send(transport.Frame{Type: protocol.TypeReply, CallID: hello.CallID})
+		}
 		var request protocol.ReplicateRequest
 		if _, body, err := conn.ReadFrame(); err != nil || request.Decode(body.Bytes) != nil || request.Kind != protocol.StreamChain {
 			conn.Close()

@@ -8,16 +8,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
-// HelloRequest authenticates a connection. A client with a token sends it first
-// and need not wait for the response. After a failure every request of that
-// connection is answered with Unauthenticated.
-type HelloRequest struct {
-	Token string `json:"token"`
-	// MapFormat is the newest format of the map that the caller understands. Zero means unknown.
-	// A server sends it without a token on every connection with TLS.
-	MapFormat int `json:"map_format,omitempty"`
-}
-
 // TopologyRequest asks any server for its cluster map and projection.
 type TopologyRequest struct {
 	KnownMapVersion uint64 `json:"known_map_version"`

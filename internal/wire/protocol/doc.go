@@ -1,11 +1,12 @@
 // Package protocol defines the requests, responses, names, limits and error codes of
-// the wire protocol, version 1. It does no I/O. Package transport specifies the frames,
+// the wire protocol. It does no I/O. Package transport specifies the frames,
 // and Type lists every request with its bodies.
 //
 // # Connections
 //
 // Requests are pipelined over TCP or TLS, and responses may come in any order. A client
-// with a token first sends TypeHello with call ID 0. Writes and comparisons go to a chain's
+// first sends TypeHello, which carries its token and selects the connection's Version. One without
+// a token may omit it, and then has OldestVersion. Writes and comparisons go to a chain's
 // head, reads and listings to its tail. The server's routes name the permission that each
 // type needs. A body has at most 16 MiB, and less for most types. A listing page has at
 // most 1,000 entries.

@@ -11,7 +11,7 @@ const (
 
 // Requests from clients.
 const (
-	TypeHello          Type = 10 // HelloRequest, empty
+	TypeHello          Type = 10 // HelloRequest, HelloResponse
 	TypeTopology       Type = 11 // TopologyRequest, TopologyResponse
 	TypeWrite          Type = 12 // WriteRequest, Receipt
 	TypeRead           Type = 13 // ReadRequest, checksum (8 bytes) and data

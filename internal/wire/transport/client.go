@@ -14,7 +14,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
@@ -55,6 +54,9 @@ type session struct {
 	calls  map[uint64]*Call
 	// connectCall, unless nil, has no request and ends with the dial.
 	connectCall *Call
+	// helloCalls have no request either, and end when the hello is answered and isNegotiated is set.
+	helloCalls   []*Call
+	isNegotiated bool
 	// lastProgress is the time of the last notice, or of the last part of a large response.
 	lastResponse, lastProgress time.Time
 	nextNotice                 time.Time
@@ -232,7 +234,6 @@ func (call *Call) Cancel() {
 		// Only the end of the connection stops a frame that has begun.
 		c.endSessionLocked(s, ErrAbandoned)
 	default:
-		// A server of the first release refuses the frame, so it needs an ID of its own.
 		s.conn.Send(Frame{Type: protocol.TypeCancel, CallID: c.assignCallID(0), Prefix: codec.AppendUint64(nil, call.id)})
 	}
 }
@@ -384,7 +385,7 @@ func (c *Client) runSession(ctx context.Context, s *session) error {
 	}
 	conn := NewConn(c.runtime, stream)
 	defer conn.Close()
-	if !c.attachConn(s, conn, platform.PeerCertificate(stream) != nil) {
+	if !c.attachConn(s, conn) {
 		return errClosed
 	}
 	for {
@@ -395,9 +396,15 @@ func (c *Client) runSession(ctx context.Context, s *session) error {
 		if err = DecodeResponse(header, body); err != nil {
 			body = nil
 		}
-		// Call ID 0 answers the hello, is a notice, or reports why the server closes the connection.
-		if header.CallID == 0 && err != nil {
+		// Call ID 0 is a notice, or reports why the server closes the connection.
+		if (header.CallID == 0 || header.CallID == helloCallID) && err != nil {
 			return err
+		}
+		if header.CallID == helloCallID {
+			if err := c.finishHello(s, body); err != nil {
+				return err
+			}
+			continue
 		}
 		c.mutex.Lock()
 		s.lastResponse = c.runtime.Now()
@@ -439,16 +446,13 @@ func (c *Client) readResponse(s *session, conn *Conn) (Header, *buffer.Buffer, e
 	return header, body, nil
 }
 
-func (c *Client) attachConn(s *session, conn *Conn, hasTLS bool) bool {
+func (c *Client) attachConn(s *session, conn *Conn) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.session != s {
 		return false
 	}
-	if c.token != "" || hasTLS {
-		hello, _ := json.Marshal(protocol.HelloRequest{Token: c.token, MapFormat: cluster.LatestFormat}) // It always encodes.
-		conn.Send(Frame{Type: protocol.TypeHello, Prefix: hello})
-	}
+	conn.SendHello(c.token)
 	for _, frame := range s.unsent {
 		conn.Send(frame)
 	}

@@ -4,7 +4,7 @@
 //
 //	offset  size  field
 //	0       2     magic "CS"
-//	2       1     protocol version, 1
+//	2       1     frame layout version, 1; the hello selects the protocol.Version
 //	3       1     protocol.Type
 //	4       4     body length
 //	8       8     call ID, which a response repeats
@@ -146,6 +146,9 @@ func releaseFrames(frames []queuedFrame) {
 // Conn exchanges frames. One task reads; Send and Close are safe for concurrent
 // use and never block. The caller bounds the bytes that it has queued.
 type Conn struct {
+	// negotiatedVersion is a protocol.Version, or zero until the hello is answered.
+	negotiatedVersion atomic.Int64
+
 	// BodyBytes counts what ReadBody has read, also during a call. The reading task may reset it.
 	BodyBytes atomic.Uint64
 

@@ -62,18 +62,30 @@ func (c *serverConn) Close() {
 
 func (h Header) isFromPeer() bool { return h.Type >= protocol.TypeHeartbeat }
 
-// waitForFirstFrame refuses a client on a connection that is reserved for peers.
-func (c *serverConn) waitForFirstFrame(isReserved bool) error {
-	c.setReadTimeout(firstFrameTimeout)
-	if isReserved {
-		c.setReadTimeout(reservedFirstFrameTimeout)
-	}
+// peekHeader waits up to timeout for the next header, and does not consume it.
+func (c *serverConn) peekHeader(timeout time.Duration) (Header, error) {
+	c.setReadTimeout(timeout)
 	defer c.setReadTimeout(platform.NoTimeout)
 	data, err := c.reader.Peek(headerBytes)
-	if err != nil || !isReserved {
+	if err != nil {
+		return Header{}, err
+	}
+	return decodeHeader(data)
+}
+
+// waitForFirstFrame refuses a client on a connection that is reserved for peers. The request after the hello tells them apart.
+func (c *serverConn) waitForFirstFrame(isReserved bool) error {
+	if !isReserved {
+		_, err := c.peekHeader(firstFrameTimeout)
 		return err
 	}
-	if header, err := decodeHeader(data); err != nil || header.isFromPeer() {
+	header, err := c.peekHeader(reservedFirstFrameTimeout)
+	if err == nil && header.Type == protocol.TypeHello {
+		if err = c.serveRequest(); err == nil {
+			header, err = c.peekHeader(reservedFirstFrameTimeout)
+		}
+	}
+	if err != nil || header.isFromPeer() {
 		return err
 	}
 	c.server.refusedConnectionCount.Add(1)
@@ -131,7 +143,7 @@ func (c *serverConn) serveRequest() error {
 		return c.cancelRequest()
 	}
 	c.busyStart = time.Time{}
-	isUrgent, refusal := c.session.Screen(header)
+	isUrgent, refusal := c.screenRequest(header)
 	c.updateDeadline()
 	request := &Request{Header: header, conn: c, clientID: c.identifyClient(header)}
 	request.cancellation.Parent = &c.cancellation
@@ -153,7 +165,11 @@ func (c *serverConn) serveRequest() error {
 		request.Fail(refusal)
 		return c.discardBody(header.BodyBytes - receivedBytes)
 	}
-	c.session.Handle(request)
+	if header.Type == protocol.TypeHello {
+		c.answerHello(request)
+	} else {
+		c.session.Handle(request)
+	}
 	return nil
 }
 

@@ -33,11 +33,12 @@ func (s memoryStream) WriteBuffers(buffers [][]byte) error {
 	return err
 }
 
-// memoryNetwork calls handle for each request. It refuses connections while handle is nil.
+// memoryNetwork calls handle for each request, and for a hello only if passesHello is true. It refuses connections while handle is nil.
 type memoryNetwork struct {
 	platform.Network
-	handle    func(conn *Conn, header Header, body *buffer.Buffer)
-	dialCount int
+	handle      func(conn *Conn, header Header, body *buffer.Buffer)
+	dialCount   int
+	passesHello bool
 }
 
 func (n *memoryNetwork) Dial(string, time.Duration) (platform.Conn, error) {
@@ -51,7 +52,9 @@ func (n *memoryNetwork) Dial(string, time.Duration) (platform.Conn, error) {
 	go func() {
 		defer conn.Close()
 		for header, body, err := conn.ReadFrame(); err == nil; header, body, err = conn.ReadFrame() {
-			handle(conn, header, body)
+			if header.Type != protocol.TypeHello || n.passesHello {
+				handle(conn, header, body)
+			}
 		}
 	}()
 	return memoryStream{reader: clientReader, writer: clientWriter}, nil
@@ -102,7 +105,7 @@ func TestClientReconnectsAfterEachFailure(t *testing.T) {
 			}
 		},
 	} {
-		network := &memoryNetwork{handle: handle}
+		network := &memoryNetwork{handle: handle, passesHello: true}
 		runClientTest(t, network, "token", func(t *testing.T, client *Client) {
 			if actual := client.CallJSON(t.Context(), protocol.TypeStatus, nil, nil, time.Second); !errors.Is(actual, expected) {
 				t.Errorf("error = %v, expected %v", actual, expected)
