@@ -11,3 +11,4 @@ Partly fixed.
 - **P4 before a one-member epoch:** Open; seed 14001540 at 3a07730 shows it. B alone commits epoch 2, the registry returns to epoch 1, and A and C, cut off from B,
   confirm epoch 1 through the registry. They cannot tell that from a crash of B. No fix was attempted, and the simulation does not excuse it.
 - **Forked epochs:** See record-7.md.
+- **Restored files:** A node [no longer resumes from a copy](../registry-stamp.md), so only a snapshot of the devices still causes this. `TestRestoredNodesDoNotResume` fails without that.

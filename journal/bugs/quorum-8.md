@@ -7,4 +7,4 @@
 - **Test:** `TestRestartedNodesDoNotCopyADamagedLeader`, which failed 3 of 3 runs without the check, and `TestDamagedMajorityCopiesTheIntactNode`, in test/registry.
 - **Cost:** A join first reads all keys of the leader. If that read fails for 15 s, the node joins without it.
 - **Failed attempts:** None. If all other voters are damaged, the node warns and joins: it cannot vote with its own disk, which may be old, so waiting would repair nothing.
-- **Remainder:** The last intact database is then gone, and the registry needs a rebuild. `TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart` with `-open-bugs` shows that. No test has a leader whose keys cannot be read.
+- **The last intact database:** Such a join deleted it. It is now renamed to `preserved/`, which `TestOnlyIntactNodePreservesItsDatabaseAcrossARestart` checks. The node still cannot vote with it, so the registry needs a rebuild, as after any damaged majority. No test has a leader whose keys cannot be read.

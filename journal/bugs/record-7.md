@@ -1,6 +1,6 @@
 # record-7: after a rollback of the registry, a lagging server that starts first halts its chain
 
-Open. `rebuild-registry` ends the halt, and loses no receipt.
+Open for snapshots of the devices; a node [no longer resumes from restored files](../registry-stamp.md). `rebuild-registry` ends the halt, and loses no receipt.
 
 - **Found by:** a model acting as a tester, on 785233b.
 - **Cause:** The lagging server commits a one-member epoch under a number that the others have used. It cannot distinguish that from being the last survivor.

@@ -3,13 +3,11 @@
 package admin_test
 
 import (
-	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -32,14 +30,13 @@ func TestRebuildRecoversFromAForkedHistory(t *testing.T) {
 	}
 	appendBlob("before the backup")
 	c.Kill(registryNode.Name, lagging)
-	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
+	restore := clustertest.SnapshotRegistry(t, directory)
 	c.Restart(registryNode.Name)
 	appendBlob("after the backup")
 	lastEpoch := c.WaitForStatus(current[0], "an answer", func(protocol.ServerStatus) bool { return true }).Projection.Epoch
 
 	c.Kill(registryNode.Name, current[0], current[1])
-	testutil.RequireNoError(t, os.RemoveAll(directory))
-	testutil.RequireNoError(t, os.Rename(directory+".old", directory))
+	restore()
 	c.Restart(registryNode.Name)
 	// WaitForStatus makes c.Client cache the forked epoch, which it must leave after the rebuild.
 	for forkedEpoch := uint64(0); forkedEpoch < lastEpoch+2; {
@@ -81,7 +78,7 @@ func TestRebuildKeepsAChainThatTheHighestMapVersionLacks(t *testing.T) {
 	}
 	directory := c.FindNode("registry-0").ListDataDirectories()[0]
 	c.Kill("registry-0", spare.Name)
-	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
+	restore := clustertest.SnapshotRegistry(t, directory)
 	c.Restart("registry-0")
 	retryCommand := func(arguments ...string) {
 		c.WaitUntil(func() error {
@@ -93,7 +90,7 @@ func TestRebuildKeepsAChainThatTheHighestMapVersionLacks(t *testing.T) {
 	forkedVersion := c.FetchClusterMap().Version
 
 	c.Kill(append(chainNames, "registry-0")...)
-	testutil.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".old", directory)))
+	restore()
 	c.Restart("registry-0")
 	c.Restart(spare.Name)
 	for hours := range forkedVersion + 3 {

@@ -3,11 +3,10 @@
 package admin_test
 
 import (
-	"os"
-	"os/exec"
 	"testing"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
@@ -33,9 +32,8 @@ func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 			c.Restart(node.Name)
 		}
 	}
-	restartMajority(func(directory string) {
-		testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, directory+".old").Run())
-	})
+	restores := map[string]func(){}
+	restartMajority(func(directory string) { restores[directory] = clustertest.SnapshotRegistry(t, directory) })
 	for _, name := range firstServers {
 		c.Restart(name)
 		c.WaitUntilHealthy()
@@ -43,10 +41,7 @@ func TestRegistryIsRebuiltAfterAMajorityRollback(t *testing.T) {
 	expectedHistory, err := c.Client.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)
 
-	restartMajority(func(directory string) {
-		testutil.RequireNoError(t, os.RemoveAll(directory))
-		testutil.RequireNoError(t, os.Rename(directory+".old", directory))
-	})
+	restartMajority(func(directory string) { restores[directory]() })
 	time.Sleep(divergenceDuration)
 	load.WaitForProgress()
 

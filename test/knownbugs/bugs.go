@@ -47,8 +47,6 @@ var openBugs = []bug{
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
-	{id: "delta-4", script: "delta_rollback_forks_chain_id", isSlow: true, needs: "40110fd"},
-	{id: "quorum-8", script: "go_test_shows_open_bug", argument: "./test/registry TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart", isSlow: true},
 	{id: "restore-2", script: "restore_damaged_registry_node_exits", isSlow: true},
 	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
 	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},

@@ -5,6 +5,21 @@ var _ = registerMutants([]mutant{
 	{"R16", "A restarted registry node votes without catching up", testID{"internal/registry/embedded", "TestSelectMode"}, []edit{
 		{"registry/embedded/mode.go", "quorum != nil {", "quorum != nil && !o.hasData {"},
 	}},
+	{"R16", "A registry node resumes from a copy", testID{"internal/registry/embedded", "TestSelectMode"}, []edit{
+		{"registry/embedded/mode.go", "o.stampErr != nil", "false && o.stampErr != nil"},
+	}},
+	{"R16", "A registry node does not check its stamp", testID{"test/registry", "TestRestoredMinorityJoinsInRestartOfAllNodes"}, []edit{
+		{"registry/embedded/node.go", "stampErr: stamp.CheckDirectory(n.Directory), ", ""},
+	}},
+	{"R16", "A copy of the stamp passes", testID{"internal/registry/stamp", "TestEveryRestoreIsDetected"}, []edit{
+		{"registry/stamp/stamp.go", "actual != expected {", "actual.Name != expected.Name {"},
+	}},
+	{"R16", "A running registry node stamps restored files", testID{"internal/registry/stamp", "TestEveryRestoreIsDetected"}, []edit{
+		{"registry/stamp/stamp.go", "if err := s.compareFile(); err != nil {", "if err := s.compareFile(); false {"},
+	}},
+	{"R16", "A chain is added although a silent server may know another", testID{"internal/ops/admin", "TestPlansDescribeCopiesOrRefuse"}, []edit{
+		{"ops/admin/growth.go", "len(silent) == 0", "len(silent) <= 1"},
+	}},
 	{"R16", "An empty registry node starts a new registry", testID{"internal/registry/embedded", "TestSelectMode"}, []edit{
 		{"registry/embedded/mode.go", "emptyCount < len(o.peers)", "false && emptyCount < len(o.peers)"},
 	}},

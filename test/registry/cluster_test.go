@@ -208,7 +208,7 @@ func TestRegistryNodeWithOldDisk(t *testing.T) {
 	t.Parallel()
 	runUnderLoad(t, localcluster.Config{}, func(c *loadedCluster) {
 		c.killNodes("registry-1")
-		restore := saveDirectory(t, c.findDirectory("registry-1"))
+		restore := clustertest.SnapshotRegistry(t, c.findDirectory("registry-1"))
 		c.restartNodes("registry-1")
 		waitForVoters(t, c.registry)
 		c.changeEpoch("server-2")
@@ -225,7 +225,7 @@ func TestWholeRegistryRolledBack(t *testing.T) {
 		c.killNodes(registryNames...)
 		var restores []func()
 		for _, name := range registryNames {
-			restores = append(restores, saveDirectory(t, c.findDirectory(name)))
+			restores = append(restores, clustertest.SnapshotRegistry(t, c.findDirectory(name)))
 		}
 		c.restartNodes(registryNames...)
 		c.changeEpoch("server-0")
@@ -245,7 +245,7 @@ func TestServersIgnoreEmptiedRegistry(t *testing.T) {
 		c.killNodes(registryNames...)
 		var restores []func()
 		for _, name := range registryNames {
-			restores = append(restores, saveDirectory(t, c.findDirectory(name)))
+			restores = append(restores, clustertest.SnapshotRegistry(t, c.findDirectory(name)))
 			emptyDirectory(t, c.findDirectory(name))
 		}
 		c.restartNodes(registryNames...)

@@ -3,7 +3,6 @@ package registry_test
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -217,24 +216,27 @@ func TestRestartedNodesDoNotCopyADamagedLeader(t *testing.T) {
 	}
 }
 
-var runsOpenBugs = flag.Bool("open-bugs", false, "also run the tests that test/knownbugs expects to fail")
-
-func TestOnlyIntactNodeKeepsItsDatabaseAcrossARestart(t *testing.T) {
-	if !*runsOpenBugs {
-		t.Skip("the bug is open, so this test is expected to fail: pass -open-bugs")
-	}
+func TestOnlyIntactNodePreservesItsDatabaseAcrossARestart(t *testing.T) {
 	t.Parallel()
 	const serverName = "damaged-server"
 	g := startNodeGroup(t, 3)
 	_, err := g.client.Initialize(cluster.NewMap("test", [][]cluster.Server{{{Name: serverName, Address: "host:1"}}}), callTimeout)
 	testutil.RequireNoError(t, err)
 	g.appendUnrelatedEntries(0, 1, 2) // A joining node then gets the leader's database.
+	g.waitForDatabase(2, serverName)
 	g.kill(2)
+	expected, err := os.ReadFile(filepath.Join(g.formatDataPath(2), "etcd/member/snap/db"))
+	testutil.RequireNoError(t, err)
 	g.flipLastBit(0, serverName)
 	g.flipLastBit(1, serverName)
-	g.start(2)
-	waitForVoters(t, g.client)
-	if _, err := g.openClient(2).ReadClusterMap(callTimeout); err != nil {
-		t.Fatalf("open bug: node 2 after its restart: %v", err)
+	// The second join must not replace the preserved database with the damaged one.
+	for range 2 {
+		g.kill(2)
+		g.start(2)
+		waitForVoters(t, g.client)
+		actual, err := os.ReadFile(filepath.Join(g.formatDataPath(2), "preserved/member/snap/db"))
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("the preserved database has %d bytes, expected the %d of the intact one; err=%v", len(actual), len(expected), err)
+		}
 	}
 }

@@ -83,19 +83,6 @@ func emptyDirectory(t *testing.T, directory string) {
 	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
 }
 
-// saveDirectory copies the directory of a stopped node, and returns the function that restores the copy.
-func saveDirectory(t *testing.T, directory string) (restore func()) {
-	t.Helper()
-	saved := filepath.Join(t.TempDir(), "saved")
-	// cp keeps etcd's preallocated log files sparse.
-	testutil.RequireNoError(t, exec.Command("cp", "-a", "--sparse=always", directory, saved).Run())
-	return func() {
-		t.Helper()
-		testutil.RequireNoError(t, os.RemoveAll(directory))
-		testutil.RequireNoError(t, os.Rename(saved, directory))
-	}
-}
-
 func openRegistry(t *testing.T, config etcdregistry.Config) *etcdregistry.Client {
 	t.Helper()
 	client, err := etcdregistry.New(config)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
+	"github.com/rivenmoor/chainstore/internal/testing/clustertest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -60,7 +61,7 @@ func TestRestartedNodeJoinsAsNewMember(t *testing.T) {
 	// Each node is restarted in turn, so the leader is among them.
 	for index := range 3 {
 		g.kill(index)
-		restore := saveDirectory(t, g.formatDataPath(index))
+		restore := clustertest.SnapshotRegistry(t, g.formatDataPath(index))
 		for _, damage := range []func(){func() {}, restore, func() { emptyDirectory(t, g.formatDataPath(index)) }} {
 			g.kill(index)
 			damage()
@@ -129,7 +130,7 @@ func TestOldDiskInRestartOfAllNodes(t *testing.T) {
 			t.Parallel()
 			g := startNodeGroup(t, 3)
 			g.kill(0)
-			restore := saveDirectory(t, g.formatDataPath(0))
+			restore := clustertest.SnapshotRegistry(t, g.formatDataPath(0))
 			advance(g)
 			g.checkEntries()
 			g.appendEntries()

@@ -84,8 +84,8 @@ func PlanAddChains(s Snapshot, servers []cluster.Server) (*Plan, error) {
 // checkNoUnlistedChain refuses if a chain that s.Map omits may have receipts, as after a rollback
 // of the registry. A new chain would get the same ID, which file names contain.
 //
-// An added chain starts only after every older one has committed an epoch with its map version. Of two
-// members of that epoch, one answers if at most one server of their chain is silent.
+// An added chain starts only after every older one has committed an epoch with its map version. That epoch
+// may be stored on only one server, so every server of one chain must answer.
 func (s Snapshot) checkNoUnlistedChain() error {
 	if servers := s.listServersWithLaterChains(); len(servers) > 0 {
 		return refusef("server %s knows a chain of cluster map version %d, which the current map lacks: repeat this command once the servers have restored that chain",
@@ -94,12 +94,12 @@ func (s Snapshot) checkNoUnlistedChain() error {
 	var silentNames []string
 	for _, chain := range s.Map.Chains {
 		silent := slices.DeleteFunc(chain.UsableServers(), func(server cluster.Server) bool { return s.Statuses[server.Name] != nil })
-		if len(silent) <= 1 && s.findLatestProjection(&chain) != nil {
+		if len(silent) == 0 && s.findLatestProjection(&chain) != nil {
 			return nil
 		}
 		silentNames = append(silentNames, listNames(silent)...)
 	}
-	return refusef("no chain confirms that cluster map version %d lists every chain: that needs one with an epoch and at most one silent server (silent: %q)", s.Map.Version, silentNames)
+	return refusef("no chain confirms that cluster map version %d lists every chain: that needs one with an epoch and no silent server (silent: %q)", s.Map.Version, silentNames)
 }
 
 // listServersWithLaterChains returns the servers whose epoch knows a chain that was added after the last one of s.Map.

@@ -185,7 +185,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"reuse retired server", []fault{func(s Snapshot) { s.Statuses["x"].Projection = s.Statuses["a"].Projection }}, addSpare("x"), "", "holds data of chain 0"},
 		{"add chain", nil, addChain("x", "y", "z", "s"), "chain 1 is new, with 3 copies", ""},
 		{"add chain with member", nil, addChain("a", "y", "z"), "", "belongs to chain 0"},
-		{"add chain beside a silent server", []fault{stopServer("a")}, addChain("x", "y", "z"), "chain 1 is new", ""},
+		{"add chain while one server may know another", []fault{stopServer("a")}, addChain("x", "y", "z"), "", `silent: ["a"]`},
 		{"add chain while two servers may know another", []fault{stopServer("a"), stopServer("b")}, addChain("x", "y", "z"), "", `silent: ["a" "b"]`},
 		{"add chain to a map that lacks one", []fault{learnUnlistedChain("b")}, addChain("x", "y", "z"), "", "b knows a chain of cluster map version 2"},
 		{"add short chain", nil, addChain("x", "y"), "", "needs 3 servers"},
@@ -264,7 +264,10 @@ func TestRepeatedPlanChangesNothing(t *testing.T) {
 		"revoke":  func(s Snapshot) (*Plan, error) { return PlanRevoke(s, "id") },
 	} {
 		snapshot := buildSnapshot()
-		stopServer("a")(snapshot)
+		// A chain is added only while every server of an older one answers.
+		if name != "chain" {
+			stopServer("a")(snapshot)
+		}
 		first, err := plan(snapshot)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
+	"github.com/rivenmoor/chainstore/internal/registry/stamp"
 )
 
 const registryTimeout = time.Second
@@ -83,7 +84,7 @@ func (c *Cluster) prepare() (err error) {
 			c.registryConfig.Endpoints = append(c.registryConfig.Endpoints, node.Name+"="+node.Address)
 		}
 	}
-	if err := c.saveLayout(); err != nil {
+	if err := errors.Join(c.checkRegistryDirectories(), c.saveLayout()); err != nil {
 		return err
 	}
 	directories := []string{filepath.Dir(c.LogPath(""))}
@@ -97,6 +98,20 @@ func (c *Cluster) prepare() (err error) {
 	}
 	if c.layout.Secure {
 		return c.prepareCredentials()
+	}
+	return nil
+}
+
+// checkRegistryDirectories fails if the registry's nodes would wait for ever, because most of their directories are copies.
+func (c *Cluster) checkRegistryDirectories() error {
+	var failures []error
+	for _, node := range c.registryNodes() {
+		if err := stamp.CheckDirectory(node.DataDirectories[0]); err != nil && node.PID == 0 {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > len(c.registryNodes())/2 {
+		return failures[0]
 	}
 	return nil
 }

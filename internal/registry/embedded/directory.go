@@ -22,7 +22,9 @@ import (
 //
 //	name        the node's name, which keeps a node from resuming another's member
 //	name-copy   the same, in case name is damaged
-//	etcd/       etcd's data directory
+//	stamp-*     an empty file that shows whether the directory is a copy
+//	etcd/       etcd's data directory, with the stamp's record
+//	preserved/  a former etcd/ that may have been the last intact one
 //	discarded/  a former etcd/ that is being deleted
 type dataDirectory struct {
 	path string
@@ -107,6 +109,16 @@ func (d *dataDirectory) etcdPath() string { return filepath.Join(d.path, "etcd")
 
 // hasData reports whether the directory holds a member, by etcd's own criterion.
 func (d *dataDirectory) hasData() bool { return wal.Exist(datadir.ToWALDir(d.etcdPath())) }
+
+// preserveData moves the member aside, and returns its new path. An earlier preserved member
+// has precedence, because every later one descends from the doubtful database.
+func (d *dataDirectory) preserveData() (path string, err error) {
+	path = filepath.Join(d.path, "preserved")
+	if err := os.Rename(d.etcdPath(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	return path, nil
+}
 
 // discardData deletes the member. The rename makes that atomic under a crash.
 func (d *dataDirectory) discardData() error {

@@ -21,7 +21,8 @@ import (
 //
 // The data is discarded only after a quorum that excludes this node has committed
 // a membership without it. That quorum holds every committed entry.
-func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdserverpb.Member, error) {
+// Unless isSourceIntact, the data may be the last intact database, and is renamed instead.
+func (n *node) replaceMember(ctx context.Context, quorum *peerState, isSourceIntact bool) ([]*etcdserverpb.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	conn, err := etcdregistry.Dial(quorum.clientURL, n.buildClientTLS(quorum.Peer))
@@ -45,6 +46,13 @@ func (n *node) replaceMember(ctx context.Context, quorum *peerState) ([]*etcdser
 	if err := n.directory.acquire(n.Name, n.Peers); err != nil {
 		return nil, err
 	}
+	if !isSourceIntact && n.directory.hasData() {
+		path, err := n.directory.preserveData()
+		if err != nil {
+			return nil, err
+		}
+		n.Logger.Warn("joining a leader whose database is damaged or unchecked; the previous data is preserved", "path", path)
+	}
 	if err := n.directory.discardData(); err != nil {
 		return nil, err
 	}
@@ -67,6 +75,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	divergence := make(chan error, 1)
 	comparison.Go(func() { divergence <- n.waitForDivergence(ctx, etcd.Server) })
 	comparison.Go(func() { n.scrubWAL(ctx, etcd.Server) })
+	comparison.Go(func() { n.renewStamps(ctx) })
 	exclusion := make(chan struct{})
 	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
@@ -89,6 +98,16 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 		return fmt.Errorf("%w: %w", errRestart, err)
 	case <-exclusion:
 		return fmt.Errorf("%w: the other nodes have a quorum that does not include it", errRestart)
+	}
+}
+
+// renewStamps renews the stamp periodically, and once more when ctx ends.
+func (n *node) renewStamps(ctx context.Context) {
+	for isStopping := false; !isStopping; {
+		isStopping = platform.SleepContext(ctx, stampInterval) != nil
+		if err := n.stamp.Renew(); err != nil {
+			n.Logger.Warn("the data directory's stamp was not renewed", "error", err)
+		}
 	}
 }
 

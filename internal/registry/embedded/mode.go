@@ -30,6 +30,8 @@ type observation struct {
 	peers    peerStates
 	ownIndex int
 	hasData  bool
+	// stampErr is not nil if the data may be a copy.
+	stampErr error
 	// mayBootstrap is Config.Bootstrap.
 	mayBootstrap bool
 	// quorumDuration and noQuorumDuration are how long the probes have found the
@@ -66,6 +68,9 @@ func selectMode(o observation) (mode startMode, reason string) {
 }
 
 func selectModeWithData(o observation) (mode startMode, reason string) {
+	if o.stampErr != nil {
+		return modeWait, o.stampErr.Error()
+	}
 	// The unreachable nodes may have a quorum that this node must not vote in.
 	if answeringCount := 1 + o.peers.count(phaseEmpty, phaseRestarting, phaseRunning); answeringCount <= len(o.peers)/2 {
 		return modeWait, fmt.Sprintf("a majority of the nodes is unreachable: %s", o.peers)

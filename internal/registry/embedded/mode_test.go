@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -16,6 +17,7 @@ func TestSelectMode(t *testing.T) {
 		leaderless  = peerState{phase: phaseRunning, voterCount: 3}
 		unconfirmed = peerState{phase: phaseRunning, voterCount: 3, hasLeader: true}
 	)
+	errCopy := errors.New("the directory is a copy")
 	quorumWith := func(member *etcdserverpb.Member) peerState {
 		return peerState{phase: phaseRunning, hasLeader: true, committedMembers: []*etcdserverpb.Member{member}}
 	}
@@ -45,6 +47,10 @@ func TestSelectMode(t *testing.T) {
 		{"only node, empty", observation{peers: peerStates{own}, mayBootstrap: true}, modeBootstrap},
 
 		{"only node, with data", observation{peers: peerStates{own}, hasData: true, mayBootstrap: true}, modeResume},
+		{"only node, with a copy", observation{peers: peerStates{own}, hasData: true, stampErr: errCopy, mayBootstrap: true}, modeWait},
+		{"copy, all restart", observation{peers: peerStates{own, restarting, restarting}, hasData: true, stampErr: errCopy}, modeWait},
+		{"copy, lone survivor", observation{peers: peerStates{own, leaderless, unreachable}, hasData: true, stampErr: errCopy}, modeWait},
+		{"copy, quorum", observation{peers: peerStates{own, quorum, quorum}, hasData: true, stampErr: errCopy}, modeJoin},
 		{"data, others empty", observation{peers: peerStates{own, empty, empty}, hasData: true, mayBootstrap: true}, modeResume},
 		{"data, majority restarts", observation{peers: peerStates{own, restarting, unreachable}, hasData: true}, modeResume},
 		{"data, lone survivor", observation{peers: peerStates{own, leaderless, unreachable}, hasData: true}, modeResume},

@@ -1,6 +1,6 @@
 // Package embedded runs one registry node: an etcd member inside this process.
 //
-// A node cannot tell its own disk from an old copy of it, and Raft is unsafe if a
+// A node cannot tell its own disk from an old snapshot of it, and Raft is unsafe if a
 // member forgets what it acknowledged. So a starting node keeps etcd stopped,
 // probes the other nodes, and then does one of the following:
 //
@@ -8,7 +8,8 @@
 //     joins as a learner under a new member ID, and is promoted once it has caught up.
 //     It copies the leader's database, so it first validates that.
 //   - If they have none and it has data, it resumes its member, so that a restart
-//     of all nodes works.
+//     of all nodes works. It never resumes from a copy of its files, which it
+//     recognizes by a stamp.
 //   - If every node is empty and Config.Bootstrap is set, the first node creates
 //     a one-member registry, which the others join as above.
 //
@@ -25,6 +26,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/registry/stamp"
 )
 
 const (
@@ -43,12 +45,16 @@ const (
 	idlePollInterval = 500 * time.Millisecond
 	// warningInterval separates the warnings about one lasting condition.
 	warningInterval = time.Minute
+	// stampInterval bounds the age of a backup whose restore goes unnoticed because it skips unchanged files.
+	stampInterval = 10 * time.Second
 )
 
 // node is the state of one registry process.
 type node struct {
 	Config
 	directory *dataDirectory
+	// stamp is valid while etcd runs.
+	stamp *stamp.Stamp
 	// unusedLearnerID is a learner that this process added and that has never
 	// run, or zero. No other member may be started from an empty directory.
 	unusedLearnerID uint64
@@ -102,6 +108,10 @@ func (n *node) runMember(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if n.stamp, err = stamp.Create(n.Directory); err != nil {
+		return fmt.Errorf("stamp directory %s: %w", n.Directory, err)
+	}
+	defer n.stamp.Close()
 	etcd, err := n.startEtcd(plan)
 	if err != nil && plan.mode == modeJoin {
 		return fmt.Errorf("%w: %w", errRestart, err)
@@ -138,7 +148,7 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			lastNoQuorumTime = time.Now()
 		}
 		mode, reason := selectMode(observation{
-			peers: peers, ownIndex: n.findOwnIndex(), hasData: n.directory.hasData(), mayBootstrap: n.Bootstrap,
+			peers: peers, ownIndex: n.findOwnIndex(), hasData: n.directory.hasData(), stampErr: stamp.CheckDirectory(n.Directory), mayBootstrap: n.Bootstrap,
 			quorumDuration: time.Since(lastNoQuorumTime), noQuorumDuration: time.Since(lastQuorumTime),
 		})
 		switch mode {
@@ -146,11 +156,12 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			return startPlan{mode: mode}, nil
 		case modeJoin:
 			err := n.checkSnapshotSource(ctx, peers)
-			if errors.Is(err, errDamagedLeader) || err != nil && time.Since(lastNoQuorumTime) < sourceCheckTimeout {
+			isUnchecked := err != nil && !errors.Is(err, errNoIntactSource)
+			if errors.Is(err, errDamagedLeader) || isUnchecked && time.Since(lastNoQuorumTime) < sourceCheckTimeout {
 				reason = err.Error()
 				break
 			}
-			members, err := n.replaceMember(ctx, peers.findQuorum())
+			members, err := n.replaceMember(ctx, peers.findQuorum(), err == nil)
 			if err == nil {
 				return startPlan{mode: mode, members: members}, nil
 			}

@@ -16,13 +16,14 @@ import (
 const sourceCheckTimeout = 15 * time.Second
 
 var (
-	errInvalidKeys   = errors.New("its keys are damaged")
-	errDamagedLeader = errors.New("a join would copy the damaged database of the leader")
+	errInvalidKeys    = errors.New("its keys are damaged")
+	errDamagedLeader  = errors.New("a join would copy the damaged database of the leader")
+	errNoIntactSource = errors.New("no other registry node has an intact database")
 )
 
 // checkSnapshotSource returns nil if this node may replace its data with that of the leader, which is the
 // source of every snapshot. If the leader is damaged, it moves that role to an intact voter and
-// returns errDamagedLeader. If most voters are damaged and none is intact, no wait could help, so it returns nil.
+// returns errDamagedLeader. If most voters are damaged and none is intact, no wait could help, so it returns errNoIntactSource.
 func (n *node) checkSnapshotSource(ctx context.Context, peers peerStates) error {
 	voters := slices.DeleteFunc(slices.Clone(peers), func(peer peerState) bool { return peer.committedMembers == nil })
 	leaderIndex := slices.IndexFunc(voters, func(peer peerState) bool { return peer.isLeader })
@@ -48,7 +49,7 @@ func (n *node) checkSnapshotSource(ctx context.Context, peers peerStates) error 
 		return fmt.Errorf("%w: %w", errDamagedLeader, damage)
 	}
 	n.Logger.Warn("no other registry node has an intact database; rebuild the registry", "error", damage)
-	return nil
+	return errNoIntactSource
 }
 
 // validateKeys reads all keys of peer at one revision. The error wraps errInvalidKeys if they are damaged.

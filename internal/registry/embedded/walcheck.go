@@ -29,14 +29,14 @@ const (
 	rejoinLeaseSeconds = 10
 )
 
-// scrubWAL verifies the member's WAL periodically until ctx ends, and removes the member if that is damaged, so that
-// the node rejoins. etcd reads its WAL only at a start, and without a quorum of other nodes it is then irreplaceable.
+// scrubWAL verifies the member's WAL periodically until ctx ends, and removes the member if that is damaged or was exchanged,
+// so that the node rejoins. etcd reads its WAL only at a start, and without a quorum of other nodes it is then irreplaceable.
 func (n *node) scrubWAL(ctx context.Context, server *etcdserver.EtcdServer) {
 	var storedIndex uint64
 	var failureCount int
 	var nextWarningTime time.Time
 	for pause := minComparisonPause; platform.SleepContext(ctx, pause) == nil; {
-		damage := n.directory.verifyWAL(storedIndex)
+		damage := errors.Join(n.directory.verifyWAL(storedIndex), n.stamp.Verify())
 		if damage == nil || filesystem.IsResourceShortage(damage) {
 			// etcd can apply an entry shortly before it writes it, so this index is for the next verification.
 			storedIndex, failureCount = server.AppliedIndex(), 0

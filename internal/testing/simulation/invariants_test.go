@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -59,6 +60,19 @@ func TestSlotOwnershipIsCheckedInEachBranchOfAFork(t *testing.T) {
 		err := s.checkOwnedRecord(&record.Record{Kind: record.KindObject, Name: "object"}, batchID{log: projection.ID()})
 		if actual := err == nil; actual != expected {
 			t.Errorf("chain=%d epoch=%v: checkOwnedRecord = %v, expected success = %t", projection.Chain, projection.ID(), err, expected)
+		}
+	}
+}
+
+func TestProjectionsAreCheckedAfterAFork(t *testing.T) {
+	root := cluster.NewProjection(cluster.Configuration{Epoch: 1})
+	second := cluster.NewProjection(cluster.Configuration{Epoch: 2, Parent: root.ID()})
+	for _, epoch := range []uint64{2, 3} {
+		s := &simulation{counters: map[string]int{}}
+		s.registry = &registryStore{simulation: s, forkedChains: map[uint32]bool{0: true}, histories: map[uint32][]*cluster.Projection{0: {root, second}}}
+		orphan := cluster.NewProjection(cluster.Configuration{Epoch: epoch, Parent: cluster.EpochID{Number: epoch - 1}})
+		if err := s.registry.extendHistory(orphan, false); err == nil || !strings.Contains(err.Error(), "R11") {
+			t.Errorf("epoch=%d with an unknown parent: error = %v, expected a violation of R11", epoch, err)
 		}
 	}
 }

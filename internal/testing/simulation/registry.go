@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,29 +122,44 @@ func (r *registryStore) commitProjection(encoded []byte) error {
 		return err
 	}
 	s.tracef("registry commits chain %d epoch %v: members %s seals %v: %s", next.Chain, next.ID(), formatMembers(next), next.Seals, next.Reason)
-	r.projections[next.ID()] = cmp.Or(r.projections[next.ID()], next)
+	_, wasCommitted := r.projections[next.ID()]
+	if !wasCommitted {
+		r.projections[next.ID()] = next
+	}
 	if slices.ContainsFunc(next.Seals, func(seal cluster.Seal) bool { return len(seal.EmptiedMembers) > 0 }) {
 		s.control.Go(s.waiveEmptiedEpochs)
 	}
 	projections := r.histories[next.Chain]
-	switch {
-	case next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded):
+	if next.Epoch <= uint64(len(projections)) && bytes.Equal(projections[next.Epoch-1].Encoded(), encoded) {
 		s.counters["registry: projection restored"]++
-	case next.Epoch <= uint64(len(projections)):
+	} else if err := r.extendHistory(next, wasCommitted); err != nil {
+		return err
+	}
+	return errors.Join(s.observeGrants(next), s.checkPublishedHandovers(r.clusterMap))
+}
+
+// extendHistory makes next the latest projection of its chain, in place of any branch that it forks from.
+// Every projection is checked against its own branch, once: when it is first committed.
+func (r *registryStore) extendHistory(next *cluster.Projection, wasCommitted bool) error {
+	s := r.simulation
+	if projections := r.histories[next.Chain]; next.Epoch <= uint64(len(projections)) {
 		s.counters["registry: history forked"]++
 		r.forkedChains[next.Chain] = true
 		s.slots.discardFreezes(projections[next.Epoch-1:])
-		r.histories[next.Chain] = append(projections[:next.Epoch-1], next)
-	case r.forkedChains[next.Chain]:
-		r.histories[next.Chain] = append(projections, next)
-	default:
+		r.histories[next.Chain] = projections[:next.Epoch-1]
+	}
+	if !wasCommitted {
 		if err := s.checkProjection(next); err != nil {
 			return err
 		}
-		r.histories[next.Chain] = append(projections, next)
+	}
+	r.histories[next.Chain] = append(r.histories[next.Chain], next)
+	if r.forkedChains[next.Chain] {
+		s.counters["registry: epoch in a forked history"]++
+	} else {
 		s.recorder.RecordEpoch(next.Chain, next.Epoch)
 	}
-	return errors.Join(s.observeGrants(next), s.checkPublishedHandovers(r.clusterMap))
+	return nil
 }
 
 func formatMembers(projection *cluster.Projection) []string {

@@ -1,12 +1,12 @@
 """K8: after a rollback of the registry, a lagging server that starts first halts its chain.
 
-server-2 misses epoch 2. Every node stops, and the registry's disks return to a copy from epoch 1. server-2 starts
+server-2 misses epoch 2. Every node stops, and the registry's disks return to a snapshot from epoch 1. server-2 starts
 before the other two. With --control all three servers start together.
 Exits with 1 while the bug exists, 0 once it is fixed, and 2 if the setup failed.
 """
-import json, os, shutil, subprocess, sys, time, traceback
+import json, os, subprocess, sys, time, traceback
 
-from harness import Cluster, describe_result, wait_until
+from harness import Cluster, describe_result, restore_snapshot, wait_until
 
 REGISTRY, SERVERS = [f"registry-{index}" for index in range(3)], [f"server-{index}" for index in range(3)]
 
@@ -25,8 +25,7 @@ def run_scenario(cluster):
     receipt = cluster.run_json("append", "lab1/a", data=b"epoch two")
     cluster.kill_nodes(*SERVERS[:2], *REGISTRY)
     for name in REGISTRY:
-        shutil.rmtree(f"{cluster.directory}/{name}")
-        os.rename(f"{cluster.root}/{name}.old", f"{cluster.directory}/{name}")
+        restore_snapshot(f"{cluster.root}/{name}.old", f"{cluster.directory}/{name}")
     cluster.start_nodes(*REGISTRY)
     cluster.start_nodes("server-2")
     if "--control" not in sys.argv:

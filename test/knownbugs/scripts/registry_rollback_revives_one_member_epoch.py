@@ -1,12 +1,12 @@
 """K8: after a rollback of the registry, the only member of an old epoch serves reads again.
 
 server-2 is paused in its one-member epoch, and the other two form the next one. They stop, and the registry's
-disks return to a copy from the one-member epoch. --control omits the rollback.
+disks return to a snapshot from the one-member epoch. --control omits the rollback.
 Exits with 1 while the bug exists, 0 once it is fixed, and 2 if the setup failed.
 """
-import json, os, shutil, signal, subprocess, sys, traceback
+import json, os, signal, subprocess, sys, traceback
 
-from harness import Cluster, describe_result, wait_until
+from harness import Cluster, describe_result, restore_snapshot, wait_until
 
 REGISTRY, OTHER_SERVERS = [f"registry-{index}" for index in range(3)], ["server-0", "server-1"]
 
@@ -29,8 +29,7 @@ def run_scenario(cluster):
     cluster.kill_nodes(*OTHER_SERVERS, *REGISTRY)
     if "--control" not in sys.argv:
         for name in REGISTRY:
-            shutil.rmtree(f"{cluster.directory}/{name}")
-            os.rename(f"{cluster.root}/{name}.old", f"{cluster.directory}/{name}")
+            restore_snapshot(f"{cluster.root}/{name}.old", f"{cluster.directory}/{name}")
     cluster.start_nodes(*REGISTRY)
     cluster.signal_node("server-2", signal.SIGCONT)
     read = cluster.run_command("read", receipt["file"], receipt["offset"], receipt["length"], "--timeout", "15s")
