@@ -63,6 +63,9 @@ func ComputeChecksum(data []byte) Checksum { return checksum.Compute(data) }
 type Config struct {
 	// Endpoints are HOST:PORT addresses of servers. One that answers is enough.
 	Endpoints []string
+	// ClusterID, unless empty, makes the client ignore the servers of every other cluster.
+	// It is required without TLS, unless every endpoint is on loopback.
+	ClusterID string
 	// Timeout bounds a request's time without progress if its context has no deadline.
 	// Zero means DefaultTimeout.
 	Timeout time.Duration
@@ -146,6 +149,9 @@ func New(config Config) (*Client, error) {
 	binary.LittleEndian.PutUint64(writer[8:], runtime.Uint64())
 	pool := &connectionPool{runtime: runtime, network: network, token: config.Token}
 	topology := newTopology(runtime, pool, slices.Clone(config.Endpoints))
+	if err := topology.pinCluster(config.ClusterID); err != nil {
+		return nil, err
+	}
 	return &Client{
 		runtime:       runtime,
 		timeout:       config.Timeout,

@@ -1,15 +1,17 @@
 package client
 
-// This file selects the cluster of a client without TLS, where no authority
+// This file selects the cluster of a client. Without TLS, no authority
 // refuses another cluster's server that has taken over an endpoint.
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/security"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
@@ -20,9 +22,39 @@ const (
 	clusterSampleTimeout = time.Second
 )
 
-// checkFirstCluster fails unless more endpoints belong to the cluster of first, which is the map of
-// the endpoint at address, than to other clusters. It blocks until a majority agrees or all have answered.
+// pinCluster sets the only cluster to use. clusterID may be empty only with TLS or on loopback.
+func (t *topology) pinCluster(clusterID string) error {
+	t.pinnedClusterID = clusterID
+	if clusterID != "" || !t.isUnencrypted {
+		return nil
+	}
+	for _, endpoint := range t.endpoints {
+		if host, _, _ := net.SplitHostPort(endpoint); host != "" && !security.IsLoopbackHost(host) {
+			return protocol.Errorf(ErrInvalidArgument, "endpoint %q is not on loopback, and without TLS another cluster could answer there: "+
+				"set --cluster-id, CHAINSTORE_CLUSTER_ID or Config.ClusterID to the cluster-id of its servers, or --ca-file if they have credentials", endpoint)
+		}
+	}
+	return nil
+}
+
+func (t *topology) mayUseCluster(clusterID string) bool {
+	return t.pinnedClusterID == "" || clusterID == t.pinnedClusterID
+}
+
+// checkFirstCluster fails unless the client may adopt first, which is the map of the endpoint at address.
 func (t *topology) checkFirstCluster(address string, first *cluster.Map) error {
+	switch {
+	case !t.mayUseCluster(first.ClusterID):
+		return protocol.Errorf(ErrUnavailable, "server %s belongs to cluster %q, expected %q", address, first.ClusterID, t.pinnedClusterID)
+	case t.pinnedClusterID == "" && t.isUnencrypted:
+		return t.checkMajorityCluster(address, first)
+	}
+	return nil
+}
+
+// checkMajorityCluster fails unless more endpoints belong to the cluster of first than
+// to other clusters. It blocks until a majority agrees or all have answered.
+func (t *topology) checkMajorityCluster(address string, first *cluster.Map) error {
 	others := slices.DeleteFunc(t.listAllAddresses(), func(other string) bool { return other == address })
 	others = others[:min(len(others), clusterSampleSize)]
 	signal := t.runtime.NewSignal()

@@ -36,6 +36,8 @@ type topology struct {
 	mapPoller  poller
 	// isUnencrypted is true for plain TCP, on which any cluster's server is accepted.
 	isUnencrypted bool
+	// pinnedClusterID is Config.ClusterID.
+	pinnedClusterID string
 	// runningPollers counts the tasks of mapPoller and of the chains' pollers.
 	runningPollers atomic.Int32
 
@@ -180,7 +182,7 @@ func (t *topology) acceptResponse(address string, body *buffer.Buffer) error {
 	if err := decodeJSON(body, &response); err != nil {
 		return err
 	}
-	if t.isUnencrypted && t.clusterMap.Load() == nil && response.Map != nil {
+	if t.clusterMap.Load() == nil && response.Map != nil {
 		if err := t.checkFirstCluster(address, response.Map); err != nil {
 			return err
 		}
@@ -210,7 +212,8 @@ func (t *topology) observeResponse(address string, response *protocol.TopologyRe
 func (t *topology) observeMap(next *cluster.Map) {
 	t.mutex.Lock()
 	current := t.clusterMap.Load()
-	isNewer := current == nil || next.ClusterID == current.ClusterID && next.Version > current.Version && len(next.Chains) >= len(current.Chains)
+	isNewer := current == nil && t.mayUseCluster(next.ClusterID) ||
+		current != nil && next.ClusterID == current.ClusterID && next.Version > current.Version && len(next.Chains) >= len(current.Chains)
 	if isNewer {
 		t.clusterMap.Store(next)
 		t.nextMapRefresh = t.runtime.Now().Add(addJitter(t.runtime, mapRefreshInterval))

@@ -30,7 +30,8 @@ type tokenCommands struct {
 type createTokenCommand struct {
 	Output     string        `arg:"" name:"token-file" help:"File to create."`
 	Role       string        `required:"" enum:"append,read,read-append,admin" help:"One of: ${enum}."`
-	Scopes     []string      `name:"scope" sep:"none" placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it. Repeat it for several (default: every name)."`
+	Scopes     []string      `name:"scope" sep:"none" placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it. Repeat it for several."`
+	AllNames   bool          `xor:"scope" help:"Give the token no scope. That is the default, except for the role append."`
 	ScopesFrom *string       `placeholder:"FILE" xor:"scope" help:"Issue one token for each line of this file, with that line as its scope. The token file then has one JSON value per line."`
 	Lifetime   time.Duration `help:"How long the token is valid, such as 720h (default: until it is revoked)."`
 	deploymentFlag
@@ -40,6 +41,9 @@ type createTokenCommand struct {
 func (c *createTokenCommand) Run(env *environment) error {
 	if c.ScopesFrom != nil {
 		return c.createTokens(env)
+	}
+	if access.Role(c.Role) == access.RoleAppend && len(c.Scopes) == 0 && !c.AllNames {
+		return protocol.Errorf(protocol.InvalidArgument, "--role append requires --scope, --scopes-from or --all-names, because such a token can confirm a guess of any content in its scope")
 	}
 	for _, scope := range c.Scopes {
 		if _, err := readOptionalFlag("--scope", &scope); err != nil {

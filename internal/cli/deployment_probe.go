@@ -28,7 +28,7 @@ func probeInitialization(ctx context.Context, directory deployment.Directory, fi
 	if err == nil && hasClusterMap(config) {
 		return true, nil
 	}
-	clientConfig := client.Config{Endpoints: []string{firstMap.Chains[0].Servers[0].Address}}
+	clientConfig := client.Config{Endpoints: []string{firstMap.Chains[0].Servers[0].Address}, ClusterID: firstMap.ClusterID}
 	if clientConfig.TLS, err = directory.LoadOperatorTLS(); err != nil {
 		return false, err
 	}

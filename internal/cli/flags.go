@@ -13,6 +13,7 @@ import (
 // clientFlags are the flags of every command that connects to a cluster.
 type clientFlags struct {
 	Endpoints []string      `env:"CHAINSTORE_ENDPOINTS" default:"127.0.0.1:7100,127.0.0.1:7102,127.0.0.1:7104" placeholder:"HOST:PORT" help:"Addresses of some servers, not their HTTP ports (default: those of 'chainstore dev')."`
+	ClusterID string        `name:"cluster-id" env:"CHAINSTORE_CLUSTER_ID" placeholder:"ID" help:"Use only this cluster. Required without TLS, except on loopback."`
 	Timeout   time.Duration `env:"CHAINSTORE_TIMEOUT" default:"30s" help:"How long a request may make no progress, retries included."`
 	JSON      bool          `name:"json" help:"Print JSON."`
 	CAFile    string        `name:"ca-file" env:"CHAINSTORE_CA_FILE" placeholder:"PATH" help:"Certificate of the cluster's authority; enables TLS."`
@@ -24,7 +25,7 @@ func (f *clientFlags) loadConfig() (client.Config, error) {
 	if f.Timeout <= 0 {
 		return client.Config{}, protocol.Errorf(protocol.InvalidArgument, "--timeout is %v, expected a positive duration", f.Timeout)
 	}
-	config := client.Config{Timeout: f.Timeout}
+	config := client.Config{ClusterID: strings.TrimSpace(f.ClusterID), Timeout: f.Timeout}
 	for _, endpoint := range f.Endpoints {
 		endpoint = strings.TrimSpace(endpoint)
 		if endpoint != "" {

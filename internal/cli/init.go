@@ -12,7 +12,8 @@ import (
 )
 
 type initCommand struct {
-	File string `arg:"" name:"cluster-file" help:"TOML file that lists hosts, disks and registry nodes; see docs/configuration.md."`
+	File            string `arg:"" name:"cluster-file" help:"TOML file that lists hosts, disks and registry nodes; see docs/configuration.md."`
+	ReplaceFirstMap bool   `help:"Allow a change of the chains of a cluster that has never run."`
 	deploymentFlag
 	JSON bool `name:"json" help:"Print JSON."`
 }
@@ -23,7 +24,12 @@ func (c *initCommand) Run(env *environment) error {
 		return protocol.Errorf(protocol.InvalidArgument, "%v", err)
 	}
 	result, err := c.directory().Generate(file, func(firstMap *cluster.Map) (bool, error) {
-		return probeInitialization(env.ctx, c.directory(), firstMap)
+		isInitialized, err := probeInitialization(env.ctx, c.directory(), firstMap)
+		if err == nil && !isInitialized && !c.ReplaceFirstMap {
+			err = protocol.Errorf(protocol.InvalidArgument, "%s changes the first cluster map in %s, and no node shows whether the cluster has run: "+
+				"if it never has, pass --replace-first-map; otherwise start it and repeat this command", c.File, c.Deployment)
+		}
+		return isInitialized, err
 	})
 	if err != nil {
 		return err

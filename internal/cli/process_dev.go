@@ -67,7 +67,7 @@ func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
 	origin := "http://" + nodes[0].HTTPAddress
 	fmt.Fprintf(output, "Cluster %s is ready: %d servers and %d registry nodes, listed in %s.\n\nTry:\n",
 		local.ClusterID(), len(endpoints), len(nodes)-len(endpoints), local.DescriptionPath())
-	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","))
+	fmt.Fprintf(output, "  export CHAINSTORE_ENDPOINTS=%s CHAINSTORE_CLUSTER_ID=%s\n", strings.Join(endpoints[:cluster.ReplicaCount], ","), local.ClusterID())
 	if local.ClientConfig().TLS != nil {
 		fmt.Fprintf(output, "  export CHAINSTORE_CA_FILE=%s CHAINSTORE_TOKEN_FILE=%s\n", quoteShellWord(local.CAFile()), quoteShellWord(local.TokenFile()))
 		fmt.Fprintf(output, "  %s admin token create reader.token --role read --deployment %s\n", program, quoteShellWord(local.Directory()))

@@ -141,7 +141,7 @@ func checkServerIsReplaceable(ctx context.Context, config daemon.Config, store *
 	if epoch, err := store.LatestNumber(registry.ChainStream(chain.ID), formatRegistryTimeout); err == nil && epoch == 0 {
 		return nil
 	}
-	clientConfig := client.Config{Endpoints: []string{chain.FindServer(config.Name).Address}}
+	clientConfig := client.Config{Endpoints: []string{chain.FindServer(config.Name).Address}, ClusterID: config.ClusterID}
 	if config.Credentials != nil {
 		clientConfig.TLS = config.Credentials.ClientTLS()
 	}

@@ -7,4 +7,5 @@
 - **Test:** `TestEndpointOfAnotherClusterIsNotAdopted`.
 - **Cost:** Without TLS, one more round trip at a client's start, or 1 s if half of the endpoints are silent.
 - **Failed attempts:** None.
-- **Remainder:** `public_only_foreign_endpoint_answers.py`. Without TLS the endpoints are all that names a cluster. Requiring answers from most of them would refuse the last server of the right cluster, and would not help a client with one endpoint.
+- **Remainder of that fix:** If only the other cluster answered, it was used. Requiring answers from most endpoints would refuse the last server of the right cluster, and would not help a client with one endpoint.
+- **Second fix:** `--cluster-id` pins the cluster, and is required without TLS. Loopback is exempt, so that `dev` needs no setting; there the vote remains. `TestPinnedClientIgnoresEveryOtherCluster` and `TestClusterIDIsRequiredBeyondLoopbackWithoutTLS` cover it.

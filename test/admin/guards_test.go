@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -120,6 +121,18 @@ func TestBackupFromBeforeInitializationCannotResetTheCluster(t *testing.T) {
 	restoreBackup()
 	restartWithEmptyRegistry(t, c)
 	c.ExpectFailure("rebuild-registry", "admin", "init-registry")
+
+	// While no node runs, only the operator knows whether the cluster is new.
+	restoreBackup()
+	for _, node := range slices.Concat(c.Inventory.Servers, c.Inventory.Registry.Nodes) {
+		c.Kill(node.Name)
+	}
+	c.ExpectFailure("--replace-first-map", "init", "cluster.toml")
+	if actual, err := c.Directory.ReadFirstMap(); err != nil || !bytes.Equal(actual.Encode(), firstMap.Encode()) {
+		t.Fatalf("first map after the refusal = %+v, %v; expected no change", actual, err)
+	}
+	expectText(t, c.Run("init", "cluster.toml", "--replace-first-map"), "chain 0:")
+	c.Run("init", "cluster.toml")
 }
 
 func TestVerifyRestoresDeletedMetadataFiles(t *testing.T) {

@@ -133,3 +133,18 @@ func TestBadTokenListIsRefused(t *testing.T) {
 		t.Errorf("revoked tokens = %q, expected none", m.RevokedTokens)
 	}
 }
+
+func TestRevocationFailsWhileAServerIsSilent(t *testing.T) {
+	t.Parallel()
+	c := deploymenttest.Start(t, deploymenttest.Config{RegistryCount: 1})
+	c.ExpectFailure("--all-names", "admin", "token", "create", "token", "--role=append")
+	c.Run("admin", "token", "create", "token", "--role=append", "--all-names")
+	c.Kill(firstServers[1])
+	c.ExpectFailure(fmt.Sprintf("silent servers [%q]", firstServers[1]), "admin", "token", "revoke", "token")
+	if _, err := c.NewClient(c.JoinPath("token")).Append(t.Context(), "lab", []byte("x")); !errors.Is(err, client.ErrUnauthenticated) {
+		t.Errorf("append through the other servers: error = %v, expected unauthenticated", err)
+	}
+	c.Restart(firstServers[1])
+	c.WaitUntilHealthy()
+	c.Run("admin", "token", "revoke", "token")
+}

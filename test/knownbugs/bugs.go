@@ -96,11 +96,8 @@ var openBugs = []bug{
 	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
-	{id: "public-4", script: "public_only_foreign_endpoint_answers", isDeterministic: true},
-	{id: "admin-7", script: "admin_restored_directory_of_stopped_cluster", isDeterministic: true},
 	{id: "upload-10", script: "upload_old_completion_is_not_recognized", isDeterministic: true, needs: "785233b"},
 
 	// Tokens
-	{id: "K17", script: "token_confirms_guess", isDeterministic: true},
 	{id: "upgrade-2", script: "upgrade_old_server_shows_metrics_to_revoked_token", isSlow: true, needs: "40110fd"},
 }

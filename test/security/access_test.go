@@ -114,7 +114,7 @@ func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 		{name: "expired token", tls: anonymous, token: createToken(t, c, "expired", "--role=admin", "--lifetime=1ms")},
 		{name: "registry certificate", tls: loadNodeTLS(t, c.Directory.NodeDirectory(c.FindNode("registry-0"))), reachesRegistry: true},
 		{name: "operator certificate", tls: loadNodeTLS(t, c.Directory.OperatorDirectory()), reachesRegistry: true},
-		{name: "append", tls: anonymous, token: createToken(t, c, "append", "--role=append"), allowed: appendClasses},
+		{name: "append", tls: anonymous, token: createToken(t, c, "append", "--role=append", "--all-names"), allowed: appendClasses},
 		{name: "read", tls: anonymous, token: createToken(t, c, "read", "--role=read"), allowed: readClasses},
 		{name: "admin", tls: anonymous, token: adminToken, allowed: append(slices.Clip(dataClasses), classAdmin)},
 		{name: "append lab1", tls: anonymous, token: createToken(t, c, "append-lab1", "--role=append", "--scope=lab1"), allowed: appendClasses, isScoped: true},

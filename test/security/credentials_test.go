@@ -79,7 +79,7 @@ func TestSecretsArePrivateAndTokensEnd(t *testing.T) {
 	for lifetime := time.Second; expiring == nil || errors.Is(err, client.ErrUnauthenticated); lifetime *= 2 {
 		// A slow machine may need a longer lifetime for the first append.
 		testutil.RequireNoError(t, os.RemoveAll(c.JoinPath("expiring")))
-		createToken(t, c, "expiring", "--role=append", "--lifetime", lifetime.String())
+		createToken(t, c, "expiring", "--role=append", "--all-names", "--lifetime", lifetime.String())
 		expiring = c.NewClient(c.JoinPath("expiring"))
 		_, err = expiring.Append(t.Context(), "lab1/run", []byte("data"))
 	}

@@ -132,7 +132,7 @@ func TestAppendTokenRepeatsAnObjectWithoutSHA256(t *testing.T) {
 func createWriter(t *testing.T, c *deploymenttest.Cluster) caller {
 	anonymous, err := security.LoadClientTLS(c.CAFile())
 	testutil.RequireNoError(t, err)
-	return caller{tls: anonymous, token: createToken(t, c, "writer", "--role=append")}
+	return caller{tls: anonymous, token: createToken(t, c, "writer", "--role=append", "--all-names")}
 }
 
 func connectToHead(t *testing.T, c *deploymenttest.Cluster, writer caller, chain uint32) (*transport.Client, cluster.EpochID) {

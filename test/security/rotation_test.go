@@ -92,7 +92,7 @@ func TestRepeatedRotationEndsOldTokens(t *testing.T) {
 		waitUntilLoaded(c, step)
 	}
 	for _, tokenFile := range []string{"first", "second"} {
-		createToken(t, c, tokenFile, "--role=append")
+		createToken(t, c, tokenFile, "--role=append", "--all-names")
 		c.Run("admin", "rotate-authority", "start")
 		restartNodes("start")
 		waitUntilLoaded(c, "switch")

@@ -47,7 +47,7 @@ func TestUsageIsLimitedToTheTokensScopes(t *testing.T) {
 		{"--role=read --scope=lab1", "lab1=21 lab1/sequencer=20 lab1/camera=1"},
 		{"--role=read-append --scope=lab1/sequencer --scope=lab2 --scope=lab1/camera/run", "lab2=4000 lab1/sequencer=20"},
 		{"--role=read --scope=lab1/camera/run", ""},
-		{"--role=append", ""},
+		{"--role=append --all-names", ""},
 	} {
 		tokenFile := fmt.Sprint("token-", index)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("https://%s:%d/v1/usage", c.Inventory.Servers[0].Address, c.Inventory.Servers[0].Port+1), nil)

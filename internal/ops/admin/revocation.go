@@ -74,7 +74,17 @@ func PlanRevoke(s Snapshot, tokenIDs ...string) (*Plan, error) {
 		}
 		return ""
 	}
+	plan.checkResult = checkEveryServerAnswers
 	return plan.finish(s.Map)
+}
+
+// checkEveryServerAnswers fails for a silent server, which may be cut off and still accept a revoked token.
+func checkEveryServerAnswers(s Snapshot) error {
+	silent := slices.DeleteFunc(listUsableServers(s.Map), func(server cluster.Server) bool { return s.Statuses[server.Name] != nil })
+	if len(silent) == 0 {
+		return nil
+	}
+	return protocol.Errorf(protocol.Unavailable, "the revocation is committed, but the silent servers %q may not know it: stop them, or repeat this command once they answer", listNames(silent))
 }
 
 // compactRevocations does nothing during a rolling upgrade, because an older server could

@@ -237,7 +237,9 @@ func (s *Session) WaitUntilComplete(ctx context.Context, plan *Plan, timeout tim
 		default:
 			pending = err.Error()
 		}
-		if pending == "" {
+		if pending == "" && plan.checkResult != nil {
+			return plan.checkResult(snapshot)
+		} else if pending == "" {
 			return nil
 		}
 		if time.Now().After(deadline) {

@@ -42,6 +42,8 @@ type Plan struct {
 	// describePending returns what the servers have yet to do, or "". It is nil
 	// if the change is complete once it is committed.
 	describePending func(Snapshot) string
+	// checkResult, unless nil, examines the snapshot in which nothing is pending.
+	checkResult func(Snapshot) error
 }
 
 func (p *Plan) addEffect(format string, arguments ...any) {

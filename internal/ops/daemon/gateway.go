@@ -81,7 +81,7 @@ func paceConnections(congestion *transport.CongestionController, next func(net.C
 // newGatewayClient returns a client with connections of its own, which it opens on first use.
 func newGatewayClient(config Config, storageServer *server.Server) (*client.Client, error) {
 	network := seedNetwork{Network: config.network(), name: config.Name, clusterMap: storageServer.ClusterMap}
-	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}}, platform.System{}, network)
+	clientConfig := platform.Inject(client.Config{Endpoints: []string{seedAddress}, ClusterID: config.ClusterID}, platform.System{}, network)
 	return client.New(clientConfig)
 }
 

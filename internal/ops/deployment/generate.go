@@ -36,7 +36,7 @@ type Result struct {
 // server, and can be repeated after an interruption.
 //
 // Before it changes the first map, it calls probeInitialization, unless that is nil, with the previous
-// one. That reports whether the cluster has a map, which a restored backup may not show.
+// one. That reports whether the cluster has a map, which a restored backup may not show, or refuses the change.
 func (d Directory) Generate(file *File, probeInitialization func(*cluster.Map) (bool, error)) (*Result, error) {
 	previous, err := d.readOrCreateInventory(file)
 	if err != nil {
@@ -312,6 +312,7 @@ func (d Directory) writeEnvironment(inventory *Inventory) error {
 		fmt.Fprintf(&script, "export CHAINSTORE_%s='%s'\n", name, strings.ReplaceAll(value, "'", `'\''`))
 	}
 	exportVariable("DEPLOYMENT", absolutePath)
+	exportVariable("CLUSTER_ID", inventory.ClusterID)
 	exportVariable("ENDPOINTS", strings.Join(endpoints, ","))
 	if !inventory.IsInsecure {
 		exportVariable("CA_FILE", filepath.Join(Directory(absolutePath).OperatorDirectory(), security.CAFileName))

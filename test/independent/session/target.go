@@ -33,7 +33,8 @@ func (t Target) BlobRoot() string { return t.Namespace + "/blobs" }
 func (t Target) ObjectRoot() string { return t.Namespace + "/objects/" }
 
 func (t Target) loadClientConfig() (client.Config, error) {
-	config := client.Config{Endpoints: t.Endpoints}
+	// The commands that a session runs inherit this variable.
+	config := client.Config{Endpoints: t.Endpoints, ClusterID: os.Getenv("CHAINSTORE_CLUSTER_ID")}
 	if t.CAFile != "" {
 		certificates, err := os.ReadFile(t.CAFile)
 		if err != nil {

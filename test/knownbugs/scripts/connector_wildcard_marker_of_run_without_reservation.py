@@ -9,7 +9,7 @@ with harness.Deployment(21000) as cluster:
         pathlib.Path(cluster.root, path).write_bytes(b"ACGT")
     cluster.environment["CHAINSTORE_STATE_DIR"] = cluster.root + "/state"
     cluster.run_json("put", "-r", cluster.root + "/first", "lab/run", "--json")
-    cluster.create_token("instrument.token", "--role", "append")
+    cluster.create_token("instrument.token", "--role", "append", "--all-names")
     cluster.environment["CHAINSTORE_TOKEN_FILE"] = cluster.root + "/instrument.token"
     result = cluster.run_command("sync", cluster.root + "/second", "lab/run", "--marker", "done-*", "--settle", "0s")
     print(f"expected exit=5, got {harness.describe_result(result)}")

@@ -11,7 +11,7 @@ first_binary = harness.BINARY if "--control" in sys.argv else os.environ["CHAINS
 with harness.Deployment(21000) as cluster:
     for index in range(4):
         cluster.run_json("put", "-", f"lab/object-{index}", "--json", data=DATA, binary=first_binary)
-    tokens = [cluster.create_token(f"instrument-{index}.token", "--role", "append") for index in range(UPLOAD_COUNT)]
+    tokens = [cluster.create_token(f"instrument-{index}.token", "--role", "append", "--all-names") for index in range(UPLOAD_COUNT)]
 
     def generate_chunks():
         for offset in range(0, len(DATA), CHUNK_BYTES):
