@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -82,29 +81,9 @@ func (o *operation) compareBlob(r *compareRequest) error {
 			return err
 		}
 	}
-	// An older head refuses the flag, so only a comparison that a manifest directs has it.
+	// Only a comparison that a manifest directs needs the flag.
 	r.IsReadForbidden = r.payload != nil && r.Key == record.Digest{} && !r.isFromManifestWriter && access.AuthorizeCaller(o.ctx, access.Read) != nil
 	_, err = o.callChain(file.Chain, r)
-	// Any caller may compare such a blob, so an older head needs no flag for it.
-	if prefix, _ := record.SplitFileName(r.Name); errors.Is(err, ErrInvalidArgument) && r.IsReadForbidden && (manifest.IsBlobPrefix(prefix) || r.Length >= record.BlockBytes) {
-		r.IsReadForbidden = false
-		_, err = o.callChain(file.Chain, r)
-	}
-	if errors.Is(err, ErrInvalidArgument) {
-		return o.compareByReading(r.receipt, r.payload)
-	}
-	return err
-}
-
-// compareByReading replaces a comparison during a rolling upgrade, while the head does not know it.
-func (o *operation) compareByReading(blob protocol.Receipt, payload *buffer.Buffer) error {
-	stored, err := o.client.Read(o.ctx, blob.File, int64(blob.Offset), int64(blob.Length))
-	switch {
-	case errors.Is(err, ErrPermissionDenied):
-		return protocol.Errorf(ErrUnavailable, "the head that stores %q cannot compare bytes until it is upgraded, and this token cannot read them", blob.File)
-	case err == nil && payload != nil && !bytes.Equal(stored, payload.Bytes):
-		return protocol.Errorf(ErrWritten, "%q holds other bytes at offset %d", blob.File, blob.Offset)
-	}
 	return err
 }
 
@@ -136,8 +115,5 @@ func (r *ObjectReader) loadIndexToCompare(ctx context.Context, pointer manifest.
 	request.Checksum = pointer.Checksum
 	request.Range = rangeset.Range{Start: pointer.Offset, End: pointer.Offset + pointer.Length}
 	_, err := r.client.startOperation(ctx).callChain(pointer.File.Chain, request)
-	if errors.Is(err, ErrInvalidArgument) {
-		return r.loadIndex(ctx, pointer) // The tail is of an older version.
-	}
 	return request.encoded, err
 }

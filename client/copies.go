@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -108,9 +107,6 @@ func (o *operation) countCopies(chainIDs []uint32) (lowest int, mapVersion uint6
 	})
 	lowest = math.MaxInt
 	for index, failure := range failures {
-		if errors.Is(failure, ErrInvalidArgument) {
-			return 0, 0, protocol.Errorf(ErrUnavailable, "chain %d cannot count its complete copies until its servers are upgraded: %v", chainIDs[index], failure)
-		}
 		if failure != nil {
 			return 0, 0, failure
 		}

@@ -25,24 +25,21 @@ func TestCopiesAreThoseOfTheLeastCompleteBlobChain(t *testing.T) {
 }
 
 func TestCopiesAreUnknownWithoutAnAnswer(t *testing.T) {
-	// InvalidArgument is the answer of an older release.
-	for _, code := range []protocol.Code{ErrUnavailable, ErrInvalidArgument} {
-		runMock(t, 1, func(m *mockCluster, c *Client) {
-			m.chains[0].intercept = func(requestType protocol.Type) error {
-				if requestType == protocol.TypeCopies {
-					return protocol.Errorf(code, "refused")
-				}
-				return nil
+	runMock(t, 1, func(m *mockCluster, c *Client) {
+		m.chains[0].intercept = func(requestType protocol.Type) error {
+			if requestType == protocol.TypeCopies {
+				return protocol.Errorf(ErrUnavailable, "refused")
 			}
-			for range 2 {
-				copyCount := -1
-				_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader([]byte("a")), ReportCopies(&copyCount))
-				if err != nil || copyCount != 0 {
-					t.Errorf("PutObject reports %d copies, %v; expected 0 and no error", copyCount, err)
-				}
+			return nil
+		}
+		for range 2 {
+			copyCount := -1
+			_, err := c.PutObject(t.Context(), "run/a", bytes.NewReader([]byte("a")), ReportCopies(&copyCount))
+			if err != nil || copyCount != 0 {
+				t.Errorf("PutObject reports %d copies, %v; expected 0 and no error", copyCount, err)
 			}
-			_, err := c.CompareObject(t.Context(), "run/a", bytes.NewReader([]byte("a")), ReportCopies(new(int)))
-			ExpectCode(t, err, ErrUnavailable)
-		})
-	}
+		}
+		_, err := c.CompareObject(t.Context(), "run/a", bytes.NewReader([]byte("a")), ReportCopies(new(int)))
+		ExpectCode(t, err, ErrUnavailable)
+	})
 }

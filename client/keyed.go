@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
@@ -30,10 +31,6 @@ func (o *operation) appendKeyed(r *writeRequest) (isAmbiguous bool, err error) {
 			return k.isAmbiguous, k.adoptBlob(*bound)
 		}
 		return k.isAmbiguous, err
-	}
-	if file, _ := protocol.ParseFileName(r.receipt.File); file.Chain != k.chainID {
-		// During a rolling upgrade, an owner of the previous release answers from its redirect, without the bytes.
-		return k.isAmbiguous, k.adoptBlob(r.receipt)
 	}
 	if r.Hop == 0 {
 		return false, nil
@@ -103,11 +100,8 @@ func (k *keyedAppend) forwardKey() error {
 	if _, err := k.callChainWithSpace(k.client.topology.clusterMap.Load(), k.rankChains, &space); err != nil {
 		return err
 	}
-	if _, err := k.callChain(k.chainID, k.newForward(space.chainID)); err != nil {
-		return err
-	}
-	// A head of the previous release may answer with the receipt of a competing append.
-	return k.sendBlob()
+	_, err := k.callChain(k.chainID, k.newForward(space.chainID))
+	return cmp.Or[error](err, protocol.Errorf(ErrUnavailable, "chain %d answered a forward with a receipt", k.chainID))
 }
 
 // forwardExcessKey asks the key's owner for a forward if the shares select another chain, and that takes

@@ -111,28 +111,20 @@ func TestRepeatedKeyFailsWhileItsBlobIsUnreadable(t *testing.T) {
 }
 
 func TestBoundKeyIsComparedWithItsBlob(t *testing.T) {
-	for _, isHeadOld := range []bool{false, true} {
-		runKeyedFixture(t, func(k keyedFixture) {
-			k.owner.isFull = true
-			k.others[0].intercept = func(requestType protocol.Type) error {
-				if isHeadOld && requestType == protocol.TypeCompare {
-					return protocol.Errorf(ErrInvalidArgument, "frame type %d is not a request", requestType)
-				}
-				return nil
-			}
-			appendData := func(data []byte) (Receipt, error) {
-				return k.newClient().Append(t.Context(), "camera", data, WithIdempotencyKey("frame-1"))
-			}
-			data := []byte("the first frame")
-			expected, err := appendData(data)
-			k.requireSuccess(err)
-			_, err = appendData(testutil.BuildCollision(data, 0))
-			ExpectCode(t, err, ErrInvalidArgument)
-			if actual, err := appendData(data); err != nil || actual.File != expected.File || actual.Offset != expected.Offset {
-				t.Errorf("is_head_old=%t: receipt = %+v, %v; expected %+v", isHeadOld, actual, err, expected)
-			}
-		})
-	}
+	runKeyedFixture(t, func(k keyedFixture) {
+		k.owner.isFull = true
+		appendData := func(data []byte) (Receipt, error) {
+			return k.newClient().Append(t.Context(), "camera", data, WithIdempotencyKey("frame-1"))
+		}
+		data := []byte("the first frame")
+		expected, err := appendData(data)
+		k.requireSuccess(err)
+		_, err = appendData(testutil.BuildCollision(data, 0))
+		ExpectCode(t, err, ErrInvalidArgument)
+		if actual, err := appendData(data); err != nil || actual.File != expected.File || actual.Offset != expected.Offset {
+			t.Errorf("receipt = %+v, %v; expected %+v", actual, err, expected)
+		}
+	})
 }
 
 func TestKeyedAppendOnFullClusterLeavesNoRecord(t *testing.T) {

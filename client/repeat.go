@@ -26,7 +26,7 @@ func (u *upload) openExisting(ctx context.Context) (*ObjectReader, error) {
 }
 
 // readWithCorrection repeats a read that failed with ErrDataLost if correct succeeds. Otherwise the
-// loss stands, as with a head of an older version.
+// loss stands.
 func readWithCorrection[Result any](read func() (Result, error), correct func() error) (Result, error) {
 	result, err := read()
 	if !errors.Is(err, ErrDataLost) {
@@ -100,9 +100,7 @@ func (u *upload) confirmExisting(ctx context.Context, existing *ObjectReader) (O
 func (u *upload) confirmInline(ctx context.Context, object Object) error {
 	if object.SHA256.IsZero() && u.holdsWholeSource() {
 		// The head compares, since this caller may lack the permission to read.
-		if err := u.compareInline(ctx); !errors.Is(err, ErrInvalidArgument) {
-			return err
-		}
+		return u.compareInline(ctx)
 	}
 	isEqual, err := u.matchRemainder(ctx, object)
 	if err == nil && !isEqual {
@@ -115,8 +113,7 @@ func (u *upload) holdsWholeSource() bool {
 	return u.isExhausted && u.pending != nil && uint64(len(u.pending.Bytes)) == u.summary.Size
 }
 
-// compareInline asks the object's head to compare u.pending with the inline content. A
-// head of an older version answers ErrInvalidArgument.
+// compareInline asks the object's head to compare u.pending with the inline content.
 func (u *upload) compareInline(ctx context.Context) error {
 	if _, err := u.finishSummary(); err != nil {
 		return err

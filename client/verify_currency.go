@@ -4,7 +4,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -41,20 +40,7 @@ func (o *operation) checkCurrentCopy(m *ClusterMap, server cluster.Server, hasRe
 	if hasReportedLoss {
 		reports[0].MissingBytes = new(uint64(0))
 	}
-	isComplete := func() bool {
-		return slices.Contains(protocol.ListCompleteCopies(status.Projection, reports), server.Name)
-	}
-	if isComplete() {
-		return nil
-	}
-	// An older release does not confirm its epoch, so the other members must.
-	peers := slices.DeleteFunc(m.FindChain(server.Name).UsableServers(), func(peer cluster.Server) bool { return peer.Name == server.Name })
-	for _, peer := range surveyServers[ServerStatus](o, listAddresses(peers), protocol.TypeStatus, request, nil) {
-		if peer.err == nil {
-			reports = append(reports, peer.response.CopyReport())
-		}
-	}
-	if isComplete() {
+	if len(protocol.ListCompleteCopies(status.Projection, reports)) > 0 {
 		return nil
 	}
 	return protocol.Errorf(ErrUnavailable, "it is not a confirmed, complete member of its chain's latest epoch, so it may lack data; see 'chainstore status'")

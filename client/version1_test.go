@@ -176,16 +176,6 @@ func newWriterContext(t *testing.T) context.Context {
 	return access.WithCaller(t.Context(), access.Principal{Role: access.RoleAppend})
 }
 
-func TestGatewayRepeatsVersion1ObjectWithOlderHead(t *testing.T) {
-	runMock(t, 1, func(m *mockCluster, c *Client) {
-		content := generateBytes(1 << 20)
-		m.putVersion1Object(c, "old", content, manifest.DefaultLayout)
-		m.chains[0].readForbiddenError = protocol.Errorf(ErrInvalidArgument, "a flag is unknown")
-		_, err := c.PutObject(newWriterContext(t), "old", bytes.NewReader(content))
-		m.requireSuccess(err)
-	})
-}
-
 func TestGatewayComparesShortBlobOnlyOfTheManifestsWriter(t *testing.T) {
 	runMock(t, 1, func(m *mockCluster, c *Client) {
 		content := generateBytes(5000)

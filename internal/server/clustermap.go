@@ -1,7 +1,7 @@
 package server
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
@@ -9,18 +9,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-// olderClientLifetime is how long a client of an earlier release is assumed to be in use after its last request.
-const olderClientLifetime = 24 * time.Hour
-
-func (s *Server) hasOlderClients() bool {
-	last := s.olderClientTime.Load()
-	return last != nil && s.config.Runtime.Now().Sub(*last).Abs() < olderClientLifetime
-}
-
 func (s *Server) handleTopology(session *session, request *transport.Request, topology protocol.TopologyRequest) {
-	if topology.MapFormat < cluster.HandoverFormat && !session.hasSentHeartbeat {
-		s.olderClientTime.Store(new(s.config.Runtime.Now()))
-	}
 	response := protocol.TopologyResponse{ClusterID: s.config.ClusterID, Load: new(s.head.MeasureLoad())}
 	if projection := s.epochs.View().Projection; projection.ID().Number > topology.KnownEpoch {
 		response.Projection = projection
@@ -49,14 +38,24 @@ func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cl
 	return m
 }
 
-func (s *Server) changeMap(next cluster.Map) (struct{}, error) {
+func (s *Server) handleChangeMap(session *session, request *transport.Request) error {
+	callerFormat := session.mapFormat
+	changeMap := func(next cluster.Map) (struct{}, error) { return s.changeMap(next, callerFormat) }
+	return answerAudited(changeMap, s.describeMapChange)(session, request)
+}
+
+// changeMap commits next, which a command that reads callerFormat has derived from the current map.
+func (s *Server) changeMap(next cluster.Map, callerFormat int) (struct{}, error) {
 	if err := s.topology.RefreshMap(); err != nil {
 		return struct{}{}, err
 	}
 	current := s.ClusterMap()
 	if next.Version > current.Version {
-		if err := current.ValidateSuccessor(&next); err != nil {
+		if err := cmp.Or(current.CheckReaderFormat("this command", callerFormat), current.ValidateSuccessor(&next)); err != nil {
 			return struct{}{}, protocol.Errorf(protocol.InvalidArgument, "%v", err)
+		}
+		if err := s.checkFormatChange(current, &next); err != nil {
+			return struct{}{}, err
 		}
 		if isCommitted, err := s.topology.CommitMap(&next); isCommitted || err != nil {
 			return struct{}{}, err

@@ -1,61 +1,60 @@
 package server
 
+// This file keeps programs that cannot read the cluster map from acting on it.
+
 import (
-	"context"
-	"time"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/wire/access"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
-const releaseQueryTimeout = time.Second
+const releaseQueryConcurrency = 32
 
-// checkRelease refuses a server that cannot decode the current map, and so accepts revoked tokens. It
-// may neither relay its gateways' requests nor be a member. Only for a caller of an earlier release,
-// which sends no hello, checkRelease blocks until that has answered once for this connection.
-func (s *session) checkRelease(requestType protocol.Type, permission access.Permission) error {
-	m := s.server.ClusterMap()
-	if s.principal.Role != access.RoleMember || s.server.config.Authenticate == nil || m == nil {
-		return nil
-	}
-	required := m.SelectFormat()
+// checkRelay refuses the requests that a server relays for its gateways if it cannot read the current map, and so accepts revoked tokens.
+func (s *session) checkRelay(permission access.Permission) error {
 	isRelayed := permission == access.Write || permission == access.Read || permission == access.Describe
-	// From cluster.HandoverFormat on, a heartbeat itself states its sender's format.
-	isHeartbeat := requestType == protocol.TypeHeartbeat && required < cluster.HandoverFormat
-	if !isRelayed && !isHeartbeat || max(s.mapFormat, 1) >= required {
+	if !isRelayed || s.principal.Role != access.RoleMember || s.server.config.Authenticate == nil {
 		return nil
 	}
-	name := platform.PeerCertificate(s.conn).Subject.CommonName
-	if s.mapFormat == 0 {
-		var err error
-		if s.mapFormat, err = s.server.fetchMapFormat(m, name); err != nil {
-			return protocol.Errorf(protocol.Unavailable, "%s cannot check that %s reads the cluster map; upgrade that server: %v", s.server.config.Name, name, err)
-		}
+	const name = "the server of this gateway"
+	if s.mapFormat < cluster.OldestSupportedFormat {
+		return cluster.NewUnsupportedReleaseError(name)
 	}
-	if s.mapFormat < required {
-		return protocol.Errorf(protocol.Unavailable, "%s cannot read the cluster map of format %d, so it misses revocations; upgrade it", name, required)
-	}
-	return nil
+	return s.server.ClusterMap().CheckReaderFormat(name, s.mapFormat)
 }
 
-// fetchMapFormat returns the newest format of the map that the server called name understands.
-func (s *Server) fetchMapFormat(m *cluster.Map, name string) (int, error) {
-	group := m.FindChain(name)
-	if group == nil {
-		group = &cluster.Chain{Servers: m.Spares}
+// checkFormatChange refuses a map that a supported release may be unable to read, unless each of
+// its servers and spares shows that it can. Such a server would stop at its next change of epoch. It blocks.
+func (s *Server) checkFormatChange(current, next *cluster.Map) error {
+	if next.SelectFormat() <= max(current.SelectFormat(), cluster.OldestSupportedFormat) {
+		return nil
 	}
-	server := group.FindServer(name)
-	if server == nil {
-		return 0, protocol.Errorf(protocol.Unavailable, "it is not in map version %d", m.Version)
+	servers := slices.Clone(next.Spares)
+	for _, chain := range next.Chains {
+		servers = append(servers, chain.UsableServers()...)
 	}
-	var status protocol.ServerStatus
-	if err := s.topology.FindRemote(*server).Control.CallJSON(context.Background(), protocol.TypeStatus, nil, &status, releaseQueryTimeout); err != nil {
-		return 0, err
+	failures := make([]error, len(servers))
+	platform.RunParallel(s.config.Runtime, len(servers), releaseQueryConcurrency, func(index int) {
+		server := servers[index]
+		client := transport.NewClient(s.config.Runtime, s.config.Network, server.Address, "")
+		defer client.Disconnect()
+		status, err := topology.FetchStatus(client, next.ClusterID, server.Name)
+		if err != nil {
+			failures[index] = fmt.Errorf("%s must show that it reads format %d of the cluster map: start it, or replace it: %w", server.Name, next.SelectFormat(), err)
+			return
+		}
+		failures[index] = errors.Join(status.CheckRelease(), next.CheckReaderFormat(server.Name, status.MapFormat))
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return protocol.Errorf(protocol.InvalidArgument, "%v", err)
 	}
-	if status.Name != name {
-		return 0, protocol.Errorf(protocol.Unavailable, "%s answers at its address", status.Name)
-	}
-	return max(status.MapFormat, 1), nil
+	return nil
 }

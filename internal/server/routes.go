@@ -44,7 +44,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeRegistryStatus: {access.Monitor, smallRequestBytes, false, s.handleRegistryStatus},
 		protocol.TypeHistory:        {access.Monitor, smallRequestBytes, true, answerJSON(s.pageHistory)},
 
-		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, answerAudited(s.changeMap, s.describeMapChange)},
+		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, s.handleChangeMap},
 		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.verifyReplica, describeVerification)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
 		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
@@ -96,6 +96,10 @@ func answerJSONAsync[Input, Output any](answer func(Input) (Output, error)) hand
 
 func (s *Server) handleHeartbeat(session *session, request *transport.Request, heartbeat protocol.Heartbeat) {
 	session.hasSentHeartbeat = true
+	if err := s.manager.CheckSenderRelease(heartbeat.Name, request.Version()); err != nil {
+		request.Fail(err)
+		return
+	}
 	request.ReplyJSON(s.manager.AnswerHeartbeat(heartbeat))
 }
 
@@ -194,7 +198,7 @@ func (s *Server) pageHistory(request protocol.HistoryRequest) protocol.HistoryRe
 	history := s.epochs.View().History
 	page := history.Page(request.FromEpoch, protocol.MaxHistoryPage)
 	highest := max(history.Length(), s.config.Store.HighestStoredEpoch())
-	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page), HighestStoredEpoch: &highest}
+	return protocol.HistoryResponse{Projections: page, CommittedEpochs: s.epochs.ListCommittedEpochs(page), HighestStoredEpoch: highest}
 }
 
 func (s *Server) handleConfirm(_ *session, request *transport.Request) error {

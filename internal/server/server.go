@@ -28,8 +28,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/admission"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -75,9 +73,7 @@ type Server struct {
 
 	registry       *stats.CountingRegistry
 	appends, reads stats.Operations
-	// olderClientTime is nil, or the time of the last topology request of a client that follows no handover.
-	olderClientTime atomic.Pointer[time.Time]
-	logWrites       stats.DiskTimer
+	logWrites      stats.DiskTimer
 }
 
 // New recovers the store and returns a server that is not a member of any epoch.

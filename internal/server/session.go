@@ -29,7 +29,7 @@ type session struct {
 	// when that ended or will end, or zero if no end is known.
 	wasValid   bool
 	validUntil time.Time
-	// mapFormat is the newest format of the map that the caller understands, or zero while that is unknown.
+	// mapFormat is the newest format of the map that the caller understands, or zero without a hello.
 	mapFormat int
 	// hasSentHeartbeat shows that the caller is a server.
 	hasSentHeartbeat bool
@@ -81,7 +81,7 @@ func (s *session) Screen(header transport.Header) (isUrgent bool, err error) {
 		s.auditRequest(header, err)
 		return route.isUrgent, err
 	}
-	return route.isUrgent, s.checkRelease(header.Type, route.permission)
+	return route.isUrgent, s.checkRelay(route.permission)
 }
 
 // Identify schedules all connections of a token as one client. Only a server, whose HTTP

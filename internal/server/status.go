@@ -58,7 +58,6 @@ func (s *Server) Status() protocol.ServerStatus {
 			status.WitnessedEpochs = append(status.WitnessedEpochs, seal.Epoch)
 		}
 	}
-	status.HasOlderClients = s.hasOlderClients()
 	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = deficit.ReportMissingBytes()
@@ -71,6 +70,7 @@ func (s *Server) Status() protocol.ServerStatus {
 		}
 		status.Alarms = append(status.Alarms, alarm)
 	}
+	status.Alarms = append(status.Alarms, s.manager.ListRefusedPeers()...)
 	for _, name := range s.manager.ListFailedLinks() {
 		status.Alarms = append(status.Alarms, fmt.Sprintf("the link to %s carries heartbeats, but no new connection or large message; check firewalls and the MTU", name))
 	}

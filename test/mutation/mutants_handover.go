@@ -6,11 +6,10 @@ var (
 	consultTest         = testID{"internal/server/handover", "TestConsultNeedsEveryEarlierOwnerForAnAbsence"}
 	directoryTest       = testID{"internal/server/handover", "TestOnlyAnEmptyDirectorySavesTheRequest"}
 	frozenAnswerTest    = testID{"internal/server/handover", "TestAnswerNeedsTheFreezeAndAProof"}
-	coordinatorTest     = testID{"internal/server/handover", "TestCoordinatorPlansAHandover"}
 	publicationTest     = testID{"internal/server/handover", "TestHandoverIsPublishedOnceEveryMemberHasStoredIt"}
 	slotRoleTest        = testID{"internal/format/cluster", "TestResolveSlotAcrossAHandBack"}
 	handoverSeedsTest   = testID{"internal/testing/simulation", "TestHandoverSeeds"}
-	proposalOfGrantTest = testID{"internal/server/manager", "TestHandoverNeedsFinalSealsAndUpgradedServers"}
+	proposalOfGrantTest = testID{"internal/server/manager", "TestHandoverNeedsFinalSeals"}
 )
 
 // Mutants of the handover of slots.
@@ -32,15 +31,6 @@ var _ = registerMutants([]mutant{
 	}},
 	{"R19", "Slots are frozen behind a provisional seal", proposalOfGrantTest, []edit{
 		{"server/manager/proposal.go", "return !s.IsFinal()", "return false"},
-	}},
-	{"R19", "An older server joins after a handover", proposalOfGrantTest, []edit{
-		{"server/manager/proposal.go", "isRequired && mapFormat", "false && isRequired && mapFormat"},
-	}},
-	{"R19", "An older server proposes after a handover", proposalOfGrantTest, []edit{
-		{"server/manager/report.go", `m.checkRelease("the proposer", request.MapFormat)`, "error(nil)"},
-	}},
-	{"R19", "A handover starts while an older server answers", coordinatorTest, []edit{
-		{"server/handover/survey.go", "status.MapFormat < cluster.HandoverFormat", "false"},
 	}},
 	{"R19", "A handover is published before every member has it", publicationTest, []edit{
 		{"server/handover/coordinator.go", "mayStart && isStoredByAll(view.Projection, members)", "mayStart"},

@@ -7,9 +7,6 @@ var _ = registerMutants([]mutant{
 	{"Access", "An older server gets a map with revocation lists", testID{"internal/server", "TestSelectMapFor"}, []edit{
 		{"server/clustermap.go", "max(mapFormat, 1) < m.SelectFormat()", "mapFormat < 0"},
 	}},
-	{"Access", "A server that cannot read the map relays requests", testID{"test/security", "TestEarlierReleaseCannotUndoRevocations"}, []edit{
-		{"server/release.go", "if s.mapFormat < required {", "if s.mapFormat < 0 {"},
-	}},
 	{"Access", "A merged backup revives a retired key set", testID{"internal/ops/deployment", "TestMergedBackupRevivesNoRetiredKey"}, []edit{
 		{"wire/security/authority.go", "keySets[0] = nil", "_ = keySets"},
 	}},

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/testing/memoryfilesystem"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -171,15 +170,5 @@ func TestP4RemovedFullHeadAnswersWrongEpoch(t *testing.T) {
 		expectEqual(s, "the refusal is unlogged", refusal.IsUnlogged, true)
 		s.sendWriteTo(s.a, stale, s.newKeyedAppend("key", "keyed")).expectError(protocol.WrongEpoch)
 		s.sendJSON(s.a, protocol.TypeSpace, stale).expectError(protocol.WrongEpoch)
-	})
-}
-
-func TestStatusReportsOnlyClientsThatFollowNoHandover(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		s.sendJSON(s.a, protocol.TypeTopology, protocol.TopologyRequest{MapFormat: cluster.HandoverFormat}).expectReply()
-		expectEqual(s, "has_older_clients", s.a.getStatus().HasOlderClients, false)
-		s.sendJSON(s.a, protocol.TypeTopology, protocol.TopologyRequest{MapFormat: cluster.RevocationListFormat}).expectReply()
-		expectEqual(s, "has_older_clients", s.a.getStatus().HasOlderClients, true)
 	})
 }

@@ -35,7 +35,7 @@ func TestR16EpochsBehindADamagedProjectionAreReportedAndLoaded(t *testing.T) {
 		s.sleep(observationDuration)
 		history := s.fetchHistory(s.a)
 		expectEqual(s, "readable projections", len(history.Projections), 0)
-		expectEqual(s, "highest stored epoch", *history.HighestStoredEpoch, expected.Number)
+		expectEqual(s, "highest stored epoch", history.HighestStoredEpoch, expected.Number)
 
 		s.c.start()
 		s.waitUntil("a has its last epoch again", func() bool { return s.a.getStatus().Projection.ID() == expected })

@@ -21,7 +21,7 @@ type legacyLog struct {
 // crashWithLegacyLog kills every server, and leaves none with an index of the log.
 func (s *script) crashWithLegacyLog(isSealed bool) (log legacyLog) {
 	next := s.configureSuccessor()
-	next.LogDiskIDs = nil
+	next.LogDiskIDs, next.StatedLogFormat = nil, 0
 	s.startEpoch(next, s.a, s.b, s.c)
 	log.id = s.readLatestProjection().ID()
 	for number := range 4 {

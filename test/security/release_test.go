@@ -5,7 +5,6 @@ package security_test
 import (
 	"crypto/tls"
 	"errors"
-	"path/filepath"
 	"testing"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
@@ -13,7 +12,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/testing/deploymenttest"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-	"github.com/rivenmoor/chainstore/internal/wire/security"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
@@ -35,48 +33,40 @@ func TestEarlierReleaseCannotUndoRevocations(t *testing.T) {
 	admin := createWriter(t, c)
 	admin.token = createToken(t, c, "administrator", "--role=admin")
 	head, epoch := connectToHead(t, c, admin, 0)
-	next := c.FetchClusterMap().Next()
-	next.MinimumFormat = cluster.RevocationListFormat
-	testutil.RequireNoError(t, head.CallJSON(t.Context(), protocol.TypeChangeMap, next, nil, requestTimeout))
-
-	authority, err := security.OpenAuthority(filepath.Join(string(c.Directory), "authority"))
-	testutil.RequireNoError(t, err)
-	unlisted := t.TempDir()
-	testutil.RequireNoError(t, authority.IssueNode(unlisted, "unlisted", nil, security.KindServer))
-	listed := c.Directory.NodeDirectory(c.Inventory.Servers[1])
 	projections, err := c.Client.Epochs(t.Context(), 0)
 	testutil.RequireNoError(t, err)
-	for _, testCase := range []struct {
-		name, directory string
-		statedFormat    int
-		expected        error
-	}{
-		{"this release", unlisted, cluster.LatestFormat, nil},
-		{"server whose status has the format", listed, 0, nil},
-		{"server of an unknown format", unlisted, 0, protocol.Unavailable},
-		{"server of an older format", listed, cluster.RevocationListFormat - 1, protocol.Unavailable},
-	} {
-		config := loadNodeTLS(t, testCase.directory)
+	config := loadNodeTLS(t, c.Directory.NodeDirectory(c.Inventory.Servers[1]))
+	// callAsServer sends no hello if statedFormat is zero.
+	callAsServer := func(statedFormat int, requestType protocol.Type, request any) error {
 		stream, err := platform.TLS{Client: func() *tls.Config { return config }}.Dial(projections[len(projections)-1].Head().Address, requestTimeout)
 		testutil.RequireNoError(t, err)
-		relay := transport.NewConn(platform.System{}, stream)
-		defer relay.Close()
-		if testCase.statedFormat != 0 {
-			testutil.RequireNoError(t, callOnConn(t, relay, protocol.TypeHello, protocol.HelloRequest{MapFormat: testCase.statedFormat}))
+		conn := transport.NewConn(platform.System{}, stream)
+		defer conn.Close()
+		if statedFormat != 0 {
+			testutil.RequireNoError(t, callOnConn(t, conn, protocol.TypeHello, protocol.HelloRequest{MapFormat: statedFormat}))
 		}
-		if err := callOnConn(t, relay, protocol.TypeSpace, epoch); !errors.Is(err, testCase.expected) {
-			t.Errorf("%s: relayed request = %v, expected %v", testCase.name, err, testCase.expected)
-		}
-		heartbeat := protocol.Heartbeat{ClusterID: next.ClusterID, Name: c.Inventory.Servers[1].Name}
-		if err := callOnConn(t, relay, protocol.TypeHeartbeat, heartbeat); !errors.Is(err, testCase.expected) {
-			t.Errorf("%s: heartbeat = %v, expected %v", testCase.name, err, testCase.expected)
+		return callOnConn(t, conn, requestType, request)
+	}
+	expectResult := func(name string, actual, expected error) {
+		if !errors.Is(actual, expected) {
+			t.Errorf("%s = %v, expected %v", name, actual, expected)
 		}
 	}
 
-	freeze := protocol.FreezeRequest{ClusterID: next.ClusterID}
-	if err := head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout); !errors.Is(err, protocol.InvalidArgument) {
-		t.Errorf("freeze by an earlier command = %v, expected %v", err, protocol.InvalidArgument)
-	}
-	freeze.MapFormat = cluster.RevocationListFormat
-	testutil.RequireNoError(t, head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout))
+	expectResult("relay without a hello", callAsServer(0, protocol.TypeSpace, epoch), protocol.Unavailable)
+	expectResult("relay of an unsupported release", callAsServer(cluster.RevocationListFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
+	expectResult("relay of the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), nil)
+
+	next := c.FetchClusterMap().Next()
+	next.MinimumFormat = cluster.LatestFormat
+	expectResult("change of the format by the oldest supported release", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next), nil)
+	expectResult("relay of a server that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeSpace, epoch), protocol.Unavailable)
+	expectResult("relay of this release", callAsServer(cluster.LatestFormat, protocol.TypeSpace, epoch), nil)
+	expectResult("change by a command that cannot read the map", callAsServer(cluster.OldestSupportedFormat, protocol.TypeChangeMap, next.Next()), protocol.InvalidArgument)
+	expectResult("change by this release", head.CallJSON(t.Context(), protocol.TypeChangeMap, next.Next(), nil, requestTimeout), nil)
+
+	freeze := protocol.FreezeRequest{ClusterID: next.ClusterID, MapFormat: cluster.OldestSupportedFormat}
+	expectResult("freeze by a command that cannot read the map", head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout), protocol.InvalidArgument)
+	freeze.MapFormat = cluster.LatestFormat
+	expectResult("freeze by this release", head.CallJSON(t.Context(), protocol.TypeFreeze, freeze, nil, requestTimeout), nil)
 }

@@ -15,8 +15,10 @@ const (
 	RevocationListFormat = 2
 	// HandoverFormat added the handover of slots.
 	HandoverFormat = 3
+	// MirrorFormat added the off-site mirror.
+	MirrorFormat = 4
 	// LatestFormat is the newest format that this release reads.
-	LatestFormat = HandoverFormat
+	LatestFormat = MirrorFormat
 )
 
 // envelope is the encoding of a projection or a cluster map in the registry, on

@@ -62,14 +62,16 @@ type Configuration struct {
 	Parent EpochID `json:"parent"`
 	// Members are in chain order. Repairing members come last.
 	Members []Member `json:"members"`
-	// LogDiskIDs holds, by member name, the disks that may get this epoch's log. Older releases omit it.
+	// LogDiskIDs holds, by member name, the disks that may get this epoch's log. Epochs of releases up to 785233b have none.
 	LogDiskIDs map[string][]string `json:"log_disks,omitempty"`
+	// StatedLogFormat may be zero. Use LogFormat.
+	StatedLogFormat LogFormat `json:"log_format,omitempty"`
 	// Seals holds the parent's seal and every seal that was provisional in the
 	// parent, in epoch order.
 	Seals []Seal `json:"seals,omitempty"`
 	// MapVersion is the Map.ChainsVersion that the proposer knew.
 	MapVersion uint64 `json:"map_version"`
-	// Slots is read only by the servers of releases without handovers.
+	// Slots is the chain's initial range. It is only displayed.
 	Slots SlotRange `json:"slots"`
 	// Grants are the slots that the chain gives away from this epoch on. Every seal is then final.
 	Grants []Grant `json:"grants,omitempty"`
@@ -159,10 +161,6 @@ func (c *Configuration) Tail() Member {
 // IsWritable reports whether the epoch has enough members to take writes:
 // a receipt means at least two copies.
 func (c *Configuration) IsWritable() bool { return len(c.Members) >= 2 }
-
-// MayHaveImitations reports whether a payload in the epoch's log may be a valid batch for its position.
-// The releases whose heads log such payloads are those that report no LogDiskIDs.
-func (c *Configuration) MayHaveImitations() bool { return len(c.LogDiskIDs[c.Head().Name]) == 0 }
 
 // IsEmptied reports whether the member called name, whose disks are now diskIDs, has lost one
 // that may have held this epoch's log. It is false if either set of disks is unknown.

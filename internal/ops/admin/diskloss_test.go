@@ -8,7 +8,7 @@ import (
 
 func TestLossOfARepairedDiskWaitsForItsServer(t *testing.T) {
 	snapshot := buildSnapshot()
-	failDisk("b", true)(snapshot)
+	failDisk("b")(snapshot)
 	plan, err := PlanDeclareDiskLost(snapshot, "b", "1", false)
 	testutil.RequireNoError(t, err)
 	for _, expected := range []string{"disk 1 of b is still failed", ""} {

@@ -34,7 +34,7 @@ func buildSnapshot() Snapshot {
 	s.Map.Spares = buildServers("s")
 	for name := range strings.SplitSeq("abcsxyz", "") {
 		s.Statuses[name] = &protocol.ServerStatus{
-			Name: name, Incarnation: 1, MissingBytes: new(uint64(0)),
+			Name: name, Incarnation: 1, MissingBytes: new(uint64(0)), CountsFailedDisks: true,
 			Disks: []protocol.DiskStatus{{ID: "1", Path: "/disk/" + name, State: protocol.DiskHealthy}},
 		}
 	}
@@ -55,19 +55,16 @@ type fault func(Snapshot)
 
 func stopServer(name string) fault { return func(s Snapshot) { delete(s.Statuses, name) } }
 
-// omitConfirmations makes the servers answer as those of an older release, or as those that cannot confirm their epoch.
+// omitConfirmations makes the servers answer as those that cannot confirm their epoch.
 func omitConfirmations(s Snapshot) {
 	for _, status := range s.Statuses {
 		status.IsEpochConfirmed = false
 	}
 }
 
-// failDisk leaves MissingBytes at 0, which countsFailedDisks makes credible.
-func failDisk(name string, countsFailedDisks bool) fault {
-	return func(s Snapshot) {
-		s.Statuses[name].Disks[0].State = protocol.DiskFailed
-		s.Statuses[name].CountsFailedDisks = countsFailedDisks
-	}
+// failDisk leaves MissingBytes at 0, as after the repair.
+func failDisk(name string) fault {
+	return func(s Snapshot) { s.Statuses[name].Disks[0].State = protocol.DiskFailed }
 }
 
 func restartServer(name string) fault { return func(s Snapshot) { s.Statuses[name].Incarnation++ } }
@@ -144,8 +141,8 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"drain beside restarted server", []fault{restartServer("b")}, drain("a"), "", "1 complete copy (c)"},
 		{"drain retiring server", []fault{setState("a", cluster.ServerRetiring)}, drain("a"), "", "being replaced"},
 		{"drain without confirmations", []fault{omitConfirmations}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
-		{"drain beside failed disk of an older release", []fault{failDisk("b", false)}, drain("a"), "", "1 complete copy (c)"},
-		{"drain beside repaired disk", []fault{failDisk("b", true)}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
+		{"drain beside failed disk", []fault{failDisk("b"), damageRange("b", 0, 1)}, drain("a"), "", "1 complete copy (c)"},
+		{"drain beside repaired disk", []fault{failDisk("b")}, drain("a"), "from 3 to 2 complete copies (b, c)", ""},
 		{"drain host of retiring server", []fault{setState("a", cluster.ServerRetiring), stopServer("b")}, drain("host-a"), "", "1 complete copy (c)"},
 		{"drain beside retiring server", []fault{setState("a", cluster.ServerRetiring)}, drain("b"), "", "1 complete copy (c)"},
 		{"drain unknown server", nil, drain("q"), "", `"q"`},
@@ -155,16 +152,16 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 		{"lose last copy", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(false, "a"), "", "last copy"},
 		{"lose last copy on request", []fault{stopServer("a"), damageRange("b", 0, 1), stopServer("c")}, loseServers(true, "a"), "warning: server a may hold", ""},
 		{"lose servers beside unconfirmed epoch", []fault{omitConfirmations, stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
-		{"lose servers beside failed disk", []fault{failDisk("c", false), stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
+		{"lose servers beside failed disk", []fault{failDisk("c"), damageRange("c", 0, 1), stopServer("a"), stopServer("b")}, loseServers(false, "a", "b"), "", "last copy"},
 		{"lose pending server", []fault{sealProvisionally, stopServer("c")}, loseServers(false, "c"), "", "provisional"},
 		{"lose whole chain", []fault{stopServer("a"), stopServer("b"), stopServer("c")}, loseServers(true, "a", "b", "c"), "", "no server left"},
 		{"lose spare", []fault{stopServer("s")}, loseServers(false, "s"), "spare s leaves", ""},
 		{"lose running spare", nil, loseServers(true, "s"), "", "still answers"},
 
 		{"lose disk by mount point", []fault{unmountDisk("a"), damageRange("a", 0, 1)}, loseDisk("/disk/"), "2 complete copies (b, c)", ""},
-		{"lose failed disk before its repair", []fault{failDisk("a", true), damageRange("a", 0, 1)}, loseDisk("1"), "2 complete copies (b, c)", ""},
-		{"lose failed disk after its repair", []fault{failDisk("a", true)}, loseDisk("1"), "3 complete copies (a, b, c)", ""},
-		{"lose only log disk", []fault{failDisk("a", true), damageRange("a", 0, 1)}, loseDisk("1"), "until it gets a new log disk", ""},
+		{"lose failed disk before its repair", []fault{failDisk("a"), damageRange("a", 0, 1)}, loseDisk("1"), "2 complete copies (b, c)", ""},
+		{"lose failed disk after its repair", []fault{failDisk("a")}, loseDisk("1"), "3 complete copies (a, b, c)", ""},
+		{"lose only log disk", []fault{failDisk("a"), damageRange("a", 0, 1)}, loseDisk("1"), "until it gets a new log disk", ""},
 		{"lose healthy disk", nil, loseDisk("1"), "", "is healthy"},
 		{"lose unknown disk", nil, loseDisk("2"), "", `expected one of: 1 ("/disk/a", healthy)`},
 		{"lose disk with last copy", []fault{unmountDisk("a"), damageRange("a", 0, 1), stopServer("b"), stopServer("c")}, loseDisk("1"), "", "last copy"},
@@ -176,7 +173,7 @@ func TestPlansDescribeCopiesOrRefuse(t *testing.T) {
 
 		{"replace", nil, replace(""), "s joins chain 0, which has 3 complete copies", ""},
 		{"replace without running spare", []fault{stopServer("s")}, replace(""), "", "none of the spares"},
-		{"replace with a spare without its disk", []fault{failDisk("s", true)}, replace("s"), "", "failed or missing disk"},
+		{"replace with a spare without its disk", []fault{failDisk("s")}, replace("s"), "", "failed or missing disk"},
 		{"replace with other than a spare", nil, replace("x"), "", "add-spare"},
 
 		{"add spare", nil, addSpare("x"), "x is a spare", ""},
@@ -235,7 +232,7 @@ func TestWaitLastsUntilTheCopyIsComplete(t *testing.T) {
 		expected string
 	}{
 		{"undrain of an older release", []fault{omitConfirmations}, undrain, ""},
-		{"undrain with failed disk", []fault{failDisk("b", false)}, undrain, "b is repairing"},
+		{"undrain with failed disk", []fault{failDisk("b"), damageRange("b", 0, 1)}, undrain, "b is repairing"},
 		{"undrain of retiring server", []fault{setState("b", cluster.ServerRetiring), damageRange("b", 0, 1)}, undrain, "b is repairing"},
 		{"repeated loss of a disk", []fault{addLostDisk, damageRange("b", 0, 1)}, loseDisk, "b is repairing"},
 		{"replacement with drained server", []fault{setState("a", cluster.ServerLost), setState("b", cluster.ServerDrained), stopServer("b")}, replace, "b does not answer"},

@@ -245,20 +245,16 @@ func checkStoredEpochs(rebuild Rebuild, chainID uint32, branches []branch) error
 func (s *Session) checkSpares(ctx context.Context, m *cluster.Map) error {
 	return callInParallel(m.Spares, func(index int) error {
 		page, err := s.fetchHistoryPage(ctx, m.Spares[index], 1)
-		if err == nil && *page.HighestStoredEpoch > 0 {
+		if err == nil && page.HighestStoredEpoch > 0 {
 			return refusef("it stores epoch %d of a chain, but is a spare in map version %d: start a server with a newer map or, to give up its receipts, power it off and pass it to --lost",
-				*page.HighestStoredEpoch, m.Version)
+				page.HighestStoredEpoch, m.Version)
 		}
 		return err
 	})
 }
 
-// fetchHistoryPage returns a page that has a HighestStoredEpoch.
 func (s *Session) fetchHistoryPage(ctx context.Context, server cluster.Server, fromEpoch uint64) (page protocol.HistoryResponse, err error) {
 	err = s.callServer(ctx, server.Address, protocol.TypeHistory, protocol.HistoryRequest{FromEpoch: fromEpoch}, &page)
-	if err == nil && page.HighestStoredEpoch == nil {
-		err = refusef("its release cannot show that its history is complete: upgrade it")
-	}
 	return page, err
 }
 
@@ -428,7 +424,7 @@ func (s *Session) fetchBranch(ctx context.Context, m *cluster.Map, server cluste
 		if err != nil {
 			return branch{}, err
 		}
-		highestStoredEpoch = *page.HighestStoredEpoch
+		highestStoredEpoch = page.HighestStoredEpoch
 		projections = append(projections, page.Projections...)
 		committedEpochs = append(committedEpochs, page.CommittedEpochs...)
 		isComplete = len(page.Projections) < protocol.MaxHistoryPage

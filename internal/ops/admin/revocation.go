@@ -38,7 +38,7 @@ func (s *Session) Revoke(ctx context.Context, tokenIDs []string, isDryRun bool, 
 			latest, lastCommitted = plan.Next, plan.Next
 		}
 		if !isDryRun && len(latest.RevokedTokens) >= cluster.MaxRecentRevocations {
-			if err := s.compactRevocations(ctx, snapshot); err != nil {
+			if err := s.callAnyServer(ctx, snapshot, protocol.TypeCompactRevocations, struct{}{}, nil); err != nil {
 				return nil, fmt.Errorf("compact the revocations of cluster map version %d: %w", latest.Version, err)
 			}
 		}
@@ -85,17 +85,6 @@ func checkEveryServerAnswers(s Snapshot) error {
 		return nil
 	}
 	return protocol.Errorf(protocol.Unavailable, "the revocation is committed, but the silent servers %q may not know it: stop them, or repeat this command once they answer", listNames(silent))
-}
-
-// compactRevocations does nothing during a rolling upgrade, because an older server could
-// read no later map.
-func (s *Session) compactRevocations(ctx context.Context, snapshot Snapshot) error {
-	for _, status := range snapshot.Statuses {
-		if status.MapFormat < cluster.RevocationListFormat {
-			return nil
-		}
-	}
-	return s.callAnyServer(ctx, snapshot, protocol.TypeCompactRevocations, struct{}{}, nil)
 }
 
 // callAnyServer tries the servers that answered for snapshot until one succeeds.

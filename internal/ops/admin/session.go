@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -105,6 +106,7 @@ func (s *Session) takeSnapshot(ctx context.Context, m *cluster.Map, selectServer
 			}
 			if err == nil && status.Name == servers[index].Name && status.ClusterID == m.ClusterID {
 				statuses[index] = status
+				return cmp.Or(status.CheckRelease(), ctx.Err())
 			}
 			return ctx.Err()
 		})

@@ -1,11 +1,10 @@
 // Package handover passes the slots of object names and idempotency keys from a chain
 // without space to others, and consults a slot's earlier owners. No data moves.
 //
-// A handover has three steps, each of which any member of the chain resumes:
+// A handover has two steps, each of which any member of the chain resumes:
 //
-//  1. The cluster map gets a format that older servers refuse, so that none of them changes an epoch again.
-//  2. An epoch of the old owner freezes the slots and names their recipients.
-//  3. Once every member has stored that epoch, its grants are copied to the map. The recipients then start.
+//  1. An epoch of the old owner freezes the slots and names their recipients.
+//  2. Once every member has stored that epoch, its grants are copied to the map. The recipients then start.
 //
 // The journal has the reasons (journal/slot-handover.md).
 package handover

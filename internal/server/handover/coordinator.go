@@ -39,8 +39,8 @@ const (
 	needNone need = iota
 	needEarly
 	needUrgent
-	// needForced does not wait for older clients: the chain refuses their names and keys too, or an operator has closed it.
-	needForced
+	// needBlocking means that writers wait: the chain refuses names and keys too, or an operator has closed it.
+	needBlocking
 )
 
 // Coordinator decides, on each member, when its chain hands its slots over. It affects
@@ -154,7 +154,7 @@ func (c *Coordinator) observeNeed(snapshot *topology.Snapshot, members []*protoc
 		switch {
 		case !c.ownsSlots:
 		case member.Space == protocol.SpaceExhausted || snapshot.Chain.IsClosed():
-			current = needForced
+			current = needBlocking
 		case member.Space == protocol.SpaceFull:
 			current = max(current, needUrgent)
 		case member.IsSpaceLow:
@@ -219,7 +219,7 @@ func (c *Coordinator) PlanGrants(base *epoch.View) []cluster.Grant {
 func (c *Coordinator) planGrants(base *epoch.View) []cluster.Grant {
 	m := c.Topology.Snapshot().Map
 	// Only this chain can give its slots away, so a map with all of its handovers lists none that it has lost.
-	if len(c.listRecipients()) == 0 || m.SelectFormat() < cluster.HandoverFormat || m.FindUnpublishedHandover(base.History) != nil {
+	if len(c.listRecipients()) == 0 || m.FindUnpublishedHandover(base.History) != nil {
 		return nil
 	}
 	return divideSlots(m, m.ListOwnedSlots()[base.Projection.Chain], c.result.recipients)
@@ -274,7 +274,7 @@ func (c *Coordinator) IsImminent() bool {
 	switch {
 	case len(m.Chains) == 1:
 		return false
-	case c.need != needForced || m != c.checkedMap:
+	case c.need != needBlocking || m != c.checkedMap:
 		return true // The next Advance observes the change.
 	}
 	isPossible := c.surveyTime.IsZero() || c.result.isTransient || len(c.result.recipients) > 0

@@ -41,7 +41,6 @@ func (f *fixture) advanceFor(c *Coordinator, own protocol.Heartbeat, duration ti
 
 func TestCoordinatorPlansAHandover(t *testing.T) {
 	full, low := protocol.Heartbeat{Space: protocol.SpaceExhausted}, protocol.Heartbeat{IsSpaceLow: true}
-	addOlderClients := func(s *protocol.ServerStatus) { s.HasOlderClients = s.Name == "b1" }
 	for _, testCase := range []struct {
 		name               string
 		own                protocol.Heartbeat
@@ -58,16 +57,7 @@ func TestCoordinatorPlansAHandover(t *testing.T) {
 		{name: "weight 0", isClosed: true, duration: 3 * time.Second, expectedGrantCount: 2},
 		{name: "one other is full", own: full, duration: 3 * time.Second, edit: func(s *protocol.ServerStatus) { s.IsFull = s.Name == "c1" }, expectedGrantCount: 1},
 		{name: "all are full", own: full, duration: 3 * time.Second, edit: func(s *protocol.ServerStatus) { s.IsFull = true }, expectedObstacle: "add disks or chains"},
-		{name: "nearly full with older clients", own: low, duration: time.Minute, edit: addOlderClients, expectedObstacle: "upgrade every client"},
-		{name: "no blobs with older clients", own: protocol.Heartbeat{Space: protocol.SpaceFull}, duration: time.Minute, edit: addOlderClients, expectedObstacle: "upgrade every client"},
-		{name: "exhausted with older clients", own: full, duration: 3 * time.Second, edit: addOlderClients, expectedGrantCount: 2},
-		{name: "weight 0 with older clients", isClosed: true, duration: 3 * time.Second, edit: addOlderClients, expectedGrantCount: 2},
-		{name: "an older server", own: full, duration: time.Minute, expectedObstacle: "c0 runs an earlier release", edit: func(s *protocol.ServerStatus) {
-			if s.Name == "c0" {
-				s.MapFormat = cluster.RevocationListFormat
-			}
-		}},
-		{name: "a chain of unknown release", own: full, duration: time.Minute, expectedObstacle: "chain 2", edit: func(s *protocol.ServerStatus) {
+		{name: "another server answers", own: full, duration: 3 * time.Second, expectedGrantCount: 1, edit: func(s *protocol.ServerStatus) {
 			if s.Name == "b2" || s.Name == "c2" {
 				s.Name = "another"
 			}
@@ -88,9 +78,6 @@ func TestCoordinatorPlansAHandover(t *testing.T) {
 			isExpected := testCase.expectedGrantCount > 0
 			if grants := c.PlanGrants(f.view); len(grants) != testCase.expectedGrantCount || progress.IsDue != isExpected {
 				t.Errorf("grants = %v and is_due=%t, expected %d grants", grants, progress.IsDue, testCase.expectedGrantCount)
-			}
-			if actual := f.Snapshot().Map.SelectFormat(); (actual == cluster.HandoverFormat) != isExpected {
-				t.Errorf("map format = %d, expected it to be raised only for a handover", actual)
 			}
 			if actual := c.DescribeObstacle(); !strings.Contains(actual, testCase.expectedObstacle) || (actual == "") != (testCase.expectedObstacle == "") {
 				t.Errorf("obstacle = %q, expected %q", actual, testCase.expectedObstacle)

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,7 +117,7 @@ func (m *Manager) AnswerHeartbeat(request protocol.Heartbeat) (protocol.Heartbea
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.Heartbeat{}, err
 	}
-	if err := m.checkRelease(request.Name, request.MapFormat); err != nil {
+	if err := m.checkMapFormat(request.Name, request.MapFormat); err != nil {
 		return protocol.Heartbeat{}, err
 	}
 	m.mutex.Lock()
@@ -196,7 +197,7 @@ func (m *Manager) exchangeHeartbeats(peer *topology.Peer, verifier *certificateV
 		err = fmt.Errorf("address %s answers as %q, expected %q", peer.Address, response.Name, peer.Name)
 	}
 	if err == nil {
-		err = m.checkRelease(peer.Name, response.MapFormat)
+		err = cmp.Or(m.verifyPeerRelease(peer, response.Incarnation), m.checkMapFormat(peer.Name, response.MapFormat))
 	}
 	if err == nil {
 		err = verifier.verifyIfChanged(response.CertificateID, roundTrip)

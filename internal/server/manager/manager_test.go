@@ -15,7 +15,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/handover"
-	"github.com/rivenmoor/chainstore/internal/server/membership"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/replication"
 	"github.com/rivenmoor/chainstore/internal/server/seal"
@@ -24,7 +23,6 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
-	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 const heldBytes = 4096
@@ -197,28 +195,9 @@ func TestPeerThatLeavesIsUnsubscribed(t *testing.T) {
 	})
 }
 
-func TestHandoverNeedsFinalSealsAndUpgradedServers(t *testing.T) {
+func TestHandoverNeedsFinalSeals(t *testing.T) {
 	grants := []cluster.Grant{{To: 1}}
 	if actual := restrictGrants(grants, seal.Resolution{Seals: []cluster.Seal{{Epoch: 1, PendingMembers: []string{"c"}}, {Epoch: 2}}}); actual != nil {
 		t.Errorf("grants behind a provisional seal = %v, expected none", actual)
 	}
-	servertest.RunCase(t, "an older server reports", func(t *testing.T) {
-		older := servertest.NewPeer(t, "b", func(request *transport.Request) {
-			request.ReplyJSON(protocol.SealResponse{Name: "b", Logs: make([]protocol.LogReport, 1)}, nil)
-		})
-		f := newFixture(t, []string{"a", "b"}, older)
-		for format, expected := range map[int]int{0: 2, cluster.HandoverFormat: 1} {
-			snapshot := f.topology.Snapshot()
-			snapshot.Map.MinimumFormat = format
-			p := &proposal{Manager: f.manager, base: f.epochs.view, chain: snapshot.Chain, plan: &membership.Plan{Members: []string{"a", "b"}, Reporters: []string{"a", "b"}}}
-			if err := p.sealServers(); err != nil || len(p.members) != expected {
-				t.Errorf("minimum_format=%d: members = %+v, %v; expected %d", format, p.members, err, expected)
-			}
-			_, sealError := f.manager.Seal(protocol.SealRequest{ClusterID: servertest.ClusterID, Epoch: f.epochs.view.Projection.ID()})
-			_, heartbeatError := f.manager.AnswerHeartbeat(protocol.Heartbeat{ClusterID: servertest.ClusterID, Name: "b"})
-			if (sealError != nil) != (format > 0) || (heartbeatError != nil) != (format > 0) {
-				t.Errorf("minimum_format=%d: an older server's seal and heartbeat get %v and %v", format, sealError, heartbeatError)
-			}
-		}
-	})
 }

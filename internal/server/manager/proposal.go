@@ -82,7 +82,6 @@ func (p *proposal) changeEpoch() error {
 		p.recordRegistryFailure()
 		return err
 	}
-	// The grants are planned first, so that the map's format has excluded older servers when they are sealed.
 	grants := p.Handovers.PlanGrants(p.base)
 	// Grants would be mistaken for those of the lost handovers that this epoch is to stand for.
 	if p.Topology.Snapshot().Map.IsFallbackEpoch(p.chain.ID, p.base.History.Length()+1) {
@@ -107,7 +106,7 @@ func (p *proposal) changeEpoch() error {
 	next := cluster.NewProjection(cluster.Configuration{
 		ClusterID: p.ClusterID, Chain: p.chain.ID, Epoch: p.base.History.Length() + 1, Parent: p.base.Projection.ID(),
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
-		LogDiskIDs: seal.CollectLogDiskIDs(p.members),
+		LogDiskIDs: seal.CollectLogDiskIDs(p.members), StatedLogFormat: cluster.UnambiguousLog,
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
 		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
@@ -170,15 +169,6 @@ func restrictGrants(grants []cluster.Grant, resolution seal.Resolution) []cluste
 	return grants
 }
 
-// checkRelease refuses a server that would serve slots that its chain has given away.
-func (m *Manager) checkRelease(name string, mapFormat int) error {
-	isRequired := m.Topology.Snapshot().Map.SelectFormat() >= cluster.HandoverFormat || m.Epochs.View().History.CountHandovers() > 0
-	if isRequired && mapFormat < cluster.HandoverFormat {
-		return fmt.Errorf("%s runs a release without the handover of slots; upgrade it", name)
-	}
-	return nil
-}
-
 func (p *proposal) selectMapVersion() uint64 {
 	version := p.Topology.Snapshot().Map.ChainsVersion
 	if p.base.Projection != nil {
@@ -231,7 +221,7 @@ func (p *proposal) sealServers() error {
 			reports[index], errs[index] = p.Seal(request)
 		}
 		if errs[index] == nil {
-			errs[index] = p.checkRelease(names[index], reports[index].MapFormat)
+			errs[index] = p.checkMapFormat(names[index], reports[index].MapFormat)
 		}
 	})
 	for index, report := range reports {

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -25,7 +26,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	if err := m.checkChain(request.ClusterID, request.Chain); err != nil {
 		return protocol.SealResponse{}, err
 	}
-	if err := m.checkRelease("the proposer", request.MapFormat); err != nil {
+	if err := cmp.Or(m.checkMapFormat("the proposer", request.MapFormat), checkLogFormats(view, request.Logs)); err != nil {
 		return protocol.SealResponse{}, err
 	}
 	if view.History.Length() > request.Epoch.Number || view.History.Contradicts(request.Epoch) {
@@ -65,7 +66,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 	health := m.Store.Health()
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount
-	// Empty DiskIDs mean an older release, so they could not show the loss of the last log disk.
+	// Empty DiskIDs mean that they are unknown, so they could not show the loss of the last log disk.
 	response.HasAllDisks = health.HasAllDisks && health.IsCatalogReady && hasReadAll && !health.LacksLogDisk
 	response.DiskIDs, response.LogDiskIDs = protocol.ListDiskIDs(health.Disks)
 	for _, missing := range m.Repairer.MeasureDeficit(view).Missing {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
+
+const statusTimeout = time.Second
 
 // FindRemote returns the connections to a server of any chain. They open on first use.
 func (t *Tracker) FindRemote(server cluster.Server) *Peer {
@@ -46,4 +50,16 @@ func (t *Tracker) FetchMapFrom(servers []cluster.Server) error {
 		return err
 	}
 	return t.installMap(newest, t.loadRevocationList, func(name string) []byte { return fetchRevocationListFrom([]*Peer{source}, name) })
+}
+
+// FetchStatus returns the status of the server at the address of client, if that is the one called name. It blocks.
+func FetchStatus(client *transport.Client, clusterID, name string) (*protocol.ServerStatus, error) {
+	status := &protocol.ServerStatus{}
+	if err := client.CallJSON(context.Background(), protocol.TypeStatus, nil, status, statusTimeout); err != nil {
+		return nil, err
+	}
+	if status.Name != name || status.ClusterID != clusterID {
+		return nil, fmt.Errorf("server %q of cluster %q answers at the address of %s", status.Name, status.ClusterID, name)
+	}
+	return status, nil
 }

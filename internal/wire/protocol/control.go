@@ -29,8 +29,7 @@ type TopologyResponse struct {
 	Map *cluster.Map `json:"map,omitempty"`
 	// Projection is the latest one of the server's chain, if it knows one after KnownEpoch.
 	Projection *cluster.Projection `json:"projection,omitempty"`
-	// Load is nil from a server of the first release.
-	Load *Load `json:"load,omitempty"`
+	Load       *Load               `json:"load,omitempty"`
 }
 
 // Load is the state of a head's write path. It affects only where and when clients send.
@@ -69,8 +68,8 @@ type HistoryResponse struct {
 	// CommittedEpochs numbers those of Projections in whose log the server has seen a commit.
 	CommittedEpochs []uint64 `json:"committed_epochs,omitempty"`
 	// HighestStoredEpoch is the last epoch of which the server has a projection, readable or
-	// not, or a log. Older releases omit it.
-	HighestStoredEpoch *uint64 `json:"highest_stored_epoch,omitempty"`
+	// not, or a log.
+	HighestStoredEpoch uint64 `json:"highest_stored_epoch"`
 }
 
 // FreezeRequest seals a server in every epoch that it knows, for a rebuild of the registry.
@@ -236,14 +235,12 @@ type ServerStatus struct {
 	MapVersion  uint64 `json:"map_version"`
 	// MapFormat is the newest format of the map that the server understands. Zero means 1.
 	MapFormat int `json:"map_format,omitempty"`
-	// HasOlderClients is true if a client that follows no handover has recently asked the server for the topology.
-	HasOlderClients bool `json:"has_older_clients,omitempty"`
 	// Projection is the latest that the server knows. It is nil for a spare.
 	Projection *cluster.Projection `json:"projection,omitempty"`
 	// IsServing is true if Projection names this process and it is not sealed.
 	IsServing bool `json:"is_serving"`
 	// IsEpochConfirmed is true if the server confirmed, after the request arrived, that
-	// Projection is its chain's latest. Older releases omit it.
+	// Projection is its chain's latest.
 	IsEpochConfirmed bool `json:"is_epoch_confirmed,omitempty"`
 	// IsFull is true if the server has no space for blobs.
 	IsFull bool `json:"is_full"`
@@ -251,7 +248,7 @@ type ServerStatus struct {
 	StoredBytes uint64 `json:"stored_bytes"`
 	// MissingBytes of them are absent or damaged here. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes"`
-	// CountsFailedDisks is true if MissingBytes includes the content of every failed disk. Older releases omit it.
+	// CountsFailedDisks is true from cluster.OldestSupportedRelease on. CheckRelease relies on that.
 	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 	// Missing holds the ranges of the first logs that MissingBytes counts.
 	Missing              []LogRanges `json:"missing,omitempty"`
@@ -265,7 +262,7 @@ type ServerStatus struct {
 	UnarchivedBytes *uint64 `json:"unarchived_bytes,omitempty"`
 	// PeakRates holds the highest rate of the chain's log that this server saw on each recent day.
 	PeakRates []PeakRate `json:"peak_rates,omitempty"`
-	// WindowRates holds the bytes per second in each RateWindow of StatusRequest.RateDay. Older releases omit it.
+	// WindowRates holds the bytes per second in each RateWindow of StatusRequest.RateDay.
 	WindowRates []uint32 `json:"window_rates,omitempty"`
 	// Memory has the usage of each pool of requests or responses.
 	Memory []admission.PoolStatus `json:"memory,omitempty"`

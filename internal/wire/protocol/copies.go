@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"slices"
-
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
-)
+import "github.com/rivenmoor/chainstore/internal/format/cluster"
 
 // CopyReport is what one server states about its copy of its chain's logs.
 type CopyReport struct {
@@ -20,20 +16,14 @@ type CopyReport struct {
 
 // CopyReport returns the part of h that ListCompleteCopies needs.
 func (h *Heartbeat) CopyReport() CopyReport {
-	report := CopyReport{Name: h.Name, Incarnation: h.Incarnation, Epoch: h.Epoch, IsServing: h.IsServing}
-	if h.CountsFailedDisks || h.HasAllDisks {
-		report.MissingBytes = h.MissingBytes
-	}
-	return report
+	return CopyReport{Name: h.Name, Incarnation: h.Incarnation, Epoch: h.Epoch, IsServing: h.IsServing, MissingBytes: h.MissingBytes}
 }
 
 // CopyReport returns the part of s that ListCompleteCopies needs.
 func (s *ServerStatus) CopyReport() CopyReport {
-	report := CopyReport{Name: s.Name, Incarnation: s.Incarnation, Epoch: s.Projection.ID(), IsServing: s.IsServing, IsEpochConfirmed: s.IsEpochConfirmed}
-	if s.CountsFailedDisks || !slices.ContainsFunc(s.Disks, func(disk DiskStatus) bool { return disk.State == DiskFailed }) {
-		report.MissingBytes = s.MissingBytes
+	return CopyReport{
+		Name: s.Name, Incarnation: s.Incarnation, Epoch: s.Projection.ID(), IsServing: s.IsServing, IsEpochConfirmed: s.IsEpochConfirmed, MissingBytes: s.MissingBytes,
 	}
-	return report
 }
 
 // IsFromMember reports whether r comes from a process that projection names, and that has adopted it.

@@ -40,16 +40,16 @@ type Heartbeat struct {
 	Padding         string   `json:"padding,omitempty"`
 	UnverifiedLinks []string `json:"unverified_links,omitempty"`
 	FailedLinks     []string `json:"failed_links,omitempty"`
-	// AcceptIdleTime is how long the server has run since it last accepted a connection. Older releases omit it.
+	// AcceptIdleTime is how long the server has run since it last accepted a connection.
 	AcceptIdleTime time.Duration `json:"accept_idle_time,omitempty"`
 	// ChangeReason is why this member needs a successor to Epoch, whether or not it can propose one.
 	ChangeReason string `json:"change_reason,omitempty"`
 	// CommitStall is how long batches of Epoch have waited for Watermark to move.
 	CommitStall time.Duration `json:"commit_stall,omitempty"`
-	// ReceiptStall is the age of this member's oldest batch that awaits its commit or its receipts. Older releases omit it.
+	// ReceiptStall is the age of this member's oldest batch that awaits its commit or its receipts.
 	ReceiptStall time.Duration `json:"receipt_stall,omitempty"`
 	// IsReceiving is true if no batch of this member waits, and bytes of the next have recently arrived.
-	// IsFetching is true while the source of a fill is sending. Older releases omit both.
+	// IsFetching is true while the source of a fill is sending.
 	IsReceiving bool `json:"is_receiving,omitempty"`
 	IsFetching  bool `json:"is_fetching,omitempty"`
 	// DiskLatency is the duration of a recent or still running write and sync.
@@ -66,19 +66,19 @@ type Heartbeat struct {
 	IsProbeValid bool       `json:"is_probe_valid,omitempty"`
 	HasAllDisks  bool       `json:"has_all_disks,omitempty"`
 	Space        SpaceLevel `json:"space,omitempty"`
-	// HasForwardSpace is true if Space is SpaceExhausted, but the server still stores a forward. Older releases omit it.
+	// HasForwardSpace is true if Space is SpaceExhausted, but the server still stores a forward.
 	HasForwardSpace bool `json:"has_forward_space,omitempty"`
-	// AvailableBytes is the free space of the disks that keep blobs. Older releases omit it.
+	// AvailableBytes is the free space of the disks that keep blobs.
 	AvailableBytes *uint64 `json:"available_bytes,omitempty"`
 	// IsSpaceLow is true if the chain should hand its slots over before it is full.
 	IsSpaceLow bool `json:"is_space_low,omitempty"`
-	// MapFormat is the newest format of the map that the server understands. It is zero below cluster.HandoverFormat.
+	// MapFormat is the newest format of the map that the server understands.
 	MapFormat int `json:"map_format,omitempty"`
 	// IngestLimit, if not nil, is the number of log bytes per second that the server can take until its archiver frees space.
 	IngestLimit *uint64 `json:"ingest_limit,omitempty"`
 	// MissingBytes counts what the server lacks as of Epoch. It is nil while unknown.
 	MissingBytes *uint64 `json:"missing_bytes,omitempty"`
-	// CountsFailedDisks is true if HasAllDisks is false, and MissingBytes includes the content of those disks. Older releases omit it.
+	// CountsFailedDisks is the negation of HasAllDisks. Only 2f5e6884 reads it, and ignores MissingBytes unless either is true.
 	CountsFailedDisks bool `json:"counts_failed_disks,omitempty"`
 }
 
@@ -149,7 +149,7 @@ type SealResponse struct {
 	Name        string `json:"name"`
 	Incarnation uint64 `json:"incarnation"`
 	HasAllDisks bool   `json:"has_all_disks"`
-	// DiskIDs are the disks that were not declared lost, and LogDiskIDs the log disks among them. Older releases omit both.
+	// DiskIDs are the disks that were not declared lost, and LogDiskIDs the log disks among them.
 	DiskIDs    []string `json:"disk_ids,omitempty"`
 	LogDiskIDs []string `json:"log_disk_ids,omitempty"`
 	// MapFormat is as in Heartbeat.
@@ -178,7 +178,7 @@ type LogRange struct {
 // peers. DataLost means that no peer supplied them.
 type FillRequest struct {
 	LogRange
-	// IsForReceipt is true if a client waits for the fill, and no epoch change does. Older releases ignore it.
+	// IsForReceipt is true if a client waits for the fill, and no epoch change does.
 	IsForReceipt bool `json:"is_for_receipt,omitempty"`
 	// Payload, unless zero, is the log range of the payload of the only record that must be held. A
 	// server that has that record in a pack need not read the rest of its batch.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,12 +10,13 @@ import (
 
 // CheckUnused returns why the server that sent s cannot join a chain of m, or nil.
 func (s *ServerStatus) CheckUnused(m *cluster.Map) error {
+	if err := cmp.Or(s.CheckRelease(), m.CheckReaderFormat(s.Name, s.MapFormat)); err != nil {
+		return err
+	}
 	isFailed := func(disk DiskStatus) bool { return disk.State == DiskFailed || disk.State == DiskMissing }
 	switch {
 	case s.Projection != nil:
 		return fmt.Errorf("server %s holds data of chain %d: erase its disks and give it a new name", s.Name, s.Projection.Chain)
-	case max(s.MapFormat, 1) < m.SelectFormat():
-		return fmt.Errorf("server %s runs an earlier release, which cannot read format %d of the cluster map: upgrade it", s.Name, m.SelectFormat())
 	case slices.ContainsFunc(s.Disks, isFailed):
 		return fmt.Errorf("server %s has a failed or missing disk; see `chainstore status --json`", s.Name)
 	case s.FindAbsentDiskKind() != "":

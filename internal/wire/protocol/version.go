@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/rivenmoor/chainstore/internal/format/cluster"
+
 // Version is the protocol version of a connection. Its hello selects the lower of the two sides' latest
 // versions. Neither side sends a frame or an encoding that is newer than that.
 type Version int
@@ -32,4 +34,12 @@ type HelloRequest struct {
 // HelloResponse answers a HelloRequest. An empty body means OldestVersion.
 type HelloResponse struct {
 	Version Version `json:"version"`
+}
+
+// CheckRelease fails if the server that sent s is older than cluster.OldestSupportedRelease.
+func (s *ServerStatus) CheckRelease() error {
+	if !s.CountsFailedDisks {
+		return cluster.NewUnsupportedReleaseError(s.Name)
+	}
+	return nil
 }

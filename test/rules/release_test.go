@@ -1,0 +1,131 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// renameKey makes the receiver of body ignore a JSON key.
+func renameKey(body []byte, key string) {
+	if index := bytes.Index(body, []byte(`"`+key+`":`)); index >= 0 {
+		body[index+1] = '_'
+	}
+}
+
+// imitateRelease makes the connections from and to m negotiate no version, as with 2f5e6884.
+// Unless isSupported, its status is that of 785233b.
+func (s *script) imitateRelease(m *machine, isSupported bool) {
+	for _, sender := range s.machines {
+		sender.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+			if frameType == protocol.TypeHello && (sender == m || address == m.host.Address) {
+				renameKey(body, "version")
+			}
+			if frameType == protocol.TypeReply && sender == m && !isSupported {
+				renameKey(body, "counts_failed_disks")
+			}
+			return true
+		}
+	}
+}
+
+func hasReleaseAlarm(m *machine) bool {
+	return slices.ContainsFunc(m.getStatus().Alarms, func(alarm string) bool {
+		return strings.Contains(alarm, "c runs a release before "+cluster.OldestSupportedRelease)
+	})
+}
+
+func TestOldestSupportedReleaseIsAdmitted(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.imitateRelease(s.c, true)
+		s.c.start()
+		expectEqual(s, "stated log format", s.waitForMembers(s.a, s.b, s.c).StatedLogFormat, cluster.UnambiguousLog)
+		s.appendBlob("first")
+		expectEqual(s, "a has an alarm", hasReleaseAlarm(s.a), false)
+	})
+}
+
+func TestUnsupportedReleaseIsRefusedUntilItsUpgrade(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		epoch := s.waitForMembers(s.a, s.b).Epoch
+		s.imitateRelease(s.c, false)
+		s.c.start()
+		s.sleep(observationDuration)
+		expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
+		expectEqual(s, "a has an alarm", hasReleaseAlarm(s.a), true)
+		s.appendBlob("first")
+
+		s.c.kill()
+		for _, m := range s.machines {
+			m.filterFrame = nil
+		}
+		s.c.start()
+		s.waitForMembers(s.a, s.b, s.c)
+		expectEqual(s, "a has an alarm", hasReleaseAlarm(s.a), false)
+	})
+}
+
+// Two older servers would admit an upgraded one that answers their heartbeats.
+func TestUpgradedServerStaysOutOfAChainOfAnUnsupportedRelease(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.c.kill()
+		epoch := s.waitForMembers(s.a, s.b).Epoch
+		s.imitateRelease(s.c, true)
+		for _, m := range []*machine{s.a, s.b} {
+			filterHello := m.filterFrame
+			m.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+				renameKey(body, "counts_failed_disks")
+				return filterHello(frameType, address, body)
+			}
+		}
+		answerCount := 0
+		filterHello := s.c.filterFrame
+		s.c.filterFrame = func(frameType protocol.Type, address string, body []byte) bool {
+			if frameType == protocol.TypeReply && bytes.Contains(body, []byte(`"is_probe_valid"`)) {
+				answerCount++
+			}
+			return filterHello(frameType, address, body)
+		}
+		s.c.start()
+		s.sleep(observationDuration)
+		expectEqual(s, "heartbeats that c has answered", answerCount, 0)
+		expectEqual(s, "epoch", s.readLatestProjection().Epoch, epoch)
+		expectEqual(s, "alarm count of c", len(s.c.getStatus().Alarms), 2)
+	})
+}
+
+func TestMapFormatRisesOnlyOnceEveryServerReadsIt(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		next := s.readMap().Next()
+		next.MinimumFormat = cluster.LatestFormat
+		expectRefusal := func(expected string) {
+			refusal := s.sendJSON(s.a, protocol.TypeChangeMap, next).expectError(protocol.InvalidArgument)
+			expectEqual(s, refusal.Message+" contains "+expected, strings.Contains(refusal.Message, expected), true)
+		}
+		s.c.filterFrame = func(frameType protocol.Type, _ string, body []byte) bool {
+			if frameType == protocol.TypeReply {
+				renameKey(body, "map_format")
+			}
+			return true
+		}
+		expectRefusal("c runs an earlier release")
+		s.c.filterFrame = nil
+		s.c.kill()
+		expectRefusal("c must show that it reads format")
+		s.c.start()
+		s.waitUntil("c has a projection", func() bool { return s.c.getStatus().Projection != nil })
+		s.sendJSON(s.a, protocol.TypeChangeMap, next).expectReply()
+		expectEqual(s, "format", s.readMap().SelectFormat(), cluster.LatestFormat)
+	})
+}
