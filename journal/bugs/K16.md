@@ -7,3 +7,5 @@
 - **Test:** `upgrade_old_client_reports_data_lost.py`, which is expected to fail.
 - **Cost:** None.
 - **Failed attempts:** None was built.
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

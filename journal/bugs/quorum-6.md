@@ -8,3 +8,5 @@
 - **Cost:** Such a seal stays provisional until the upgrade has ended.
 - **Failed attempts:** None.
 - **Remainder:** An old server that does not answer is not checked. If it returns and changes the map before the seal is final, the waiver must be repeated. `quorum_returning_old_server_drops_waiver.py` shows that.
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

@@ -6,3 +6,5 @@
 - **Test:** The cases with older clients in `TestCoordinatorPlansAHandover`, and `TestStatusReportsOnlyClientsThatFollowNoHandover`. In the script, no write failed.
 - **Cost:** One optional status field. Until the handover, keyed appends on the full chain need a forward. A server forgets at a restart, so an old client that is idle during the whole upgrade is not noticed, and must still be upgraded before a chain fills. Old servers keep no record of their clients. In `upgrade_idle_old_client_fails_after_handover.py`, 11 of 20 keyed appends failed, and none in its control.
 - **Prototype for the remainder, which passes the script but was not landed:** A server that starts with a history assumes that an old client has just used it. In one run each, none of the 20 appends failed, against 11 without it. The handover tests of the rules and the simulation passed. By the code, it only moves the failure to clients that are idle for over a day, and any restart would defer a full chain's first handover for a day, also in a cluster without old clients. A version that does so only after an upgrade was not built.
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

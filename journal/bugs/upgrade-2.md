@@ -11,3 +11,5 @@
 - **Cost.** One frame on each connection between servers. Once the map has format 2 or 3, the gateway of an earlier release needs to be in the map, and reachable from the servers that it calls.
 - **Remains.** The old server still answers such a token's requests for its own status and metrics, as
   `upgrade_old_server_shows_metrics_to_revoked_token.py` shows. No upgraded program takes part in them. `status` still says that it "rejoins by itself".
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

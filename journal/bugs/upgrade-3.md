@@ -13,3 +13,5 @@
     send that number only in probes of the cached epoch's members (`probeServer`), and 0 in every other request.
   - *Works within a limit, not landed:* the chain advances by 8 epochs after the rebuild. The script passed. With 12 restarts of the lost server instead of 2, it showed
     the bug again. No survivor knows the number to pass, and a history has no gaps, so each number costs an epoch change. The prototype had no other test.
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

@@ -8,3 +8,5 @@
 - **Cost:** About 40 bytes per object, or 12 if the metadata is nearly full ([marker-3](marker-3.md)). The first fix then dropped the key, which a tester showed with SHA-512 (bucket-3).
 - **Failed attempts:** None.
 - **Remainder:** An object from a server of 785233b lacks the key (`upload_old_completion_is_not_recognized.py`). No fix is possible: two uploads of equal parts leave the same records whichever has won. A repeated PutObject has no identity, and gets 412.
+
+**Closed.** It needs a program from before 2f5e6884, which is [no longer supported](../release-versions.md). Its script is in commit 2f5e6884.

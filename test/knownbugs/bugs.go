@@ -48,10 +48,6 @@ var openBugs = []bug{
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
 	{id: "K8", script: "registry_rollback_revives_one_member_epoch"},
 	{id: "restore-2", script: "restore_damaged_registry_node_exits", isSlow: true},
-	{id: "K16", script: "upgrade_old_client_reports_data_lost", isDeterministic: true, needs: "b6cd9d4"},
-	{id: "upgrade-12", script: "upgrade_idle_old_client_fails_after_handover", isSlow: true, needs: "tmpfs 40110fd"},
-	{id: "upgrade-3", script: "upgrade_rebuild_lost_strands_old_client", isSlow: true, needs: "40110fd"},
-	{id: "quorum-6", script: "quorum_returning_old_server_drops_waiver", isSlow: true, needs: "40110fd"},
 
 	// Availability
 	{id: "epoch-2", script: "epoch_long_round_trips_stop_appends", isSlow: true, needs: "nft tc tun"},
@@ -96,8 +92,6 @@ var openBugs = []bug{
 	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
-	{id: "upload-10", script: "upload_old_completion_is_not_recognized", isDeterministic: true, needs: "785233b"},
 
 	// Tokens
-	{id: "upgrade-2", script: "upgrade_old_server_shows_metrics_to_revoked_token", isSlow: true, needs: "40110fd"},
 }

@@ -1,0 +1,45 @@
+# Explicit versions, and one supported release
+
+**Problem.** A release was inferred from absent fields, each by its own check or fallback: about 20 places, and six open bugs that needed a program
+from before 2f5e6884. Without TLS or a token a connection had no hello, so no new frame type could be used safely. A log's format was inferred from `log_disks`.
+
+## Protocol version
+
+| Option | Result |
+| --- | --- |
+| The version byte of the frame header | Rejected: 2f5e6884 closes a connection with any other value |
+| A handshake before the first request | Rejected: a round trip more for each connection, and for each epoch change |
+| A pipelined hello on every connection | Chosen. One small frame in each direction. Requests that precede its response use version 1 |
+
+The hello's response had call ID 0, like a notice, so an empty one was ambiguous. It now has an ID of its own, which 2f5e6884 repeats.
+
+The reserve of 64 descriptors for peers looked at the first frame. With TLS that was already a hello, so the reserve had admitted no peer there.
+Its test used no TLS, and failed once every connection had a hello. The frame after the hello now decides.
+While its clients hold every descriptor, a server of 2f5e6884 without TLS refuses the hello of an upgraded peer, as it always did with TLS.
+
+## Refusing older servers
+
+785233b sends the same hello and heartbeats as 2f5e6884. Only `counts_failed_disks` in its status differs. A server therefore asks each
+process of a peer with version 1 for its status, once. Until then it answers none of that peer's heartbeats.
+Refusing only in one direction would not do: two older servers would admit the upgraded one, which would then try to remove them.
+
+Older clients are not refused. Those of 785233b cannot be told from 2f5e6884's, and refusing the rest would stop instruments whose appends work.
+
+## Map format
+
+A new field of the map raises `SelectFormat`. That is the only mechanism that excludes 2f5e6884:
+
+- The change needs the status of every server and spare. The first handover had accepted two of three per chain; a silent one could then return and be stuck.
+- A server with an older format gets no map, no answer to its heartbeats, seals or relayed requests, and its reports are ignored.
+- A command with an older format cannot change the map. Checking that the format does not fall is not enough, since it keeps `minimum_format` and drops the field.
+
+## Log format
+
+A proposer of 2f5e6884 omits `log_format`, but lists `log_disks`, which gives the same value. It would ignore a later format, and could seal such a log too short.
+A higher envelope format would stop it, but also every client of 2f5e6884, which decodes projections. So a later log format must wait for the map's format.
+A seal needs a member of the epoch, and that refuses a proposer which cannot read the map.
+
+## Kept
+
+`Slots` in a projection has no reader. Removing it changed the checksums of re-encoded projections, such as the padding of a repeated rebuild.
+A heartbeat still sends `counts_failed_disks`, which 2f5e6884 reads.
