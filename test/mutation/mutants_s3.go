@@ -24,4 +24,13 @@ var _ = registerMutants([]mutant{
 	{"P1", "A multipart object gets the digest of a replaced part", openS3Test, []edit{
 		{"gateway/s3api/prehash.go", "|| !slices.EqualFunc(", "|| false && !slices.EqualFunc("},
 	}},
+	{"P1", "A plus sign in an S3 name is no space", openS3Test, []edit{
+		{"gateway/s3api/names.go", "url.QueryUnescape(text)", "url.PathUnescape(text)"},
+	}},
+	{"P1", "An S3 name with a plus sign selects one of two objects", openS3Test, []edit{
+		{"gateway/s3api/names.go", "literalName == name ||", "true ||"},
+	}},
+	{"access", "A signature for a name with a plus sign covers the name with a space", secureS3Test, []edit{
+		{"gateway/s3api/signature.go", "frontend.EscapePath(x.path)", "frontend.EscapePath(x.Request.URL.Path)"},
+	}},
 })

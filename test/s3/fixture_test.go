@@ -164,7 +164,7 @@ func TestOpenCluster(t *testing.T) {
 		"Checksums": testChecksums, "UnsignedChunks": testUnsignedChunks, "Listing": testListingMatchesModel, "LongMarkers": testLongMarkers, "LongPrefixes": testLongCommonPrefixes,
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
 		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
-		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument,
+		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument, "PlusInCopySource": testPlusInCopySource, "PlusInPath": testPlusInPath,
 	})
 }
 
@@ -173,6 +173,6 @@ func TestSecureCluster(t *testing.T) {
 	runSubtests(t, startCluster(t, true), map[string]func(*testing.T, caller, string){
 		"RoundTrip": testRoundTrip, "SignedChunks": testSignedChunks, "Signatures": testSignatures, "RolesAndScopes": testRolesAndScopes,
 		"Presigned": testPresignedURLs, "ExpiryAndRevocation": testExpiryAndRevocation, "UploadState": testUploadStateNeedsAdmin,
-		"GeneralOptions": testGeneralOptionsClosesConnection,
+		"GeneralOptions": testGeneralOptionsClosesConnection, "PlusInPath": testPlusInPath, "PlusInPresignedURL": testPlusInPresignedURL, "PlusOutsideScope": testPlusOutsideScope,
 	})
 }

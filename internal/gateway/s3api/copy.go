@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -41,13 +40,18 @@ func (h *handler) openSource(x *exchange) (*client.ObjectReader, error) {
 	if query != "" && query != "versionId=null" {
 		return nil, protocol.Errorf(notImplemented, "the query %.100q in %s is not supported", query, copySourceOption)
 	}
-	name, err := url.PathUnescape(strings.TrimPrefix(path, "/"))
+	name, literalName, err := decodeName(strings.TrimPrefix(path, "/"))
 	if _, key, _ := strings.Cut(name, "/"); err != nil || key == "" {
 		return nil, protocol.Errorf(protocol.InvalidArgument, "%s is %.1100q, expected a percent-encoded BUCKET/KEY", copySourceOption, path)
 	}
 	x.SourceName = name
 	if err := cmp.Or(x.Principal.Authorize(access.Read, nil), x.checkObjectName(name)); err != nil {
 		return nil, err
+	}
+	if !confirmsSpaces(x.Name, name, literalName) {
+		if err := h.refuseAmbiguousName(x, name, literalName); err != nil {
+			return nil, err
+		}
 	}
 	reader, err := h.openObject(x, name)
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 type exchange struct {
 	*frontend.Exchange
 	bucket, key string
+	// path is the decoded path of the request. literalName is Name, but with each unencoded "+" kept.
+	path, literalName string
 	// query has one value for each parameter.
 	query url.Values
 	// options holds the x-amz-* headers by lower-case name. A presigned URL has them in its query.
@@ -36,12 +38,14 @@ type exchange struct {
 func parseRequest(shared *frontend.Exchange) (_ *exchange, err error) {
 	request := shared.Request
 	x := &exchange{Exchange: shared, options: map[string]string{}}
-	path := request.URL.Path
+	x.path, _, _ = decodeName(findRawPath(request.URL)) // net/http has validated the path.
+	root := ""
 	// Every name below localhost resolves, so a client can use the virtual-hosted style there.
 	if bucket, isVirtual := strings.CutSuffix((&url.URL{Host: request.Host}).Hostname(), ".localhost"); isVirtual {
-		path = "/" + bucket + path
+		root = "/" + bucket
 	}
-	x.Name = strings.TrimPrefix(path, "/")
+	x.Name = strings.TrimPrefix(root+x.path, "/")
+	x.literalName = strings.TrimPrefix(root+request.URL.Path, "/")
 	x.bucket, x.key, _ = strings.Cut(x.Name, "/")
 
 	if x.query, err = url.ParseQuery(request.URL.RawQuery); err != nil {

@@ -75,6 +75,9 @@ func (h *handler) admitRequest(x *exchange, route *route) error {
 	if err == nil {
 		err = x.Admit()
 	}
+	if err == nil {
+		err = h.refuseAmbiguousName(x, x.Name, x.literalName)
+	}
 	if err != nil {
 		x.discardBody()
 	}

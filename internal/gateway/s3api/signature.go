@@ -114,7 +114,7 @@ func (x *exchange) verifySignature(verifyAccessKey func(string, func(string) boo
 		return access.Principal{}, err
 	}
 	// Most clients sign the path as S3 encodes it, and the others as they send it.
-	paths := slices.Compact([]string{frontend.EscapePath(x.Request.URL.Path), x.Request.URL.EscapedPath()})
+	paths := slices.Compact([]string{frontend.EscapePath(x.path), findRawPath(x.Request.URL)})
 	rest := x.formatCanonicalRest(stated)
 	isChecked := false
 	isMatch := false
