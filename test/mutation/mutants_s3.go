@@ -33,4 +33,7 @@ var _ = registerMutants([]mutant{
 	{"access", "A signature for a name with a plus sign covers the name with a space", secureS3Test, []edit{
 		{"gateway/s3api/signature.go", "frontend.EscapePath(x.path)", "frontend.EscapePath(x.Request.URL.Path)"},
 	}},
+	{"R1", "Every checksum in a presigned URL is ignored", openS3Test, []edit{
+		{"gateway/s3api/checksums.go", " && x.options[checksumOptionPrefix+algorithm] == encodeSum(newHash())", ""},
+	}},
 })

@@ -98,6 +98,17 @@ func (c objectChecksum) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) err
 	return encoder.EncodeElement(c.Value, xml.StartElement{Name: xml.Name{Local: c.formatElementName()}})
 }
 
+// dropPlaceholderChecksum removes from x.options, which holds only those of the query so far, the checksum that
+// the AWS SDK for JavaScript computes for the absent body of a presigned upload. That covers no byte of the
+// content. The SDK adds sdkAlgorithmOption only to a checksum that it has computed, not to one of its caller.
+func (x *exchange) dropPlaceholderChecksum() {
+	algorithm := strings.ToLower(x.options[sdkAlgorithmOption])
+	if newHash := hashConstructors[algorithm]; newHash != nil && x.options[checksumOptionPrefix+algorithm] == encodeSum(newHash()) {
+		delete(x.options, checksumOptionPrefix+algorithm)
+		delete(x.options, sdkAlgorithmOption)
+	}
+}
+
 // parseChecksum returns the one algorithm that the request names, with the value if a header states it.
 // fallback is the algorithm of the multipart upload, or empty.
 func (x *exchange) parseChecksum(fallback string) (objectChecksum, error) {

@@ -59,6 +59,7 @@ func parseRequest(shared *frontend.Exchange) (_ *exchange, err error) {
 			x.options[strings.ToLower(name)] = values[0]
 		}
 	}
+	x.dropPlaceholderChecksum()
 	for name, values := range request.Header {
 		if isOption(name) {
 			x.options[strings.ToLower(name)] = strings.Join(values, ",")
