@@ -36,4 +36,7 @@ var _ = registerMutants([]mutant{
 	{"R1", "Every checksum in a presigned URL is ignored", openS3Test, []edit{
 		{"gateway/s3api/checksums.go", " && x.options[checksumOptionPrefix+algorithm] == encodeSum(newHash())", ""},
 	}},
+	{"P1", "A redirection on s3fs-fuse locks its name with an empty object", openS3Test, []edit{
+		{"gateway/s3api/objects.go", "&& x.isS3FSFuse()", "&& false"},
+	}},
 })

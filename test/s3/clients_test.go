@@ -41,3 +41,15 @@ func testPlaceholderChecksum(t *testing.T, c caller, bucket string) {
 	c.completeUpload(t, target, formatPartElement(1, content)).expect(t, "200")
 	c.expectContent(t, name, content)
 }
+
+// testEmptyObjectOfMount sends what s3fs-fuse does for `mkdir a; echo 42 >a/b`.
+func testEmptyObjectOfMount(t *testing.T, c caller, bucket string) {
+	headers := []string{"User-Agent", "s3fs/1.90 (commit hash unknown; GnuTLS(gcrypt))"}
+	c.send(t, "PUT", bucket+"/a/", nil, headers...).expect(t, "200")
+	c.send(t, "PUT", bucket+"/a/b", nil, headers...).expect(t, "501 NotImplemented")
+	c.send(t, "PUT", bucket+"/a/b", []byte("42\n"), headers...).expect(t, "200")
+	c.expectContent(t, bucket+"/a/b", []byte("42\n"))
+
+	c.send(t, "PUT", bucket+"/empty", nil, "User-Agent", "aiobotocore/2.25.0 botocore/1.40.0").expect(t, "200")
+	c.expectContent(t, bucket+"/empty", nil)
+}

@@ -165,7 +165,7 @@ func TestOpenCluster(t *testing.T) {
 		"Multipart": testMultipart, "MultipartChecksums": testMultipartChecksums, "MultipartRefusals": testMultipartRefusals, "OtherSites": testOtherSites,
 		"StoredUploadRecords": testStoredUploadRecords, "EarlyRefusal": testOtherBytesAreRefusedBeforeHashing, "HeadWithRanges": testHeadReadsNoContent,
 		"ContradictoryBodies": testContradictoryBodies, "DenseDocument": testDenseDocument, "PlusInCopySource": testPlusInCopySource, "PlusInPath": testPlusInPath,
-		"PlaceholderChecksum": testPlaceholderChecksum,
+		"PlaceholderChecksum": testPlaceholderChecksum, "EmptyObjectOfMount": testEmptyObjectOfMount,
 	})
 }
 

@@ -177,6 +177,9 @@ func (h *handler) putObject(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if source.size == 0 && !isMarker(x.Name) && x.isS3FSFuse() {
+		return protocol.Errorf(notImplemented, "s3fs-fuse uploads an empty object before a redirection's first write, which would lock key %q; store an empty file with another client", x.key)
+	}
 	windowBytes, err := x.Memory.AcquireWindow(source.boundSize())
 	if err != nil {
 		return err
@@ -190,6 +193,10 @@ func (h *handler) putObject(x *exchange) error {
 	x.setObjectChecksum(source.checksum)
 	return nil
 }
+
+// isS3FSFuse recognizes a client that uploads a file whenever any of its descriptors is closed. A shell
+// closes one before the first write, and ignores the error. The User-Agent of Python's s3fs is botocore's.
+func (x *exchange) isS3FSFuse() bool { return strings.HasPrefix(x.Request.UserAgent(), "s3fs/") }
 
 // storeContent creates the object x.Name, or finds that it has the same bytes.
 func (h *handler) storeContent(x *exchange, source *content, metadata map[string]string, windowBytes int) (client.Object, error) {
