@@ -28,7 +28,7 @@ type appendOptions struct {
 	isPinned, hasKey, hasChecksum bool
 	key                           string
 	checksum                      Checksum
-	// placementName, unless empty, ranks the chains instead of the prefix.
+	// placementName is set only for the blob of an object, and ranks the chains instead of the prefix.
 	placementName string
 }
 
@@ -143,7 +143,9 @@ func (c *Client) writeRecord(ctx context.Context, write record.Record, payload *
 		return Receipt{}, protocol.Errorf(ErrChecksumMismatch, "data has checksum %v, expected %v", r.Checksum, settings.checksum)
 	}
 	if isAmbiguous, err := c.startOperation(ctx).routeWrite(r, settings); err != nil {
-		return Receipt{}, reportAmbiguity(err, isAmbiguous)
+		// No manifest points to a blob without a receipt, so its attempts cannot create the object.
+		isObjectBlob := settings.placementName != ""
+		return Receipt{}, reportAmbiguity(err, isAmbiguous && !isObjectBlob)
 	}
 	return Receipt{r.receipt.File, int64(r.receipt.Offset), int64(r.receipt.Length), r.receipt.Checksum, r.receipt.Copies}, nil
 }
