@@ -22,7 +22,7 @@ const (
 	// The token is checked before each writeStepBytes of a response.
 	writeStepBytes = 1 << 20
 
-	// anonymousBodyTimeout bounds the time in which net/http discards the body of a caller without a token.
+	// anonymousBodyTimeout bounds the time in which the body of a caller without a token is discarded.
 	anonymousBodyTimeout = 5 * time.Second
 
 	// inertPolicy keeps a browser from running, framing or loading anything.
@@ -159,7 +159,7 @@ func (x *Exchange) commitResponse() {
 			x.CloseAfterResponse()
 		}
 		if x.IsAnonymous && !x.isBodyRead {
-			_ = x.controller.SetReadDeadline(time.Now().Add(min(x.stallTimeout, anonymousBodyTimeout))) // Fails only on a closed connection.
+			_ = x.controller.SetReadDeadline(time.Now().Add(x.selectDiscardTimeout())) // Fails only on a closed connection.
 		}
 		x.writer.WriteHeader(x.Status)
 	}

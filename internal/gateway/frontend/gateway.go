@@ -83,6 +83,10 @@ func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispa
 
 	operation, err := dispatch(x)
 	isAborted := err != nil && x.isCommitted && !x.AcceptsLateError
+	needsLinger := err != nil && x.hasLargeUnreadBody()
+	if needsLinger {
+		x.CloseAfterResponse()
+	}
 	if err != nil && !isAborted {
 		x.EndTokenChecks()
 		sendError(x, err)
@@ -104,5 +108,9 @@ func (g *Gateway) Serve(writer http.ResponseWriter, request *http.Request, dispa
 	g.Metrics.Observe(operation, outcome, time.Since(start))
 	if isAborted {
 		panic(http.ErrAbortHandler)
+	}
+	if needsLinger {
+		x.Memory.Release()
+		x.lingerAndClose()
 	}
 }

@@ -127,7 +127,6 @@ func (x *exchange) openBody(stated objectChecksum) (*content, error) {
 	default:
 		err = x.addPayloadCheck(c, payload)
 	}
-	x.isBodyOpen = err == nil
 	return c, err
 }
 

@@ -1,7 +1,6 @@
 package s3api
 
 import (
-	"io"
 	"math"
 	"net/url"
 	"slices"
@@ -13,11 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
-const (
-	optionPrefix = "x-amz-"
-	// maxDiscardedBytes of a refused body are read, so that its sender gets the error and not a reset.
-	maxDiscardedBytes = 64 << 20
-)
+const optionPrefix = "x-amz-"
 
 // exchange adds what S3 reads from a request. Its Name is BUCKET/KEY.
 type exchange struct {
@@ -31,8 +26,6 @@ type exchange struct {
 	options map[string]string
 	// signer is nil on a cluster without credentials.
 	signer *signer
-	// isBodyOpen is false while the caller may still wait for "100 Continue".
-	isBodyOpen bool
 }
 
 func parseRequest(shared *frontend.Exchange) (_ *exchange, err error) {
@@ -142,10 +135,4 @@ func (x *exchange) parseInteger(name string, fallback, minimum, maximum int) (in
 func (x *exchange) parsePageLength(name string) (int, error) {
 	length, err := x.parseInteger(name, maxPageEntries, 0, math.MaxInt32)
 	return min(length, maxPageEntries), err
-}
-
-func (x *exchange) discardBody() {
-	if x.isBodyOpen || !frontend.HasHeader(x.Request, "Expect") {
-		_, _ = io.CopyN(io.Discard, x, maxDiscardedBytes) // The request has failed already.
-	}
 }

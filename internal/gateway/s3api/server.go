@@ -57,9 +57,7 @@ func (h *handler) dispatchRequest(shared *frontend.Exchange) (operation string, 
 		return unknownOperation, err
 	}
 	if err = h.admitRequest(x, route); err == nil {
-		if err = route.serve(h, x); err != nil {
-			x.discardBody()
-		}
+		err = route.serve(h, x)
 	}
 	if err != nil && route.operation == listObjectsOperation {
 		x.startAbortedError(err)
@@ -71,17 +69,13 @@ func (h *handler) admitRequest(x *exchange, route *route) error {
 	if err := h.authorizeRequest(x, route.permission); err != nil {
 		return err
 	}
-	err := cmp.Or(route.checkSupport(x), x.checkTarget())
-	if err == nil {
-		err = x.Admit()
+	if err := cmp.Or(route.checkSupport(x), x.checkTarget()); err != nil {
+		return err
 	}
-	if err == nil {
-		err = h.refuseAmbiguousName(x, x.Name, x.literalName)
+	if err := x.Admit(); err != nil {
+		return err
 	}
-	if err != nil {
-		x.discardBody()
-	}
-	return err
+	return h.refuseAmbiguousName(x, x.Name, x.literalName)
 }
 
 func (h *handler) authorizeRequest(x *exchange, permission access.Permission) error {
