@@ -27,7 +27,6 @@ func printStatus(env *environment, status client.Status) error {
 		problems = append(problems, indentAdvice(problem))
 	}
 
-	reports := health.IndexReports(status)
 	hasArchive := slices.ContainsFunc(status.Servers, func(server client.ServerStatus) bool { return server.UnarchivedBytes != nil })
 	sizeHeadings := "STORED\tFREE"
 	if hasArchive {
@@ -35,14 +34,17 @@ func printStatus(env *environment, status client.Status) error {
 	}
 	table := env.newTable("CHAIN", "STATE", "EPOCH", sizeHeadings, "WEDGES", "MEMBERS", "REASON")
 	stateCounts := map[string]int{}
-	for _, chainStatus := range status.Chains {
-		chain := health.AssessChain(chainStatus, reports)
+	for _, chain := range health.AssessChains(status) {
 		members := make([]string, len(chain.Members))
 		for index, member := range chain.Members {
 			members[index] = formatMember(member.Name, member.Role)
 		}
 		stateCounts[chain.State.Label]++
-		sizes := formatOptionalBytes(chain.FindStoredBytes(), "unknown") + "\t" + formatOptionalBytes(chain.FreeBytes, "unknown")
+		free := formatOptionalBytes(chain.FreeBytes, "unknown")
+		if chain.IsFreeLowerBound {
+			free = "at least " + free
+		}
+		sizes := formatOptionalBytes(chain.FindStoredBytes(), "unknown") + "\t" + free
 		if hasArchive {
 			sizes += "\t" + formatOptionalBytes(chain.UnarchivedBytes, "-")
 		}

@@ -60,9 +60,8 @@ func (t *byteTotal) add(other byteTotal) {
 func newClusterView(previous, current sample) *clusterView {
 	view := &clusterView{Status: current.Status, Time: current.time, RateInterval: current.time.Sub(previous.time)}
 	previousReports := health.IndexReports(previous.Status)
-	reports := health.IndexReports(current.Status)
-	for _, status := range current.Chains {
-		chain := newChainView(status, reports)
+	for _, assessed := range health.AssessChains(current.Status) {
+		chain := newChainView(assessed)
 		for _, server := range chain.Servers {
 			if server.Report != nil {
 				chain.addServer(previousReports[server.Name], server.Report, view.RateInterval)
@@ -79,16 +78,19 @@ func newClusterView(previous, current sample) *clusterView {
 	return view
 }
 
-func newChainView(status client.ChainStatus, reports map[string]*client.ServerStatus) *chainView {
-	chain := &chainView{Chain: health.AssessChain(status, reports)}
+func newChainView(assessed health.Chain) *chainView {
+	chain := &chainView{Chain: assessed}
 	chain.Stored = newByteTotal(chain.FindStoredBytes())
 	chain.Stored.Bytes = chain.StoredBytes
 	chain.Free = newByteTotal(chain.FreeBytes)
-	for _, member := range status.Members {
+	if chain.IsFreeLowerBound {
+		chain.Free.UnknownCount = 1
+	}
+	for _, member := range chain.Members {
 		chain.Missing.add(newByteTotal(member.MissingBytes))
 	}
 	// A server outside the epoch lacks an unknown number of bytes.
-	if len(status.Members) < cluster.ReplicaCount || chain.Missing.UnknownCount > 0 {
+	if len(chain.Members) < cluster.ReplicaCount || chain.Missing.UnknownCount > 0 {
 		chain.Missing.UnknownCount = 1
 	}
 	return chain
@@ -100,7 +102,14 @@ func (v *clusterView) addChain(chain *chainView) {
 		v.HealthyCount++
 	}
 	v.Stored.add(chain.Stored)
-	v.Free.add(chain.Free)
+	// The total is the space for new data.
+	switch {
+	case chain.Weight == 0 || chain.State.Label == health.StateReadOnly:
+	case chain.State.Label == health.StateUnavailable:
+		v.Free.UnknownCount++
+	default:
+		v.Free.add(chain.Free)
+	}
 	v.Missing.add(chain.Missing)
 	v.UsedFraction = max(v.UsedFraction, chain.UsedFraction)
 	v.PeakBytesPerSecond = max(v.PeakBytesPerSecond, chain.Appends.BytesPerSecond)

@@ -17,7 +17,7 @@ func findCapacityProblems(status client.Status) []Problem {
 	openCount := 0
 	reports := IndexReports(status)
 	for _, chain := range status.Chains {
-		isFull := chain.Full && findFullMemberWithoutArchive(assessServers(chain, reports)) == nil
+		isFull := chain.Full && findFullMemberWithoutArchive(assessServers(chain, reports, nil)) == nil
 		if capacity.IsOpen(isFull, chain.Weight, chain.UsedPercent) {
 			openCount++
 		}

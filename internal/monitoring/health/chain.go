@@ -45,6 +45,8 @@ type Chain struct {
 	Servers []Server
 	// FreeBytes is the least of the servers that limit appends: see addDiskUsage. It is nil if no such server responded.
 	FreeBytes *uint64
+	// IsFreeLowerBound is that of the server with FreeBytes.
+	IsFreeLowerBound bool
 	// UsedFraction is the disk usage of the fullest server. Of one with archive disks, only those count.
 	UsedFraction float64
 	// UnarchivedBytes is the most that a member has yet to archive. It is nil if none reports archive disks.
@@ -79,9 +81,23 @@ var chainConditions = []struct {
 
 var absenceLabels = []string{StateUnavailable, StateReadOnly, StateDegraded, "absent"}
 
-// AssessChain classifies status. reports is the result of IndexReports.
+// AssessChains classifies each chain of status.
+func AssessChains(status client.Status) (chains []Chain) {
+	reports := IndexReports(status)
+	uses := countDisksByFilesystem(status.Chains, reports)
+	for _, chain := range status.Chains {
+		chains = append(chains, assessChain(chain, reports, uses))
+	}
+	return chains
+}
+
+// AssessChain classifies status without regard to the other chains. reports is the result of IndexReports.
 func AssessChain(status client.ChainStatus, reports map[string]*client.ServerStatus) Chain {
-	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}, Servers: assessServers(status, reports)}
+	return assessChain(status, reports, countDisksByFilesystem(nil, reports))
+}
+
+func assessChain(status client.ChainStatus, reports map[string]*client.ServerStatus, uses filesystemUses) Chain {
+	chain := Chain{ChainStatus: status, State: Condition{StateHealthy, SeverityHealthy}, Servers: assessServers(status, reports, uses)}
 	for _, member := range status.Members {
 		if member.UnarchivedBytes != nil && (chain.UnarchivedBytes == nil || *member.UnarchivedBytes > *chain.UnarchivedBytes) {
 			chain.UnarchivedBytes = member.UnarchivedBytes
@@ -122,7 +138,7 @@ func (c *Chain) addDiskUsage(server *Server) {
 	isMeasured := !hasArchive || protocol.HasWorkingArchiveDisk(report.Disks)
 	limitsAppends := isMember && c.Full || isMeasured && (isMember || !server.hasOnlyUnusableLogDisks())
 	if limitsAppends && (c.FreeBytes == nil || *server.FreeBytes < *c.FreeBytes) {
-		c.FreeBytes = server.FreeBytes
+		c.FreeBytes, c.IsFreeLowerBound = server.FreeBytes, server.IsFreeLowerBound
 	}
 	if logUsage := ComputeUsedFraction(sumClassSpace(report, false)); hasArchive && logUsage >= lowLogSpaceFraction {
 		c.fillingLogDisks = append(c.fillingLogDisks, fmt.Sprintf("the log disks of %s are %.0f%% full, with %s not archived\nLook for failed, slow or full archive disks on host %s.",

@@ -37,6 +37,8 @@ type Server struct {
 	Condition string
 	// MissingBytes and FreeBytes are nil if unknown. FreeBytes is the result of sumFreeBytes.
 	MissingBytes, FreeBytes *uint64
+	// IsFreeLowerBound is true if FreeBytes leaves a share to a silent server.
+	IsFreeLowerBound bool
 	// Report is nil if the server did not respond.
 	Report *client.ServerStatus
 
@@ -45,8 +47,7 @@ type Server struct {
 }
 
 // assessServers returns the members in chain order, and then the absent servers.
-func assessServers(status client.ChainStatus, reports map[string]*client.ServerStatus) (servers []Server) {
-	sharerCounts := countDisksByFilesystem(reports)
+func assessServers(status client.ChainStatus, reports map[string]*client.ServerStatus, uses filesystemUses) (servers []Server) {
 	addServer := func(name, role string, missingBytes *uint64, isReachable bool) {
 		var entry client.MapServer
 		if index := slices.IndexFunc(status.MapServers, func(server client.MapServer) bool { return server.Name == name }); index >= 0 {
@@ -56,7 +57,8 @@ func assessServers(status client.ChainStatus, reports map[string]*client.ServerS
 		server.hasReplacement = cluster.ServerState(entry.State) == cluster.ServerRetiring
 		server.Condition = server.selectCondition(cluster.ServerState(entry.State), isReachable || server.Report != nil)
 		if server.Report != nil {
-			server.FreeBytes = new(sumFreeBytes(server.Report, sharerCounts))
+			server.FreeBytes = new(uint64)
+			*server.FreeBytes, server.IsFreeLowerBound = uses.sumFreeBytes(server.Report)
 		}
 		servers = append(servers, server)
 	}
@@ -101,34 +103,6 @@ func sumClassSpace(report *client.ServerStatus, isArchive bool) (totalBytes, ava
 		}
 	}
 	return totalBytes, availableBytes
-}
-
-// keepsData reports whether data stays on disk, which is one of report's.
-func keepsData(report *client.ServerStatus, disk *protocol.DiskStatus) bool {
-	return disk.IsArchive == (report.UnarchivedBytes != nil)
-}
-
-// countDisksByFilesystem counts the disks that keep a chain's data.
-func countDisksByFilesystem(reports map[string]*client.ServerStatus) map[string]uint64 {
-	counts := map[string]uint64{}
-	for _, report := range reports {
-		for index := range report.Disks {
-			if disk := &report.Disks[index]; disk.Filesystem != "" && report.Projection != nil && keepsData(report, disk) {
-				counts[disk.Filesystem]++
-			}
-		}
-	}
-	return counts
-}
-
-// sumFreeBytes returns the space for more data on a server. Disks on one filesystem have equal shares of it.
-func sumFreeBytes(report *client.ServerStatus, sharerCounts map[string]uint64) (freeBytes uint64) {
-	for index := range report.Disks {
-		if disk := &report.Disks[index]; keepsData(report, disk) && disk.State != protocol.DiskFull && disk.State != protocol.DiskFailed {
-			freeBytes += disk.AvailableBytes / max(sharerCounts[disk.Filesystem], 1)
-		}
-	}
-	return freeBytes
 }
 
 func (s *Server) formatLocation() string { return s.Name + " on host " + s.Host }
