@@ -118,6 +118,9 @@ func (c *Client) startUpload(ctx context.Context, name string, source io.Reader,
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkNewName(ctx, name); err != nil {
+		return nil, err
+	}
 	if err := u.fillPending(ctx, c.objectLayout.InlineBytes+1); err != nil {
 		u.close()
 		return nil, err
