@@ -94,6 +94,11 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 		if err != nil {
 			return err
 		}
+		if query.Delimited && !settings.times.IsUnbounded() {
+			// Only its objects show whether a directory is selected.
+			query.Delimited = false
+			emit = collapseDirectories(namePrefix, settings.after, emit)
+		}
 		return c.listVisibleNames(ctx, query, func(entry *record.Entry) error {
 			if directory := (Object{Name: entry.Name}); directory.IsDirectory() {
 				return emit(directory)
@@ -109,6 +114,20 @@ func (c *Client) ListObjects(ctx context.Context, namePrefix string, options ...
 			return nil
 		})
 	})
+}
+
+// collapseDirectories wraps emit for objects in name order, and does what Delimited and StartAfter(after) do on a server.
+func collapseDirectories(namePrefix, after string, emit func(Object) error) func(Object) error {
+	return func(object Object) error {
+		if segment, _, isBelow := strings.Cut(object.Name[len(namePrefix):], "/"); isBelow {
+			object = Object{Name: namePrefix + segment + "/"}
+		}
+		if object.Name <= after {
+			return nil
+		}
+		after = object.Name
+		return emit(object)
+	}
 }
 
 // ObjectReader reads ranges of one object. It holds no connection and is safe for

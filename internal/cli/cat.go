@@ -71,6 +71,13 @@ func (c *catCommand) Run(env *environment) error {
 		options = append(options, client.Follow())
 	}
 	err = c.withClient(func(store *client.Client) error {
+		if c.Follow {
+			checkContext, cancel := context.WithCancel(ctx)
+			var check sync.WaitGroup
+			check.Go(func() { warnIfPrefixIsUnused(checkContext, env, store, c.Prefix) })
+			defer check.Wait()
+			defer cancel()
+		}
 		isEmpty := true
 		for blob, err := range store.Cat(ctx, c.Prefix, options...) {
 			isEmpty = false
@@ -81,8 +88,8 @@ func (c *catCommand) Run(env *environment) error {
 				return err
 			}
 		}
-		if isEmpty && times.IsUnbounded() && c.PositionFile == nil && isTerminal(env.stderr) {
-			fmt.Fprintf(env.stderr, "prefix %q has no blobs; 'chainstore files' lists the prefixes below it, and 'chainstore ls' the objects\n", c.Prefix)
+		if isEmpty {
+			warnIfPrefixIsUnused(ctx, env, store, c.Prefix)
 		}
 		return nil
 	})

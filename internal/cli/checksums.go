@@ -33,10 +33,8 @@ func (c *listCommand) printChecksums(env *environment, store *client.Client, sel
 				return
 			}
 		}
-		if isEmpty && (c.Since != nil || c.Until != nil) {
-			yield(client.Object{}, protocol.Errorf(protocol.NotFound, "no object whose name starts with %q was stored in that time", directory))
-		} else if isEmpty {
-			yield(client.Object{}, protocol.Errorf(protocol.NotFound, "no object name starts with %q", directory))
+		if isEmpty {
+			yield(client.Object{}, protocol.Errorf(protocol.NotFound, "%s", c.describeNoObjects(directory)))
 		}
 	}
 	return printListing(env, false, objects, func(object client.Object) string {

@@ -158,7 +158,9 @@ type filesCommand struct {
 
 func (c *filesCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
-		return printListing(env, c.JSON, store.ListFiles(env.ctx, strings.TrimSuffix(c.Prefix, "/")), func(file client.File) string {
+		prefix := strings.TrimSuffix(c.Prefix, "/")
+		files := warnIfEmpty(env, store.ListFiles(env.ctx, prefix), fmt.Sprintf("no file is below the prefix %q; 'chainstore ls' lists objects", prefix))
+		return printListing(env, c.JSON, files, func(file client.File) string {
 			return fmt.Sprintf("%13d  %s", file.Size, file.Name)
 		})
 	})
@@ -171,7 +173,8 @@ type chunksCommand struct {
 
 func (c *chunksCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
-		return printListing(env, c.JSON, store.ListChunks(env.ctx, c.File), func(chunk client.Chunk) string {
+		chunks := warnIfEmpty(env, store.ListChunks(env.ctx, c.File), fmt.Sprintf("file %q has no written range", c.File))
+		return printListing(env, c.JSON, chunks, func(chunk client.Chunk) string {
 			return fmt.Sprintf("%13d  %7d  %v", chunk.Offset, chunk.Length, chunk.Checksum)
 		})
 	})

@@ -150,7 +150,8 @@ func (c *listCommand) Run(env *environment) error {
 		if c.SHA256Sum {
 			return c.printChecksums(env, store, selection)
 		}
-		return printListing(env, c.JSON, c.listObjects(env, store, c.NamePrefix, selection), func(object client.Object) string {
+		objects := warnIfEmpty(env, c.listObjects(env, store, c.NamePrefix, selection), c.describeNoObjects(c.NamePrefix))
+		return printListing(env, c.JSON, objects, func(object client.Object) string {
 			if object.IsDirectory() {
 				return fmt.Sprintf("%35s  %s", "directory", object.Name)
 			}

@@ -33,6 +33,10 @@ func (c *usageCommand) Run(env *environment) error {
 		} else {
 			err = printUsage(env, result, now)
 		}
+		// Without this, a mistyped prefix with --silent-for would look like one whose instruments all write.
+		if named := (usagequery.Query{Prefix: c.Prefix}).Apply(all, nil, now); c.Prefix != "" && len(named.Prefixes)+len(named.Instruments) == 0 {
+			env.warnOfNoMatch(fmt.Sprintf("no usage is recorded for the prefix %q", c.Prefix))
+		}
 		if err != nil || len(result.IncompleteChains) == 0 {
 			return err
 		}

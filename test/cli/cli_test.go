@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -89,10 +90,13 @@ func (c *command) waitForExit() int {
 	return c.ProcessState.ExitCode()
 }
 
-// requireSuccess returns stdout. Without a terminal, a command that succeeds prints nothing to stderr.
+// noMatchPattern matches the explanation of an empty result, which testEmptyResultsAreExplained checks.
+var noMatchPattern = regexp.MustCompile(`^warning: nothing matches: .*\n$`)
+
+// requireSuccess returns stdout. Without a terminal, a command that succeeds prints nothing else to stderr.
 func (c *command) requireSuccess() string {
 	c.t.Helper()
-	if actual := c.waitForExit(); actual != 0 || c.stderr.Len() > 0 {
+	if actual := c.waitForExit(); actual != 0 || c.stderr.Len() > 0 && !noMatchPattern.Match(c.stderr.Bytes()) {
 		c.t.Fatalf("%q: exit code = %d, stderr = %q; expected success", c.Args[1:], actual, &c.stderr)
 	}
 	return c.stdout.String()

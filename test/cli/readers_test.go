@@ -20,6 +20,7 @@ func TestReaders(t *testing.T) {
 	runSubtests(t, startCluster(t, 2), map[string]func(*shell){
 		"cat selects by time":     testCatSelectsByTime,
 		"ls selects by time":      testListSelectsByTime,
+		"empty results":           testEmptyResultsAreExplained,
 		"position is locked":      testPositionIsLocked,
 		"cat resumes":             testCatResumes,
 		"position follows output": testPositionFollowsOutput,
@@ -59,7 +60,9 @@ func testListSelectsByTime(s *shell) {
 	}
 	checkEqual(s, "since", listNames("-r", "--since", times[1]), "run/a run/b ")
 	checkEqual(s, "until", listNames("-r", "--until", times[1]), "run/sub/old ")
-	checkEqual(s, "one level", listNames("--since", times[1], "--until", times[2]), "run/b run/sub/ ")
+	checkEqual(s, "one level", listNames("--since", times[1], "--until", times[2]), "run/b ")
+	checkEqual(s, "a directory", listNames("--until", times[2]), "run/b run/sub/ ")
+	checkEqual(s, "the future", listNames("--since", "2999-01-01"), "")
 	checkEqual(s, "checksum lines", strings.Count(s.run("ls", "run", "--sha256sum", "--since", times[1]), "\n"), 2)
 	s.newCommand("ls", "run", "--sha256sum", "--until", "1h").requireFailure("not found", "in that time")
 }
@@ -201,14 +204,15 @@ func testBadTimesAndPositions(s *shell) {
 	s.run("cat", "checked", "--position-file", "position")
 	s.writeFiles(map[string]string{"other.json": `{"samples": 3}`})
 	for arguments, detail := range map[string]string{
-		"cat checked --since yesterday":          "yesterday",
-		"ls --until=":                            `until is ""`,
-		"ls --since 1h --until 2h":               "is before",
-		"cat checked --follow --until 1h":        "exclude each other",
-		"cat other --position-file position":     `prefix "other"`,
-		"cat checked --position-file other.json": "not a position",
-		"cat checked --position-file .":          "directory",
-		"cat checked --position-file=":           "is empty",
+		"cat checked --since yesterday":            "yesterday",
+		"ls --until=":                              `until is ""`,
+		"ls --since 2027-01-08 --until 2027-01-08": "until is 2027-01-09",
+		"ls --since 1h --until 2h":                 "is before",
+		"cat checked --follow --until 1h":          "exclude each other",
+		"cat other --position-file position":       `prefix "other"`,
+		"cat checked --position-file other.json":   "not a position",
+		"cat checked --position-file .":            "directory",
+		"cat checked --position-file=":             "is empty",
 	} {
 		s.newCommand(strings.Fields(arguments)...).requireFailure("invalid argument", detail)
 	}

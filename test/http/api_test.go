@@ -254,6 +254,7 @@ func testDirectoryIndex(t *testing.T, c caller) {
 	}
 
 	c.expectHeader(c.expectStatus(307, "HEAD", formatPath("/v1/objects/", "tree/é ?#%"), nil), "Location", "%C3%A9%20%3F%23%25/")
+	c.expectError(400, "invalid_argument", "GET", "/v1/objects/tree/?since=2999-01-01", nil)
 	c.expectHeader(c.expectStatus(307, "GET", "/v1/objects/tree?format=json", nil), "Location", "tree/?format=json")
 	c.expectHeader(c.expectStatus(307, "GET", "/v1/objects", nil), "Location", "objects/")
 	c.expectStatus(200, "HEAD", "/v1/objects/tree/sub/", nil)

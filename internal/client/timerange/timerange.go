@@ -35,6 +35,10 @@ func Parse(since, until *string, now time.Time) (r Range, err error) {
 	if r.Until, err = parseBound("until", until, now); err != nil {
 		return Range{}, err
 	}
+	if since != nil && until != nil && *since == *until && *since == r.Since.Format(time.DateOnly) {
+		return Range{}, protocol.Errorf(protocol.InvalidArgument, "since and until are both the start of %s, which selects nothing; for that day, until is %s",
+			*since, r.Since.AddDate(0, 0, 1).Format(time.DateOnly))
+	}
 	return r, r.Validate()
 }
 

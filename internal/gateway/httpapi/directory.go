@@ -41,6 +41,12 @@ var (
 )
 
 func (h *handler) listDirectory(x *exchange) error {
+	// Ignoring these would return every entry to a caller that expects a selection.
+	for _, name := range []string{"since", "until", "prefix", "after", "limit"} {
+		if x.query.Has(name) {
+			return protocol.Errorf(protocol.InvalidArgument, "a directory index takes no query parameter %s; it lists the whole directory", name)
+		}
+	}
 	format := htmlIndex
 	switch name := x.query.Get("format"); {
 	case name == "json", name == "" && strings.Contains(x.Request.Header.Get("Accept"), "application/json"):
