@@ -34,8 +34,7 @@ These ran on 8673fc72, beside the full CI.
 - Registry writes of 1.5 to 4.5 s should block handovers, drains and the end of provisional seals ([hedge-1](bugs/hedge-1.md)).
 - A crash between trimming a segment of several extents and recording its damage may hide that damage. A hang only in `close()` may escape `RunTask`.
 - A pack that was copied back into a running server after a rebuild of its catalog was once ignored until a restart.
-- One name with U+FFFE fails rclone's S3 listing of its directory. The first SIGTERM does not end a `put` or `get` that waits for a FIFO.
-- A client that is still sending a large upload can get a broken pipe instead of the 413 or 503.
+- The first SIGTERM does not end a `put` or `get` that waits for a FIFO.
 - `sync` without `--marker`, and `put -r`, may follow a parent directory that a link has replaced.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries.
