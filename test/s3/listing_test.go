@@ -12,6 +12,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/testing/testutil"
 )
 
@@ -164,7 +165,13 @@ func testListingMatchesModel(t *testing.T, c caller, bucket string) {
 	if len(page.Contents) != 1 || page.Contents[0].ETag != formatMD5Tag(nil) {
 		t.Errorf("page = %+v, expected one key with the MD5 of no bytes", page)
 	}
-	c.putKeys(t, bucket, []string{"z\uFFFF"})
+	c.send(t, "PUT", bucket+"/z%EF%BF%BF", nil).expect(t, "400 InvalidArgument")
+	// An earlier release has accepted the parts of that name.
+	var part client.Part
+	testutil.RequireNoError(t, part.UnmarshalBinary(c.encodeUnwrittenPart(t, bucket, []byte("ACGT"))))
+	_, err := c.cluster.Client.ComposeObject(t.Context(), bucket+"/z\uFFFF", []client.Part{part}, 0, client.SHA256{1})
+	testutil.RequireNoError(t, err)
+	c.send(t, "GET", bucket+"?prefix=z&encoding-type=url", nil).expect(t, "200")
 	for _, query := range []string{"prefix=z", "max-keys=-1", "list-type=2&continuation-token=%21", "prefix=%FF", "delimiter=%FF"} {
 		c.send(t, "GET", bucket+"?"+query, nil).expect(t, "400 InvalidArgument")
 	}
