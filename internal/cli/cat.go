@@ -67,16 +67,10 @@ func (c *catCommand) Run(env *environment) error {
 		return err
 	}
 	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position)}
-	if c.Follow {
-		options = append(options, client.Follow())
-	}
 	err = c.withClient(func(store *client.Client) error {
 		if c.Follow {
-			checkContext, cancel := context.WithCancel(ctx)
-			var check sync.WaitGroup
-			check.Go(func() { warnIfPrefixIsUnused(checkContext, env, store, c.Prefix) })
-			defer check.Wait()
-			defer cancel()
+			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
+			options = append(options, client.Follow())
 		}
 		isEmpty := true
 		for blob, err := range store.Cat(ctx, c.Prefix, options...) {
@@ -89,7 +83,7 @@ func (c *catCommand) Run(env *environment) error {
 			}
 		}
 		if isEmpty {
-			warnIfPrefixIsUnused(ctx, env, store, c.Prefix)
+			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
 		}
 		return nil
 	})

@@ -45,8 +45,8 @@ func (f *timeFlags) describeNoObjects(namePrefix string) string {
 	return description
 }
 
-// warnIfPrefixIsUnused prints nothing if its listing fails, since the caller's own requests report an outage.
-func warnIfPrefixIsUnused(ctx context.Context, env *environment, store *client.Client, prefix string) {
+// warnIfPrefixIsUnused prints nothing if a request fails. The caller's own Cat reports that, as the first line of stderr.
+func warnIfPrefixIsUnused(ctx context.Context, env *environment, store *client.Client, prefix string, options []client.CatOption) {
 	for file, err := range store.ListFiles(ctx, prefix) {
 		if filePrefix, _ := record.SplitFileName(file.Name); err != nil || filePrefix == prefix {
 			return
@@ -55,6 +55,9 @@ func warnIfPrefixIsUnused(ctx context.Context, env *environment, store *client.C
 		if file.Name > prefix+"/g" {
 			break
 		}
+	}
+	for range store.Cat(ctx, prefix, options...) {
+		return
 	}
 	env.warnOfNoMatch(fmt.Sprintf("prefix %q has no blobs; 'chainstore files' lists the prefixes below it, and 'chainstore ls' the objects", prefix))
 }
