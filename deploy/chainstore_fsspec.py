@@ -3,63 +3,70 @@
 It takes plain object names, and reads the variables URL, CA_FILE and TOKEN_FILE.
 """
 
-import contextlib, itertools, os, pathlib, re, shutil, ssl, sys, urllib.parse, uuid
-from collections.abc import Awaitable, Callable, Iterator
+import contextlib
+import glob
+import os
+import pathlib
+import re
+import shutil
+import ssl
+import urllib.parse
+import uuid
+from collections.abc import Iterator
 from http import HTTPStatus
 from typing import Any
 
-import aiohttp, yarl
-from fsspec.asyn import sync_wrapper
-from fsspec.caching import BaseCache, MMapCache
-from fsspec.implementations.http import AsyncStreamFile, HTTPFile, HTTPFileSystem, HTTPStreamFile, has_magic
+import aiohttp
+import yarl
+from fsspec.asyn import AbstractAsyncStreamedFile, sync_wrapper
+from fsspec.implementations.http import HTTPFileSystem
+from fsspec.implementations.local import make_path_posix, trailing_sep
 from fsspec.mapping import FSMap
+from fsspec.spec import AbstractBufferedFile
+from fsspec.utils import check_contained, other_paths
 
 # aiohttp's default limits a whole request to 300 s, even while it makes progress.
 STALL_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=30, sock_read=300)
 
 
+class UnsupportedCacheError(BaseException):
+    """Not an Exception, because the mapper of blockcache would omit the key, as if it were absent."""
+
+
 class ChainstoreFileSystem(HTTPFileSystem):
-    def __init__(self, *, expand_patterns: bool = True, **options: Any) -> None:
-        self.expand_patterns = expand_patterns
+    def __init__(self, **options: Any) -> None:
         if "TOKEN_FILE" in os.environ:
             options["headers"] = {"Authorization": "Bearer " + pathlib.Path(os.environ["TOKEN_FILE"]).read_text().strip()}
         if "CA_FILE" in os.environ:
             options["ssl"] = ssl.create_default_context(cafile=os.environ["CA_FILE"])
         # The server redirects a directory's name to its index, and aiohttp would decode the path on the way.
         options["allow_redirects"] = False
-        # Open files send their own requests, so only a callback sees every response.
+        # Inherited methods send their own requests, so only a callback sees every response.
         options["raise_for_status"] = check_response
         options["client_kwargs"] = {"timeout": STALL_TIMEOUT, **(options.get("client_kwargs") or {})}
         super().__init__(**options)
 
-    # HTTPFileSystem omits the request options in these two methods.
-    async def open_async(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
-        file = await super().open_async(name, mode, size)
-        file.__class__ = ChainstoreAsyncStreamFile
-        file.read_buffer = bytearray()
-        file.kwargs = {**self.kwargs, **options}
-        return file
-
+    # HTTPFileSystem omits the request options in this method.
     async def _pipe_file(self, name: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
         options = {**self.kwargs, **options}
         options["headers"] = dict(options.get("headers", {}))  # The inherited method modifies it.
         await super()._pipe_file(name, value, mode, **options)
 
     def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> FSMap:
-        # FSMap reads with cat, which would expand a key or root as a glob pattern.
-        filesystem = type(self)(*self.storage_args, **{**self.storage_options, "expand_patterns": False})
-        return ChainstoreMap(root, filesystem, *arguments, **options)
+        return ChainstoreMap(root, self, *arguments, **options)
 
     async def _cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", *arguments: Any, **options: Any) -> Any:
         if on_error != "omit":
             return await super()._cat(path, recursive, on_error, *arguments, **options)
         result = await super()._cat(path, recursive, "return", *arguments, **options)
+        if isinstance(result, BaseException):
+            raise result
         return omit_missing_keys(result, (FileNotFoundError, IsADirectoryError)) if isinstance(result, dict) else result
 
-    async def _expand_path(self, path: str | list[str], recursive: bool = False, *arguments: Any, **options: Any) -> list[str]:
-        if self.expand_patterns or recursive:
-            return await super()._expand_path(path, recursive, *arguments, **options)
-        return [path] if isinstance(path, str) else list(path)
+    async def _expand_path(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
+        """Take every name literally, since the keys of any mapper arrive here too."""
+        names = [path] if isinstance(path, str) else list(path)
+        return await super()._expand_path(names, recursive, maxdepth, assume_literal=True) if names else []
 
     def encode_url(self, name: str) -> yarl.URL:
         return yarl.URL(os.environ["URL"] + "/v1/objects/" + urllib.parse.quote(name), encoded=True)
@@ -117,27 +124,41 @@ class ChainstoreFileSystem(HTTPFileSystem):
     async def _isdir(self, name: str) -> bool:
         return await self._find_type(name) == "directory"
 
-    def _open(self, name: str, mode: str = "rb", size: int | None = None, **options: Any) -> Any:
-        if mode == "rb":
-            info = self.info(name)
-            if info["type"] == "directory":
-                raise IsADirectoryError(name)
-            size = size or info["size"]
-        file = super()._open(name, mode, size=size, **options)
-        # HTTPFileSystem has no parameter for these classes.
-        if isinstance(file, HTTPStreamFile):
-            file.__class__ = ChainstoreStreamFile
-            file.read_buffer = bytearray()
-        else:
-            file.__class__ = ChainstoreFile
-            file.cache = vars(file).pop("cache")  # Move the attribute into the property.
-        return file
+    def open(self, *arguments: Any, **options: Any) -> Any:
+        return super().open(*arguments, **{**options, "is_called_by_open": True})
 
-    async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, **options: Any) -> Any:
+    def _open(
+        self, name: str, mode: str = "rb", block_size: int | None = None, cache_type: str | None = None,
+        cache_options: dict[str, Any] | None = None, is_called_by_open: bool = False, **options: Any,
+    ) -> "ChainstoreFile":
+        # fsspec's other callers, and its mmap cache, keep the missing bytes of a failed request as content.
+        if not is_called_by_open:
+            raise UnsupportedCacheError(f"cannot open {name!r} through blockcache or a cache with compression; use simplecache or filecache, and pass compression to open")
+        cache_type = cache_type or self.cache_type
+        if cache_type == "mmap":
+            raise ValueError(f"cannot open {name!r} with cache_type='mmap'; use 'blockcache' or the default")
+        options.pop("autocommit", None)
+        options["size"] = get_readable_size(self.info(name), mode)
+        # A block_size of 0, for which HTTPFileSystem streams, would make readline return no bytes.
+        block_size = block_size or self.block_size or None
+        return ChainstoreFile(self, name, block_size=block_size, cache_type=cache_type, cache_options=cache_options or self.cache_options, **options)
+
+    async def open_async(self, name: str, mode: str = "rb", **options: Any) -> "ChainstoreAsyncFile":
+        options["size"] = get_readable_size(await self._info(name), mode)
+        return ChainstoreAsyncFile(self, name, **{**options, "cache_type": "none"})
+
+    async def _get(self, name: str | list[str], local_path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> Any:
         # fsspec would copy nothing and report no error.
-        if isinstance(name, str) and not recursive and not has_magic(name) and await self._isdir(name):
+        if isinstance(name, str) and not recursive and await self._isdir(name):
             raise IsADirectoryError(name)
-        return await super()._get(name, local_path, recursive=recursive, **options)
+        # fsspec would choose the destinations as for a pattern.
+        if isinstance(name, str) and glob.has_magic(name) and not isinstance(local_path, list):
+            root = make_path_posix(local_path)
+            is_below_root = (trailing_sep(root) or os.path.isdir(root)) and not trailing_sep(name)
+            name = await self._expand_path(name, recursive, maxdepth)
+            local_path = other_paths(name, root, exists=is_below_root)
+            check_contained(root, local_path)
+        return await super()._get(name, local_path, recursive=recursive, maxdepth=maxdepth, **options)
 
     async def _get_file(self, name: str, local_path: Any, *arguments: Any, **options: Any) -> None:
         try:
@@ -161,63 +182,24 @@ class ChainstoreMap(FSMap):
         return type(self), *super().__reduce__()[1:]
 
 
-class ChainstoreStreamFile(HTTPStreamFile):
-    read_buffer: bytearray
+class ChainstoreFile(AbstractBufferedFile):
+    """Each request states its offsets, so an interrupted read cannot affect a later one."""
 
-    async def _read(self, num: int = -1) -> bytes:
-        return await read_full_length(self, super()._read, num)
-
-    read = sync_wrapper(_read)
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        return self.fs.cat_file(self.path, min(start, self.size), min(end, self.size), **self.kwargs)
 
 
-class ChainstoreAsyncStreamFile(AsyncStreamFile):
-    read_buffer: bytearray
-
-    async def read(self, num: int = -1) -> bytes:
-        return await read_full_length(self, super().read, num)
+class ChainstoreAsyncFile(AbstractAsyncStreamedFile):
+    async def _fetch_range(self, start: int, end: int) -> bytes:
+        return await self.fs._cat_file(self.path, min(start, self.size), min(end, self.size), **self.kwargs)
 
 
-class ChainstoreFile(HTTPFile):
-    """Converts every MMapCache, also the one that fsspec's blockcache filesystem assigns after _open."""
-
-    @property
-    def cache(self) -> BaseCache | None:
-        return self._cache
-
-    @cache.setter
-    def cache(self, cache: BaseCache | None) -> None:
-        if isinstance(cache, MMapCache):
-            cache.__class__ = ChainstoreMMapCache
-        self._cache = cache
-
-
-class ChainstoreMMapCache(MMapCache):
-    """Adds an index to blocks only once that block is stored. The blockcache filesystem shares, counts and persists that set.
-
-    MMapCache adds the index before the request, and also requests the empty block after the end.
-    """
-
-    def _fetch(self, start: int | None, end: int | None) -> bytes:
-        start = start or 0
-        end = self.size if end is None else min(end, self.size)
-        if start >= end:
-            return b""
-        block_range = range(start // self.blocksize, (end - 1) // self.blocksize + 1)
-        for is_cached, group in itertools.groupby(block_range, lambda index: index in self.blocks):
-            indexes = list(group)
-            if is_cached:
-                self.hit_count += len(indexes)
-            else:
-                self._fetch_consecutive_blocks(indexes)
-        return self.cache[start:end]
-
-    def _fetch_consecutive_blocks(self, indexes: list[int]) -> None:
-        start = indexes[0] * self.blocksize
-        end = min((indexes[-1] + 1) * self.blocksize, self.size)
-        self.miss_count += len(indexes)
-        self.total_requested_bytes += end - start
-        self.cache[start:end] = self.fetcher(start, end)
-        self.blocks.update(indexes)
+def get_readable_size(info: dict[str, Any], mode: str) -> int:
+    if mode != "rb":
+        raise NotImplementedError(f"cannot open {info['name']!r} with mode={mode!r}; files are read-only")
+    if info["type"] == "directory":
+        raise IsADirectoryError(info["name"])
+    return info["size"]
 
 
 def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Exception], ...]) -> dict[str, bytes]:
@@ -228,31 +210,13 @@ def omit_missing_keys(results: dict[str, Any], missing_types: tuple[type[Excepti
     return {key: result for key, result in results.items() if not isinstance(result, missing_types)}
 
 
-async def read_full_length(file: ChainstoreStreamFile | ChainstoreAsyncStreamFile, read_chunk: Callable[[int], Awaitable[bytes]], length: int) -> bytes:
-    """Return fewer than length bytes only at the end of the stream. read_chunk returns only those that have arrived.
-
-    A canceled call leaves its bytes in file.read_buffer for the next call, and file.loc unchanged.
-    """
-    if length < 0:
-        length = sys.maxsize
-    buffer = file.read_buffer
-    while len(buffer) < length and (chunk := await read_chunk(length - len(buffer))):
-        buffer.extend(chunk)
-        file.loc -= len(chunk)  # read_chunk has advanced it.
-    with memoryview(buffer) as view:
-        content = bytes(view[:length])
-    del buffer[:length]
-    file.loc += len(content)
-    return content
-
-
 def is_directory(response: aiohttp.ClientResponse) -> bool:
     return response.status == HTTPStatus.TEMPORARY_REDIRECT or response.url.path.endswith("/")
 
 
 def check_status(response: aiohttp.ClientResponse, name: str) -> None:
     if response.status == HTTPStatus.NOT_FOUND:
-        raise FileNotFoundError(name)
+        raise FileNotFoundError(f"{name} (names are literal; expand a pattern with glob)" if glob.has_magic(name) else name)
     response.raise_for_status()
 
 
@@ -277,22 +241,39 @@ async def check_response(response: aiohttp.ClientResponse) -> None:
 
 @contextlib.contextmanager
 def stage_download(local_path: Any) -> Iterator[Any]:
-    """Yield a temporary path whose content reaches local_path only on success: fsspec's caches treat any existing file as complete."""
+    """Yield a temporary file whose content reaches local_path only on success: fsspec's caches treat any existing file as complete."""
     if not can_stage_download(local_path):
         yield local_path
         return
     temporary_path = pathlib.Path(local_path).with_name(f".chainstore-{uuid.uuid4().hex}.tmp")
+    descriptor = create_unnamed_file(temporary_path.parent)
     try:
-        yield temporary_path
-        if os.path.exists(local_path):
-            # Copying preserves the owner, mode and hard links. Truncating last lets a concurrent reader of the same object see all bytes.
-            with open(temporary_path, "rb") as source, open(local_path, "r+b") as destination:
-                shutil.copyfileobj(source, destination)
-                destination.truncate()
-        else:
-            os.replace(temporary_path, local_path)
+        with open(temporary_path if descriptor is None else descriptor, "w+b") as file:
+            yield file
+            file.flush()
+            if descriptor is not None:
+                with contextlib.suppress(FileExistsError):
+                    # Before Python 3.13, only src_dir_fd makes os.link follow the symbolic link.
+                    os.link(f"/proc/self/fd/{descriptor}", local_path, src_dir_fd=descriptor)
+                    return
+            if os.path.exists(local_path):
+                # Copying preserves the owner, mode and hard links. Truncating last lets a concurrent reader of the same object see all bytes.
+                with open(local_path, "r+b") as destination:
+                    file.seek(0)
+                    shutil.copyfileobj(file, destination)
+                    destination.truncate()
+                return
+        os.replace(temporary_path, local_path)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def create_unnamed_file(directory: pathlib.Path) -> int | None:
+    """Return the descriptor of a file that a killed process cannot leave behind. Only Linux has those, and not on NFS."""
+    try:
+        return os.open(directory, os.O_TMPFILE | os.O_RDWR, 0o666)
+    except (AttributeError, OSError):
+        return None
 
 
 def can_stage_download(local_path: Any) -> bool:

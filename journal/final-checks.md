@@ -38,5 +38,4 @@ These ran on 8673fc72, beside the full CI.
 - `sync` without `--marker`, and `put -r`, may follow a parent directory that a link has replaced.
 - `resolveAmbiguousBatches` checks the peers' offers only at the start of a gap, and takes a peer with a missing disk for one that lacks the batch ([storage-6](bugs/storage-6.md)).
 - Substitute blocks of a pack omit the rows of request IDs, which may affect pinned retries.
-- Ctrl-C during a synchronous stream read of the fsspec module leaves that read running. Once, the next read skipped 1 MB.
 - After a fork of the registry, the simulation stops checking R11 on that chain.

@@ -14,3 +14,4 @@
 - **Why no fix is possible here.** Beginning the response later does not help. `gateway_aws_copy_without_response_exits_0.py` drops each connection before any byte
   of a response, and aws-cli 2.34.24 still exits with 0. The gateway receives nothing in that run, so none of its behaviour takes part.
 - **Downloads.** A model acting as a tester showed the same for `aws s3 cp` and `aws s3 sync` from the store, behind a proxy that closes each connection (bucket-4).
+- **Safe default.** The manual recommends `chainstore` or rclone for uploads and downloads.

@@ -6,3 +6,4 @@
 - **Fix:** None is possible in the server, which sends nothing while it is paused. With `on_error="raise"`, `walk` raised `ReadTimeoutError` after 422 s.
 - **Test:** `stream_s3fs_walk_of_paused_server_is_empty.py` in test/knownbugs, expected to fail.
 - **Failed attempts:** None.
+- **Safe default:** The manual's settings for s3fs include `on_error="raise"`.

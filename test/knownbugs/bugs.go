@@ -77,10 +77,6 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "stream-5", script: "stream_s3fs_walk_of_paused_server_is_empty", isSlow: true, needs: "s3fs"},
-	{id: "merge-1", script: "merge_decompressing_cache_keeps_partial_file", isDeterministic: true, isSlow: true, needs: "s3fs"},
-	{id: "last-1", script: "last_killed_download_leaves_temporary_files", isSlow: true, needs: "s3fs"},
-	{id: "merge-2", script: "merge_cache_mapper_reads_other_key", isDeterministic: true, isSlow: true, needs: "s3fs"},
-	{id: "merge-3", script: "merge_blockcache_fetches_ranges_sequentially", isDeterministic: true, isSlow: true, needs: "s3fs"},
 	{id: "link-2", script: "link_rewritten_earlier_marker_blocks_unfinished_run", isSlow: true},
 	{id: "root-1", script: "root_replaced_by_link_waits_forever", isSlow: true},
 	{id: "root-3", script: "root_link_during_outage_reserves_other_run", isSlow: true},

@@ -1,10 +1,11 @@
 """Copy the run into ./run-7 with the documented filesystem, and check its other methods."""
 
-import asyncio, http.server, io, os, pickle, socket, tempfile, threading
+import asyncio, gzip, http.server, io, os, pickle, signal, socket, subprocess, sys, tempfile, threading
 from pathlib import Path
+from unittest import mock
 
 import aiohttp, fsspec
-from chainstore_fsspec import ChainstoreFileSystem
+from chainstore_fsspec import ChainstoreFileSystem, UnsupportedCacheError
 
 filesystem = ChainstoreFileSystem()
 entries = filesystem.find("lab1/run-7", detail=True)
@@ -44,7 +45,10 @@ for name in directory, directory + "/":
     expect_error(IsADirectoryError, filesystem.cat_file, name)
     expect_error(IsADirectoryError, filesystem.open, name)
     expect_error(IsADirectoryError, filesystem.get, name, "file")
-expect_error(IsADirectoryError, filesystem.cat, "lab1/run-7/*")
+expect_error(IsADirectoryError, filesystem.cat, filesystem.glob("lab1/run-7/*"))
+expect_error(FileNotFoundError, filesystem.cat, "lab1/run-7/*")
+expect_error(FileNotFoundError, filesystem.cat, "lab1/run-7/*", on_error="omit")
+expect_error(FileNotFoundError, filesystem.get, "lab1/run-7/*", str(Path.home() / "pattern"), recursive=True)
 
 mapper = filesystem.get_mapper("lab1/run-7")
 contents = {name.removeprefix("lab1/run-7/"): Path(name.removeprefix("lab1/")).read_bytes() for name in entries}
@@ -77,7 +81,7 @@ expect_error(aiohttp.ClientError, failing.get, "lab1/run-7", str(Path.home() / "
 
 
 def encode_refused_url(name):
-    return filesystem.encode_url(name).with_port(refusing_socket.getsockname()[1])
+    return ChainstoreFileSystem.encode_url(None, name).with_port(refusing_socket.getsockname()[1])
 
 
 def check_omitted_keys(mapper):
@@ -103,70 +107,150 @@ async def check_asynchronous_stream_reads(name, content):
         assert [await remote.read(len(content) - 1), await remote.read()] == [content[:-1], content[-1:]]
 
 
-def check_mmap_cache(name, content):
+def check_file_caches(name, content):
     uncached = ChainstoreFileSystem(skip_instance_cache=True)
-    with uncached.open(name, cache_type="mmap", block_size=len(content)) as remote:
-        assert remote.read(16) + remote.read() == content
-    with uncached.open(name, cache_type="mmap") as remote:
-        uncached.encode_url = encode_refused_url
-        expect_error(aiohttp.ClientError, remote.read, 16)
-        del uncached.encode_url
-        assert remote.read(16) == content[:16]
-
-
-def check_blockcache_filesystem(name, content):
-    uncached = ChainstoreFileSystem(skip_instance_cache=True)
-
-    def open_cached():
+    expect_error(ValueError, uncached.open, name, cache_type="mmap")
+    expect_error(ValueError, ChainstoreFileSystem(cache_type="mmap").open, name)
+    for cache_type in "bytes", "readahead", "blockcache", "first", "none":
         # The size is a multiple of block_size, so an empty block follows the end.
-        return fsspec.filesystem("blockcache", fs=uncached, cache_storage=cache_directory, skip_instance_cache=True).open(name, block_size=1)
-
-    with tempfile.TemporaryDirectory() as cache_directory:
-        with open_cached() as remote:
+        with uncached.open(name, cache_type=cache_type, block_size=len(content)) as remote:
             uncached.encode_url = encode_refused_url
-            expect_error(aiohttp.ClientError, remote.read, 1)
+            expect_error(aiohttp.ClientError, remote.read, 16)
             del uncached.encode_url
-        # With every block but the first, the cached file must not count as complete.
-        for offset in 1, 0:
-            with open_cached() as remote:
-                remote.seek(offset)
-                assert remote.read(len(content)) == content[offset:], offset
-        uncached.encode_url = encode_refused_url
-        with open_cached() as remote:
-            assert remote.read() == content
+            assert remote.read(16) + remote.read() + remote.read(1) == content, cache_type
+    with uncached.open(name, block_size=0) as remote:
+        assert remote.readline() == io.BytesIO(content).readline()
+        assert pickle.loads(pickle.dumps(remote)).read(16) == remote.read(16)
+
+
+def check_caching_filesystems(cache_directory):
+    def create_cache(protocol, **options):
+        return fsspec.filesystem(protocol, fs=filesystem, cache_storage=tempfile.mkdtemp(dir=cache_directory), **options)
+
+    expect_error(UnsupportedCacheError, create_cache("blockcache").open, "lab1/run-7/d1/f")
+    expect_error(UnsupportedCacheError, create_cache("blockcache").get_mapper("lab1/run-7").getitems, ["d1/f", "d[1]/f"], on_error="omit")
+    for protocol in "simplecache", "filecache":
+        decompressing = create_cache(protocol, compression="gzip")
+        for _ in range(2):
+            expect_error(UnsupportedCacheError, decompressing.open, "lab1/run-7/d1/f")
+        mapper = create_cache(protocol).get_mapper("lab1/run-7")
+        assert mapper["d[1]/f"] == contents["d[1]/f"] != contents["d1/f"], protocol
+        expect_error(KeyError, mapper.__getitem__, "d[12]/f")
+
+
+def check_literal_destinations(output_directory):
+    """A name with a pattern's characters is copied to the same paths as any other."""
+    trees = []
+    for source in "d1", "d[1]":
+        root = Path(tempfile.mkdtemp(dir=output_directory))
+        for index, suffix in enumerate(["/f", "", "/"]):
+            (root / f"existing{index}").mkdir()
+            for target in f"existing{index}", f"new{index}", f"slash{index}/":
+                filesystem.get(f"lab1/run-7/{source}{suffix}", f"{root}/{target}", recursive=suffix != "/f")
+        files = {str(path.relative_to(root)).replace(source, "SOURCE"): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+        assert list(files.values()) == [contents[source + "/f"]] * 9, files
+        trees.append(sorted(files))
+    assert trees[0] == trees[1], trees
 
 
 class PausingHandler(http.server.BaseHTTPRequestHandler):
+    """Sends the first byte of a range of server.content, calls server.on_pause, and sends the rest once server.resume_event is set."""
+
+    def do_HEAD(self):
+        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n" % len(self.server.content))
+
     def do_GET(self):
-        self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 8\r\n\r\n0123")
+        first, last = map(int, self.headers.get("Range", "bytes=0-999").removeprefix("bytes=").split("-"))
+        body = self.server.content[first : last + 1]
+        self.wfile.write(b"HTTP/1.0 %d OK\r\nContent-Length: %d\r\n\r\n" % (206 if "Range" in self.headers else 200, len(body)) + body[:1])
+        if not self.server.resume_event.is_set():
+            self.server.on_pause()
         self.server.resume_event.wait()
-        self.wfile.write(b"4567")
+        self.wfile.write(body[1:])
+
+
+def start_pausing_server(on_pause, content=b"01234567"):
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), PausingHandler)
+    server.content, server.on_pause, server.resume_event = content, on_pause, threading.Event()
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server
+
+
+def connect_to_server(server, **options):
+    connected = ChainstoreFileSystem(skip_instance_cache=True, **options)
+    connected.encode_url = lambda name: f"http://127.0.0.1:{server.server_port}/v1/objects/{name}"
+    return connected
 
 
 async def check_canceled_read(length):
-    server = http.server.HTTPServer(("127.0.0.1", 0), PausingHandler)
-    server.resume_event = threading.Event()
-    threading.Thread(target=server.handle_request, daemon=True).start()
-    asynchronous = ChainstoreFileSystem(asynchronous=True, skip_instance_cache=True)
-    asynchronous.encode_url = lambda name: f"http://127.0.0.1:{server.server_port}/v1/objects/{name}"
-    async with await asynchronous.set_session(), await asynchronous.open_async("digits", size=8) as remote:
-        assert await remote.read(1) == b"0"
-        [result] = await asyncio.gather(asyncio.wait_for(remote.read(length), 0.1), return_exceptions=True)
-        assert isinstance(result, asyncio.TimeoutError), result
+    loop = asyncio.get_running_loop()
+    server = start_pausing_server(lambda: loop.call_soon_threadsafe(task.cancel))
+    asynchronous = connect_to_server(server, asynchronous=True)
+    async with await asynchronous.set_session(), await asynchronous.open_async("digits") as remote:
+        remote.seek(1)
+        task = asyncio.create_task(remote.read(length))
+        [result] = await asyncio.gather(task, return_exceptions=True)
+        assert isinstance(result, asyncio.CancelledError), result
         server.resume_event.set()
         actual = [remote.tell(), await remote.read(1), remote.tell(), await remote.read(), remote.tell()]
         assert actual == [1, b"1", 2, b"234567", 8], actual
 
 
+async def wait_for_other_tasks():
+    await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+
+def check_interrupted_read():
+    def interrupt_main_thread():
+        is_reading.wait()
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    def read_digits():
+        is_reading.set()
+        return remote.read(4)
+
+    is_reading = threading.Event()
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    server = start_pausing_server(interrupt_main_thread)
+    with connect_to_server(server).open("digits", block_size=0) as remote:
+        expect_error(KeyboardInterrupt, read_digits)
+        server.resume_event.set()
+        fsspec.asyn.sync(remote.fs.loop, wait_for_other_tasks)
+        actual = [remote.tell(), remote.read()]
+        assert actual == [0, b"01234567"], actual
+
+
+def check_killed_download(output_directory):
+    is_paused = threading.Event()
+    server = start_pausing_server(is_paused.set)
+    code = "import chainstore_fsspec; chainstore_fsspec.ChainstoreFileSystem().get_file('digits', 'digits')"
+    process = subprocess.Popen([sys.executable, "-c", code], cwd=output_directory, env={**os.environ, "URL": f"http://127.0.0.1:{server.server_port}"})
+    assert is_paused.wait(120)
+    is_staging = any(os.path.realpath(path).startswith(os.path.realpath(output_directory)) for path in Path(f"/proc/{process.pid}/fd").iterdir())
+    process.kill()
+    process.wait()
+    assert is_staging and os.listdir(output_directory) == [], os.listdir(output_directory)
+
+
+def check_decompression_after_cache(cache_directory):
+    server = start_pausing_server(None, gzip.compress(b"ACGT"))
+    server.resume_event.set()
+    with fsspec.filesystem("simplecache", fs=connect_to_server(server), cache_storage=cache_directory).open("reads.gz", compression="gzip") as file:
+        assert file.read() == b"ACGT"
+
+
 mapper = ChainstoreFileSystem(skip_instance_cache=True).get_mapper("lab1/run-7")
 check_omitted_keys(mapper)
 check_omitted_keys(pickle.loads(pickle.dumps(mapper)))
-check_blockcache_filesystem("lab1/run-7/d[1]/f", contents["d[1]/f"])
+for check in check_caching_filesystems, check_literal_destinations, check_killed_download, check_decompression_after_cache:
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        check(temporary_directory)
+check_interrupted_read()
 for length in 6, -1:
     asyncio.run(check_canceled_read(length))
 check_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"])
 asyncio.run(check_asynchronous_stream_reads("lab1/run-7/reads.bam", contents["reads.bam"]))
-check_mmap_cache("lab1/run-7/reads.bam", contents["reads.bam"])
+check_file_caches("lab1/run-7/reads.bam", contents["reads.bam"])
 
 
 class TruncatingHandler(http.server.BaseHTTPRequestHandler):
@@ -229,6 +313,10 @@ with tempfile.TemporaryDirectory() as output_directory:
     check_download_destinations("lab1/run-7/d[1]/f", contents["d[1]/f"], Path(output_directory))
 for protocol in "simplecache", "filecache":
     check_interrupted_download(protocol)
+# The same on a filesystem without O_TMPFILE.
+with mock.patch("chainstore_fsspec.create_unnamed_file", return_value=None), tempfile.TemporaryDirectory() as output_directory:
+    check_download_destinations("lab1/run-7/d[1]/f", contents["d[1]/f"], Path(output_directory))
+    check_interrupted_download("simplecache")
 
 
 class MaintenanceHandler(http.server.BaseHTTPRequestHandler):
