@@ -189,7 +189,7 @@ func TestChainPageShowsProblemsOfTheCluster(t *testing.T) {
 	f.waitForText(problems, `no response from server-5 .*problems on 1 of the other chains`)
 	f.killNodes("registry-0")
 	f.waitForText(problems, `^✕ registry no registry quorum`)
-	f.waitForText(`[aria-label="Servers"]`, `server-0 \S+ head 0 B [\d.]+ [MGT]B`)
+	f.waitForText(`[aria-label="Servers"]`, `server-0 \S+ head 0 B at least [\d.]+ [MGT]B`)
 }
 
 func TestStuckRepairShowsNoEstimate(t *testing.T) {
