@@ -56,7 +56,7 @@ func warnIfPrefixIsUnused(ctx context.Context, env *environment, store *client.C
 			break
 		}
 	}
-	for range store.Cat(ctx, prefix, options...) {
+	for range store.Cat(ctx, prefix, options...) { //nolint:errcheck // A blob and an error both end the check.
 		return
 	}
 	env.warnOfNoMatch(fmt.Sprintf("prefix %q has no blobs; 'chainstore files' lists the prefixes below it, and 'chainstore ls' the objects", prefix))
