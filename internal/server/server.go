@@ -16,7 +16,7 @@
 //
 //  1. head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
-//  3. replication.Replica.mutex; head's claimTable.mutex
+//  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex
 //  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending

@@ -29,7 +29,7 @@ var _ = registerMutants([]mutant{
 		{"storage/pack/repair.go", ".Add(LocateBlocks(candidate.payloadPositions()))", ""},
 	}},
 	{"R4", "A write in a batch is refused as unlogged", testID{"test/rules", "TestR4OnlyAWriteInNoBatchIsRefusedAsUnlogged"}, []edit{
-		{"server/replication/replica.go", "failWrites(abandoned, ErrSealed)", "failWrites(abandoned, ErrUnlogged)"},
+		{"server/replication/batcher/batcher.go", "failWrites(abandoned, ErrSealed)", "failWrites(abandoned, ErrUnlogged)"},
 	}},
 	{"R4", "A member confirms an archived record without reading it", testID{"test/rules", "TestR4RepeatedKeyRepairsADamagedRecordOfAPack"}, []edit{
 		{"storage/packread.go", "return refusal == nil && isValid", "return refusal == nil || isValid"},

@@ -3,10 +3,10 @@ package main
 // Mutants of commits, receipts and write-once checks.
 var _ = registerMutants([]mutant{
 	{"R1", "The tail commits on its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"server/replication/replica.go", "min(r.progress.Durable, max(r.upstreamDurable, r.receiver.findDurable()))", "r.progress.Durable"},
+		{"server/replication/commit/commit.go", "min(s.durable, max(s.upstreamDurable, s.findDirectDurable()))", "s.durable"},
 	}},
 	{"R1", "A member announces a batch before its own sync", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
-		{"server/replication/replica.go", "min(r.progress.Durable, max(r.upstreamDurable,", "min(r.received, max(r.upstreamDurable,"},
+		{"server/replication/commit/commit.go", "min(s.durable, max(s.upstreamDurable,", "min(s.received, max(s.upstreamDurable,"},
 	}},
 	{"R1", "A segment is not synced", nameScript("TestR1RecordCommitsOnlyAfterEveryMemberSynced"), []edit{
 		{"base/filesystem/durable.go", "return file.Sync()", "return nil"},
@@ -18,16 +18,16 @@ var _ = registerMutants([]mutant{
 		{"server/head/head.go", "actual != w.Checksum", "false && actual != w.Checksum"},
 	}},
 	{"R1", "A successor does not verify the payloads", nameScript("TestR1EveryMemberVerifiesWhatItReceives"), []edit{
-		{"server/replication/upstream.go", "batch.Decode(", "batch.DecodeMetadata("},
+		{"server/replication/link/receiver.go", "batch.Decode(", "batch.DecodeMetadata("},
 	}},
 	{"R1", "A receipt precedes the commit record", nameScript("TestR1AcknowledgedWriteWithALostSectorIsNotUnwritten"), []edit{
-		{"server/replication/commitrecord.go", "pending.Offset >= r.recordedWatermark.Load()", "false"},
+		{"server/replication/batcher/batcher.go", "pending.Offset >= recordedWatermark", "false"},
 	}},
 	{"R1", "A read precedes the commit record", nameScript("TestR1NoAnswerRestsOnACommitThatIsNotRecorded"), []edit{
 		{"server/lookup/commitrecord.go", "case end == 0 ||", "case end >= 0 ||"},
 	}},
 	{"R1", "A seal does not fail the writes that wait for a commit record", nameScript("TestR1SealRecordsACommitThatHasNoRecord"), []edit{
-		{"server/replication/replica.go", "range r.unrecorded {", "range r.unrecorded[:0] {"},
+		{"server/replication/batcher/batcher.go", "slices.Concat(b.unrecorded, b.window)", "b.window"},
 	}},
 
 	{"R2", "A one-member epoch takes writes", nameScript("TestR2ReceiptCountsMembersAndOneMemberTakesNoWrite"), []edit{

@@ -37,8 +37,8 @@ var _ = registerMutants([]mutant{
 	{"R8", "A full page of other records proves absence", testID{"internal/server/lookup", "TestFullPageOfOtherRecordsProvesNoAbsence"}, []edit{
 		{"server/lookup/finder.go", "len(response.Entries) >= search.Limit", "len(response.Entries) > search.Limit"},
 	}},
-	{"R15", "A payload that imitates a batch is logged", testID{"internal/server/replication", "TestNoPayloadBlockIsABatchOfItsPosition"}, []edit{
-		{"server/replication/builder.go", "safeOffset != b.offset", "false"},
+	{"R15", "A payload that imitates a batch is logged", testID{"internal/server/replication/batcher", "TestNoPayloadBlockIsABatchOfItsPosition"}, []edit{
+		{"server/replication/batcher/builder.go", "safeOffset != b.offset", "false"},
 	}},
 	{"R4", "A retry under another prefix refuses a first attempt", testID{"internal/server/head", "TestHandleDecidesEachWrite"}, []edit{
 		{"server/head/attempts.go", "maphash.String(h.seed, w.Name)", "0"},

@@ -30,8 +30,8 @@ var _ = registerMutants([]mutant{
 		{"server/epoch/confirmation.go", "t.clearedWedgeCount.Store(wedgeCount)", "_ = wedgeCount"},
 	}},
 	{"R6", "The epoch is not checked again at commit", nameScript("TestR6WriteInFlightDoesNotCommitAfterASeal"), []edit{
-		{"server/replication/replica.go", "if r.IsSealed() {\n\t\treturn nil\n\t}\n\tdurable :=", "durable :="},
-		{"server/replication/replica.go", "r.IsSealed() || watermark <=", "watermark <="},
+		{"server/replication/commit/commit.go", "if s.isSealed {\n\t\treturn\n\t}\n\tdurable :=", "durable :="},
+		{"server/replication/commit/commit.go", "s.isSealed || watermark <=", "watermark <="},
 	}},
 	{"R6", "Adopting an epoch leaves the previous one running", nameScript("TestR6WriteInFlightFailsWhenANewerEpochIsAdopted"), []edit{
 		{"server/epoch/tracker.go", "t.SealThrough(projections[len(projections)-1].Epoch - 1)", ""},

@@ -2,12 +2,12 @@ package main
 
 var _ = registerMutants([]mutant{
 	{"R4", "A retry does not wait for a first attempt that is still queued", testID{"test/rules", "TestR4RetryIsStoredOnceWhetherOrNotItsFirstAttemptWasCanceled"}, []edit{
-		{"server/replication/queue.go", "return !isQueued && q.lastCommitted >= min(sequence, q.lastBatched)", "return true || isQueued"},
+		{"server/replication/batcher/queue.go", "return !isQueued && q.lastCommitted >= min(sequence, q.lastBatched)", "return true || isQueued"},
 	}},
 	{"R4", "An attempt after one with an unknown outcome is not marked as a retry", testID{"client", "TestAppendResumesAfterHeadFailure"}, []edit{
 		{"../client/exchange.go", "encode(projection.ID(), e.isAmbiguous)", "encode(projection.ID(), false)"},
 	}},
 	{"R1", "A write that is reported as canceled stays in its batch", testID{"test/rules", "TestResumedHeadDropsCanceledWrite"}, []edit{
-		{"server/replication/queue.go", "\t\treturn isRemoved\n", "\t\treturn false\n"},
+		{"server/replication/batcher/queue.go", "\t\treturn isRemoved\n", "\t\treturn false\n"},
 	}},
 })

@@ -9,12 +9,12 @@ var _ = registerMutants([]mutant{
 		{"server/tail/tail.go", "list.Epoch, (*replication.Replica).IsTail,", "list.Epoch, (*replication.Replica).MayServeBytes,"},
 	}},
 	{"R7", "A member behind the tail returns bytes", nameScript("TestR7MemberBehindTheTailServesNoRead"), []edit{
-		{"server/replication/reads.go", "return r.Index <=", "return true || r.Index <="},
+		{"server/replication/replica.go", "return r.Index <=", "return true || r.Index <="},
 	}},
 	{"R7", "Only the tail confirms its epoch", nameScript("TestR7EarlierMemberServesNoReadAfterANewerEpoch"), []edit{
 		{"server/tail/tail.go", "t.Epochs.StartConfirmation(view, ", "func(done func(error)) {\nif view.Replica.IsTail() {\nt.Epochs.StartConfirmation(view, done)\n} else {\ndone(nil)\n}\n}("},
 	}},
 	{"R7", "Only the tail returns bytes", nameScript("TestR7EarlierMembersReturnVisibleBytesWhileTheTailIsSilent"), []edit{
-		{"server/replication/reads.go", "return r.Index <=", "return r.Index =="},
+		{"server/replication/replica.go", "return r.Index <=", "return r.Index =="},
 	}},
 })

@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"base/filesystem/durable.go", "return file.Sync()", "_ = file.Sync(); return nil"},
 	}},
 	{"R5", "A failed write counts as durable", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
-		{"server/replication/replica.go", "if err == nil {\n\t\t\tr.progress.Durable", "if true {\n\t\t\tr.progress.Durable"},
+		{"server/replication/writer.go", "if err == nil {", "if true {"},
 	}},
 	{"R5", "A member keeps serving after a write error", nameScript("TestR5SyncErrorEndsTheEpoch"), []edit{
 		{"server/epoch/tracker.go", "t.SealThrough(projection.Epoch)", ""},
@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{"server/manager/report.go", "Watermark: state.RecordedWatermark", "Watermark: 0 * state.RecordedWatermark"},
 	}},
 	{"R15", "An idle chain does not record its watermark", nameScript("TestR15DamageBelowARecordedWatermarkDoesNotShortenTheLog"), []edit{
-		{"server/replication/builder.go", "case step.isCommitRecordDue:", "case false:"},
+		{"server/replication/batcher/builder.go", "case step.isCommitRecordDue:", "case false:"},
 	}},
 	{"R15", "Another cluster's directory is accepted", testID{"internal/storage", "TestWrongDirectoriesAreRefused"}, []edit{
 		{"storage/disk/identity.go", "found.ClusterID != s.config.ClusterID || ", ""},

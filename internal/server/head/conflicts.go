@@ -95,7 +95,7 @@ func (h *Head) fenceAndFindAppend(w *Write) (*record.Entry, error) {
 	h.mutex.Lock()
 	h.attempts.recordRetry(w)
 	h.mutex.Unlock()
-	if err := w.view.Replica.WaitForSubmitted(); err != nil {
+	if err := w.view.Replica.Batcher.WaitForSubmitted(); err != nil {
 		return nil, err
 	}
 	return h.findRequest(w, lookup.NewAttemptSearch(&w.Record))

@@ -12,7 +12,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
-	"github.com/rivenmoor/chainstore/internal/server/replication"
+	"github.com/rivenmoor/chainstore/internal/server/replication/batcher"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -142,7 +142,7 @@ func (h *Head) submitWrite(w *Write) error {
 		h.refuseAfterConfirmation(w, err)
 		return nil
 	}
-	return w.view.Replica.Submit(replication.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
+	return w.view.Replica.Batcher.Submit(batcher.Write{Item: w.item, Waiter: w, Client: w.Request.Caller().ID, ArrivalTime: w.arrival})
 }
 
 // fencePinnedRetry refuses w if the chain is full, or was full at another retry of w. The caller
@@ -209,24 +209,24 @@ func (h *Head) MeasureLoad() protocol.Load {
 	return load
 }
 
-// IsCanceled implements replication.Waiter.
+// IsCanceled implements batcher.Waiter.
 func (w *Write) IsCanceled() bool { return w.Request.Caller().IsCanceled() }
 
-// ReleasePayload implements replication.Waiter.
+// ReleasePayload implements batcher.Waiter.
 func (w *Write) ReleasePayload() {
 	w.Payload, w.item.Payload = nil, nil
 	w.Request.ReleaseBody()
 }
 
-// Complete implements replication.Waiter. entry is held by all but w.missingCopyCount members of w.view.
+// Complete implements batcher.Waiter. entry is held by all but w.missingCopyCount members of w.view.
 func (w *Write) Complete(entry *record.Entry, err error) {
 	w.head.claims.release(w.claim)
 	switch {
-	case errors.Is(err, replication.ErrUnlogged):
+	case errors.Is(err, batcher.ErrUnlogged):
 		w.Request.Fail(markUnlogged(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed while the write was queued", w.view.Projection.Epoch)))
-	case errors.Is(err, replication.ErrSealed):
+	case errors.Is(err, batcher.ErrSealed):
 		w.Request.Fail(w.head.Epochs.View().NewWrongEpochError("epoch %d was sealed before the write was committed", w.view.Projection.Epoch))
-	case errors.Is(err, replication.ErrCanceled):
+	case errors.Is(err, batcher.ErrCanceled):
 		w.Request.Fail(protocol.Errorf(protocol.Overloaded, "%v", err))
 	case err != nil:
 		w.Request.Fail(err)

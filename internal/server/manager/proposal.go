@@ -88,7 +88,7 @@ func (p *proposal) changeEpoch() error {
 		grants = nil
 	}
 	if p.plan.IsOptional && p.base.IsServing() && p.base.Replica.IsHead() {
-		resume := p.base.Replica.Drain(drainTimeout)
+		resume := p.base.Replica.Batcher.Drain(drainTimeout)
 		defer resume()
 	}
 	if err := p.sealServers(); err != nil {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,12 +17,12 @@ const (
 )
 
 // groupSizer takes the least time that a recent write needed beyond a hard disk's transfer
-// for the fixed cost of a sync. Replica.mutex guards it.
+// for the fixed cost of a sync. Only limitBytes may be called concurrently.
 type groupSizer struct {
 	durations  [8]time.Duration
 	writeCount int
 	// extraBytes is what a group may have beyond minGroupBytes.
-	extraBytes uint64
+	extraBytes atomic.Uint64
 }
 
 func (s *groupSizer) recordWrite(duration time.Duration, sizeBytes uint64) {
@@ -29,19 +30,7 @@ func (s *groupSizer) recordWrite(duration time.Duration, sizeBytes uint64) {
 	s.durations[s.writeCount%len(s.durations)] = max(0, duration-transferTime)
 	s.writeCount++
 	fixedCost := slices.Min(s.durations[:])
-	s.extraBytes = min(max(minGroupBytes, uint64(fixedCost.Seconds()*transferMultiple*hardDiskBytesPerSecond)), maxGroupBytes) - minGroupBytes
+	s.extraBytes.Store(min(max(minGroupBytes, uint64(fixedCost.Seconds()*transferMultiple*hardDiskBytesPerSecond)), maxGroupBytes) - minGroupBytes)
 }
 
-func (s *groupSizer) limitBytes() uint64 { return minGroupBytes + s.extraBytes }
-
-// fitsLargeBatchInGroup reports whether slow syncs leave room for another large batch. One per
-// round trip would be too few. The caller holds mutex.
-func (r *Replica) fitsLargeBatchInGroup() bool {
-	var sizeBytes uint64
-	for position := 0; position < len(r.window) && sizeBytes < r.groups.extraBytes; position++ {
-		if pending := &r.window[position]; pending.queue == &r.largeWrites {
-			sizeBytes += uint64(len(pending.Bytes))
-		}
-	}
-	return sizeBytes < r.groups.extraBytes
-}
+func (s *groupSizer) limitBytes() uint64 { return minGroupBytes + s.extraBytes.Load() }

@@ -1,154 +1,114 @@
 package replication
 
-import (
-	"errors"
-	"fmt"
+// This file serves the streams that other members open. Each caller has checked the stream's epoch.
 
+import (
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/server/replication/link"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
 
 // ServeUpstream receives the predecessor's stream until it ends, and closes conn.
-// The caller has checked the stream's epoch.
 func (r *Replica) ServeUpstream(conn *transport.Conn) {
 	defer conn.Close()
+	receiver := &link.Receiver{Conn: conn, Epoch: r.dialer.Epoch, Handler: upstreamHandler{r}}
+	if !r.position.IsLast() {
+		receiver.PieceBytes = r.PieceBytes
+	}
 	r.mutex.Lock()
 	if r.IsSealed() || r.IsHead() {
 		r.mutex.Unlock()
 		return
 	}
-	r.replaceUpstream(conn)
-	offset := r.received
-	sendOffset(conn, protocol.TypeReply, offset)
-	sendOffset(conn, protocol.TypeWatermark, r.progress.Watermark)
+	r.replacePredecessor(receiver)
+	offset := r.state.Received()
+	link.SendOffset(conn, protocol.TypeReply, offset)
+	link.SendOffset(conn, protocol.TypeWatermark, r.state.Watermark())
 	r.mutex.Unlock()
 
-	err := r.receiveFrames(conn, offset)
-	r.Logger.Debug("replication stream ended", "epoch", r.log.Number, "error", err)
+	err := receiver.Run(offset)
+	r.Logger.Debug("replication stream ended", "epoch", r.Projection.Epoch, "error", err)
 	r.mutex.Lock()
-	if r.upstream == conn {
-		r.replaceUpstream(nil)
+	if r.predecessor == receiver {
+		r.replacePredecessor(nil)
 	}
 	r.mutex.Unlock()
 	r.OnDisconnect()
 }
 
-// MeasureArrivedBytes returns about how much of the log has arrived, including a part of the next batch.
-// It decreases if the predecessor's stream ends within a batch.
-func (r *Replica) MeasureArrivedBytes() uint64 {
+// replacePredecessor also abandons a batch that was partly relayed, since the old stream will not complete it. The caller holds mutex.
+func (r *Replica) replacePredecessor(receiver *link.Receiver) {
+	if r.predecessor != nil {
+		r.predecessor.Close()
+	}
+	r.predecessor = receiver
+	r.successor.AbandonBatch()
+}
+
+// upstreamHandler implements link.Handler. It takes no bytes from a stream that was replaced, as a seal does too.
+type upstreamHandler struct{ *Replica }
+
+func (h upstreamHandler) RelayBytes(source *link.Receiver, body *buffer.Buffer, end int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.predecessor == source {
+		h.successor.SendBytes(body, end)
+	}
+}
+
+func (h upstreamHandler) AcceptBatch(source *link.Receiver, verified *batch.Batch, body *buffer.Buffer) (err error) {
+	h.updateState(func() {
+		if h.predecessor != source {
+			err = errStreamReplaced
+			return
+		}
+		source.ResetPartialBytes()
+		h.acceptBatch(verified, body.Retain(), h.Runtime.Now())
+	})
+	return err
+}
+
+func (h upstreamHandler) AcceptDurable(offset uint64) {
+	h.updateState(func() { h.state.ReceiveDurable(offset) })
+}
+
+// ServeStripe offers conn to the reader of the predecessor's stream, and closes it when that stream ends.
+func (r *Replica) ServeStripe(conn *transport.Conn, id uint64) {
+	defer conn.Close()
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	arrivedBytes := r.received
-	if r.upstream != nil {
-		arrivedBytes += r.upstream.BodyBytes.Load()
+	receiver := r.predecessor
+	r.mutex.Unlock()
+	if receiver != nil {
+		receiver.ServeStripe(r.Runtime, conn, id)
 	}
-	for _, stream := range r.stripeStreams {
-		arrivedBytes += stream.conn.BodyBytes.Load()
-	}
-	return arrivedBytes
 }
 
-// replaceUpstream also drops the stream to the successor if that is in the middle
-// of a batch, which the old upstream will not complete. The caller holds mutex.
-func (r *Replica) replaceUpstream(conn *transport.Conn) {
-	r.closeUpstream()
-	r.upstream = conn
-	if r.relayed.conn == r.downstream {
-		r.replaceDownstream(nil)
+// ServeDirect receives the durable offsets of the member at memberIndex until its stream ends, and closes conn.
+func (r *Replica) ServeDirect(conn *transport.Conn, memberIndex uint64) {
+	defer conn.Close()
+	if !r.attachMember(conn, memberIndex) {
+		return
 	}
-	r.relayed = partialBatch{}
-}
-
-// receiveFrames returns the error that ended a stream whose first batch is at offset.
-func (r *Replica) receiveFrames(conn *transport.Conn, offset uint64) error {
-	var partial stripedBatch
-	defer func() { partial.body.Release() }()
 	for {
-		header, err := conn.ReadHeader()
+		durable, err := link.ReadOffset(conn, protocol.TypeDurable)
 		if err != nil {
-			return err
+			r.Logger.Debug("replication stream ended", "epoch", r.Projection.Epoch, "member_index", memberIndex, "error", err)
+			return
 		}
-		body := buffer.GetContiguous(header.BodyBytes)
-		switch header.Type {
-		case protocol.TypeBatch:
-			err = r.receiveBatch(conn, body, offset)
-			offset += uint64(header.BodyBytes)
-		case protocol.TypeAnnouncePiece:
-			err = r.receivePiece(conn, body.Bytes, &partial, &offset)
-		case protocol.TypeDurable:
-			err = r.receiveDurable(conn, body.Bytes)
-		default:
-			err = fmt.Errorf("frame has unexpected type %d", header.Type)
-		}
-		body.Release()
-		if err != nil {
-			return err
-		}
+		r.updateState(func() { r.state.ReceiveDirectDurable(memberIndex, durable) })
 	}
 }
 
-// receiveBatch reads a batch into body. It relays a large one in pieces while it
-// arrives, except the last, so the successor gets no batch that this member refuses.
-func (r *Replica) receiveBatch(conn *transport.Conn, body *buffer.Buffer, offset uint64) error {
-	start, isRelayed := 0, !r.isLast() && len(body.Bytes) > 2*r.PieceBytes
-	for ; isRelayed && start+r.PieceBytes < len(body.Bytes); start += r.PieceBytes {
-		if err := conn.ReadBody(body.Bytes[start:][:r.PieceBytes]); err != nil {
-			return err
-		}
-		r.relayBytes(conn, body, start+r.PieceBytes)
-	}
-	if err := conn.ReadBody(body.Bytes[start:]); err != nil {
-		return err
-	}
-	return r.acceptReceivedBatch(conn, body, offset)
-}
-
-// relayBytes forwards the first end bytes of the batch that is arriving on conn.
-func (r *Replica) relayBytes(conn *transport.Conn, body *buffer.Buffer, end int) {
+func (r *Replica) attachMember(conn *transport.Conn, memberIndex uint64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.upstream == conn {
-		r.forwardBytes(body, end)
+	durable, watermark, isAccepted := r.state.ResumeDirect(memberIndex)
+	if isAccepted {
+		link.ReplaceConn(&r.memberConns[memberIndex], conn)
+		link.SendOffset(conn, protocol.TypeReply, durable)
+		link.SendOffset(conn, protocol.TypeWatermark, watermark)
 	}
-}
-
-// acceptReceivedBatch verifies that body, which arrived on conn, is the batch at offset.
-func (r *Replica) acceptReceivedBatch(conn *transport.Conn, body *buffer.Buffer, offset uint64) error {
-	decoded, err := batch.Decode(body.Bytes, r.log, offset)
-	if err != nil {
-		return err
-	}
-	if len(decoded.Bytes) != len(body.Bytes) {
-		return fmt.Errorf("frame of %d bytes holds a batch of %d", len(body.Bytes), len(decoded.Bytes))
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.upstream != conn { // Seal clears upstream.
-		return errors.New("the stream was replaced or its epoch is sealed")
-	}
-	conn.BodyBytes.Store(0)
-	for _, stream := range r.stripeStreams {
-		stream.conn.BodyBytes.Store(0)
-	}
-	r.acceptBatch(pendingBatch{Batch: decoded, storage: body.Retain()})
-	// The head may have learned a watermark first. The one in memory never trails the log's.
-	r.commitThrough(min(decoded.Watermark, r.progress.Durable))
-	return nil
-}
-
-func (r *Replica) receiveDurable(conn *transport.Conn, body []byte) error {
-	if err := conn.ReadBody(body); err != nil {
-		return err
-	}
-	durable, err := protocol.DecodeOffset(body)
-	if err != nil {
-		return err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.upstreamDurable = max(r.upstreamDurable, durable)
-	r.advanceDurable() // Only the head has writes to complete.
-	return nil
+	return isAccepted
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/server/replication/link"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
 )
@@ -80,7 +81,7 @@ func startMiddleTest(t *testing.T) *middleTest {
 // acceptTail answers the middle member's next stream, and waits until that is attached.
 func (m *middleTest) acceptTail() *transport.Conn {
 	tail := <-m.network.accepted
-	sendOffset(tail, protocol.TypeReply, 0)
+	link.SendOffset(tail, protocol.TypeReply, 0)
 	// A pipe's write returns once it was read, and watermarks are read only when attached.
 	isRead := make(chan struct{})
 	for range 2 {
@@ -141,13 +142,13 @@ func TestSuccessorThatReconnectsInMidBatchGetsAllOfIt(t *testing.T) {
 	m := startMiddleTest(t)
 	tail, head := m.acceptTail(), m.connectHead()
 	head.SendPiece(protocol.TypeBatch, m.body, 0, 2*testPieceBytes)
-	sendOffset(head, protocol.TypeDurable, uint64(len(m.body.Bytes))) // It waits for the last piece.
+	link.SendOffset(head, protocol.TypeDurable, uint64(len(m.body.Bytes))) // It waits for the last piece.
 	m.expectBatchStart(tail, 2*testPieceBytes)
 	tail.Close()
 	tail = m.acceptTail()
 	head.SendPiece(protocol.TypeBatch, m.body, 2*testPieceBytes, len(m.body.Bytes))
 	m.expectBatchStart(tail, len(m.body.Bytes))
-	if actual, err := readOffset(tail, protocol.TypeDurable); err != nil || actual != uint64(len(m.body.Bytes)) {
+	if actual, err := link.ReadOffset(tail, protocol.TypeDurable); err != nil || actual != uint64(len(m.body.Bytes)) {
 		t.Errorf("durable offset = %d, %v; expected %d", actual, err, len(m.body.Bytes))
 	}
 }

@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"errors"
@@ -39,7 +39,7 @@ type Waiter interface {
 	Complete(entry *record.Entry, err error)
 }
 
-// writeQueue holds writes until they enter a batch. Replica.mutex guards it.
+// writeQueue holds writes until they enter a batch. Batcher.mutex guards it.
 type writeQueue struct {
 	// writes begins the next batch, and is committed in order, except for the writes that are
 	// canceled. A head that keeps up does not use backlog.
@@ -142,43 +142,43 @@ func (q *writeQueue) isSettledThrough(sequence uint64) bool {
 
 // Submit queues a write on the head of a writable epoch. For an append or a
 // reservation, Record.Name is the prefix.
-func (r *Replica) Submit(write Write) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.IsSealed() {
+func (b *Batcher) Submit(write Write) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.config.Log.IsSealed() {
 		return ErrSealed
 	}
-	queue := &r.smallWrites
+	queue := &b.smallWrites
 	if len(write.Payload) > largeWriteBytes {
-		queue = &r.largeWrites
+		queue = &b.largeWrites
 	}
 	if len(write.Payload) <= admission.SmallBytes {
-		r.lastSmallWriteTime = write.ArrivalTime
+		b.lastSmallWriteTime = write.ArrivalTime
 	}
 	queue.push(write)
-	r.writers.addWriter(&write.Record.Request.Writer)
+	b.writers.addWriter(&write.Record.Request.Writer)
 	// The first write starts the builder's timers.
-	if queue.countWrites() == 1 || r.isReady(queue, false) {
-		r.builderSignal.Notify()
+	if queue.countWrites() == 1 || b.isReady(queue, false) {
+		b.builderSignal.Notify()
 	}
 	return nil
 }
 
 // WaitForSubmitted waits until every write that was submitted before the call is
 // canceled, or its commit is recorded.
-func (r *Replica) WaitForSubmitted() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (b *Batcher) WaitForSubmitted() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	// A write gets its sequence only when it leaves the backlog.
-	lastSmall, lastLarge := r.smallWrites.backlog.lastSubmission, r.largeWrites.backlog.lastSubmission
-	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
-		return r.IsSealed() || !r.smallWrites.backlog.holdsThrough(lastSmall) && !r.largeWrites.backlog.holdsThrough(lastLarge)
+	lastSmall, lastLarge := b.smallWrites.backlog.lastSubmission, b.largeWrites.backlog.lastSubmission
+	b.changed.WaitUntil(b.config.Runtime, &b.mutex, platform.NoTimeout, func() bool {
+		return b.config.Log.IsSealed() || !b.smallWrites.backlog.holdsThrough(lastSmall) && !b.largeWrites.backlog.holdsThrough(lastLarge)
 	})
-	lastSmall, lastLarge = r.smallWrites.lastQueued, r.largeWrites.lastQueued
-	r.changed.WaitUntil(r.Runtime, &r.mutex, platform.NoTimeout, func() bool {
-		return r.IsSealed() || r.smallWrites.isSettledThrough(lastSmall) && r.largeWrites.isSettledThrough(lastLarge)
+	lastSmall, lastLarge = b.smallWrites.lastQueued, b.largeWrites.lastQueued
+	b.changed.WaitUntil(b.config.Runtime, &b.mutex, platform.NoTimeout, func() bool {
+		return b.config.Log.IsSealed() || b.smallWrites.isSettledThrough(lastSmall) && b.largeWrites.isSettledThrough(lastLarge)
 	})
-	if r.IsSealed() {
+	if b.config.Log.IsSealed() {
 		return ErrSealed
 	}
 	return nil

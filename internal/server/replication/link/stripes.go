@@ -1,4 +1,4 @@
-package replication
+package link
 
 // One TCP connection often gets only a part of a link: it has one congestion window and takes one
 // path and one queue. So on a link with a long round trip, a member sends the bytes of its larger
@@ -29,20 +29,22 @@ const (
 	// a limit the stripes overflowed the link's queue, and retransmissions tripled the p99.
 	minStripeWindowBytes = 192 << 10
 	stripeBytesPerSecond = 50e6
-	// These divide Sizes.PieceBytes into the largest piece on a stripe, and the largest batch that is not striped.
+	// These divide Sender.PieceBytes into the largest piece on a stripe, and the largest batch that is not striped.
 	stripeDivisor    = 4
 	unstripedDivisor = 16
 )
 
-// stripeSender holds the stripe streams of one stream to the successor. Replica.mutex guards it.
-type stripeSender struct {
+// Stripes are the stripe streams of one stream to the successor.
+type Stripes struct {
 	chain   *transport.Conn
 	stripes []*stripe
+	// roundTrip is the shortest of their requests.
+	roundTrip time.Duration
 }
 
 // stripe is the sending end of a stripe stream.
 type stripe struct {
-	openedStream
+	Stream
 	id uint64
 	// queuedBytes are not written to the socket yet.
 	queuedBytes atomic.Int64
@@ -54,57 +56,57 @@ type stripeStream struct {
 	closed platform.Signal
 }
 
-// openStripes stripes the stream chain to the successor at address, unless a request shows a
-// short round trip. chain stays usable if that fails.
-func (r *Replica) openStripes(chain *transport.Conn, address string) {
-	sender, roundTrip := &stripeSender{chain: chain}, handshakeTimeout
+// IsWorthStriping reports whether the stream's request had a long round trip.
+func (s Stream) IsWorthStriping() bool { return s.roundTrip >= minStripedRoundTrip }
+
+// OpenStripes returns stripes for the stream chain to the successor at address, or nil
+// if a request fails or shows a short round trip.
+func (d *Dialer) OpenStripes(chain Stream, address string) *Stripes {
+	opened := &Stripes{chain: chain.Conn, roundTrip: handshakeTimeout}
 	for range stripeCount {
-		id := r.lastStripeID.Add(1)
-		stream, err := r.openStream(address, protocol.ReplicateRequest{Epoch: r.log, Kind: protocol.StreamStripe, ID: id})
-		if err != nil {
-			sender.close()
-			return
+		id := d.lastStripeID.Add(1)
+		stream, err := d.OpenStream(address, protocol.StreamStripe, id)
+		if err == nil {
+			opened.stripes = append(opened.stripes, &stripe{Stream: stream, id: id})
+			opened.roundTrip = min(opened.roundTrip, stream.roundTrip)
 		}
-		sender.stripes = append(sender.stripes, &stripe{openedStream: stream, id: id})
-		if roundTrip = min(roundTrip, stream.roundTrip); roundTrip < minStripedRoundTrip {
-			sender.close()
-			return
+		if err != nil || !stream.IsWorthStriping() {
+			opened.close()
+			return nil
 		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.downstream != chain {
-		sender.close()
-		return
-	}
-	r.stripes = sender
-	r.Logger.Debug("replication stream striped", "epoch", r.log.Number)
-	for _, stripe := range sender.stripes {
-		platform.LimitBacklog(stripe.socket, max(minStripeWindowBytes, int(roundTrip.Seconds()*stripeBytesPerSecond)))
-		r.Runtime.Go(func() {
-			_, _ = stripe.ReadHeader() // The successor sends nothing, so this is the end of the stream.
-			chain.Close()
-		})
-	}
+	return opened
 }
 
-func (s *stripeSender) close() {
+// AdoptStripes uses opened from the next batch on. It closes them and returns false if their stream was replaced.
+func (s *Sender) AdoptStripes(runtime platform.Runtime, opened *Stripes) bool {
+	if s.conn != opened.chain {
+		opened.close()
+		return false
+	}
+	s.stripes = opened
+	for _, stripe := range opened.stripes {
+		platform.LimitBacklog(stripe.socket, max(minStripeWindowBytes, int(opened.roundTrip.Seconds()*stripeBytesPerSecond)))
+		runtime.Go(func() {
+			_, _ = stripe.ReadHeader() // The successor sends nothing, so this is the end of the stream.
+			opened.chain.Close()
+		})
+	}
+	return true
+}
+
+// close does nothing if s is nil.
+func (s *Stripes) close() {
+	if s == nil {
+		return
+	}
 	for _, stripe := range s.stripes {
 		stripe.Close()
 	}
 }
 
-// replaceDownstream also closes the stripe streams. The caller holds mutex.
-func (r *Replica) replaceDownstream(conn *transport.Conn) {
-	replaceConn(&r.downstream, conn)
-	if r.stripes != nil {
-		r.stripes.close()
-		r.stripes = nil
-	}
-}
-
 // sendBytes sends the bytes [start, end) of the batch in body, in pieces of at most stripeBytes.
-func (s *stripeSender) sendBytes(body *buffer.Buffer, start, end, stripeBytes int) {
+func (s *Stripes) sendBytes(body *buffer.Buffer, start, end, stripeBytes int) {
 	for pieceCount := (end - start + stripeBytes - 1) / stripeBytes; pieceCount > 0; pieceCount-- {
 		pieceBytes, stripe := (end-start)/pieceCount, s.selectStripe()
 		announcement := protocol.PieceAnnouncement{BatchBytes: uint64(len(body.Bytes)), StreamID: stripe.id}
@@ -116,7 +118,7 @@ func (s *stripeSender) sendBytes(body *buffer.Buffer, start, end, stripeBytes in
 }
 
 // selectStripe returns the stripe with the fewest bytes in flight, so a faster path gets more pieces.
-func (s *stripeSender) selectStripe() (selected *stripe) {
+func (s *Stripes) selectStripe() (selected *stripe) {
 	leastBytes := math.MaxInt
 	for _, stripe := range s.stripes {
 		if sizeBytes := int(stripe.queuedBytes.Load()) + platform.MeasureBacklog(stripe.socket); sizeBytes < leastBytes {
@@ -126,30 +128,34 @@ func (s *stripeSender) selectStripe() (selected *stripe) {
 	return selected
 }
 
-// ServeStripe offers conn to the reader of the predecessor's stream, and closes it when that
-// stream ends. The caller has checked the epoch.
-func (r *Replica) ServeStripe(conn *transport.Conn, id uint64) {
-	defer conn.Close()
-	stream := stripeStream{conn, r.Runtime.NewSignal()}
+// ServeStripe lets Run read pieces from conn, and returns when the receiver is closed. The caller then closes conn.
+func (r *Receiver) ServeStripe(runtime platform.Runtime, conn *transport.Conn, id uint64) {
+	stream := stripeStream{conn, runtime.NewSignal()}
 	r.mutex.Lock()
-	_, isDuplicate := r.stripeStreams[id]
-	if r.upstream == nil || isDuplicate {
+	_, isDuplicate := r.stripes[id]
+	if r.isClosed || isDuplicate {
 		r.mutex.Unlock()
 		return
 	}
-	r.stripeStreams[id] = stream
-	sendOffset(conn, protocol.TypeReply, 0)
+	if r.stripes == nil {
+		r.stripes = map[uint64]stripeStream{}
+	}
+	r.stripes[id] = stream
+	SendOffset(conn, protocol.TypeReply, 0)
 	r.mutex.Unlock()
 	stream.closed.Wait(context.Background(), platform.NoTimeout)
 }
 
-// closeUpstream also closes the stripe streams. The caller holds mutex.
-func (r *Replica) closeUpstream() {
-	replaceConn(&r.upstream, nil)
-	for _, id := range slices.Sorted(maps.Keys(r.stripeStreams)) { // The simulation needs a fixed order.
-		r.stripeStreams[id].closed.Notify()
+// Close ends the stream and its stripes. It does not block.
+func (r *Receiver) Close() {
+	r.Conn.Close()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed = true
+	for _, id := range slices.Sorted(maps.Keys(r.stripes)) { // The simulation needs a fixed order.
+		r.stripes[id].closed.Notify()
 	}
-	clear(r.stripeStreams)
+	clear(r.stripes)
 }
 
 // stripedBatch is the part of a batch that has arrived on stripe streams. body is nil between batches.
@@ -158,10 +164,10 @@ type stripedBatch struct {
 	receivedBytes int
 }
 
-// receivePiece reads an announcement from conn into frameBody, and its piece into partial.
+// receivePiece reads an announcement into frameBody, and its piece into partial.
 // It accepts a complete batch, which must be at *offset, and advances that.
-func (r *Replica) receivePiece(conn *transport.Conn, frameBody []byte, partial *stripedBatch, offset *uint64) error {
-	if err := conn.ReadBody(frameBody); err != nil {
+func (r *Receiver) receivePiece(frameBody []byte, partial *stripedBatch, offset *uint64) error {
+	if err := r.Conn.ReadBody(frameBody); err != nil {
 		return err
 	}
 	var announcement protocol.PieceAnnouncement
@@ -180,20 +186,20 @@ func (r *Replica) receivePiece(conn *transport.Conn, frameBody []byte, partial *
 		return err
 	}
 	if partial.receivedBytes += pieceBytes; partial.receivedBytes < len(body.Bytes) {
-		r.relayBytes(conn, body, partial.receivedBytes)
+		r.Handler.RelayBytes(r, body, partial.receivedBytes)
 		return nil
 	}
 	*partial = stripedBatch{}
 	defer body.Release()
-	err = r.acceptReceivedBatch(conn, body, *offset)
+	err = r.finishBatch(body, *offset)
 	*offset += uint64(len(body.Bytes))
 	return err
 }
 
 // readPiece reads the next piece on the stripe stream with id into a prefix of destination.
-func (r *Replica) readPiece(id uint64, destination []byte) (sizeBytes int, err error) {
+func (r *Receiver) readPiece(id uint64, destination []byte) (sizeBytes int, err error) {
 	r.mutex.Lock()
-	stream, exists := r.stripeStreams[id]
+	stream, exists := r.stripes[id]
 	r.mutex.Unlock()
 	if !exists {
 		return 0, errors.New("the stripe stream is closed")

@@ -1,10 +1,11 @@
-package replication
+package batcher
 
 import (
 	"bytes"
-	"log/slog"
 	"testing"
+	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -19,12 +20,18 @@ func (idleWaiter) IsCanceled() bool              { return false }
 func (idleWaiter) ReleasePayload()               {}
 func (idleWaiter) Complete(*record.Entry, error) {}
 
-// startIdleBuilder returns the builder of a head that runs no task, so that its batches stay in the window.
-func startIdleBuilder(t *testing.T) *builder {
+// idleLog commits nothing, and keeps the buffer of every batch.
+type idleLog struct{}
+
+func (idleLog) AppendBatch(*batch.Batch, *buffer.Buffer, time.Time) {}
+func (idleLog) IsSealed() bool                                      { return false }
+func (idleLog) Watermark() uint64                                   { return 0 }
+func (idleLog) GroupSize() GroupSize                                { return GroupSize{} }
+
+// newIdleBatcher runs no task, so its batches stay in the window.
+func newIdleBatcher() *Batcher {
 	projection := cluster.NewProjection(cluster.Configuration{Epoch: 1, Members: []cluster.Member{{Name: "head"}}})
-	replica := Start(Config{Projection: projection, Runtime: platform.System{}, Logger: slog.New(slog.DiscardHandler)})
-	t.Cleanup(replica.Seal)
-	return &builder{Replica: replica, files: newFileTable(projection, replica.FileBytes)}
+	return New(Config{Projection: projection, Runtime: platform.System{}, Log: idleLog{}, FileBytes: 1 << 30})
 }
 
 // logPayload builds the batches of one append, and returns the last.
@@ -37,7 +44,7 @@ func (b *builder) logPayload(payload []byte) *batch.Batch {
 
 func TestNoPayloadBlockIsABatchOfItsPosition(t *testing.T) {
 	const payloadBytes = 8 * batch.Alignment
-	payloadStart := int(startIdleBuilder(t).logPayload(make([]byte, payloadBytes)).Entries[0].Location.Position)
+	payloadStart := int(newBuilder(newIdleBatcher()).logPayload(make([]byte, payloadBytes)).Entries[0].Location.Position)
 	for _, testCase := range []struct {
 		name string
 		// The imitation in block i+1 is valid if the batch starts at block startBlocks[i] of the log.
@@ -52,7 +59,7 @@ func TestNoPayloadBlockIsABatchOfItsPosition(t *testing.T) {
 		{"every block", []int{0, 1, 2, 3, 4, 5, 6}, 7},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			b := startIdleBuilder(t)
+			b := newBuilder(newIdleBatcher())
 			payload := make([]byte, payloadBytes)
 			for index, startBlock := range testCase.startBlocks {
 				imitation, _ := batch.Build(batch.Header{Log: b.log, Offset: uint64(startBlock+index+1) * batch.Alignment}, nil)

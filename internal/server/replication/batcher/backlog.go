@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"container/heap"
@@ -108,7 +108,7 @@ type writeHeap []Write
 
 func (h writeHeap) Len() int      { return len(h) }
 func (h writeHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *writeHeap) Push(any)     { panic("replication: append to a writeHeap and call heap.Fix") }
+func (h *writeHeap) Push(any)     { panic("batcher: append to a writeHeap and call heap.Fix") }
 
 func (h writeHeap) Less(i, j int) bool {
 	if h[i].run.startTime != h[j].run.startTime {

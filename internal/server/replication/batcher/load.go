@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"time"
@@ -47,7 +47,7 @@ func (t *stallTimer) recordInterval(interval time.Duration) {
 	}
 }
 
-// pauseDetector notices that this process did not run. Replica.mutex guards it.
+// pauseDetector notices that this process did not run. Batcher.mutex guards it.
 type pauseDetector struct {
 	// dueTime is the time of the next tick, or zero while no task ticks.
 	dueTime       time.Time
@@ -65,51 +65,51 @@ func (d *pauseDetector) computeRemainingDelay(now time.Time) time.Duration {
 }
 
 // watchForPauses keeps the detector ticking. The caller holds mutex.
-func (r *Replica) watchForPauses(now time.Time) {
-	r.pauses.lastWriteTime = now
-	if r.pauses.dueTime.IsZero() {
-		r.pauses.dueTime = now.Add(pauseTickInterval)
-		r.Runtime.Go(r.runPauseTicks)
+func (b *Batcher) watchForPauses(now time.Time) {
+	b.pauses.lastWriteTime = now
+	if b.pauses.dueTime.IsZero() {
+		b.pauses.dueTime = now.Add(pauseTickInterval)
+		b.config.Runtime.Go(b.runPauseTicks)
 	}
 }
 
-func (r *Replica) runPauseTicks() {
+func (b *Batcher) runPauseTicks() {
 	for isWatching := true; isWatching; {
-		platform.Sleep(r.Runtime, pauseTickInterval)
-		now := r.Runtime.Now()
-		r.mutex.Lock()
-		r.pauses.computeRemainingDelay(now)
-		isWatching = !r.IsSealed() && now.Sub(r.pauses.lastWriteTime).Abs() < pauseWatchDuration
-		r.pauses.dueTime = time.Time{}
+		platform.Sleep(b.config.Runtime, pauseTickInterval)
+		now := b.config.Runtime.Now()
+		b.mutex.Lock()
+		b.pauses.computeRemainingDelay(now)
+		isWatching = !b.config.Log.IsSealed() && now.Sub(b.pauses.lastWriteTime).Abs() < pauseWatchDuration
+		b.pauses.dueTime = time.Time{}
 		if isWatching {
-			r.pauses.dueTime = now.Add(pauseTickInterval)
+			b.pauses.dueTime = now.Add(pauseTickInterval)
 		}
-		r.mutex.Unlock()
+		b.mutex.Unlock()
 	}
 }
 
 // isStalled reports whether the oldest batch is overdue. A pause of this process does not
 // count. The caller holds mutex.
-func (r *Replica) isStalled(now time.Time) bool {
-	if len(r.window) == 0 {
+func (b *Batcher) isStalled(now time.Time) bool {
+	if len(b.window) == 0 {
 		return false
 	}
-	r.pauses.computeRemainingDelay(now)
-	timeout := r.stalls.computeTimeout() + time.Duration(min(r.received-r.progress.Watermark, r.groups.limitBytes()+uint64(len(r.window[0].Bytes))))*stallTimePerByte
-	return min(now.Sub(r.progress.PendingSince), now.Sub(r.pauses.resumeTime).Abs()) > timeout
+	b.pauses.computeRemainingDelay(now)
+	timeout := b.stalls.computeTimeout() + time.Duration(min(b.uncommittedBytes, b.config.Log.GroupSize().LimitBytes+uint64(len(b.window[0].Bytes))))*stallTimePerByte
+	return min(now.Sub(b.pendingSince), now.Sub(b.pauses.resumeTime).Abs()) > timeout
 }
 
 // MeasureLoad describes the head's queue to a client.
-func (r *Replica) MeasureLoad() protocol.Load {
-	now := r.Runtime.Now()
-	limit := r.findIngestLimit()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	load := protocol.Load{IsStalled: r.isStalled(now) || limit != nil && *limit == 0}
-	if len(r.window) > 0 {
-		load.QueueDelay = max(0, now.Sub(r.window[0].acceptedAt))
+func (b *Batcher) MeasureLoad() protocol.Load {
+	now := b.config.Runtime.Now()
+	limit := b.findIngestLimit()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	load := protocol.Load{IsStalled: b.isStalled(now) || limit != nil && *limit == 0}
+	if len(b.window) > 0 {
+		load.QueueDelay = max(0, now.Sub(b.window[0].acceptedAt))
 	}
-	if next := r.smallWrites.peekNext(); next != nil {
+	if next := b.smallWrites.peekNext(); next != nil {
 		load.QueueDelay += max(0, now.Sub(next.ArrivalTime))
 	}
 	return load

@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"strings"
@@ -111,23 +111,23 @@ func TestNewClientsStarveNoOther(t *testing.T) {
 // A retry that missed its first attempt in the backlog would store the blob twice.
 func TestWaitForSubmittedCoversTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Replica{Config: Config{Runtime: platform.System{}}}
-		queue := &r.smallWrites
+		b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}}
+		queue := &b.smallWrites
 		const writeCount = 4
 		for range writeCount {
 			queue.push(newNamedWrite("a"))
 		}
 		result := make(chan error, 1)
-		go func() { result <- r.WaitForSubmitted() }()
+		go func() { result <- b.WaitForSubmitted() }()
 		for committedCount := range writeCount {
 			synctest.Wait()
 			if len(result) > 0 {
 				t.Fatalf("WaitForSubmitted returned after %d commits, expected %d", committedCount, writeCount)
 			}
-			r.mutex.Lock()
+			b.mutex.Lock()
 			queue.lastCommitted = queue.takeBatch(nil)[0].sequence
-			r.changed.Broadcast()
-			r.mutex.Unlock()
+			b.changed.Broadcast()
+			b.mutex.Unlock()
 		}
 		if err := <-result; err != nil {
 			t.Error(err)
@@ -151,10 +151,10 @@ func TestSmallWritesNarrowTheWindowOfLargeOnes(t *testing.T) {
 		{0, largeWindowDelay / 2, 1, windowSizeBytes - 1, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := &Replica{Config: Config{Runtime: platform.System{}}, largeBatchCount: testCase.largeBatchCount, smallLatency: testCase.smallLatency}
-			r.lastSmallWriteTime = time.Now().Add(-testCase.sinceSmallWrite)
-			r.commitRate.SizeBytes = windowSizeBytes
-			if actual := r.hasRoomForLargeBatch(testCase.uncommittedBytes); actual != testCase.expected {
+			b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}, largeBatchCount: testCase.largeBatchCount, smallLatency: testCase.smallLatency}
+			b.lastSmallWriteTime = time.Now().Add(-testCase.sinceSmallWrite)
+			b.commitRate.SizeBytes = windowSizeBytes
+			if actual := b.hasRoomForLargeBatch(testCase.uncommittedBytes); actual != testCase.expected {
 				t.Errorf("%+v: hasRoomForLargeBatch = %t", testCase, actual)
 			}
 		})

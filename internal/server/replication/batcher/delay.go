@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import "time"
 
@@ -19,11 +19,11 @@ const (
 )
 
 // isPipelineFull needs mutex, like the other methods in this file.
-func (r *Replica) isPipelineFull() bool { return len(r.window)-r.largeBatchCount >= pipelineDepth }
+func (b *Batcher) isPipelineFull() bool { return len(b.window)-b.largeBatchCount >= pipelineDepth }
 
 // isCommittingOnTime needs a batch in the window.
-func (r *Replica) isCommittingOnTime() bool {
-	return r.Runtime.Now().Sub(r.window[0].acceptedAt).Abs() < overdueMultiple*r.smallLatency
+func (b *Batcher) isCommittingOnTime() bool {
+	return b.config.Runtime.Now().Sub(b.window[0].acceptedAt).Abs() < overdueMultiple*b.smallLatency
 }
 
 // computeBatchDelay returns how much longer the small writes wait for a fuller batch, or a value that is not positive.

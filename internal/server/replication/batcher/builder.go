@@ -1,11 +1,13 @@
-package replication
+package batcher
 
 import (
 	"context"
 	"time"
 
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/batch"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 )
 
 const (
@@ -33,41 +35,52 @@ const (
 	receiptDrainTimeout = 500 * time.Millisecond
 	// sweepInterval is how often a stalled head looks for canceled writes.
 	sweepInterval = 4 * time.Millisecond
-	// The task that commits a batch sends up to inlineReceiptCount receipts itself.
-	inlineReceiptCount = 4
-	receiptsPerTask    = 24
 )
 
 // isReady reports whether queue should become a batch now, if the chain is not stalled.
 // isDue means that the delay of computeBatchDelay is over, or that a batch is needed anyway.
-func (r *Replica) isReady(queue *writeQueue, isDue bool) bool {
-	uncommittedBytes := r.received - r.progress.Watermark
+func (b *Batcher) isReady(queue *writeQueue, isDue bool) bool {
+	uncommittedBytes := b.uncommittedBytes
 	switch {
 	case queue.countWrites() == 0 || uncommittedBytes >= windowBytes:
 		return false
-	case queue == &r.largeWrites && !r.slowCommitTime.IsZero():
-		isDrained := len(r.window)+len(r.unrecorded) == 0
-		return isDrained || r.largeBatchCount == 0 && r.Runtime.Now().Sub(r.slowCommitTime).Abs() >= receiptDrainTimeout
-	case queue == &r.largeWrites:
-		return r.fitsLargeBatchInGroup() || r.hasRoomForLargeBatch(int(uncommittedBytes))
-	case r.isPipelineFull():
-		isWorthwhile := queue.queuedBytes >= targetBatchBytes || isDue && r.isCommittingOnTime()
-		return isWorthwhile && uncommittedBytes < smallWindowMultiple*uint64(r.commitRate.SizeBytes)
+	case queue == &b.largeWrites && !b.slowCommitTime.IsZero():
+		isDrained := len(b.window)+len(b.unrecorded) == 0
+		return isDrained || b.largeBatchCount == 0 && b.config.Runtime.Now().Sub(b.slowCommitTime).Abs() >= receiptDrainTimeout
+	case queue == &b.largeWrites:
+		return b.fitsLargeBatchInGroup() || b.hasRoomForLargeBatch(int(uncommittedBytes))
+	case b.isPipelineFull():
+		isWorthwhile := queue.queuedBytes >= targetBatchBytes || isDue && b.isCommittingOnTime()
+		return isWorthwhile && uncommittedBytes < smallWindowMultiple*uint64(b.commitRate.SizeBytes)
 	}
-	return queue.queuedBytes >= targetBatchBytes || isDue || queue.countWrites() >= r.writers.computeBatchThreshold()
+	return queue.queuedBytes >= targetBatchBytes || isDue || queue.countWrites() >= b.writers.computeBatchThreshold()
 }
 
-func (r *Replica) hasRoomForLargeBatch(uncommittedBytes int) bool {
-	if r.Runtime.Now().Sub(r.lastSmallWriteTime).Abs() >= sharingDuration {
-		return r.largeBatchCount < minLargeBatches || uncommittedBytes < r.commitRate.SizeBytes
+func (b *Batcher) hasRoomForLargeBatch(uncommittedBytes int) bool {
+	if b.config.Runtime.Now().Sub(b.lastSmallWriteTime).Abs() >= sharingDuration {
+		return b.largeBatchCount < minLargeBatches || uncommittedBytes < b.commitRate.SizeBytes
 	}
-	delay := min(max(sharedWindowDelay, 2*r.smallLatency), largeWindowDelay)
-	return r.largeBatchCount == 0 || float64(uncommittedBytes) < float64(r.commitRate.SizeBytes)*delay.Seconds()/largeWindowDelay.Seconds()
+	delay := min(max(sharedWindowDelay, 2*b.smallLatency), largeWindowDelay)
+	return b.largeBatchCount == 0 || float64(uncommittedBytes) < float64(b.commitRate.SizeBytes)*delay.Seconds()/largeWindowDelay.Seconds()
+}
+
+// fitsLargeBatchInGroup reports whether slow syncs leave room for another large batch. One per
+// round trip would be too few. The caller holds mutex.
+func (b *Batcher) fitsLargeBatchInGroup() bool {
+	extraBytes := b.config.Log.GroupSize().ExtraBytes
+	var sizeBytes uint64
+	for index := 0; index < len(b.window) && sizeBytes < extraBytes; index++ {
+		if pending := &b.window[index]; pending.queue == &b.largeWrites {
+			sizeBytes += uint64(len(pending.Bytes))
+		}
+	}
+	return sizeBytes < extraBytes
 }
 
 // builder is the state of the head's only task that extends the log.
 type builder struct {
-	*Replica
+	*Batcher
+	log    cluster.EpochID
 	files  *fileTable
 	items  []batch.Item
 	offset uint64
@@ -86,25 +99,31 @@ type builderStep struct {
 	isCommitRecordDue bool
 }
 
-func (r *Replica) runBuilder() {
-	b := &builder{Replica: r, files: newFileTable(r.Projection, r.FileBytes)}
-	for !r.IsSealed() {
-		now := r.Runtime.Now()
+// Run builds batches until the log is sealed.
+func (b *Batcher) Run() { newBuilder(b).run() }
+
+func newBuilder(parent *Batcher) *builder {
+	return &builder{Batcher: parent, log: parent.config.Projection.ID(), files: newFileTable(parent.config.Projection, parent.config.FileBytes)}
+}
+
+func (b *builder) run() {
+	for !b.config.Log.IsSealed() {
+		now := b.config.Runtime.Now()
 		step := b.planStep(now)
 		failWrites(step.canceled, ErrCanceled)
 		if len(step.small) > 0 {
 			b.lastSmallBatchTime = now
-			b.buildBatch(step.small, &r.smallWrites)
+			b.buildBatch(step.small, &b.smallWrites)
 		}
 		if len(step.large) > 0 {
-			b.buildBatch(step.large, &r.largeWrites)
+			b.buildBatch(step.large, &b.largeWrites)
 		}
 		switch {
 		case len(step.small)+len(step.large)+len(step.canceled) > 0:
 		case step.isCommitRecordDue:
 			b.buildBatch(nil, nil)
 		default:
-			r.builderSignal.Wait(context.Background(), step.timeout)
+			b.builderSignal.Wait(context.Background(), step.timeout)
 		}
 	}
 }
@@ -143,6 +162,11 @@ func (b *builder) planStep(now time.Time) builderStep {
 	return step
 }
 
+// isCommitRecordDue reports whether a committed write lies above the watermark of every batch header. The caller holds mutex.
+func (b *builder) isCommitRecordDue() bool {
+	return len(b.unrecorded) > 0 && b.unrecorded[len(b.unrecorded)-1].Offset >= b.loggedWatermark
+}
+
 func (b *builder) sweepQueues(now time.Time, canceled *[]Write) {
 	if now.Sub(b.lastSweepTime).Abs() >= sweepInterval {
 		b.lastSweepTime = now
@@ -170,7 +194,7 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 	b.items = b.items[:0]
 	for index := range writes {
 		if err := b.files.assignOffset(&writes[index].Record); err != nil {
-			b.OnFailure(err)
+			b.config.OnFailure(err)
 		}
 		b.items = append(b.items, writes[index].Item)
 	}
@@ -179,7 +203,7 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 		storage.Release()
 		for b.offset < safeOffset {
 			empty, emptyStorage := batch.Build(b.newHeader(), nil)
-			b.logBatch(pendingBatch{Batch: empty, storage: emptyStorage})
+			b.logBatch(pendingBatch{Batch: empty}, emptyStorage)
 		}
 		built, storage = batch.Build(b.newHeader(), b.items)
 	}
@@ -188,49 +212,22 @@ func (b *builder) buildBatch(writes []Write, queue *writeQueue) {
 		writes[index].Payload = nil
 		writes[index].Waiter.ReleasePayload()
 	}
-	b.logBatch(pendingBatch{Batch: built, storage: storage, writes: writes, queue: queue})
+	b.logBatch(pendingBatch{Batch: built, writes: writes, queue: queue}, storage)
 }
 
 func (b *builder) newHeader() batch.Header {
-	return batch.Header{Chain: b.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.Watermark(), UnixNanos: b.Runtime.Now().UnixNano()}
+	return batch.Header{Chain: b.config.Projection.Chain, Log: b.log, Offset: b.offset, Watermark: b.config.Log.Watermark(), UnixNanos: b.config.Runtime.Now().UnixNano()}
 }
 
-// logBatch extends the log with pending, or fails its writes if the replica is sealed.
-func (b *builder) logBatch(pending pendingBatch) {
+// logBatch extends the log with pending, or fails its writes if the log is sealed.
+func (b *builder) logBatch(pending pendingBatch, storage *buffer.Buffer) {
 	b.throttle.debtBytes += float64(len(pending.Bytes))
 	b.offset, b.loggedWatermark = pending.Range().End, pending.Watermark
-	b.mutex.Lock()
-	isSealed := b.IsSealed()
-	if !isSealed {
-		b.acceptBatch(pending)
-	}
-	b.mutex.Unlock()
-	if isSealed {
-		pending.storage.Release()
+	pending.acceptedAt = b.config.Runtime.Now()
+	if b.addToWindow(pending) {
+		b.config.Log.AppendBatch(pending.Batch, storage, pending.acceptedAt)
+	} else {
+		storage.Release()
 		failWrites(pending.writes, ErrSealed)
-	}
-}
-
-// completeWrites divides the writes among tasks, since each receipt costs a system call.
-func (r *Replica) completeWrites(committed []pendingBatch) {
-	for _, pending := range committed {
-		for start := 0; start < len(pending.writes); start += receiptsPerTask {
-			completeGroup := func() {
-				for index := start; index < min(start+receiptsPerTask, len(pending.writes)); index++ {
-					pending.writes[index].Waiter.Complete(&pending.Entries[index], nil)
-				}
-			}
-			if len(pending.writes) <= inlineReceiptCount {
-				completeGroup()
-			} else {
-				r.Runtime.Go(completeGroup)
-			}
-		}
-	}
-}
-
-func failWrites(writes []Write, err error) {
-	for index := range writes {
-		writes[index].Waiter.Complete(nil, err)
 	}
 }

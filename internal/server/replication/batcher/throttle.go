@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import "time"
 
@@ -40,22 +40,22 @@ func (t *throttle) computeDelay(now time.Time, limit *uint64) time.Duration {
 	return max(minThrottleDelay, time.Duration(min(t.debtBytes/rate, maxThrottleDelay.Seconds())*float64(time.Second)))
 }
 
-func (r *Replica) findIngestLimit() *uint64 {
-	if r.isDraining.Load() {
+func (b *Batcher) findIngestLimit() *uint64 {
+	if b.isDraining.Load() {
 		return new(uint64(0))
 	}
-	if r.IngestLimit == nil {
+	if b.config.IngestLimit == nil {
 		return nil
 	}
-	return r.IngestLimit()
+	return b.config.IngestLimit()
 }
 
 // Drain stops the head from batching writes until resume is called, and waits for up to timeout
 // until the batched ones have receipts. A seal then has nothing to read back or copy, and no retry finds a record.
-func (r *Replica) Drain(timeout time.Duration) (resume func()) {
-	r.isDraining.Store(true)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.changed.WaitUntil(r.Runtime, &r.mutex, timeout, func() bool { return len(r.window)+len(r.unrecorded) == 0 })
-	return func() { r.isDraining.Store(false) }
+func (b *Batcher) Drain(timeout time.Duration) (resume func()) {
+	b.isDraining.Store(true)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.changed.WaitUntil(b.config.Runtime, &b.mutex, timeout, func() bool { return len(b.window)+len(b.unrecorded) == 0 })
+	return func() { b.isDraining.Store(false) }
 }

@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"strconv"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestFileTableEvictsTheLeastRecentlyUsedPrefix(t *testing.T) {
-	table := newFileTable(cluster.NewProjection(cluster.Configuration{Epoch: 1}), defaultFileBytes)
+	table := newFileTable(cluster.NewProjection(cluster.Configuration{Epoch: 1}), 1<<30)
 	assignOffset := func(prefix string) uint64 {
 		logRecord := &record.Record{Kind: record.KindAppend, Name: prefix, Length: 1}
 		testutil.RequireNoError(t, table.assignOffset(logRecord))
@@ -30,7 +30,7 @@ func TestFileTableEvictsTheLeastRecentlyUsedPrefix(t *testing.T) {
 }
 
 func BenchmarkAssignOffset(b *testing.B) {
-	table := newFileTable(cluster.NewProjection(cluster.Configuration{Epoch: 1}), defaultFileBytes)
+	table := newFileTable(cluster.NewProjection(cluster.Configuration{Epoch: 1}), 1<<30)
 	var prefixes [256]string
 	for index := range prefixes {
 		prefixes[index] = "instrument-" + strconv.Itoa(index)

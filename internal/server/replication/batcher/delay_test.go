@@ -1,4 +1,4 @@
-package replication
+package batcher
 
 import (
 	"testing"
@@ -23,7 +23,7 @@ func TestBatchDelayFollowsTheCommitLatency(t *testing.T) {
 		{"full pipeline on a hard disk", 24 * millisecond, 4000, pipelineDepth, 3 * millisecond},
 	} {
 		now := time.Unix(1000, 0)
-		b := &builder{Replica: &Replica{smallLatency: testCase.latency, window: make([]pendingBatch, testCase.batchCount)}, lastSmallBatchTime: now}
+		b := &builder{Batcher: &Batcher{smallLatency: testCase.latency, window: make([]pendingBatch, testCase.batchCount)}, lastSmallBatchTime: now}
 		b.writers.writeCount = testCase.writesPerSecond / int(time.Second/countingInterval)
 		b.smallWrites.push(Write{ArrivalTime: now})
 		if actual := b.computeBatchDelay(now); actual != testCase.expected {
@@ -36,11 +36,11 @@ func TestBatchDelayFollowsTheCommitLatency(t *testing.T) {
 func TestOverdueChainGetsNoBatchBeyondThePipeline(t *testing.T) {
 	const latency = time.Hour
 	for age, expected := range map[time.Duration]bool{latency: true, overdueMultiple * latency: false} {
-		r := &Replica{Config: Config{Runtime: platform.System{}}, smallLatency: latency, window: make([]pendingBatch, pipelineDepth)}
-		r.commitRate.SizeBytes = 1 << 20
-		r.window[0].acceptedAt = r.Runtime.Now().Add(-age)
-		r.smallWrites.push(Write{})
-		if actual := r.isReady(&r.smallWrites, true); actual != expected {
+		b := &Batcher{config: Config{Runtime: platform.System{}, Log: idleLog{}}, smallLatency: latency, window: make([]pendingBatch, pipelineDepth)}
+		b.commitRate.SizeBytes = 1 << 20
+		b.window[0].acceptedAt = b.config.Runtime.Now().Add(-age)
+		b.smallWrites.push(Write{})
+		if actual := b.isReady(&b.smallWrites, true); actual != expected {
 			t.Errorf("oldest batch is %v old: isReady = %t, expected %t", age, actual, expected)
 		}
 	}
