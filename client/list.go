@@ -342,6 +342,9 @@ type listRequest struct {
 }
 
 func (r *listRequest) describe() (protocol.Type, *buffer.Buffer, int) {
+	if r.Query.IsOccupancy {
+		return protocol.TypeOccupancy, nil, 0
+	}
 	return protocol.TypeList, nil, 0
 }
 

@@ -15,6 +15,8 @@ import (
 
 // operationNames label the requests of clients and operators in the audit log.
 var operationNames = map[protocol.Type]string{
+	protocol.TypeOccupancy: "check_occupancy",
+
 	protocol.TypeHello: "hello", protocol.TypeTopology: "topology", protocol.TypeWrite: "write", protocol.TypeSpace: "check_space",
 	protocol.TypeCompare: "compare", protocol.TypeRead: "read", protocol.TypeIndex: "read_index", protocol.TypeList: "list",
 	protocol.TypeStatus: "status", protocol.TypeRegistryStatus: "registry_status", protocol.TypeHistory: "epochs", protocol.TypeUsage: "usage",

@@ -73,6 +73,8 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 	}
 	for prefix, file := range files {
 		isOutsideScope := prefix != "lab1"
+		occupancy := protocol.ListRequest{Epoch: epoch, Query: protocol.NewOccupancyQuery(prefix)}
+		requests = append(requests, frameRequest{protocol.TypeOccupancy, classDescribe, encodeJSON(occupancy), isOutsideScope})
 		addListing(protocol.QueryChunks, file, isOutsideScope)
 		addListing(protocol.QueryFiles, prefix+"/", isOutsideScope)
 		addListing(protocol.QueryObjects, prefix+"/", isOutsideScope)

@@ -206,6 +206,9 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		if err != nil {
 			return err
 		}
+		if list.Query.IsOccupancy && len(entries) > 0 {
+			entries = []record.Entry{{Record: record.Record{Name: list.Query.Name}}}
+		}
 		response := protocol.ListResponse{Entries: entries}
 		request.Reply(response.Append(nil), nil)
 		return nil

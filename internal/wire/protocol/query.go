@@ -49,6 +49,8 @@ type Query struct {
 	Key       record.Digest    `json:"key,omitzero"`
 	// Limit is 1 to MaxQueryLimit. A result with fewer entries is the last page.
 	Limit int `json:"limit"`
+	// IsOccupancy follows from the type of the request. See NewOccupancyQuery.
+	IsOccupancy bool `json:"-"`
 }
 
 // HasValidLimit reports whether Limit is in range.

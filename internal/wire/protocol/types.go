@@ -25,6 +25,7 @@ const (
 	TypeCancel         Type = 21 // the call ID of an earlier request (8 bytes), no response
 	TypeUsage          Type = 25 // UsageRequest, UsageResponse
 	TypeCopies         Type = 26 // cluster.EpochID, CopiesResponse
+	TypeOccupancy      Type = 27 // ListRequest with NewOccupancyQuery, ListResponse
 )
 
 // IsForHead reports whether a chain's head, not its tail, answers a request of type t.
