@@ -21,7 +21,7 @@ func (c *listCommand) printChecksums(env *environment, store *client.Client, sel
 	}
 	objects := func(yield func(client.Object, error) bool) {
 		isEmpty := true
-		for object, err := range store.ListObjects(env.ctx, directory, selection) {
+		for object, err := range transfer.ListTree(env.ctx, store, directory, selection) {
 			isEmpty = false
 			// An object of the first release has no stored digest.
 			if err == nil && object.SHA256.IsZero() {

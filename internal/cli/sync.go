@@ -86,6 +86,7 @@ type syncCommand struct {
 	Marker    *string        `placeholder:"FILE_NAME" help:"The file that ends a run, relative to DIRECTORY; * ? [a-z] are wildcards. No name is stored before it exists, and it is stored last."`
 	Settle    *time.Duration `placeholder:"DURATION" help:"How long a file must be closed and unchanged (default: 30s, with --marker 10s)."`
 	Temporary []string       `sep:"none" placeholder:"PATTERN" help:"Files that wait for a rename or the marker (replaces the default; empty for none)."`
+	Merge     bool           `help:"Accept a NAME that has objects of put or an earlier release, or that lies in another run."`
 	DryRun    bool           `short:"n" help:"List what is left to store, and store nothing."`
 	uploadFlags
 	clientFlags
@@ -116,7 +117,7 @@ func (c *syncCommand) Run(env *environment) error {
 }
 
 func (c *syncCommand) readSyncFlags() (config ingest.SyncConfig, err error) {
-	config = ingest.SyncConfig{IsWatching: c.Watch, IsDryRun: c.DryRun, SettleTime: ingest.DefaultSettleTime, TemporaryPatterns: ingest.DefaultTemporaryPatterns}
+	config = ingest.SyncConfig{IsWatching: c.Watch, IsDryRun: c.DryRun, Merges: c.Merge, SettleTime: ingest.DefaultSettleTime, TemporaryPatterns: ingest.DefaultTemporaryPatterns}
 	if config.Marker, err = readOptionalFlag("--marker", c.Marker); err != nil {
 		return config, err
 	}

@@ -119,8 +119,8 @@ func testPartialFileIsNoUserFile(s *shell) {
 	s.newCommand("put", "-", "unfinished/target").withInput(generateContent(1, sizeBytes)).requireSuccess()
 	partialName := filepath.Base(s.interruptGet("unfinished/target", sizeBytes))
 	s.newCommand("put", "-r", ".", "unfinished").requireFailure("invalid argument", partialName, "unfinished download")
-	s.newCommand("sync", ".", "unfinished", "--settle", "0s", "--temporary", "").requireFailure("invalid argument", "unfinished download")
-	checkEqual(s, "names", s.listNames("-r", "unfinished"), "unfinished/target")
+	s.newCommand("sync", ".", "unfinished", "--merge", "--settle", "0s", "--temporary", "").requireFailure("invalid argument", "unfinished download")
+	checkEqual(s, "names", s.listNames("-r", "unfinished"), "unfinished/.sync-run|unfinished/target")
 
 	// The download of target would overwrite this object's file, and rename it.
 	s.newCommand("put", "-", "unfinished/"+partialName).withInput("user data").requireSuccess()

@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 		{"../client/match.go", "if b.lostCount == 0 {", "if true {"},
 	}},
 	{"P1", "compare misses a change during its pass", testID{"test/cli", "TestSync/compare_sees_a_change"}, []edit{
-		{"ops/ingest/compare.go", "err = r.checkUnchanged(ctx, compared)", "_ = r.checkUnchanged(ctx, compared)"},
+		{"ops/ingest/compare.go", "err = r.checkUnchanged(ctx, compared,", "_ = r.checkUnchanged(ctx, compared,"},
 	}},
 	{"P1", "compare accepts an empty directory", testID{"test/cli", "TestSync/compare_refuses"}, []edit{
 		{"ops/ingest/ingest.go", "if len(r.summary.Counts) == 0 {", "if false {"},
@@ -53,9 +53,9 @@ var _ = registerMutants([]mutant{
 		{"ops/ingest/marker.go", "err = g.checkWriters(entry)", "_ = g.checkWriters(entry)"},
 	}},
 	{"P1", "The marker is stored before a late file", testID{"test/cli", "TestSync/late_change_delays_the_marker"}, []edit{
-		{"ops/ingest/marker.go", "err == nil {\n\t\terr = s.checkUnchanged(ctx, files)", "err == nil {\n\t\t_ = s.checkUnchanged(ctx, files)"},
+		{"ops/ingest/bind.go", "err == nil {\n\t\terr = s.checkUnchanged(", "err == nil {\n\t\t_ = s.checkUnchanged("},
 	}},
 	{"P1", "The marker is stored after a failure", testID{"test/cli", "TestSync/failure_withholds_the_marker"}, []edit{
-		{"ops/ingest/marker.go", "if s.findProblem(StatusFailed) != nil {", "if false {"},
+		{"ops/ingest/bind.go", "if s.findProblem(StatusFailed) != nil {", "if false {"},
 	}},
 })

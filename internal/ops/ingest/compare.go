@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
@@ -18,14 +19,19 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 	if err != nil {
 		return Summary{}, err
 	}
+	defer r.tree.Close()
+	if err := r.checkRules(r.warn); err != nil {
+		return Summary{}, err
+	}
 	compared := fingerprintSet{}
+	digests := &digestRecord{digests: map[fingerprint]client.SHA256{}}
 	group, groupContext := transfer.NewGroup(ctx)
 	var excludedCount int64
 	for entry := range transfer.ListAhead(r.walk(".", nil, func(string) { excludedCount++ })) {
 		compared.add(entry)
 		isStarted := group.Go(entry.Version.SizeBytes, func() {
 			var result FileResult
-			err := r.recordDigest(groupContext, entry)
+			err := digests.add(groupContext, r.tree, entry)
 			if err == nil {
 				result, err = r.compareFile(groupContext, entry, r.Copier.CompareEntry)
 			}
@@ -56,7 +62,7 @@ func Compare(ctx context.Context, config Config, minCopies int) (Summary, error)
 		err = r.checkRoot()
 	}
 	if err == nil {
-		err = r.checkUnchanged(ctx, compared)
+		err = r.checkUnchanged(ctx, compared, digests.find)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w; keep %q", err, r.Directory)
@@ -93,44 +99,52 @@ var errTreeChanged = errors.New("the directory has changed")
 // errMappedWrite reports a change that the version of a file does not show.
 var errMappedWrite = errors.New("it was modified through a memory mapping")
 
-// recordDigest precedes the read of entry that checkUnchanged is to confirm.
-func (r *run) recordDigest(ctx context.Context, entry transfer.Entry) error {
+// digestFinder returns the digest that entry had before it was read.
+type digestFinder func(entry transfer.Entry) (digest client.SHA256, isKnown bool)
+
+// digestRecord has the content of the files whose versions do not show every write. It is safe for concurrent use.
+type digestRecord struct {
+	mutex   sync.Mutex
+	digests map[fingerprint]client.SHA256
+}
+
+// add precedes the read of entry that checkUnchanged is to confirm.
+func (d *digestRecord) add(ctx context.Context, tree transfer.Tree, entry transfer.Entry) error {
 	if entry.Err != nil {
 		return entry.Err
 	}
-	digest, err := r.tree.CheckClosed(ctx, entry)
-	if err == nil && digest != (client.SHA256{}) {
-		r.digestMutex.Lock()
-		defer r.digestMutex.Unlock()
-		r.digests[computeFingerprint("", entry)] = digest
+	digest, err := tree.CheckClosed(ctx, entry)
+	if err == nil && !digest.IsZero() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.digests[computeFingerprint("", entry)] = digest
 	}
 	return err
 }
 
-// checkRoot fails if Directory, which the caller of Compare deletes, no longer resolves to the compared tree.
+func (d *digestRecord) find(entry transfer.Entry) (digest client.SHA256, isKnown bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	digest, isKnown = d.digests[computeFingerprint("", entry)]
+	return digest, isKnown
+}
+
+// checkRoot fails if Directory, which the caller of Compare deletes, no longer leads to the compared tree.
 func (r *run) checkRoot() error {
-	if current, err := transfer.OpenTree(r.Directory); err != nil || current.Root != r.tree.Root {
-		return fmt.Errorf("%w: %q no longer leads to %q", errTreeChanged, r.Directory, r.tree.Root)
+	if isAtDirectory, _ := r.tree.IsAt(r.Directory); !isAtDirectory {
+		return fmt.Errorf("%w: %q no longer leads to the directory that was compared", errTreeChanged, r.Directory)
 	}
 	return nil
 }
 
-// checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
-// No task may be running.
-func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet) error {
+// visitUnchanged fails with errTreeChanged unless the selected entries are exactly the expected ones, and visit accepts each.
+func (r *run) visitUnchanged(expected fingerprintSet, visit func(transfer.Entry) bool) error {
 	count := 0
-	group, ctx := transfer.NewGroup(ctx)
 	for entry := range r.walk(".", nil, nil) {
-		if entry.Err != nil || !expected.contains(entry) {
-			group.Stop(fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path))
-		}
-		if !group.Go(0, func() { r.confirmFile(ctx, group, entry) }) {
-			break
+		if !expected.contains(entry) || !visit(entry) {
+			return fmt.Errorf("%w: %q is new, modified or unreadable", errTreeChanged, entry.Path)
 		}
 		count++
-	}
-	if err := group.Wait(); err != nil {
-		return err
 	}
 	if count != len(expected) {
 		return fmt.Errorf("%w: it has %d files, and had %d", errTreeChanged, count, len(expected))
@@ -138,15 +152,30 @@ func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet) error
 	return nil
 }
 
-// confirmFile stops group if entry has a writer, or other bytes than recordDigest found.
-func (r *run) confirmFile(ctx context.Context, group *transfer.Group, entry transfer.Entry) {
+// checkUnchanged fails with errTreeChanged unless the selected files are exactly the expected ones, and closed.
+// No task may be running.
+func (r *run) checkUnchanged(ctx context.Context, expected fingerprintSet, findDigest digestFinder) error {
+	group, ctx := transfer.NewGroup(ctx)
+	err := r.visitUnchanged(expected, func(entry transfer.Entry) bool {
+		return entry.Err == nil && group.Go(0, func() { r.confirmFile(ctx, group, entry, findDigest) })
+	})
+	if err != nil {
+		group.Stop(err)
+	}
+	return group.Wait()
+}
+
+// confirmFile stops group if entry has a writer, or other bytes than before it was read.
+func (r *run) confirmFile(ctx context.Context, group *transfer.Group, entry transfer.Entry, findDigest digestFinder) {
 	digest, err := r.tree.CheckClosed(ctx, entry)
 	// A writer may have closed the file just before the probe.
 	if err == nil && r.tree.Stat(entry.Path).Version != entry.Version {
 		err = transfer.ErrSourceChanged
 	}
-	if recorded, isRecorded := r.digests[computeFingerprint("", entry)]; err == nil && isRecorded && digest != recorded {
-		err = errMappedWrite
+	if err == nil && !digest.IsZero() {
+		if recorded, isKnown := findDigest(entry); isKnown && digest != recorded {
+			err = errMappedWrite
+		}
 	}
 	if err != nil {
 		group.Stop(fmt.Errorf("%w: %q: %w", errTreeChanged, entry.Path, err))

@@ -19,6 +19,8 @@ var DefaultTemporaryPatterns = []string{
 	"*.{tmp,temp,part,partial,filepart,crdownload,swp,__lock}", "*.tmp.*", "{~$,.~,.nfs,.tmp,.fuse_hidden}*", "*~", "{tmp,*.tmp,*.temp,*.partial}/**",
 }
 
+const includeFlag, excludeFlag = "--include", "--exclude"
+
 // FilterRules holds the values of rclone's filter flags. The rules apply in the order of the fields.
 type FilterRules struct {
 	Include, IncludeFrom, Exclude, ExcludeFrom, Filter, FilterFrom []string
@@ -32,8 +34,10 @@ type Filter struct {
 }
 
 type rule struct {
-	isInclude bool
-	matches   func(path string) bool
+	// flag and pattern are what the user has typed. flag is empty for the rule that --include implies.
+	flag, pattern string
+	isInclude     bool
+	matches       func(path string) bool
 	// matchesDirectory is nil unless the rule covers everything below the directories that it matches.
 	matchesDirectory func(path string) bool
 }
@@ -45,28 +49,29 @@ func NewFilter(rules FilterRules) (Filter, error) {
 		flag, sign   string
 		lines, paths []string
 	}{
-		{"--include", "+ ", rules.Include, rules.IncludeFrom},
-		{"--exclude", "- ", rules.Exclude, rules.ExcludeFrom},
+		{includeFlag, "+ ", rules.Include, rules.IncludeFrom},
+		{excludeFlag, "- ", rules.Exclude, rules.ExcludeFrom},
 		{"--filter", "", rules.Filter, rules.FilterFrom},
 	} {
 		for _, line := range source.lines {
-			if err := filter.addRule(source.sign + line); err != nil {
+			if err := filter.addRule(source.flag, source.sign+line); err != nil {
 				return Filter{}, protocol.Errorf(protocol.InvalidArgument, "%s: %v", source.flag, err)
 			}
 		}
 		for _, path := range source.paths {
-			if err := filter.addFile(source.sign, path); err != nil {
+			if err := filter.addFile(source.flag, source.sign, path); err != nil {
 				return Filter{}, protocol.Errorf(protocol.InvalidArgument, "%s-from %q: %v", source.flag, path, err)
 			}
 		}
 	}
 	if len(rules.Include)+len(rules.IncludeFrom) > 0 {
-		return filter, filter.addRule("- **")
+		err := filter.addRule("", "- **")
+		return filter, err
 	}
 	return filter, nil
 }
 
-func (f *Filter) addFile(sign, path string) error {
+func (f *Filter) addFile(flag, sign, path string) error {
 	encoded, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -80,15 +85,16 @@ func (f *Filter) addFile(sign, path string) error {
 		if line == "" || line[0] == '#' || line[0] == ';' {
 			continue
 		}
-		if err := f.addRule(sign + line); err != nil {
+		if err := f.addRule(flag, sign+line); err != nil {
 			return fmt.Errorf("line %d: %w", index+1, err)
 		}
 	}
 	return nil
 }
 
-func (f *Filter) addRule(line string) error {
+func (f *Filter) addRule(flag, line string) error {
 	sign, pattern, _ := strings.Cut(line, " ")
+	added := rule{flag: flag, pattern: pattern, isInclude: sign == "+"}
 	switch {
 	case line == "!":
 		f.rules = nil
@@ -98,15 +104,19 @@ func (f *Filter) addRule(line string) error {
 	case strings.TrimSpace(line) != line:
 		return fmt.Errorf(`pattern %q ends with white space; remove it, or write "[ ]"`, pattern)
 	case strings.HasSuffix(pattern, "/") && sign == "+":
-		return nil // It permits listing a directory, and selects no file.
+		// It permits listing a directory, and selects no file. After --include, its author expects files.
+		if flag == includeFlag && !isCatchAll(pattern) {
+			added.matches = func(string) bool { return false }
+			f.rules = append(f.rules, added)
+		}
+		return nil
 	case strings.HasSuffix(pattern, "/"):
 		pattern += "**"
 	}
-	matches, err := compilePattern(pattern)
-	if err != nil {
+	var err error
+	if added.matches, err = compilePattern(pattern); err != nil {
 		return err
 	}
-	added := rule{isInclude: sign == "+", matches: matches}
 	if directory, isRecursive := strings.CutSuffix(pattern, "/**"); isRecursive {
 		added.matchesDirectory, _ = compilePattern(directory) // Without it, the directory is listed.
 	}
@@ -121,13 +131,22 @@ func (f Filter) selects(entry transfer.Entry) bool {
 	if entry.IsDirectory || hasUnknownType && !f.excludesDirectory(entry.Path) || f.isForced != nil && f.isForced(entry.Path) {
 		return true
 	}
-	for _, rule := range f.rules {
-		if rule.matches(entry.Path) {
-			return rule.isInclude
+	_, isSelected := f.findRule(entry.Path)
+	return isSelected
+}
+
+// findRule returns the index of the first rule that matches path, or the number of rules.
+func (f Filter) findRule(path string) (index int, isSelected bool) {
+	for index, rule := range f.rules {
+		if rule.matches(path) {
+			return index, rule.isInclude
 		}
 	}
-	return true
+	return len(f.rules), true
 }
+
+// isCatchAll is true for a pattern that has only stars and slashes.
+func isCatchAll(pattern string) bool { return strings.Trim(pattern, "*/") == "" }
 
 // excludesDirectory is true only if no file below path can be selected.
 func (f Filter) excludesDirectory(path string) bool {

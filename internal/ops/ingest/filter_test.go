@@ -52,7 +52,9 @@ func TestFilterFollowsRclone(t *testing.T) {
 }
 
 func TestFilterRefusesWhatItWouldMisread(t *testing.T) {
-	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "+ *.bam ", "- \xe9", "*.jpg", "-*.jpg"} {
+	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "+ *.bam ", "- \xe9", "*.jpg", "-*.jpg",
+		`- Private\*.csv`, `+ Images\**`, `- Private\?.csv`, `- Private\\*.csv`, `- Private\[0-9]*`, `- Private\{a,b}`, `- Private\-old`, `- Private\!old`, `- Private\`,
+		"- D:/run/Private/**", "- Private//*.csv"} {
 		if _, err := NewFilter(FilterRules{Filter: []string{rule}}); err == nil {
 			t.Errorf("rule %q is accepted, expected an error", rule)
 		}

@@ -93,6 +93,13 @@ func (s *syncer) follow(ctx context.Context) error {
 		if sleep(ctx, tickInterval) != nil || s.config.IsWatching && s.gate != nil && s.gate.check(ctx) != nil {
 			break
 		}
+		if !s.config.IsWatching {
+			continue
+		}
+		if err := s.checkRootPath(); err != nil {
+			group.Stop(err)
+			break
+		}
 	}
 	close(f.uploadQueue)
 	dispatcher.Wait()
@@ -260,7 +267,7 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 			_, err = f.tree.ComputeSHA256(f.ctx, entry)
 		}
 		if err == nil {
-			result, err = f.storeFile(f.ctx, entry, nil)
+			result, err = f.storeFile(entry)
 		}
 	} else {
 		result = FileResult{Path: entry.Path, Status: StatusStaged, Name: f.formatName(entry.Path), Size: entry.Version.SizeBytes}
@@ -278,6 +285,29 @@ func (f *follower) upload(entry transfer.Entry, file *pendingFile) {
 		f.mutex.Unlock()
 	}
 	f.finish(entry, file, err)
+}
+
+// storeFile stores entry of a run without a marker under its name or, if that has other bytes, under its derived name.
+func (f *follower) storeFile(entry transfer.Entry) (FileResult, error) {
+	putEntry := func(name string) (FileResult, error) {
+		if err := f.checkUploadWithoutMarker(f.ctx, name); err != nil {
+			f.group.Stop(err)
+			return FileResult{}, f.ctx.Err()
+		}
+		return f.putEntry(f.ctx, entry, name)
+	}
+	result, err := putEntry(f.formatName(entry.Path))
+	if !errors.Is(err, client.ErrWritten) {
+		return result, err
+	}
+	digest, err := f.tree.ComputeSHA256(f.ctx, entry)
+	if err != nil {
+		return FileResult{}, err
+	}
+	entry.Digest = digest
+	result, err = putEntry(f.formatDerivedName(entry.Path, digest))
+	result.Status = StatusChanged
+	return result, err
 }
 
 // finish ends an attempt for entry, and schedules the next one if there is to be any.

@@ -3,7 +3,8 @@
 //
 // A file is settled once it has had no writer and no change for the settle time. Without a
 // marker, a settled file is stored under its name. With one, it is only staged, and all names
-// are bound once the marker exists and the whole tree has settled.
+// are bound once the marker exists and the whole tree has settled. Before its first name, a run
+// claims its NAME with a list of its files (claim.go).
 package ingest
 
 import (
@@ -13,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/format/runlist"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -76,16 +78,18 @@ type run struct {
 	Config
 	tree transfer.Tree
 
-	digestMutex sync.Mutex
-	// digests has the content of the files whose versions do not show every write, from before they were read.
-	digests map[fingerprint]client.SHA256
+	// audit observes the walks of tree.
+	audit ruleAudit
 
 	reportMutex sync.Mutex
 	summary     Summary
 	// problems has the last reported result of each path that is waiting or has failed.
 	problems map[string]FileResult
+	// warnings has the messages that were passed on.
+	warnings map[string]bool
 }
 
+// newRun opens the tree, which the caller closes.
 func newRun(config Config) (*run, error) {
 	config.Name = strings.TrimSuffix(config.Name, "/")
 	if err := protocol.ValidateName(config.Name); err != nil {
@@ -94,8 +98,8 @@ func newRun(config Config) (*run, error) {
 	tree, err := transfer.OpenTree(config.Directory)
 	tree.AssumesClosed = config.Copier != nil && config.Copier.AssumesClosed
 	return &run{
-		Config: config, tree: tree, digests: map[fingerprint]client.SHA256{},
-		summary: Summary{Counts: map[Status]int64{}}, problems: map[string]FileResult{},
+		Config: config, tree: tree, audit: newRuleAudit(config.Filter, config.Directory, tree.Root),
+		summary: Summary{Counts: map[Status]int64{}}, problems: map[string]FileResult{}, warnings: map[string]bool{},
 	}, err
 }
 
@@ -115,7 +119,7 @@ func (r *run) walk(path string, onDirectory, onExcluded func(path string)) iter.
 		}
 	}
 	enter := func(directory string) bool {
-		if r.Filter.excludesDirectory(directory) {
+		if r.prunesDirectory(directory) {
 			notify(onExcluded, directory)
 			return false
 		}
@@ -124,12 +128,39 @@ func (r *run) walk(path string, onDirectory, onExcluded func(path string)) iter.
 	}
 	return func(yield func(transfer.Entry) bool) {
 		for entry := range r.tree.Walk(path, enter) {
-			if !r.Filter.selects(entry) {
+			isSelected := r.Filter.selects(entry)
+			if err := r.audit.checkEntry(r.Filter, entry); err != nil {
+				entry.Err, isSelected = err, true
+			} else if entry.Err == nil && runlist.IsName(entry.Path) {
+				entry.Err = errReservedName
+			}
+			if !isSelected {
 				notify(onExcluded, entry.Path)
 			} else if !yield(entry) {
 				return
 			}
 		}
+	}
+}
+
+// prunesDirectory is Filter.excludesDirectory that records the matching rules.
+func (r *run) prunesDirectory(path string) bool {
+	isExcluded := r.Filter.excludesDirectory(path)
+	if isExcluded {
+		r.audit.observeDirectory(path)
+	}
+	return isExcluded
+}
+
+var errReservedName = protocol.Errorf(protocol.InvalidArgument, "its name is reserved for the list of the run; rename or exclude it")
+
+// warn passes each message on once.
+func (r *run) warn(warning error) {
+	r.reportMutex.Lock()
+	defer r.reportMutex.Unlock()
+	if !r.warnings[warning.Error()] && r.Copier.OnWarning != nil {
+		r.warnings[warning.Error()] = true
+		r.Copier.OnWarning(warning)
 	}
 }
 
@@ -162,6 +193,13 @@ func (r *run) forgetProblem(path string) {
 	r.reportMutex.Lock()
 	defer r.reportMutex.Unlock()
 	r.forgetProblemLocked(path)
+}
+
+// forgetProblems precedes a pass that reports them again. No task may be running.
+func (r *run) forgetProblems() {
+	for path := range r.problems {
+		r.forgetProblem(path)
+	}
 }
 
 func (r *run) forgetProblemLocked(path string) {

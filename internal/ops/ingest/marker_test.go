@@ -12,8 +12,12 @@ import (
 
 func TestStalledSurveyDelaysTheNextOneByABoundedTime(t *testing.T) {
 	config := Config{Copier: &transfer.Copier{StateDirectory: t.TempDir()}, Directory: t.TempDir(), Name: "run"}
-	testutil.RequireNoError(t, config.Filter.addRule("- done"))
-	s, err := newSyncer(SyncConfig{Config: config, Marker: "done"})
+	testutil.RequireNoError(t, config.Filter.addRule(excludeFlag, "- done"))
+	r, err := newRun(config)
+	testutil.RequireNoError(t, err)
+	defer r.tree.Close()
+	r.audit = nil // It would call isForced too.
+	s, err := newSyncer(r, SyncConfig{Config: config, Marker: "done"})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, os.WriteFile(s.tree.LocalPath("done"), nil, 0o666))
 	synctest.Test(t, func(t *testing.T) {

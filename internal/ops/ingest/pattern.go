@@ -14,6 +14,8 @@ import (
 // tokenPattern matches an escaped character, a whole class, a run of stars, "{{", or any other character.
 var tokenPattern = regexp.MustCompile(`(?s)\\[*?\\\[\]{},!^-]|\[(?:\\[\\!^-]|[^\\\[\]])*\]|\*+|\{\{|.`)
 
+var drivePattern = regexp.MustCompile(`^[A-Za-z]:/`)
+
 // compilePattern matches the end of a path from a segment on, or with a leading slash all of it.
 func compilePattern(pattern string) (matches func(path string) bool, err error) {
 	body, isRooted := strings.CutPrefix(pattern, "/")
@@ -23,6 +25,10 @@ func compilePattern(pattern string) (matches func(path string) bool, err error) 
 		err = errors.New("it is not UTF-8")
 	case body == "" || slices.ContainsFunc(strings.Split(body, "/"), func(segment string) bool { return segment == "." || segment == ".." }):
 		err = errors.New(`it is empty or has a "." or ".." segment; write /NAME for a file at the top`)
+	case strings.Contains(pattern, "//"):
+		err = errors.New("it has an empty segment, so it matches no path")
+	case drivePattern.MatchString(pattern):
+		err = errors.New("it starts with a drive letter, but patterns are relative to DIRECTORY")
 	default:
 		expression, err = translatePattern(body)
 	}
@@ -41,6 +47,14 @@ func compilePattern(pattern string) (matches func(path string) bool, err error) 
 }
 
 var errUnsupportedSyntax = errors.New("separate directories with /, and use only * ** ? [a-z] [^a-z] {a,b}")
+
+var errBackslash = errors.New(`a backslash may be a Windows separator or an escape; separate directories with /, and write [*], [?] or [\\] for such a character`)
+
+// isUnambiguousEscape is false for a token that a Windows path can contain, as Private\*.csv does. A bracket or
+// a brace after a separator leaves its partner unescaped, which is refused.
+func isUnambiguousEscape(token string, braceDepth int) bool {
+	return strings.ContainsAny(token[1:], "[]{}") || token == `\,` && braceDepth > 0
+}
 
 // translatePattern returns the regular expression for a pattern.
 func translatePattern(pattern string) (string, error) {
@@ -65,7 +79,9 @@ func translatePattern(pattern string) (string, error) {
 		case strings.HasPrefix(token, "[!"):
 			// A shell negates such a class, and rclone does not.
 			return "", fmt.Errorf(`class %s is ambiguous; write [^%s to negate it, or [\%s for the character "!"`, token, token[2:], token[1:])
-		case slices.Contains([]string{`\`, "[", "]", "}", "{{", "[]", "[^]"}, token), strings.HasPrefix(token, "***"):
+		case token[0] == '\\' && !isUnambiguousEscape(token, braceDepth):
+			return "", errBackslash
+		case slices.Contains([]string{"[", "]", "}", "{{", "[]", "[^]"}, token), strings.HasPrefix(token, "***"):
 			return "", errUnsupportedSyntax
 		case token[0] != '[' && token[0] != '\\':
 			token = regexp.QuoteMeta(token)

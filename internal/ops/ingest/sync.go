@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/ops/transfer"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -35,6 +35,8 @@ type SyncConfig struct {
 	TemporaryPatterns []string
 	IsWatching        bool
 	IsDryRun          bool
+	// Merges lets the run claim a Name that has objects but no list, or that lies in another run.
+	Merges bool
 	// OnNotice receives what a watching Sync is waiting for. Calls may overlap with OnResult.
 	OnNotice func(message string)
 }
@@ -49,6 +51,14 @@ type syncer struct {
 	gate *markerGate
 	// bound has the files that this process has stored or compared since the marker appeared.
 	bound fingerprintSet
+	// claimed is nil, or the last list whose files may get their names.
+	claimed *listing
+	// hasClaimed is true once this process has stored or confirmed a list.
+	hasClaimed atomic.Bool
+
+	// claimMutex guards refusal, and is held while a run without a marker claims Name. No other lock is held then.
+	claimMutex sync.Mutex
+	refusal    error
 
 	// mutex guards bound and the fields below.
 	mutex   sync.Mutex
@@ -59,12 +69,36 @@ type syncer struct {
 	writersNotice, watchNotice sync.Once
 }
 
-// Sync stores the complete files of a directory. Without IsWatching it makes one pass, and
+// Sync stores the complete files of a directory as one run. Without IsWatching it makes one pass, and
 // fails with client.ErrUnwritten if a file or the marker must wait. With IsWatching it outlasts
-// outages, and returns once the marker is stored, or cannot be.
+// outages, and returns once the marker is stored, or cannot be. It fails with client.ErrWritten if
+// Name belongs to other data. Calls share no state but the Copier, so several runs may be stored at once.
 func Sync(ctx context.Context, config SyncConfig) (Summary, error) {
-	s, err := newSyncer(config)
+	for {
+		summary, err := syncTree(ctx, config)
+		if !errors.Is(err, errVacantRootReplaced) {
+			return summary, err
+		}
+	}
+}
+
+// syncTree is Sync for the directory that config.Directory leads to at present.
+func syncTree(ctx context.Context, config SyncConfig) (Summary, error) {
+	r, err := newRun(config.Config)
 	if err != nil {
+		return Summary{}, err
+	}
+	defer r.tree.Close()
+	s, err := newSyncer(r, config)
+	if err != nil {
+		return Summary{}, err
+	}
+	// With a marker, a rule may still match a later file, so storeRun warns.
+	warn := s.warn
+	if s.gate != nil && !config.IsDryRun {
+		warn = func(error) {}
+	}
+	if err := s.checkRules(warn); err != nil {
 		return Summary{}, err
 	}
 	if config.IsDryRun {
@@ -96,14 +130,10 @@ func Sync(ctx context.Context, config SyncConfig) (Summary, error) {
 	}
 }
 
-func newSyncer(config SyncConfig) (*syncer, error) {
-	r, err := newRun(config.Config)
-	if err != nil {
-		return nil, err
-	}
-	s := &syncer{run: r, config: config, bound: fingerprintSet{}, pending: map[string]*pendingFile{}, uploadCounts: map[uint32]uint8{}}
+func newSyncer(r *run, config SyncConfig) (s *syncer, err error) {
+	s = &syncer{run: r, config: config, bound: fingerprintSet{}, pending: map[string]*pendingFile{}, uploadCounts: map[uint32]uint8{}}
 	for _, pattern := range config.TemporaryPatterns {
-		if err := s.temporary.addRule("- " + strings.ToLower(pattern)); err != nil {
+		if err := s.temporary.addRule("--temporary", "- "+strings.ToLower(pattern)); err != nil {
 			return nil, protocol.Errorf(protocol.InvalidArgument, "--temporary: %v", err)
 		}
 	}
@@ -150,10 +180,6 @@ func (s *syncer) connect(ctx context.Context) error {
 	kind := "stored"
 	if s.gate != nil {
 		kind = "staged"
-		var err error
-		if s.gate.timesPath, err = s.Copier.FormatStatePath(ctx, kind, s.Name+"\x00"+s.tree.Root); err != nil {
-			return err
-		}
 	}
 	path, err := s.Copier.FormatStatePath(ctx, kind, s.Name)
 	if err != nil {
@@ -165,19 +191,12 @@ func (s *syncer) connect(ctx context.Context) error {
 	return nil
 }
 
-// checkName fails if the token does not cover Name, or Name holds another finished run.
+// checkName fails if the token does not cover Name, or if checkNameEarly fails.
 func (s *syncer) checkName(ctx context.Context) error {
-	if s.gate == nil {
-		if _, err := s.Copier.Client.StatObject(ctx, s.formatName("probe")); !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-		return nil
+	if _, err := s.findLists(ctx); err != nil || s.gate == nil || s.gate.hasMarker() {
+		return err
 	}
-	marker, err := s.gate.findForeignMarker(ctx)
-	if marker != "" {
-		return protocol.Errorf(protocol.Written, "object %q marks a finished run, but %q has no marker of that name; choose another NAME", marker, s.Directory)
-	}
-	return err
+	return s.checkNameEarly(ctx)
 }
 
 func (s *syncer) isTemporary(entry transfer.Entry) bool {
@@ -191,87 +210,33 @@ func isIncomplete(err error) bool {
 	return errors.Is(err, transfer.ErrSourceChanged) || errors.Is(err, transfer.ErrSourceOpen) || errors.Is(err, fs.ErrNotExist)
 }
 
-// storeFile stores entry under its name or, if that has other bytes, under its derived name.
-// checkUpload, unless nil, can refuse each of those names before its upload.
-func (s *syncer) storeFile(ctx context.Context, entry transfer.Entry, checkUpload func(name string) error) (FileResult, error) {
-	putEntry := func(name string) (transfer.Result, error) {
-		if checkUpload != nil {
-			if err := checkUpload(name); err != nil {
-				return transfer.Result{}, err
-			}
-		}
-		return s.Copier.PutEntry(ctx, s.tree, entry, name)
+// putEntry stores entry under name, or compares it with the object of that name.
+func (s *syncer) putEntry(ctx context.Context, entry transfer.Entry, name string) (FileResult, error) {
+	stored, err := s.Copier.PutEntry(ctx, s.tree, entry, name)
+	if stored.IsSkipped {
+		return newResult(entry, StatusEqual, stored), err
 	}
-	stored, err := putEntry(s.formatName(entry.Path))
-	switch {
-	case stored.IsSkipped && err == nil:
-		return newResult(entry, StatusEqual, stored), nil
-	case !errors.Is(err, client.ErrWritten):
-		return newResult(entry, StatusStored, stored), err
-	}
-	digest, err := s.tree.ComputeSHA256(ctx, entry)
-	if err != nil {
-		return FileResult{}, err
-	}
-	stored, err = putEntry(s.formatDerivedName(entry.Path, digest))
-	if err == nil && stored.SHA256 != digest {
-		err = transfer.ErrSourceChanged
-	}
-	return newResult(entry, StatusChanged, stored), err
+	return newResult(entry, StatusStored, stored), err
 }
 
-// compareWithOptionalCount omits the number of copies if a chain cannot count them, as an upload does.
-func (s *syncer) compareWithOptionalCount(ctx context.Context, tree transfer.Tree, entry transfer.Entry, name string) (transfer.Result, error) {
-	result, err := s.Copier.CompareEntry(ctx, tree, entry, name)
-	if errors.Is(err, client.ErrUnavailable) {
-		result.Object, err = s.Copier.CompareContent(ctx, tree, entry, name)
-	}
-	return result, err
-}
+// errVacantRootReplaced makes Sync start again.
+var errVacantRootReplaced = errors.New("another directory has replaced one without files")
 
-// plan reports what is left to store, without waiting for anything. It fails where a real pass
-// would be refused, except for a reservation, which only an append can test.
-func (s *syncer) plan(ctx context.Context) error {
-	if err := s.checkName(ctx); err != nil {
-		return err
+// checkRootPath fails if the path of a tree that has no marker leads to another directory, which
+// the instrument may now be writing. A tree that was only moved, or has a link at its path, continues.
+func (s *syncer) checkRootPath() error {
+	if isAtRoot, err := s.tree.IsAt(s.tree.Root); isAtRoot || err != nil || s.gate != nil && s.gate.findMarker() {
+		return nil
 	}
-	hasMarker := s.gate != nil && s.gate.hasMarker()
-	if hasMarker {
-		if _, err := s.checkMarkers(ctx); err != nil && !errors.Is(err, errTreeChanged) {
-			return err
-		}
-	}
-	group, ctx := transfer.NewGroup(ctx)
-	for entry := range transfer.ListAhead(s.walk(".", nil, nil)) {
-		isStarted := group.Go(entry.Version.SizeBytes, func() {
-			result, err := s.compareFile(ctx, entry, s.compareWithOptionalCount)
-			isMissing := errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrWritten)
-			switch {
-			case hasMarker && (errors.Is(err, client.ErrWritten) || err == nil && result.Status == StatusChanged):
-				result = newProblem(entry, StatusFailed, protocol.Errorf(protocol.Written, "its name holds other bytes; to get a marker, sync to another NAME"))
-			case err == nil:
-			case group.StopUnlessFileError(err):
-				return
-			case isMissing && s.isTemporary(entry) && !hasMarker:
-				result = newProblem(entry, StatusWaiting, errTemporaryName)
-			case isMissing:
-				result = newResult(entry, StatusPlanned, transfer.Result{})
-			case isIncomplete(err):
-				result = newProblem(entry, StatusWaiting, err)
-			default:
-				result = newProblem(entry, StatusFailed, err)
-			}
-			s.report(result)
-		})
-		if !isStarted {
+	// A mount point, or a directory that the instrument creates anew, holds no run yet.
+	hasRun := s.hasClaimed.Load()
+	for entry := range s.walk(".", nil, nil) {
+		if hasRun = hasRun || entry.Err == nil; hasRun {
 			break
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	if !hasRun {
+		return errVacantRootReplaced
 	}
-	if err := s.checkResults(); !errors.Is(err, client.ErrUnwritten) {
-		return err
-	}
-	return nil
+	return protocol.Errorf(protocol.InvalidArgument, "%q now leads to another directory, which may hold another run; run sync again with the current path of the run", s.tree.Root)
 }

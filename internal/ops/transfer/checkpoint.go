@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -169,12 +170,24 @@ func LockStateFile(path string) (unlock func(), err error) {
 
 // ReplaceStateFile gives path the content durably and atomically, for its owner only.
 func ReplaceStateFile(path string, content []byte) error {
+	return replaceFile(path, bytes.NewReader(content))
+}
+
+// CreateStateFile is ReplaceStateFile for a result of FormatStatePath, whose directories it creates.
+func CreateStateFile(path string, content io.Reader) error {
+	if err := createDirectoryDurably(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return replaceFile(path, content)
+}
+
+func replaceFile(path string, content io.Reader) error {
 	directory, _ := splitPath(path)
 	file, err := os.CreateTemp(directory, ".chainstore-*.tmp")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = io.Copy(file, content)
 	err = cmp.Or(err, file.Sync(), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)

@@ -75,7 +75,7 @@ func (c *Copier) GetTree(ctx context.Context, name, directory string) (Summary, 
 		return err
 	})
 	summary, err := c.runTasks(ctx, func(yield func(task, error) bool) {
-		for object, err := range markDirectoryConflicts(c.Client.ListObjects(ctx, namePrefix)) {
+		for object, err := range markDirectoryConflicts(ListTree(ctx, c.Client, namePrefix)) {
 			if err == nil {
 				err = openRoot()
 			}

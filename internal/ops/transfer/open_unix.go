@@ -61,6 +61,12 @@ func isPrivate(file *os.File) bool {
 	return unix.Fstat(int(file.Fd()), &status) == nil && status.Nlink == 1 && int(status.Uid) == os.Geteuid()
 }
 
+// hasNoLinks reports whether file has been deleted.
+func hasNoLinks(file *os.File) bool {
+	var status unix.Stat_t
+	return unix.Fstat(int(file.Fd()), &status) != nil || status.Nlink == 0
+}
+
 // setModificationTime works by name, because not every Unix has futimens. The name was this file's a moment ago.
 func (p *partialFile) setModificationTime(modificationTime time.Time) error {
 	if !p.hasName(p.path) {

@@ -83,6 +83,9 @@ func isPrivate(file *os.File) bool {
 	return windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &information) == nil && information.NumberOfLinks == 1
 }
 
+// hasNoLinks is true, because a Tree on Windows that has left its path counts as deleted.
+func hasNoLinks(*os.File) bool { return true }
+
 // setModificationTime uses the handle that wrote the file, since closing that would otherwise set the time again.
 func (p *partialFile) setModificationTime(modificationTime time.Time) error {
 	writeTime := windows.NsecToFiletime(modificationTime.UnixNano())

@@ -60,6 +60,7 @@ func (c *Copier) PutTree(ctx context.Context, directory, name string) (Summary, 
 	if err != nil {
 		return Summary{}, err
 	}
+	defer tree.Close()
 	tree.AssumesClosed = c.AssumesClosed
 	if c.StateDirectory != "" && tree.Contains(c.StateDirectory) {
 		c.warnOnce(&c.checkpointWarning, fmt.Errorf("an interrupted file will start again, because the state directory %q is inside %q", c.StateDirectory, directory))

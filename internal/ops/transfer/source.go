@@ -222,7 +222,7 @@ func (r *stableReader) checkUnchanged() error {
 		return err
 	}
 	if r.digest != nil && client.SHA256(r.digest.Sum(nil)) != r.expectedDigest {
-		return fmt.Errorf("%w (it was modified through a memory mapping); nothing was stored", ErrSourceChanged)
+		return fmt.Errorf("%w (its digest differs, as after a write through a memory mapping); nothing was stored", ErrSourceChanged)
 	}
 	// The probe precedes the watch, so that a writer that closes the file now is seen by one of them.
 	switch {

@@ -76,7 +76,10 @@ type task struct {
 func (c *Copier) runTasks(ctx context.Context, tasks iter.Seq2[task, error]) (Summary, error) {
 	group, ctx := NewGroup(ctx)
 	if c.Progress != nil {
-		go c.reportTotal(ctx, tasks)
+		// The caller may close the source of tasks afterwards. Wait ends ctx.
+		var counter sync.WaitGroup
+		defer counter.Wait()
+		counter.Go(func() { c.reportTotal(ctx, tasks) })
 	}
 	var (
 		mutex        sync.Mutex

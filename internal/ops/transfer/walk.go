@@ -55,14 +55,6 @@ func (v FileVersion) ModificationTime() time.Time {
 	return time.Unix(0, v.ModificationUnixNanos)
 }
 
-// Tree is a local directory.
-type Tree struct {
-	// Root is an absolute path without symbolic links.
-	Root string
-	// AssumesClosed is like that of a Copier.
-	AssumesClosed bool
-}
-
 // Entry is a regular file of a Tree, or else the reason why its path cannot be stored.
 type Entry struct {
 	// Path is relative to the root, and has slashes on every operating system.
@@ -70,7 +62,7 @@ type Entry struct {
 	Version FileVersion
 	// SeenTime is a time of the local clock at which the file had Version.
 	SeenTime time.Time
-	// Digest, unless it is zero, is the result of CheckClosed. Other content then counts as another version.
+	// Digest, unless it is zero, is the SHA-256 that the file must have. Other content then counts as another version.
 	Digest client.SHA256
 	// Err matches fs.ErrNotExist if the path has vanished.
 	Err error
@@ -80,30 +72,6 @@ type Entry struct {
 	// acceptsAnyVersion makes the version at the time of reading count.
 	acceptsAnyVersion bool
 	assumesClosed     bool
-}
-
-// OpenTree follows symbolic links in directory itself. A Tree follows none below it.
-func OpenTree(directory string) (Tree, error) {
-	if info, err := os.Stat(directory); err != nil {
-		return Tree{}, err
-	} else if !info.IsDir() {
-		return Tree{}, protocol.Errorf(protocol.InvalidArgument, "%q is not a directory; put without -r stores one file", directory)
-	}
-	root, err := resolvePath(directory)
-	if err != nil {
-		return Tree{}, err
-	}
-	if !isSameMountedDirectory(directory, root) {
-		return Tree{}, protocol.Errorf(protocol.InvalidArgument, "%q is not the directory %q that its links name; if it is in a container, run the command there", directory, root)
-	}
-	return Tree{Root: root}, nil
-}
-
-// isSameMountedDirectory is false for a link of /proc that leads to another mount namespace.
-func isSameMountedDirectory(first, second string) bool {
-	firstInfo, firstError := os.Stat(first)
-	secondInfo, secondError := os.Stat(second)
-	return firstError == nil && secondError == nil && os.SameFile(firstInfo, secondInfo) && readMountID(first) == readMountID(second)
 }
 
 // splitPath is filepath.Dir and filepath.Base without their cleaning, which would remove
@@ -132,27 +100,14 @@ func resolvePath(path string) (string, error) {
 	return filepath.Join(workingDirectory, resolved), err
 }
 
-// Contains reports whether localPath, which need not exist, is the root or lies below it.
-func (t Tree) Contains(localPath string) bool {
-	resolved, err := resolvePath(localPath)
-	if err != nil {
-		return false
-	}
-	relativePath, err := filepath.Rel(t.Root, resolved)
-	return err == nil && filepath.IsLocal(relativePath)
-}
-
-// LocalPath converts the Path of an entry for the operating system.
-func (t Tree) LocalPath(relativePath string) string {
-	return filepath.Join(t.Root, filepath.FromSlash(relativePath))
-}
-
 // Walk returns the entries at and below relativePath, in no particular order; "." is the root.
-// It lists a directory only if enter, which may be nil, returns true for it.
+// It lists a directory only if enter, which may be nil, returns true for it. It omits the lists of sync.
 func (t Tree) Walk(relativePath string, enter func(relativePath string) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if entry := t.Stat(relativePath); !entry.IsDirectory && relativePath != "." {
-			yield(entry)
+		if entry := t.Stat(relativePath); !entry.IsDirectory {
+			if !t.isRunListFile(entry) {
+				yield(entry)
+			}
 			return
 		}
 		for stack := []string{relativePath}; len(stack) > 0; {
@@ -164,7 +119,7 @@ func (t Tree) Walk(relativePath string, enter func(relativePath string) bool) it
 			for entry := range t.listDirectory(directory) {
 				if entry.IsDirectory && entry.Err == nil {
 					stack = append(stack, entry.Path)
-				} else if !yield(entry) {
+				} else if !t.isRunListFile(entry) && !yield(entry) {
 					return
 				}
 			}
@@ -189,19 +144,6 @@ func ListAhead(entries iter.Seq[Entry]) iter.Seq[Entry] {
 	}
 }
 
-// openPath follows no link in relativePath. If a directory above it has become anything else, the path has vanished.
-func (t Tree) openPath(relativePath string, isDirectory bool) (*os.File, error) {
-	if relativePath == "." {
-		return openChild(nil, t.Root, isDirectory)
-	}
-	parent, err := t.openPath(path.Dir(relativePath), true)
-	if err != nil {
-		return nil, err
-	}
-	defer parent.Close()
-	return openChild(parent, path.Base(relativePath), isDirectory)
-}
-
 // listDirectory ends with an entry for directory itself if it fails.
 func (t Tree) listDirectory(directory string) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
@@ -219,8 +161,7 @@ func (t Tree) listDirectory(directory string) iter.Seq[Entry] {
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			// Reading a directory that was deleted or replaced after it was opened just ends.
-			err = checkNamed(file, func() (fs.FileInfo, error) { return os.Lstat(file.Name()) })
+			err = t.checkListed(file, directory)
 		}
 		if err != nil {
 			yield(Entry{Path: directory, Err: err, IsDirectory: true})
@@ -250,16 +191,14 @@ func formatChildPath(parent *os.File, name string) string {
 }
 
 // Stat describes relativePath. For a directory it sets only IsDirectory.
-func (t Tree) Stat(relativePath string) Entry {
+func (t Tree) Stat(relativePath string) (entry Entry) {
 	if relativePath == "." {
-		return statChild(nil, t.Root, relativePath)
+		return Entry{Path: relativePath, IsDirectory: true}
 	}
-	parent, err := t.openPath(path.Dir(relativePath), true)
-	if err != nil {
+	if err := t.withParent(relativePath, func(parent *os.File, name string) { entry = statChild(parent, name, relativePath) }); err != nil {
 		return Entry{Path: relativePath, Err: err}
 	}
-	defer parent.Close()
-	return statChild(parent, path.Base(relativePath), relativePath)
+	return entry
 }
 
 func statChild(parent *os.File, name, relativePath string) Entry {

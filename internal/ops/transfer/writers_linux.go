@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -77,13 +78,15 @@ var mountPointDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "
 // listMountPoints returns the relative paths of the mounts below the root.
 func (t Tree) listMountPoints() (relativePaths []string) {
 	const mountPointIndex = 4
-	content, _ := os.ReadFile("/proc/self/mountinfo") // Without /proc no mount is known.
+	// Without /proc no mount is known.
+	content, _ := os.ReadFile("/proc/self/mountinfo")
+	currentRoot, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(t.root.Fd())))
 	for line := range strings.Lines(string(content)) {
 		fields := strings.Split(line, " ")
 		if len(fields) <= mountPointIndex {
 			continue
 		}
-		relativePath, err := filepath.Rel(t.Root, mountPointDecoder.Replace(fields[mountPointIndex]))
+		relativePath, err := filepath.Rel(currentRoot, mountPointDecoder.Replace(fields[mountPointIndex]))
 		if err == nil && relativePath != "." && filepath.IsLocal(relativePath) {
 			relativePaths = append(relativePaths, relativePath)
 		}
