@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -74,6 +75,9 @@ func (c *putCommand) findCommand(arguments []string) ([]string, error) {
 	followsName := separatorIndex >= 0 && len(arguments)-separatorIndex-1 == len(words)
 	switch {
 	case followsName && c.Path != standardStream && !strings.HasPrefix(c.Name, "-"):
+		if _, err := os.Lstat(c.Path); err == nil && len(words) == 1 {
+			return nil, protocol.Errorf(protocol.InvalidArgument, "%q exists, so %q may be a NAME or a COMMAND; omit -- to store that file, or write 'put NAME -- env COMMAND'", c.Path, c.Name)
+		}
 		return words, nil
 	case len(c.Arguments) > 0:
 		return nil, protocol.Errorf(protocol.InvalidArgument, "unexpected argument %q, expected 'put PATH NAME' or 'put NAME -- COMMAND'", c.Arguments[0])

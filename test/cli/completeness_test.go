@@ -80,10 +80,11 @@ func testPutOfCommand(s *shell) {
 	s.newDefaultCommand("put", "command/a", "--", "missing-program").requireFailure("invalid argument", "missing-program")
 	s.newDefaultCommand("put", "command/a", "--size", "3", "--", "yes").requireFailure("checksum mismatch", "--size")
 	s.newDefaultCommand("put", "command//a", "--", "touch", "started").requireFailure("invalid argument", "command//a")
+	s.newDefaultCommand("put", "command/a", "--", "cat").withInput("AC").requireFailure("invalid argument", "</dev/null", "--assume-complete")
 	checkEqual(s, "names", s.listNames("-r", "command/"), "")
 	checkEqual(s, "files", len(s.readFiles(".")), 1)
 
-	s.newDefaultCommand("put", "--json", "command/a", "--", "cat", "--", "large", "-").withInput("end").requireSuccess()
+	s.newDefaultCommand("put", "--assume-complete", "command/a", "--", "cat", "--", "large", "-").withInput("end").requireSuccess()
 	checkEqual(s, "content", s.run("get", "command/a", "-"), content+"end")
 	s.newDefaultCommand("put", "command/b", "--", "printf", "%s|", "a,b", "", "--help", "-r").requireSuccess()
 	checkEqual(s, "arguments", s.run("get", "command/b", "-"), "a,b||--help|-r|")
@@ -106,6 +107,7 @@ func testSeparatorBeforeName(s *shell) {
 	s.run("put", "file", "--", "-separator")
 	s.newCommand("put", "-", "--", "separator/b").withInput("3").requireSuccess()
 	checkEqual(s, "contents", s.run("get", "separator/a", "-")+s.run("get", "--", "-separator", "-")+s.run("get", "separator/b", "-"), "123")
+	s.newCommand("put", "./file", "--", "./file").requireFailure("invalid argument", "omit --")
 	s.newCommand("put", "file", "separator/c", "extra").requireFailure("invalid argument", `"extra"`)
 	s.newCommand("put", "file", "separator/c", "--", "true").requireFailure("invalid argument", `"true"`)
 }

@@ -4,6 +4,7 @@ package transfer
 // same way for a producer that has died and for one that has finished.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"os"
 	"os/exec"
 	"time"
+
+	"golang.org/x/term"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -37,6 +40,16 @@ func (e Expectation) CheckInput(input io.Reader) error {
 	}
 	return protocol.Errorf(protocol.InvalidArgument, "the input is a pipe, socket or terminal, which also ends if its producer fails, and a name is permanent; "+
 		"run 'chainstore put NAME -- COMMAND', or add --size, --sha256 or --assume-complete (CHAINSTORE_ASSUME_COMPLETE=true)")
+}
+
+// checkCommandInput is CheckInput for the stdin of a command, which may also be a terminal. A filter
+// such as gzip exits with 0 when its producer dies.
+func (e Expectation) checkCommandInput(stdin io.Reader) error {
+	if file, isFile := stdin.(*os.File); isFile && term.IsTerminal(int(file.Fd())) || e.CheckInput(stdin) == nil {
+		return nil
+	}
+	return protocol.Errorf(protocol.InvalidArgument, "stdin is a pipe or socket, and COMMAND cannot tell whether its producer has failed; run the producer in COMMAND, "+
+		"add </dev/null if COMMAND reads no input, or add --size, --sha256 or --assume-complete (CHAINSTORE_ASSUME_COMPLETE=true)")
 }
 
 // hasDefiniteEnd is true for a regular file, a block device and the null device.
@@ -90,7 +103,7 @@ func (r *expectingReader) Read(data []byte) (int, error) {
 // PutCommandOutput stores the stdout of the command in arguments as the object name, only if it exits
 // with 0. It kills the command if the upload fails.
 func (c *Copier) PutCommandOutput(ctx context.Context, arguments []string, stdin io.Reader, stderr io.Writer, name string) (Result, error) {
-	if err := protocol.ValidateName(name); err != nil {
+	if err := cmp.Or(protocol.ValidateName(name), c.Expected.checkCommandInput(stdin)); err != nil {
 		return Result{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
