@@ -74,7 +74,8 @@ func (s *syncer) planRun(ctx context.Context) error {
 // compareWithOptionalCount omits the number of copies if a chain cannot count them, as an upload does.
 func (s *syncer) compareWithOptionalCount(ctx context.Context, tree transfer.Tree, entry transfer.Entry, name string) (transfer.Result, error) {
 	result, err := s.Copier.CompareEntry(ctx, tree, entry, name)
-	if errors.Is(err, client.ErrUnavailable) {
+	// Those two errors precede the count.
+	if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrWritten) {
 		result.Object, err = s.Copier.CompareContent(ctx, tree, entry, name)
 	}
 	return result, err
