@@ -1,5 +1,7 @@
 # Syncing a running instrument's directory
 
+[run-identity.md](run-identity.md) describes how two runs are kept apart. It also removed derived names from runs with a marker.
+
 ## Problem
 
 `put -r` during a run stored half-written and temporary files for ever, and stored `CopyComplete.txt` before the data. A transfer

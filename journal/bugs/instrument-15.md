@@ -8,3 +8,5 @@
 - **Cost:** 50 ms for each command that reads a pipe or a terminal. A signal that is sent over 25 ms after the producer died comes too late, and a producer that fails by itself cannot be detected.
 - **Failed attempts:** None. Go cannot block a signal in all threads, which would allow an exact check of the pending set.
 - **The default:** `put` still stored the stream of a producer that died by itself. A pipe ends in the same way for a dead and a finished producer, whose exit status only its parent gets. So `put NAME -- COMMAND` becomes that parent, and any other pipe, socket or terminal needs `--size`, `--sha256` or `--assume-complete`. The signal barrier stays, also for a `COMMAND`, which may answer Ctrl-C with exit code 0. `TestCompleteness` has three mutants for this.
+- **Found in that fix,** by a model acting as a tester: `tar c run | put NAME -- gzip` still named a fragment, since gzip exits with 0. A piped stdin is now refused there too. And `put FILE -- FILE` ran the file, so that form is refused if `FILE` exists.
+- **Limit:** `append` and `write` take whatever a pipe delivers. They bind no name, and their receipt has the length.

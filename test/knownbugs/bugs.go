@@ -77,15 +77,7 @@ var openBugs = []bug{
 	// Clients and tools
 	{id: "gateway-10", script: "gateway_aws_copy_without_response_exits_0", needs: "aws"},
 	{id: "stream-5", script: "stream_s3fs_walk_of_paused_server_is_empty", isSlow: true, needs: "s3fs"},
-	{id: "link-2", script: "link_rewritten_earlier_marker_blocks_unfinished_run", isSlow: true},
-	{id: "root-1", script: "root_replaced_by_link_waits_forever", isSlow: true},
-	{id: "root-3", script: "root_link_during_outage_reserves_other_run", isSlow: true},
 	{id: "link-3", script: "link_stalled_checkpoint_exceeds_deadline", isDeterministic: true, isSlow: true, needs: "modules"},
-	{id: "connector-3", script: "connector_wildcard_marker_of_run_without_reservation", isDeterministic: true},
-	{id: "object-4", script: "object_sync_without_marker_ignores_reservation", isDeterministic: true},
-	{id: "reserve-5", script: "reserve_takeover_during_upload_merges_runs"},
-	{id: "takeover-1", script: "takeover_misses_file_from_moved_run", isSlow: true},
-	{id: "upload-6", script: "upload_runs_with_equal_markers_merge", isDeterministic: true},
 	{id: "instrument-10", script: "instrument_stopped_put_blocks_writer"},
 	{id: "connector-1", script: "connector_unsynced_file_is_named_empty", needs: "loop"},
 
