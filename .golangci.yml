@@ -33,6 +33,14 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/testing
+        mirror:
+          files: ["**/internal/mirror/**", "!$test"]
+          deny:
+            - pkg: github.com/rivenmoor/chainstore/internal/cli$
+            - pkg: github.com/rivenmoor/chainstore/internal/ops
+            - pkg: github.com/rivenmoor/chainstore/internal/gateway
+            - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/testing
         server:
           files: ["**/internal/server/**", "!$test"]
           deny:
@@ -40,6 +48,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client
             - pkg: github.com/rivenmoor/chainstore/internal/testing
@@ -50,6 +59,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/registry
             - pkg: github.com/rivenmoor/chainstore/internal/storage
@@ -61,6 +71,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client
@@ -72,6 +83,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client
@@ -84,6 +96,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client
@@ -97,6 +110,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client
@@ -111,6 +125,7 @@ linters:
             - pkg: github.com/rivenmoor/chainstore/internal/ops
             - pkg: github.com/rivenmoor/chainstore/internal/gateway
             - pkg: github.com/rivenmoor/chainstore/internal/monitoring
+            - pkg: github.com/rivenmoor/chainstore/internal/mirror
             - pkg: github.com/rivenmoor/chainstore/internal/server
             - pkg: github.com/rivenmoor/chainstore/internal/client
             - pkg: github.com/rivenmoor/chainstore/client

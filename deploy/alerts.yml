@@ -153,6 +153,35 @@ groups:
         annotations:
           summary: "{{ $labels.server }} needs an operator. `chainstore status` prints the alarm."
 
+      - alert: ChainstoreMirrorLag
+        expr: max by (chain) (chainstore_mirror_lag_seconds and on (instance) chainstore_serving == 1) > 5 * 60
+        labels: {severity: critical}
+        annotations:
+          summary: "The mirror of chain {{ $labels.chain }} lacks data that is {{ $value | humanizeDuration }} old."
+
+      - alert: ChainstoreMirrorUnknown
+        # No server of the chain has had a recent report of what the mirror holds.
+        expr: >
+          max by (chain) (chainstore_mirror_silence_seconds)
+          unless on (chain) (chainstore_mirror_lag_seconds and on (instance) chainstore_mirror_silence_seconds < 90)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The agent does not report what the mirror of chain {{ $labels.chain }} holds."
+
+      - alert: ChainstoreMirrorFailing
+        expr: max by (chain) (chainstore_mirror_failing and on (instance) chainstore_serving == 1) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror of chain {{ $labels.chain }} has a problem, which `chainstore status` prints."
+
+      - alert: ChainstoreBehindMirror
+        expr: max(chainstore_mirror_cluster_behind) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has lost data that its mirror holds. Stop all writers."
+
       - alert: ChainstoreRegistryNoQuorum
         expr: max(chainstore_registry_quorum) == 0
         for: 1m

@@ -29,7 +29,7 @@ type tokenCommands struct {
 
 type createTokenCommand struct {
 	Output     string        `arg:"" name:"token-file" help:"File to create."`
-	Role       string        `required:"" enum:"append,read,read-append,admin" help:"One of: ${enum}."`
+	Role       string        `required:"" enum:"append,read,read-append,admin,mirror" help:"One of: ${enum}."`
 	Scopes     []string      `name:"scope" sep:"none" placeholder:"PREFIX" xor:"scope" help:"Limit the token to this prefix and the names below it. Repeat it for several."`
 	AllNames   bool          `xor:"scope" help:"Give the token no scope. That is the default, except for the role append."`
 	ScopesFrom *string       `placeholder:"FILE" xor:"scope" help:"Issue one token for each line of this file, with that line as its scope. The token file then has one JSON value per line."`

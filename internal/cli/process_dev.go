@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -26,10 +27,12 @@ type devCommand struct {
 	Spares       int    `placeholder:"N" help:"Servers that belong to no chain."`
 	Secure       bool   `help:"Use TLS and tokens."`
 	S3           bool   `name:"s3" help:"Serve S3 too, on one more port per server."`
+	Mirror       string `type:"path" placeholder:"DIR" help:"Also run an agent that mirrors into this directory. It implies an archive disk."`
 }
 
 func (c *devCommand) Run(env *environment) error {
 	config := localcluster.Config{Directory: c.Dir, ArchiveDisks: c.ArchiveDisks, Spares: c.Spares, Secure: c.Secure, S3: c.S3, Progress: env.stderr}
+	config.NeedsArchiveDisk = c.Mirror != ""
 	if !localcluster.Exists(c.Dir) {
 		config.BasePort = defaultBasePort
 	}
@@ -53,13 +56,18 @@ func (c *devCommand) Run(env *environment) error {
 		return err
 	}
 	defer local.Stop()
-	printDevInstructions(env.stdout, local)
+	if c.Mirror != "" {
+		if err := cmp.Or(os.MkdirAll(c.Mirror, 0o700), local.StartMirror(env.ctx, "--store="+c.Mirror)); err != nil {
+			return err
+		}
+	}
+	printDevInstructions(env.stdout, local, c.Mirror)
 	<-env.ctx.Done()
 	fmt.Fprintf(env.stderr, "Stopping. The data stays in %s.\n", local.Directory())
 	return nil
 }
 
-func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
+func printDevInstructions(output io.Writer, local *localcluster.Cluster, mirrorDirectory string) {
 	nodes := local.Nodes()
 	endpoints := local.Endpoints()
 	program := quoteShellWord(os.Args[0])
@@ -81,7 +89,15 @@ func printDevInstructions(output io.Writer, local *localcluster.Cluster) {
   %[2]s --data-binary hello %[3]s/v1/append/greetings
 %[4]s
 The status page is at %[3]s/. Press Ctrl-C to stop.
-`, program, curl, origin, formatS3Instructions(local))
+`, program, curl, origin, formatS3Instructions(local)+formatMirrorInstructions(local, program, mirrorDirectory))
+}
+
+func formatMirrorInstructions(local *localcluster.Cluster, program, directory string) string {
+	if directory == "" {
+		return ""
+	}
+	return fmt.Sprintf("  %[1]s mirror wait\n  %[1]s mirror read FILE OFFSET LENGTH --store %[2]s --key-file %[3]s\n",
+		program, quoteShellWord(directory), quoteShellWord(local.MirrorKeyFile()))
 }
 
 func formatS3Instructions(local *localcluster.Cluster) string {

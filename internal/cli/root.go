@@ -30,6 +30,7 @@ type commands struct {
 	syncCommands
 	dataCommands
 	statusCommands
+	mirrorCommands
 	processCommands
 	loadCommands
 	adminCommands
@@ -103,7 +104,7 @@ func runCommand(env *environment, arguments []string) error {
 	switch {
 	case len(arguments) > 0 && arguments[0] == "help":
 		arguments = slices.Concat(arguments[1:], []string{"--help"})
-	case len(arguments) == 0, slices.Equal(arguments, []string{"admin"}):
+	case len(arguments) == 0, slices.Equal(arguments, []string{"admin"}), slices.Equal(arguments, []string{"mirror"}):
 		arguments = slices.Concat(arguments, []string{"--help"})
 	}
 	hasExited := false

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/monitoring/health"
 )
 
 type statusCommands struct {
@@ -26,10 +28,11 @@ func (c *statusCommand) Run(env *environment) error {
 		if err != nil {
 			return err
 		}
+		mirrors := health.ListMirrors(status)
 		if c.JSON {
-			return env.printJSON(status)
+			return cmp.Or(env.printJSON(status), health.CheckRollback(mirrors))
 		}
-		return printStatus(env, status)
+		return cmp.Or(printMirrors(env, mirrors), printStatus(env, status), health.CheckRollback(mirrors))
 	})
 }
 

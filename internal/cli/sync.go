@@ -148,6 +148,7 @@ type compareCommand struct {
 	directoryFlags
 	MinCopies          int  `default:"2" help:"Fail for an object with fewer complete copies."`
 	AcceptDerivedNames bool `help:"Accept a file whose name holds an earlier version, if its bytes are under PATH.sha256-DIGITS."`
+	mirroredFlags
 	sourceFlags
 	clientFlags
 }
@@ -163,8 +164,10 @@ func (c *compareCommand) Run(env *environment) error {
 			return err
 		}
 		config.AcceptsDerivedNames = c.AcceptDerivedNames
-		summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
-		printSummary(env, c.JSON, summary)
-		return err
+		return c.withMirror(env.ctx, copier.Client, func() error {
+			summary, err := ingest.Compare(env.ctx, config, c.MinCopies)
+			printSummary(env, c.JSON, summary)
+			return err
+		})
 	})
 }

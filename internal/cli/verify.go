@@ -21,7 +21,7 @@ func (c *verifyCommand) Run(env *environment) error {
 		}
 		reports, lossLines, unprovenError := addLosses(env, store, results)
 		printError := c.printResults(env, reports, lossLines)
-		return cmp.Or(err, printError, unprovenError, checkRemainingDamage(reports))
+		return cmp.Or(err, printError, unprovenError, checkRemainingDamage(reports), checkMirror(env, store))
 	})
 }
 

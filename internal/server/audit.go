@@ -22,6 +22,7 @@ var operationNames = map[protocol.Type]string{
 	protocol.TypeStatus: "status", protocol.TypeRegistryStatus: "registry_status", protocol.TypeHistory: "epochs", protocol.TypeUsage: "usage",
 	protocol.TypeChangeMap: "change_map", protocol.TypeVerify: "verify", protocol.TypeLosses: "list_losses", protocol.TypeFreeze: "freeze",
 	protocol.TypeCopies: "count_copies", protocol.TypeCompactRevocations: "compact_revocations", protocol.TypeRevocationList: "list_revocations",
+	protocol.TypeMirrorPosition: "mirror_position", protocol.TypeMirrorReport: "mirror_report",
 }
 
 // writeOperationNames refine "write". They equal those of HTTP.

@@ -29,10 +29,10 @@ func (s *Server) handleTopology(session *session, request *transport.Request, to
 // selectMapFor returns what a caller that reads mapFormat gets of m, or nil.
 func selectMapFor(principal access.Principal, mapFormat int, m *cluster.Map) *cluster.Map {
 	switch {
-	case principal.Authorize(access.Administer, nil) != nil:
+	case principal.Authorize(access.ListRevocations, nil) != nil:
 		return m.OmitRevocations()
-	case principal.Role == access.RoleMember && max(mapFormat, 1) < m.SelectFormat():
-		// An older server would ignore the revocation lists and the handovers.
+	case principal.Authorize(access.CopyLogs, nil) == nil && max(mapFormat, 1) < m.SelectFormat():
+		// An older server or mirror agent would ignore the revocation lists and the handovers.
 		return nil
 	}
 	return m

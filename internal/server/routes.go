@@ -49,8 +49,11 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.verifyReplica, describeVerification)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
 		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
-		protocol.TypeRevocationList:     {access.Administer, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
+		protocol.TypeRevocationList:     {access.ListRevocations, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
 		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.freezeForRebuild, describeFreeze)},
+
+		protocol.TypeMirrorPosition: {access.Discover, smallRequestBytes, true, answerJSONAsync(s.answerMirrorPosition)},
+		protocol.TypeMirrorReport:   {access.CopyLogs, smallRequestBytes, true, answerJSONAsync(s.recordMirrorReport)},
 
 		protocol.TypeHeartbeat: {access.Replicate, smallRequestBytes, true, handleJSON(s.handleHeartbeat)},
 		protocol.TypeConfirm:   {access.Replicate, smallRequestBytes, true, s.handleConfirm},
@@ -59,12 +62,12 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeAdopt:     {access.Replicate, configurationBytes, true, answerJSONAsync(s.adoptProjection)},
 		protocol.TypeLookup:    {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.answerLookup)},
 		protocol.TypeFrozen:    {access.Replicate, configurationBytes, true, s.handleFrozen},
-		protocol.TypeFetch:     {access.Replicate, smallRequestBytes, true, handleJSON(s.handleFetch)},
+		protocol.TypeFetch:     {access.CopyLogs, smallRequestBytes, true, s.handleFetch},
 		protocol.TypeReplicate: {access.Replicate, smallRequestBytes, true, s.handleReplicate},
 		protocol.TypeHoldings:  {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.Held)},
 		protocol.TypePatch:     {access.Replicate, record.MaxBlobBytes + smallRequestBytes, false, s.handlePatch},
-		protocol.TypeListPacks: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ListPacks)},
-		protocol.TypeFetchPack: {access.Replicate, smallRequestBytes, true, handleJSON(s.handlePackFetch)},
+		protocol.TypeListPacks: {access.CopyLogs, smallRequestBytes, true, answerJSON(s.repairer.ListPacks)},
+		protocol.TypeFetchPack: {access.CopyLogs, smallRequestBytes, true, handleJSON(s.handlePackFetch)},
 
 		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
 		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
@@ -238,8 +241,16 @@ func (s *Server) handleFrozen(_ *session, request *transport.Request) error {
 	return err
 }
 
-func (s *Server) handleFetch(_ *session, request *transport.Request, fetch protocol.FetchRequest) {
+func (s *Server) handleFetch(session *session, request *transport.Request) error {
+	var fetch protocol.FetchRequest
+	if err := request.DecodeJSON(&fetch); err != nil {
+		return err
+	}
+	if err := authorizeFetch(session.principal, fetch); err != nil {
+		return err
+	}
 	s.config.Runtime.Go(func() { s.repairer.ServeFetch(request, fetch) })
+	return nil
 }
 
 func (s *Server) handlePackFetch(_ *session, request *transport.Request, fetch protocol.PackFetchRequest) {

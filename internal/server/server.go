@@ -17,7 +17,7 @@
 //  1. head.Head.mutex; manager.Manager.mutex; accounting.Counter.mutex; epoch.Tracker.adoption
 //  2. epoch.Tracker.mutex; epoch's confirmer.mutex; topology.Tracker.mutex; handover's mutexes
 //  3. replication.Replica.mutex, and then those of its batcher and link; head's claimTable.mutex
-//  4. the locks of storage, transport, buffer and stats, and repair's pacer.mutex
+//  4. the locks of storage, transport, buffer, stats and mirrorlag, and repair's pacer.mutex
 //
 // In rows 1 to 3, only adoption is held across a blocking call. A seal fails the pending
 // writes with epoch.Tracker.mutex held, so head.Write.Complete takes no lock above row 3.
@@ -40,6 +40,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/head"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/manager"
+	"github.com/rivenmoor/chainstore/internal/server/mirrorlag"
 	"github.com/rivenmoor/chainstore/internal/server/repair"
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
@@ -68,6 +69,7 @@ type Server struct {
 	head      *head.Head
 	tail      *tail.Tail
 	usage     *accounting.Counter
+	mirror    mirrorlag.Tracker
 	transport *transport.Server
 	routes    map[protocol.Type]route
 

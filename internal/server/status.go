@@ -58,6 +58,9 @@ func (s *Server) Status() protocol.ServerStatus {
 			status.WitnessedEpochs = append(status.WitnessedEpochs, seal.Epoch)
 		}
 	}
+	if status.Mirror = s.measureMirror(); status.Mirror != nil && status.Mirror.IsClusterBehind {
+		status.Alarms = append(status.Alarms, "the cluster is behind its mirror")
+	}
 	status.HandoverObstacle = s.handovers.DescribeObstacle()
 	if view.Projection != nil && snapshot.Chain != nil {
 		status.MissingBytes = deficit.ReportMissingBytes()

@@ -54,13 +54,21 @@ func buildFrameRequests(epoch cluster.EpochID, files map[string]string) []frameR
 		{protocol.TypeVerify, classAdmin, empty, false},
 		{protocol.TypeLosses, classAdmin, empty, false},
 		{protocol.TypeCompactRevocations, classAdmin, empty, false},
-		{protocol.TypeRevocationList, classAdmin, empty, false},
+		{protocol.TypeRevocationList, classRevocations, empty, false},
+		{protocol.TypeMirrorPosition, classDiscover, empty, false},
+		{protocol.TypeMirrorReport, classMirror, empty, false},
+		{protocol.TypeListPacks, classMirror, empty, false},
+		{protocol.TypeFetchPack, classMirror, empty, false},
+		{protocol.TypeFetch, classMirror, encodeJSON(protocol.FetchRequest{Mode: protocol.FetchRaw}), false},
+		{protocol.TypeFetch, classMember, encodeJSON(protocol.FetchRequest{Mode: protocol.FetchRaw, IsUrgent: true}), false},
+		{protocol.TypeFetch, classMember, encodeJSON(protocol.FetchRequest{Mode: protocol.FetchAdopt}), false},
+		{protocol.TypeFetch, classMember, encodeJSON(protocol.FetchRequest{Mode: protocol.FetchCheck}), false},
 		{protocol.TypeFreeze, classAdmin, empty, false},
 		{protocol.TypeSeal, classMember, encodeJSON(protocol.SealRequest{Epoch: epoch}), false},
 		{protocol.TypeConfirm, classMember, protocol.AppendEpoch(nil, epoch), false},
 		{protocol.TypeReplicate, classMember, protocol.AppendEpoch(nil, epoch), false},
 	}
-	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeReportDamage, protocol.TypeListRecords, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch, protocol.TypeListPacks, protocol.TypeFetchPack} {
+	for _, frameType := range []protocol.Type{protocol.TypeHeartbeat, protocol.TypeReportDamage, protocol.TypeListRecords, protocol.TypeFill, protocol.TypeAdopt, protocol.TypeLookup, protocol.TypeFrozen, protocol.TypeFetch, protocol.TypeHoldings, protocol.TypePatch} {
 		requests = append(requests, frameRequest{frameType, classMember, empty, false})
 	}
 	addListing := func(kind protocol.QueryKind, name string, isOutsideScope bool) {

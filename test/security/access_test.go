@@ -40,6 +40,9 @@ const (
 	classMonitor  class = "monitor"
 	classAdmin    class = "admin"
 	classMember   class = "member"
+
+	classRevocations class = "revocations"
+	classMirror      class = "mirror"
 )
 
 // caller is one set of credentials.
@@ -116,7 +119,8 @@ func buildCallers(t *testing.T, c *deploymenttest.Cluster) []caller {
 		{name: "operator certificate", tls: loadNodeTLS(t, c.Directory.OperatorDirectory()), reachesRegistry: true},
 		{name: "append", tls: anonymous, token: createToken(t, c, "append", "--role=append", "--all-names"), allowed: appendClasses},
 		{name: "read", tls: anonymous, token: createToken(t, c, "read", "--role=read"), allowed: readClasses},
-		{name: "admin", tls: anonymous, token: adminToken, allowed: append(slices.Clip(dataClasses), classAdmin)},
+		{name: "admin", tls: anonymous, token: adminToken, allowed: append(slices.Clip(dataClasses), classAdmin, classRevocations)},
+		{name: "mirror", tls: anonymous, token: createToken(t, c, "mirror", "--role=mirror"), allowed: []class{classDiscover, classMonitor, classRevocations, classMirror}},
 		{name: "append lab1", tls: anonymous, token: createToken(t, c, "append-lab1", "--role=append", "--scope=lab1"), allowed: appendClasses, isScoped: true},
 		{name: "read lab1", tls: anonymous, token: createToken(t, c, "read-lab1", "--role=read", "--scope=lab1"), allowed: readClasses, isScoped: true},
 		{name: "read-append", tls: anonymous, token: createToken(t, c, "read-append", "--role=read-append"), allowed: dataClasses},

@@ -150,6 +150,8 @@ type Map struct {
 	RevocationLists []string `json:"revocation_lists,omitempty"`
 	// Handovers are in the order of their publication.
 	Handovers []Handover `json:"handovers,omitempty"`
+	// Mirror is nil unless the cluster has an off-site mirror.
+	Mirror *Mirror `json:"mirror,omitempty"`
 	// MinimumFormat keeps the servers of older releases from changing epochs. It never decreases.
 	MinimumFormat int `json:"minimum_format,omitempty"`
 
@@ -174,6 +176,8 @@ func NewMap(clusterID string, groups [][]Server) *Map {
 func (m *Map) SelectFormat() int {
 	format := initialFormat
 	switch {
+	case m.Mirror != nil:
+		format = MirrorFormat
 	case len(m.Handovers) > 0:
 		format = HandoverFormat
 	case len(m.RevocationLists) > 0:
@@ -229,7 +233,7 @@ func (m *Map) Validate() error {
 		return fmt.Errorf("chains own %d slots, expected %d", nextSlot, SlotCount)
 	}
 	_, err := m.replayHandovers()
-	return errors.Join(err, validateServers(servers), m.validateRevocationLists())
+	return errors.Join(err, validateServers(servers), m.validateRevocationLists(), m.Mirror.validate(len(m.Chains)))
 }
 
 func validateServers(servers []Server) error {

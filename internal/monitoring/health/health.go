@@ -79,7 +79,7 @@ func FindClusterProblems(status client.Status) (problems []Problem) {
 			"the certificate of %s is unusable: %s. Check its clock, or run this and copy the new node.pem to its host:\nchainstore admin renew-certificates %s",
 			name, status.CertificateErrors[name], name)})
 	}
-	return slices.Concat(problems, findCapacityProblems(status), findRegistryProblems(status.Registry))
+	return slices.Concat(problems, findMirrorProblems(status), findCapacityProblems(status), findRegistryProblems(status.Registry))
 }
 
 // joinNames lists the first names and counts the rest.

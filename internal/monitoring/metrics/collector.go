@@ -44,6 +44,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 		s.addSlots(c.clusterMap(), status.Projection.Chain)
 	}
 	s.addServer(&status)
+	s.addMirror(status.Mirror)
 	s.addCounters(status.Counters)
 	s.addHistogram("append_duration_seconds", "Latency of the writes acknowledged as head.", status.AppendLatency)
 	s.addHistogram("read_duration_seconds", "Latency of the reads served as tail.", status.ReadLatency)

@@ -34,6 +34,7 @@ func newDegradedStatus() protocol.ServerStatus {
 			{ID: "a", Path: "/data/\"\xff", State: protocol.DiskHealthy, TotalBytes: 100, AvailableBytes: 30, ScrubAgeSeconds: new(uint64(60))},
 			{ID: "b", Path: "/b", State: protocol.DiskMissing, IsArchive: true},
 		},
+		Mirror:   &protocol.MirrorStatus{Lag: &protocol.MirrorLag{UnmirroredBytes: 4096, Seconds: 2}, MirrorHealth: protocol.MirrorHealth{AuditTime: time.Unix(1, 0)}},
 		Counters: protocol.Counters{Appends: 6, ChecksumErrors: 2},
 	}
 	status.AppendLatency.Buckets[0] = 1

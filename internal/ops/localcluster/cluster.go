@@ -9,6 +9,7 @@
 //	registry-N/              a registry node's data directory
 //	logs/NAME.log            each node's output
 //	authority/, credentials/NAME/, admin.token   if the cluster is secure
+//	mirror.key, mirror-escrow.key, mirror.token  after StartMirror
 package localcluster
 
 import (
@@ -35,6 +36,8 @@ type Config struct {
 	Directory  string
 	// The defaults are 2 chains, 1 disk per server, no spares and 3 registry nodes.
 	Chains, Disks, ArchiveDisks, Spares, RegistryNodes int
+	// NeedsArchiveDisk gives each server one if it would have none.
+	NeedsArchiveDisk bool
 	// BasePort is the first of two ports per node. It defaults to a free range.
 	BasePort int
 	// Secure enables TLS and tokens.
@@ -160,7 +163,7 @@ func (c *Cluster) Stop() {
 	}
 	c.isStopped = true
 	// The registry goes first, so that the last servers commit no needless epoch.
-	var processes []*process
+	processes := []*process{c.processes[MirrorAgentName]}
 	for _, node := range slices.Backward(c.nodes) {
 		processes = append(processes, c.processes[node.Name])
 	}

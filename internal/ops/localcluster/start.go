@@ -64,6 +64,9 @@ func (c *Cluster) prepare() (err error) {
 	if c.layout, err = loadLayout(c.config); err != nil {
 		return err
 	}
+	if c.config.NeedsArchiveDisk {
+		c.layout.ArchiveDisks = max(c.layout.ArchiveDisks, 1)
+	}
 	if c.layout.BasePort != 0 {
 		// The caller may hold the reservation, and checkNode finds real conflicts.
 		c.ports, _ = reserveBlocks(c.layout.BasePort, c.layout.countPorts())

@@ -15,12 +15,13 @@ import (
 // Role is a set of permissions.
 type Role string
 
-// The roles. A token carries one of the first four. RoleMember needs a server certificate.
+// The roles. A token carries one of the first five. RoleMember needs a server certificate.
 const (
 	RoleAppend     Role = "append"
 	RoleRead       Role = "read"
 	RoleReadAppend Role = "read-append"
 	RoleAdmin      Role = "admin"
+	RoleMirror     Role = "mirror"
 	RoleMember     Role = "member"
 )
 
@@ -41,6 +42,10 @@ const (
 	Monitor Permission = "monitor"
 	// Administer covers changes of the cluster map and verification.
 	Administer Permission = "administer"
+	// ListRevocations covers the IDs of revoked tokens.
+	ListRevocations Permission = "list revoked tokens"
+	// CopyLogs covers reading the logs and packs of all names, and reporting what the mirror holds.
+	CopyLogs Permission = "copy logs"
 	// Replicate covers every request between servers.
 	Replicate Permission = "replicate"
 )
@@ -49,8 +54,9 @@ var rolePermissions = map[Role][]Permission{
 	RoleAppend:     {Discover, Write, Describe},
 	RoleRead:       {Discover, Read, Describe, Monitor},
 	RoleReadAppend: {Discover, Write, Read, Describe, Monitor},
-	RoleAdmin:      {Discover, Write, Read, Describe, Monitor, Administer},
-	RoleMember:     {Discover, Write, Read, Describe, Monitor, Administer, Replicate},
+	RoleAdmin:      {Discover, Write, Read, Describe, Monitor, Administer, ListRevocations},
+	RoleMirror:     {Discover, Monitor, ListRevocations, CopyLogs},
+	RoleMember:     {Discover, Write, Read, Describe, Monitor, Administer, ListRevocations, CopyLogs, Replicate},
 }
 
 // Principal is an authenticated caller. The zero value may do nothing.
@@ -81,7 +87,7 @@ func (p Principal) Authorize(permission Permission, isRevoked func(tokenID strin
 		return protocol.Errorf(protocol.Unauthenticated, "token %s is revoked", p.TokenID)
 	case !slices.Contains(rolePermissions[p.Role], permission):
 		return protocol.Errorf(protocol.PermissionDenied, "role %s may not %s", p.Role, permission)
-	case permission == Administer && len(p.Scopes) > 0:
+	case (permission == Administer || permission == ListRevocations || permission == CopyLogs) && len(p.Scopes) > 0:
 		return protocol.Errorf(protocol.PermissionDenied, "a token with %s may not %s", p.describeScopes(""), permission)
 	}
 	return nil

@@ -11,15 +11,18 @@ import (
 
 func TestAuthorizeChecksRole(t *testing.T) {
 	for permission, allowedRoles := range map[Permission][]Role{
-		Discover:   {RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
+		Discover:   {RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMirror, RoleMember},
 		Describe:   {RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
 		Write:      {RoleAppend, RoleReadAppend, RoleAdmin, RoleMember},
 		Read:       {RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
-		Monitor:    {RoleRead, RoleReadAppend, RoleAdmin, RoleMember},
+		Monitor:    {RoleRead, RoleReadAppend, RoleAdmin, RoleMirror, RoleMember},
 		Administer: {RoleAdmin, RoleMember},
 		Replicate:  {RoleMember},
+
+		ListRevocations: {RoleAdmin, RoleMirror, RoleMember},
+		CopyLogs:        {RoleMirror, RoleMember},
 	} {
-		for _, role := range []Role{RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMember, "unknown", ""} {
+		for _, role := range []Role{RoleAppend, RoleRead, RoleReadAppend, RoleAdmin, RoleMirror, RoleMember, "unknown", ""} {
 			var expected error = protocol.PermissionDenied
 			if role == "" {
 				expected = protocol.Unauthenticated

@@ -268,6 +268,8 @@ type ServerStatus struct {
 	Memory []admission.PoolStatus `json:"memory,omitempty"`
 	// HandoverObstacle is why the server, as head, cannot hand over slots that it should.
 	HandoverObstacle string `json:"handover_obstacle,omitempty"`
+	// Mirror is nil unless the server's chain has an off-site mirror.
+	Mirror *MirrorStatus `json:"mirror,omitempty"`
 	// HasConflict is true if a conflict of histories has halted the server.
 	HasConflict bool `json:"has_conflict,omitempty"`
 	// Alarms are conditions that need an operator.

@@ -42,6 +42,12 @@ const (
 	TypeRevocationList     Type = 35 // RevocationListRequest, the encoded cluster.RevocationList
 )
 
+// Requests of the mirror. Its agent also sends TypeFetch, TypeListPacks, TypeFetchPack and TypeRevocationList.
+const (
+	TypeMirrorPosition Type = 40 // MirrorPositionRequest, MirrorPosition
+	TypeMirrorReport   Type = 41 // MirrorReport, {}
+)
+
 // Requests between the servers of a chain.
 const (
 	TypeHeartbeat Type = 50 // Heartbeat, Heartbeat

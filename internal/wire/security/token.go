@@ -34,7 +34,7 @@ const (
 
 var (
 	tokenEncoding = base64.RawURLEncoding.Strict()
-	tokenRoles    = []access.Role{access.RoleAppend, access.RoleRead, access.RoleReadAppend, access.RoleAdmin}
+	tokenRoles    = []access.Role{access.RoleAppend, access.RoleRead, access.RoleReadAppend, access.RoleAdmin, access.RoleMirror}
 
 	// tokenPattern also matches a truncated token. "eyJ" encodes the start of the claims.
 	tokenPattern = regexp.MustCompile(`cst[12]\.eyJ[\w.-]{40,}`)
@@ -74,6 +74,9 @@ func (c Claims) selectTokenPrefix() string {
 func (a *Authority) IssueToken(role access.Role, scopes []string, lifetime time.Duration) (token, id string, err error) {
 	if !slices.Contains(tokenRoles, role) {
 		return "", "", fmt.Errorf("token role is %q, expected one of %q", role, tokenRoles)
+	}
+	if role == access.RoleMirror && len(scopes) > 0 {
+		return "", "", protocol.Errorf(protocol.InvalidArgument, "a token with role %s copies every name, so it cannot have a scope", role)
 	}
 	if lifetime < 0 {
 		return "", "", fmt.Errorf("token lifetime %s is negative", lifetime)

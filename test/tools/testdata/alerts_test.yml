@@ -225,3 +225,31 @@ tests:
           - {labels: '{alertname="ChainstoreDiskSpaceLow"}', value: 1}
           - {labels: '{alertname="ChainstoreLogDiskFilling"}', value: 1}
           - {labels: '{alertname="ChainstoreScrubOverdue"}', value: 1}
+
+  - name: a mirror lags, then its agent fails, and then finds a rollback
+    interval: 1m
+    input_series:
+      - series: 'chainstore_serving{instance="a",server="a",chain="0"}'
+        values: 1x40
+      - series: 'chainstore_mirror_silence_seconds{instance="a",server="a",chain="0"}'
+        values: 1x40
+      - series: 'chainstore_mirror_lag_seconds{instance="a",server="a",chain="0"}'
+        values: 2x9 400x9 stale
+      - series: 'chainstore_mirror_failing{instance="a",server="a",chain="0"}'
+        values: 0x19 1x20
+      - series: 'chainstore_mirror_cluster_behind{instance="a",server="a",chain="0"}'
+        values: 0x29 1x10
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreMirrorLag"}', value: 1}
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="ChainstoreBehindMirror"}', value: 1}
+          - {labels: '{alertname="ChainstoreMirrorFailing"}', value: 1}
+          - {labels: '{alertname="ChainstoreMirrorUnknown"}', value: 1}

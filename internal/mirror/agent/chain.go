@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// position is how far a chain has committed. It is immutable.
+type position struct {
+	history *cluster.History
+	// committedBytes belongs to the last epoch of history.
+	committedBytes uint64
+	mapVersion     uint64
+	isConfirmed    bool
+}
+
+// chain is the state of one chain's mirror. The session's mutex guards the fields below the locks.
+type chain struct {
+	id uint32
+	// isOwned is false for the chain of another agent. This one then stores only projections that a map names.
+	isOwned bool
+	// wakeUp ends the wait of the task that uploads chunks.
+	wakeUp                   platform.Signal
+	projectionLock, loadLock platform.Lock
+
+	isPolling bool
+	// source is the address of the server that last gave the position, or "".
+	source string
+	// A position is polled, then released once its round has found no rollback, and ready once the
+	// metadata that it depends on is stored. Only a ready one bounds uploads. The last two may be nil.
+	polled, released, ready *position
+
+	// storedProjections have been read back. They include those of polled through storedEpoch.
+	storedProjections map[uint64][]cluster.EpochID
+	storedEpoch       uint64
+	// highestStoredEpoch is the highest key that storedProjections has had.
+	highestStoredEpoch uint64
+
+	logs map[cluster.EpochID]*logState
+	// unfinished holds, in epoch order, those logs through epoch listedEpoch that may need more work.
+	// A round looks at no other, so its cost does not grow with the mirror.
+	unfinished  []*logState
+	listedEpoch uint64
+	// rejectedPacks have failed a read, so they do not count even if a stale listing omits their damage record.
+	rejectedPacks map[layout.Key]error
+	// damage lists the damaged objects whose content the mirror may lack.
+	damage []damagedObject
+
+	// After a failure of the store, no chunk is fetched before retryTime.
+	retryTime  time.Time
+	retryDelay time.Duration
+	problems   problemSet
+}
+
+type damagedObject struct {
+	key layout.Key
+	err error
+}
+
+func newChain(runtime platform.Runtime, id uint32, isOwned bool) *chain {
+	return &chain{
+		id: id, isOwned: isOwned, wakeUp: runtime.NewSignal(), polled: &position{history: &cluster.History{}},
+		logs: map[cluster.EpochID]*logState{}, rejectedPacks: map[layout.Key]error{},
+	}
+}
+
+// logState is what the mirror has of one log, and the work in progress.
+type logState struct {
+	id cluster.EpochID
+	// length and isFinal are those of the chain's ready position, and lost is what an operator has declared lost.
+	length  uint64
+	isFinal bool
+	lost    rangeset.Set
+
+	// covered is what counts as mirrored: packed, the valid chunks, and the unaffected batches of incomplete packs.
+	covered rangeset.Set
+	// packed has the intact packs. readBack is the part that this process has read since the last listing began.
+	packed, readBack rangeset.Set
+	// unreadPacks are the other intact packs that overlap chunks.
+	unreadPacks []repository.Entry
+	// skippedPacks has the packs that are not uploaded again, although they are not intact.
+	skippedPacks rangeset.Set
+	// chunks may exist in the store, valid or not.
+	chunks []layout.Key
+	// added is what this process has added to covered since the last listing began.
+	added rangeset.Set
+
+	uploadingChunks, uploadingPacks rangeset.Set
+	// archived is known to be in the servers' packs, and deferred is what they have failed to supply.
+	archived, deferred rangeset.Set
+}
+
+func (c *chain) findLog(id cluster.EpochID) *logState {
+	if c.logs[id] == nil {
+		c.logs[id] = &logState{id: id}
+	}
+	return c.logs[id]
+}
+
+// listGaps returns the committed ranges that are neither in held nor declared lost.
+func (l *logState) listGaps(held rangeset.Set) rangeset.Set {
+	return held.Gaps(rangeset.Range{End: l.length}).Subtract(l.lost)
+}
+
+func (l *logState) addCoverage(added rangeset.Set) {
+	l.covered, l.added = l.covered.Union(added), l.added.Union(added)
+}
+
+// findEnd returns the end of what the mirror holds or is about to.
+func (l *logState) findEnd() uint64 {
+	if all := l.covered.Union(l.uploadingChunks).Union(l.uploadingPacks); len(all) > 0 {
+		return all[len(all)-1].End
+	}
+	return 0
+}
+
+// setReady makes ready bound the uploads, and drops the logs that need no more work.
+func (c *chain) setReady(ready *position, described *cluster.Chain) {
+	c.ready = ready
+	for ; c.listedEpoch < ready.history.Length(); c.listedEpoch++ {
+		c.unfinished = append(c.unfinished, c.findLog(ready.history.FindID(c.listedEpoch+1)))
+	}
+	c.unfinished = slices.DeleteFunc(c.unfinished, func(log *logState) bool {
+		log.length, log.isFinal, log.lost = ready.history.VisibleLength(log.id, ready.committedBytes), ready.history.IsFinal(log.id), described.ListLostRanges(log.id.Number)
+		return log.isFinal && len(log.listGaps(log.packed)) == 0 && len(log.chunks) == 0
+	})
+}
+
+// reopenLogs looks at every log of c again, after the mirror has lost a part. It needs the mutex.
+func (s *session) reopenLogs(c *chain) {
+	c.unfinished, c.listedEpoch = nil, 0
+	if c.ready != nil {
+		c.setReady(c.ready, &s.clusterMap.Chains[c.id])
+	}
+}
+
+// describeCoverage returns nil until a position is ready.
+func (c *chain) describeCoverage() *protocol.MirrorCoverage {
+	if c.ready == nil {
+		return nil
+	}
+	coverage := &protocol.MirrorCoverage{Epoch: c.ready.history.FindID(c.ready.history.Length())}
+	for _, log := range c.unfinished {
+		if log.isFinal && len(log.listGaps(log.covered)) == 0 {
+			continue
+		}
+		if len(coverage.Logs) == protocol.MaxMirroredLogs {
+			coverage.Epoch = c.ready.history.FindID(log.id.Number - 1)
+			break
+		}
+		held := log.covered.Union(log.lost)
+		coverage.Logs = append(coverage.Logs, protocol.MirroredLog{Epoch: log.id.Number, PrefixBytes: held.ContiguousEnd(0), HeldBytes: held.Length()})
+	}
+	return coverage
+}
+
+func (c *chain) hasProjection(id cluster.EpochID) bool {
+	return slices.Contains(c.storedProjections[id.Number], id)
+}
+
+// pruneDamage forgets the damaged objects whose content the mirror has elsewhere, or does not need.
+func (c *chain) pruneDamage() {
+	c.damage = slices.DeleteFunc(c.damage, func(damaged damagedObject) bool {
+		if damaged.key.Kind == layout.KindProjection {
+			return c.hasProjection(damaged.key.Log) || c.polled.history.Contradicts(damaged.key.Log)
+		}
+		log := c.findLog(damaged.key.Log)
+		needed := damaged.key.Range
+		if log.isFinal {
+			needed.End = min(needed.End, log.length)
+		}
+		return len(log.covered.Gaps(needed).Subtract(log.lost)) == 0 || c.polled.history.Contradicts(log.id)
+	})
+}
+
+// listSources returns the addresses of the servers of c, the one that last gave its position first.
+func (s *session) listSources(c *chain) []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	addresses := listAddresses(&s.clusterMap.Chains[c.id])
+	first := max(slices.Index(addresses, c.source), 0)
+	return slices.Concat(addresses[first:], addresses[:first])
+}
+
+// checkUploadable fails once the session must upload nothing more.
+func (s *session) checkUploadable() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return cmp.Or(s.rollback, s.tasks.Context().Err())
+}

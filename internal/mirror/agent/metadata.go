@@ -1,0 +1,194 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+	"github.com/rivenmoor/chainstore/internal/wire/transport"
+)
+
+// loadMetadata finds out whether the store has the current map and its revocation lists.
+func (s *session) loadMetadata(ctx context.Context) error {
+	if err := s.repository.CheckCurrent(ctx); err != nil {
+		return err
+	}
+	m := s.getMap()
+	entries, err := s.repository.ListAll(ctx, layout.KindRevocations.Prefix())
+	if err != nil {
+		return err
+	}
+	lists := map[string]bool{}
+	for _, entry := range entries {
+		err := s.repository.CheckRevocationList(ctx, entry.Key)
+		if err != nil && !repository.IsObjectFailure(err) {
+			return err
+		}
+		lists[entry.Name] = lists[entry.Name] || err == nil
+	}
+	stored, err := s.repository.ReadLatestMap(ctx)
+	if err != nil {
+		return err
+	}
+	isStored := stored != nil && bytes.Equal(stored.Encode(), m.Encode())
+	for _, name := range m.RevocationLists {
+		isStored = isStored && lists[name]
+	}
+	s.withMutex(func() {
+		s.storedLists, s.storedMapVersion = lists, 0
+		if isStored {
+			s.storedMapVersion = m.Version
+		}
+	})
+	return nil
+}
+
+// prepareChain stores the metadata that the released position of c depends on, and then makes that ready.
+func (s *session) prepareChain(c *chain) error {
+	var released *position
+	s.withMutex(func() { released = c.released })
+	if released == nil {
+		return nil
+	}
+	if err := s.storeProjections(c, released.history); err != nil {
+		return err
+	}
+	if err := s.storeMap(released.mapVersion); err != nil {
+		return err
+	}
+	s.withMutex(func() {
+		// A listing may have found a projection damaged in the meantime.
+		if c.storedEpoch >= released.history.Length() {
+			c.setReady(released, &s.clusterMap.Chains[c.id])
+		}
+	})
+	return nil
+}
+
+// storeProjections uploads those of history that the mirror lacks, in epoch order.
+func (s *session) storeProjections(c *chain, history *cluster.History) error {
+	c.projectionLock.Acquire(s.Runtime)
+	defer c.projectionLock.Release()
+	for {
+		var next uint64
+		s.withMutex(func() {
+			for c.storedEpoch < history.Length() && c.hasProjection(history.FindID(c.storedEpoch+1)) {
+				c.storedEpoch++
+			}
+			next = c.storedEpoch + 1
+		})
+		projection := history.Find(next)
+		if projection == nil {
+			return nil
+		}
+		if err := s.writeObject(layout.Key{Kind: layout.KindProjection, Chain: c.id, Log: projection.ID()}, projection.Encoded()); err != nil {
+			return err
+		}
+		s.withMutex(func() {
+			c.storedProjections[next] = append(c.storedProjections[next], projection.ID())
+			c.highestStoredEpoch = max(c.highestStoredEpoch, next)
+		})
+	}
+}
+
+func (s *session) writeObject(key layout.Key, content []byte) error {
+	if err := s.checkUploadable(); err != nil {
+		return err
+	}
+	return s.repository.Write(s.tasks.Context(), s.newKey(key), content)
+}
+
+// storeMap makes the mirror hold a map of at least version, after the lists and projections that the map names.
+func (s *session) storeMap(version uint64) error {
+	isStored := func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.storedMapVersion >= version
+	}
+	if isStored() {
+		return nil
+	}
+	s.mapLock.Acquire(s.Runtime)
+	defer s.mapLock.Release()
+	if isStored() {
+		return nil
+	}
+	m := s.getMap()
+	for _, name := range m.RevocationLists {
+		if err := s.storeRevocationList(m, name); err != nil {
+			return err
+		}
+	}
+	for _, handover := range m.Handovers {
+		if err := s.storeHandover(handover.Chain, cmp.Or(handover.FallbackEpoch, handover.Epoch.Number)); err != nil {
+			return fmt.Errorf("map version %d names epoch %d of chain %d: %w", m.Version, handover.Epoch.Number, handover.Chain, err)
+		}
+	}
+	if err := s.writeObject(layout.Key{Kind: layout.KindMap, Number: m.Version}, m.Encode()); err != nil {
+		return err
+	}
+	s.withMutex(func() { s.storedMapVersion = m.Version })
+	return nil
+}
+
+func (s *session) storeRevocationList(m *cluster.Map, name string) error {
+	var isStored bool
+	s.withMutex(func() { isStored = s.storedLists[name] })
+	if isStored {
+		return nil
+	}
+	var addresses []string
+	for index := range m.Chains {
+		addresses = append(addresses, listAddresses(&m.Chains[index])...)
+	}
+	var list *cluster.RevocationList
+	err := tryEach(addresses, func(address string) error {
+		request := transport.EncodeJSON(protocol.RevocationListRequest{Name: name})
+		body, err := s.servers.findClient(address, laneControl).Call(s.tasks.Context(), protocol.TypeRevocationList, request, nil, controlTimeout)
+		if err == nil {
+			defer body.Release()
+			list, err = cluster.DecodeRevocationList(name, body.Bytes)
+		}
+		return addAddress(address, err)
+	})
+	if err == nil {
+		err = s.writeObject(layout.Key{Kind: layout.KindRevocations, Name: name}, list.Encode())
+	}
+	if err == nil {
+		s.withMutex(func() { s.storedLists[name] = true })
+	}
+	return err
+}
+
+// storeHandover stores the projections of a chain through epoch, also if another agent owns the chain.
+func (s *session) storeHandover(chainID uint32, epoch uint64) error {
+	var c *chain
+	var isLoaded bool
+	var known *position
+	s.withMutex(func() {
+		if int(chainID) < len(s.chains) {
+			c = s.chains[chainID]
+			isLoaded, known = c.storedProjections != nil, c.polled
+		}
+	})
+	if c != nil && !c.isOwned && known.history.Length() < epoch {
+		if !isLoaded {
+			if _, err := s.loadProjections(s.tasks.Context(), c); err != nil {
+				return err
+			}
+		}
+		if err := s.pollChain(c); err != nil {
+			return err
+		}
+		s.withMutex(func() { known = c.polled })
+	}
+	if c == nil || known.history.Length() < epoch {
+		return protocol.Errorf(protocol.Unavailable, "no server has supplied that epoch yet")
+	}
+	return s.storeProjections(c, known.history)
+}

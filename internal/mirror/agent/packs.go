@@ -1,0 +1,232 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// deleteConcurrency is the number of one chain's chunks that are deleted at once.
+const deleteConcurrency = 8
+
+// acceptsPack reports whether the pack r may be uploaded now: all of it is committed, and an upload can succeed.
+func (l *logState) acceptsPack(r rangeset.Range) bool {
+	return r.End <= l.length && !l.skippedPacks.Contains(r)
+}
+
+// runPackUploads starts the upload of each new pack of c, and deletes the chunks that packs cover.
+func (s *session) runPackUploads(c *chain) {
+	var retryDelay time.Duration
+	for pass := 0; s.checkUploadable() == nil; pass++ {
+		var logs []*logState
+		var hasFailed bool
+		s.withMutex(func() {
+			if c.ready != nil {
+				logs = slices.Clone(c.unfinished)
+			}
+			hasFailed = c.problems[activityPacks].err != nil
+		})
+		// A server that is being repaired lacks packs, so each pass asks another.
+		addresses := s.listSources(c)
+		var deletionErr error
+		for _, log := range logs {
+			s.startPackUploads(c, log, addresses[pass%len(addresses)], hasFailed)
+			if !s.isRepair {
+				deletionErr = cmp.Or(deletionErr, s.deleteCoveredChunks(c, log))
+			}
+		}
+		s.setProblem(&c.problems, activityDeletion, deletionErr)
+		if retryDelay = increaseDelay(retryDelay); !hasFailed && deletionErr == nil {
+			retryDelay = roundInterval
+		}
+		s.tasks.Sleep(retryDelay)
+	}
+}
+
+func (s *session) fetchPackList(address string, log *logState, ranges rangeset.Set) (packs []rangeset.Range, err error) {
+	var response protocol.PackListResponse
+	request := protocol.PackListRequest{Log: log.id, Ranges: ranges[:min(len(ranges), protocol.MaxListedPacks)]}
+	err = s.servers.callJSON(s.tasks.Context(), address, protocol.TypeListPacks, request, &response)
+	for _, location := range response.Packs {
+		packs = append(packs, location.Range)
+	}
+	return packs, err
+}
+
+// startPackUploads starts an upload for each pack of log that a server lists and the mirror lacks. After
+// a failure it runs one at a time, so that a full or unreachable store costs the servers little.
+func (s *session) startPackUploads(c *chain, log *logState, address string, isSequential bool) {
+	for cursor := uint64(0); s.checkUploadable() == nil; {
+		var unpacked rangeset.Set
+		s.withMutex(func() {
+			held := log.packed
+			if s.isRepair {
+				held = log.covered
+			}
+			unpacked = log.listGaps(held.Union(log.skippedPacks).Union(log.uploadingPacks).Add(rangeset.Range{End: cursor}))
+		})
+		if len(unpacked) == 0 {
+			break
+		}
+		// The position's poll reports a silent chain.
+		packs, _ := s.fetchPackList(address, log, unpacked)
+		if len(packs) == 0 || packs[len(packs)-1].End <= cursor {
+			break
+		}
+		cursor = packs[len(packs)-1].End
+		for _, r := range packs {
+			if !s.startPackUpload(c, log, r, isSequential) {
+				return
+			}
+		}
+	}
+	// A pack may have become segments again, or its only server may be gone.
+	s.withMutex(func() { log.archived = log.archived.Intersect(log.uploadingPacks) })
+}
+
+// startPackUpload returns false if the pass should end, because the store has failed.
+func (s *session) startPackUpload(c *chain, log *logState, r rangeset.Range, isSequential bool) bool {
+	s.packUploads.acquire(1)
+	var isAccepted, hasFailed bool
+	s.withMutex(func() {
+		hasFailed = !isSequential && c.problems[activityPacks].err != nil
+		if isAccepted = !hasFailed && log.acceptsPack(r) && !slices.ContainsFunc(log.uploadingPacks, r.Overlaps); isAccepted {
+			log.uploadingPacks = log.uploadingPacks.Add(r)
+		}
+	})
+	if !isAccepted {
+		s.packUploads.release(1)
+		return !hasFailed
+	}
+	upload := func() (isStoreFailure bool) {
+		isSourceFailure, err := s.uploadPack(c, log, r)
+		s.withMutex(func() { log.uploadingPacks = log.uploadingPacks.Subtract(rangeset.Set{r}) })
+		s.packUploads.release(1)
+		s.setProblem(&c.problems, activityPacks, err)
+		s.progress.Notify()
+		return err != nil && !isSourceFailure
+	}
+	if isSequential {
+		return !upload()
+	}
+	s.tasks.Go(func() { upload() })
+	return true
+}
+
+// uploadPack stores the pack r and then its record.
+func (s *session) uploadPack(c *chain, log *logState, r rangeset.Range) (isSourceFailure bool, err error) {
+	if err := s.checkUploadable(); err != nil {
+		return false, err
+	}
+	ctx, source := s.tasks.Context(), &packSource{session: s, id: pack.ID{Log: log.id, Range: r}, addresses: s.listSources(c)}
+	reader := pack.Reader{ID: source.id, File: source}
+	header, err := reader.RecoverHeader()
+	if errors.Is(err, pack.ErrCorrupt) {
+		// Its size is unknown, so its batches travel as chunks.
+		s.withMutex(func() { log.skippedPacks = log.skippedPacks.Add(r) })
+	}
+	if err != nil {
+		return true, fmt.Errorf("fetch the header of %v: %w", source.id, err)
+	}
+	key := s.newKey(layout.Key{Kind: layout.KindPack, Chain: c.id, Log: log.id, Range: r})
+	stream := &packStream{source: source, unrequested: rangeset.Range{End: header.FileBytes()}}
+	record, err := s.repository.WritePack(ctx, key, stream, header.FileBytes())
+	stream.close()
+	if err != nil {
+		return stream.err != nil, err
+	}
+	recordKind := layout.KindVerified
+	if len(stream.invalid) > 0 {
+		recordKind, record.InvalidBlocks = layout.KindIncomplete, stream.invalid
+		if record.AffectedBatches, err = reader.ListAffectedBatches(header, stream.invalid); errors.Is(err, pack.ErrCorrupt) {
+			record.AffectedBatches = rangeset.Set{r}
+		} else if err != nil {
+			return true, err
+		}
+		s.Logger.Warn("no server has a valid copy of some blocks of a pack", "chain", c.id, "pack", source.id.String(), "invalid_bytes", stream.invalid.Length())
+	}
+	if err := s.repository.WriteJSON(ctx, key.WithKind(recordKind), record); err != nil {
+		return false, err
+	}
+	s.withMutex(func() {
+		log.addCoverage(record.AffectedBatches.Gaps(r))
+		if recordKind == layout.KindVerified {
+			log.packed, log.readBack = log.packed.Add(r), log.readBack.Add(r)
+		} else {
+			log.skippedPacks, log.archived = log.skippedPacks.Add(r), log.archived.Subtract(rangeset.Set{r})
+		}
+	})
+	return false, nil
+}
+
+// deleteCoveredChunks deletes the chunks of log that lie within intact packs which this process has read back.
+func (s *session) deleteCoveredChunks(c *chain, log *logState) error {
+	if err := s.readCoveringPacks(c, log); err != nil {
+		return err
+	}
+	var covered []layout.Key
+	s.withMutex(func() {
+		for _, key := range log.chunks {
+			if log.readBack.Contains(key.Range) {
+				covered = append(covered, key)
+			}
+		}
+	})
+	deleted := map[layout.Key]bool{}
+	err := s.runParallel(len(covered), deleteConcurrency, func(index int) error {
+		key := covered[index]
+		var isCovered bool
+		// An audit may have found the pack damaged since.
+		s.withMutex(func() { isCovered = log.readBack.Contains(key.Range) })
+		if !isCovered || s.checkUploadable() != nil {
+			return nil
+		}
+		err := s.repository.Delete(s.tasks.Context(), key)
+		s.withMutex(func() { deleted[key] = err == nil })
+		return err
+	})
+	if len(deleted) > 0 {
+		s.withMutex(func() { log.chunks = slices.DeleteFunc(log.chunks, func(key layout.Key) bool { return deleted[key] }) })
+	}
+	return err
+}
+
+// readCoveringPacks reads back the packs of other processes, as far as that lets a chunk be deleted.
+func (s *session) readCoveringPacks(c *chain, log *logState) error {
+	for ctx := s.tasks.Context(); ; {
+		var entry repository.Entry
+		s.withMutex(func() {
+			index := slices.IndexFunc(log.unreadPacks, func(entry repository.Entry) bool {
+				return !log.readBack.Contains(entry.Range) && slices.ContainsFunc(log.chunks, func(key layout.Key) bool {
+					return key.Range.Overlaps(entry.Range) && log.packed.Contains(key.Range)
+				})
+			})
+			if index >= 0 {
+				entry = log.unreadPacks[index]
+			}
+		})
+		if entry.Kind == "" {
+			return nil
+		}
+		err := s.verifyPack(ctx, storedPack{entry, layout.KindVerified})
+		if repository.IsObjectFailure(err) {
+			if err := s.rejectPack(ctx, c, entry.Key, err); err != nil {
+				return err
+			}
+			_, err = s.loadChain(ctx, c)
+			return err
+		}
+		if err != nil {
+			return err
+		}
+		s.withMutex(func() { log.readBack = log.readBack.Add(entry.Range) })
+	}
+}

@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// ChainResult is the outcome of Verify for one chain.
+type ChainResult struct {
+	Chain uint32 `json:"chain"`
+	// CommittedBytes is the length of the chain's logs when the verification began, without ranges that were declared lost.
+	CommittedBytes uint64 `json:"committed_bytes"`
+	// MissingBytes of them were in no valid object. That includes the agent's lag. UnrepairedBytes still are.
+	MissingBytes    uint64 `json:"missing_bytes"`
+	UnrepairedBytes uint64 `json:"unrepaired_bytes"`
+	// DamagedObjects describes the damaged objects that no other one had replaced.
+	DamagedObjects []string `json:"damaged_objects,omitempty"`
+}
+
+// Verify compares the mirror of every chain with its history, and uploads what is missing or damaged. It reads all
+// metadata and chunks, and with readsPacks every pack. It gives up once a failure has lasted for timeout.
+// It sends the servers no report, so it may run beside the agents. The results may accompany an error.
+func Verify(ctx context.Context, config Config, readsPacks bool, timeout time.Duration) ([]ChainResult, error) {
+	servers := newServerPool(config)
+	defer servers.close()
+	m, err := servers.discoverMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if m.Mirror == nil {
+		return nil, protocol.Errorf(protocol.InvalidArgument, "%v", errDisabled)
+	}
+	s := newSession(config, servers, m)
+	s.isRepair = true
+	defer s.close()
+	if err := s.open(ctx); err != nil {
+		return nil, err
+	}
+	chains := s.listOwnedChains()
+	results := make([]ChainResult, len(chains))
+	if err := s.runParallel(len(chains), chainConcurrency, func(index int) error { return s.inspectChain(ctx, chains[index], readsPacks, &results[index]) }); err != nil {
+		return nil, err
+	}
+	targets, err := s.confirmTargets(ctx, chains, timeout)
+	if err != nil {
+		return nil, err
+	}
+	s.withMutex(func() {
+		for index, c := range chains {
+			results[index].CommittedBytes, results[index].MissingBytes = s.countBytes(c, targets[index])
+		}
+	})
+	for isComplete := false; !isComplete && err == nil; err = cmp.Or(err, ctx.Err()) {
+		s.runRound(roundInterval)
+		s.progress.Wait(ctx, roundInterval)
+		s.tasks.Sleep(minReportInterval)
+		isComplete = true
+		s.withMutex(func() {
+			for index, c := range chains {
+				_, results[index].UnrepairedBytes = s.countBytes(c, targets[index])
+				if results[index].UnrepairedBytes > 0 || c.ready == nil {
+					isComplete = false
+					err = cmp.Or(err, s.findVerifyFailure(c, timeout))
+				}
+			}
+		})
+	}
+	return results, err
+}
+
+func (s *session) inspectChain(ctx context.Context, c *chain, readsPacks bool, result *ChainResult) (err error) {
+	if readsPacks {
+		err = s.auditChain(ctx, c, func(stored storedPack) error { return s.verifyPack(ctx, stored) })
+	}
+	s.withMutex(func() {
+		result.Chain = c.id
+		for _, damaged := range c.damage {
+			result.DamagedObjects = append(result.DamagedObjects, damaged.err.Error())
+		}
+	})
+	return err
+}
+
+// confirmTargets returns a confirmed position of each chain. It releases none, so nothing is uploaded yet.
+func (s *session) confirmTargets(ctx context.Context, chains []*chain, timeout time.Duration) ([]*position, error) {
+	targets := make([]*position, len(chains))
+	start := s.Runtime.Now()
+	return targets, s.runParallel(len(chains), positionConcurrency, func(index int) error {
+		for c := chains[index]; ; s.Runtime.NewSignal().Wait(ctx, roundInterval) {
+			err := s.pollChain(c)
+			var rollback error
+			s.withMutex(func() { targets[index], rollback = c.polled, s.describeRollback() })
+			if rollback != nil || err == nil && targets[index].isConfirmed {
+				return rollback
+			}
+			if ctx.Err() != nil || isConfigurationError(err) || s.Runtime.Now().Sub(start) > timeout {
+				return fmt.Errorf("chain %d: %w", c.id, cmp.Or[error](err, protocol.Errorf(protocol.Unavailable, "no tail confirms its epoch")))
+			}
+		}
+	})
+}
+
+// describeRollback needs the mutex.
+func (s *session) describeRollback() error {
+	if s.rollback == nil {
+		return nil
+	}
+	return protocol.Errorf(protocol.DataLost, "the cluster is behind its mirror: %v", s.rollback)
+}
+
+// findVerifyFailure needs the mutex.
+func (s *session) findVerifyFailure(c *chain, timeout time.Duration) error {
+	if err := c.problems.findProblem(s.Runtime.Now(), timeout); err != nil {
+		return fmt.Errorf("chain %d: %w", c.id, err)
+	}
+	return s.describeRollback()
+}
+
+// countBytes returns the length of the logs of c at target, and how much of that the mirror lacks. It needs the mutex.
+func (s *session) countBytes(c *chain, target *position) (committedBytes, missingBytes uint64) {
+	for epoch := range target.history.Length() {
+		id := target.history.FindID(epoch + 1)
+		committed := s.clusterMap.Chains[c.id].ListLostRanges(id.Number).Gaps(rangeset.Range{End: target.history.VisibleLength(id, target.committedBytes)})
+		committedBytes += committed.Length()
+		missingBytes += committed.Subtract(c.findLog(id).covered).Length()
+	}
+	return committedBytes, missingBytes
+}

@@ -1,0 +1,45 @@
+package layout
+
+import (
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// Generation is the content of a KindGeneration object. Of several, the one with the highest Key.Number counts.
+type Generation struct {
+	Format int `json:"format"`
+	Root
+	// EscrowRecipient is the public key to which the agents encrypt every object, besides their own.
+	EscrowRecipient string `json:"escrow_recipient"`
+}
+
+// PackRecord is the content of a KindVerified or KindIncomplete object.
+type PackRecord struct {
+	// Key is the pack's, within its root.
+	Key string `json:"key"`
+	// SizeBytes and SHA256 are those of the decrypted file.
+	SizeBytes uint64 `json:"size_bytes"`
+	SHA256    string `json:"sha256"`
+	// InvalidBlocks are the ranges of the file that no server supplied, and AffectedBatches the log ranges that depend on them.
+	InvalidBlocks   rangeset.Set `json:"invalid_blocks,omitempty"`
+	AffectedBatches rangeset.Set `json:"affected_batches,omitempty"`
+}
+
+// DamageRecord is the content of a KindDamaged object.
+type DamageRecord struct {
+	Key   string `json:"key"`
+	Error string `json:"error"`
+}
+
+// Checkpoint is the content of a KindCheckpoint object. Each round has a confirmed position for every chain, by ID,
+// and no seal was provisional. All of SecondRound was requested after all of FirstRound had arrived, and was mirrored
+// before the checkpoint. A manifest commits after its blobs, so each object in FirstRound is complete in the mirror.
+type Checkpoint struct {
+	// Time is when FirstRound started, by the agent's clock.
+	Time        time.Time                `json:"time"`
+	MapVersion  uint64                   `json:"map_version"`
+	FirstRound  []protocol.ChainPosition `json:"first_round"`
+	SecondRound []protocol.ChainPosition `json:"second_round"`
+}

@@ -1,0 +1,37 @@
+// Package objectstore abstracts the storage of the off-site mirror: a directory or an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// progressTimeout is how long a call may transfer nothing before it fails.
+const progressTimeout = 30 * time.Second
+
+// Object is an entry of a listing.
+type Object struct {
+	Key       string
+	SizeBytes int64
+}
+
+// Store holds objects under keys whose segments are separated by "/". It is safe for concurrent use.
+// Nothing relies on its consistency: a listing may be stale, and a stored object may be lost or damaged.
+//
+// An error has the code protocol.NotFound for a missing object, NoSpace for a full store, PermissionDenied
+// for refused credentials, InvalidArgument for a missing bucket or directory, and otherwise Unavailable.
+type Store interface {
+	// Put stores all of content under key, which is new. After an error the object may exist.
+	Put(ctx context.Context, key string, content io.Reader) error
+	// Get returns the bytes from offset on, bypassing every cache of this host. lengthBytes bounds them unless it is 0.
+	Get(ctx context.Context, key string, offset, lengthBytes int64) (io.ReadCloser, error)
+	// List calls visit for each object below directory, which ends with "/".
+	List(ctx context.Context, directory string, visit func(Object)) error
+	// ListDirectories returns the directories in directory, which is empty or ends with "/", in that same form.
+	ListDirectories(ctx context.Context, directory string) ([]string, error)
+	// Delete succeeds also if there is no such object.
+	Delete(ctx context.Context, key string) error
+	// String names the store in messages.
+	String() string
+}

@@ -1,0 +1,56 @@
+package repository
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+)
+
+// ReadProjection returns the projection that key names.
+func (r *Repository) ReadProjection(ctx context.Context, key layout.Key) (projection *cluster.Projection, err error) {
+	err = r.Read(ctx, key, func(content []byte) (err error) {
+		if projection, err = cluster.DecodeProjection(content); err == nil && (projection.ID() != key.Log || projection.Chain != key.Chain) {
+			err = fmt.Errorf("it holds epoch %v of chain %d", projection.ID(), projection.Chain)
+		}
+		return err
+	})
+	return projection, err
+}
+
+// ReadMap returns the cluster map that key names.
+func (r *Repository) ReadMap(ctx context.Context, key layout.Key) (m *cluster.Map, err error) {
+	err = r.Read(ctx, key, func(content []byte) (err error) {
+		if m, err = cluster.DecodeMap(content); err == nil && (m.Version != key.Number || m.ClusterID != r.Root.ClusterID) {
+			err = fmt.Errorf("it holds map version %d of cluster %s", m.Version, m.ClusterID)
+		}
+		return err
+	})
+	return m, err
+}
+
+// ReadLatestMap returns the valid map with the highest version, or nil.
+func (r *Repository) ReadLatestMap(ctx context.Context) (*cluster.Map, error) {
+	entries, err := r.ListAll(ctx, layout.KindMap.Prefix())
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Number, a.Number) })
+	for _, entry := range entries {
+		if m, err := r.ReadMap(ctx, entry.Key); !IsObjectFailure(err) {
+			return m, err
+		}
+	}
+	return nil, nil
+}
+
+// CheckRevocationList reads the list that key names.
+func (r *Repository) CheckRevocationList(ctx context.Context, key layout.Key) error {
+	return r.Read(ctx, key, func(content []byte) error {
+		_, err := cluster.DecodeRevocationList(key.Name, content)
+		return err
+	})
+}

@@ -1,0 +1,84 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"filippo.io/age"
+
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+)
+
+// readAheadBytes covers age's header, or its rounding to units of 64 KiB at both ends of a range.
+const readAheadBytes = 160 << 10
+
+// packFile is the decrypted file of a pack. It is not safe for concurrent use.
+type packFile struct {
+	repository *Repository
+	source     *bufferedObject
+	content    io.ReaderAt
+}
+
+// OpenPack returns a reader of a stored pack. It is not safe for concurrent use.
+func (r *Repository) OpenPack(ctx context.Context, entry Entry) (reader pack.Reader, sizeBytes int64, err error) {
+	source := &bufferedObject{ctx: ctx, repository: r, entry: entry, requestBytes: readAheadBytes}
+	content, sizeBytes, err := age.DecryptReaderAt(source, entry.SizeBytes, r.identities...)
+	reader = pack.Reader{ID: pack.ID{Log: entry.Log, Range: entry.Range}, File: &packFile{r, source, content}}
+	return reader, sizeBytes, r.classifyReadError(entry.Key, source.err, err)
+}
+
+func (f *packFile) ReadAt(destination []byte, offset int64) (int, error) {
+	// age reads 64 KiB at a time, each of which would be a request to the store.
+	f.source.requestBytes, f.source.err = len(destination)+len(destination)/4096+readAheadBytes, nil
+	count, err := f.content.ReadAt(destination, offset)
+	if err == io.EOF { // A wrapped EOF is a truncated object.
+		return count, err
+	}
+	return count, f.repository.classifyReadError(f.source.entry.Key, f.source.err, err)
+}
+
+// bufferedObject is an encrypted object with the result of its last request.
+type bufferedObject struct {
+	ctx          context.Context
+	repository   *Repository
+	entry        Entry
+	requestBytes int
+	offset       int64
+	data         []byte
+	// err is the failure of the store.
+	err error
+}
+
+var errTruncated = errors.New("it is shorter than its listed size")
+
+func (o *bufferedObject) ReadAt(destination []byte, offset int64) (int, error) {
+	end := min(offset+int64(len(destination)), o.entry.SizeBytes)
+	if offset >= end {
+		return 0, io.EOF
+	}
+	if offset < o.offset || end > o.offset+int64(len(o.data)) {
+		o.offset = offset
+		if o.data, o.err = o.fetchRange(offset, min(max(end, offset+int64(o.requestBytes)), o.entry.SizeBytes)); o.err != nil {
+			o.data = nil
+			return 0, o.err
+		}
+		if int64(len(o.data)) < end-offset {
+			return 0, errTruncated
+		}
+	}
+	count := copy(destination, o.data[offset-o.offset:])
+	if count < len(destination) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (o *bufferedObject) fetchRange(start, end int64) ([]byte, error) {
+	body, err := o.repository.store.Get(o.ctx, o.repository.locate(o.entry.Key), start, end-start)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(io.LimitReader(body, end-start))
+}

@@ -1,0 +1,254 @@
+// Package repository reads and writes the encrypted objects of one generation of a mirror.
+// Every read authenticates what it returns, and every write is read back.
+package repository
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"filippo.io/age"
+
+	"github.com/rivenmoor/chainstore/internal/base/buffer"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+const (
+	// maxRecordBytes bounds an object that is neither a chunk nor a pack.
+	maxRecordBytes = 16 << 20
+	copyBytes      = 64 << 10
+)
+
+// Repository is safe for concurrent use.
+type Repository struct {
+	Root       layout.Root
+	store      objectstore.Store
+	identities []age.Identity
+	recipients []age.Recipient
+	// generationKey is the record from which recipients has the escrow key.
+	generationKey layout.Key
+}
+
+// Entry is a listed object.
+type Entry struct {
+	layout.Key
+	// SizeBytes is the encrypted size.
+	SizeBytes int64
+}
+
+// DamageError reports an object that the store returned with other bytes than it was given.
+// It matches protocol.ChecksumMismatch.
+type DamageError struct {
+	// Key includes the root.
+	Key   string
+	Cause error
+}
+
+func (e *DamageError) Error() string {
+	if isKeyMismatch(e) {
+		return fmt.Sprintf("none of the keys decrypts mirror object %s: it was written with another key, or is damaged", e.Key)
+	}
+	return fmt.Sprintf("mirror object %s is damaged: %v", e.Key, e.Cause)
+}
+
+func (e *DamageError) Unwrap() error { return protocol.ChecksumMismatch }
+
+func isKeyMismatch(err error) bool {
+	damage, isDamage := errors.AsType[*DamageError](err)
+	if !isDamage {
+		return false
+	}
+	_, isMismatch := errors.AsType[*age.NoIdentityMatchError](damage.Cause)
+	return isMismatch
+}
+
+// IsObjectFailure reports whether err concerns one object, which is missing or damaged, and not the store.
+func IsObjectFailure(err error) bool {
+	return errors.Is(err, protocol.NotFound) || errors.Is(err, protocol.ChecksumMismatch)
+}
+
+func (r *Repository) locate(key layout.Key) string { return r.Root.Prefix() + key.String() }
+
+// NewDamageError returns a DamageError for the object key.
+func (r *Repository) NewDamageError(key layout.Key, cause error) error {
+	return &DamageError{r.locate(key), cause}
+}
+
+// List calls visit for each object below directory, which is a prefix from package layout. It skips foreign keys.
+func (r *Repository) List(ctx context.Context, directory string, visit func(Entry)) error {
+	prefix := r.Root.Prefix()
+	return r.store.List(ctx, prefix+directory, func(object objectstore.Object) {
+		if key, isValid := layout.ParseKey(strings.TrimPrefix(object.Key, prefix)); isValid {
+			visit(Entry{key, object.SizeBytes})
+		}
+	})
+}
+
+// ListAll returns the objects that List visits.
+func (r *Repository) ListAll(ctx context.Context, directory string) (entries []Entry, err error) {
+	err = r.List(ctx, directory, func(entry Entry) { entries = append(entries, entry) })
+	return entries, err
+}
+
+// Delete removes a chunk or a checkpoint. It panics for any other kind.
+func (r *Repository) Delete(ctx context.Context, key layout.Key) error {
+	if key.Kind != layout.KindChunk && key.Kind != layout.KindCheckpoint {
+		panic(fmt.Sprintf("repository: delete %v, which is neither a chunk nor a checkpoint", key))
+	}
+	return r.store.Delete(ctx, r.locate(key))
+}
+
+// failureRecorder remembers the error of a reader, which the layers above it may rewrite.
+type failureRecorder struct {
+	io.Reader
+	err error
+}
+
+func (r *failureRecorder) Read(destination []byte) (int, error) {
+	count, err := r.Reader.Read(destination)
+	if err != nil && err != io.EOF { // A wrapped EOF is a failure.
+		r.err = err
+	}
+	return count, err
+}
+
+// put returns the error of content unchanged.
+func (r *Repository) put(ctx context.Context, key layout.Key, content io.Reader) error {
+	source := &failureRecorder{Reader: content}
+	encrypted, err := age.EncryptReader(source, r.recipients...)
+	if err == nil {
+		err = r.store.Put(ctx, r.locate(key), encrypted)
+	}
+	if source.err != nil {
+		return source.err
+	}
+	return err
+}
+
+// copyContent writes the decrypted object to destination, whose error counts as damage.
+func (r *Repository) copyContent(ctx context.Context, key layout.Key, destination io.Writer) error {
+	body, err := r.store.Get(ctx, r.locate(key), 0, 0)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	source := &failureRecorder{Reader: body}
+	content, err := age.Decrypt(source, r.identities...)
+	if err == nil {
+		data := buffer.Get(copyBytes)
+		defer data.Release()
+		_, err = io.CopyBuffer(destination, content, data.Bytes)
+	}
+	return r.classifyReadError(key, source.err, err)
+}
+
+// classifyReadError blames the object for err, unless the store has failed with storeErr.
+func (r *Repository) classifyReadError(key layout.Key, storeErr, err error) error {
+	_, hasCode := errors.AsType[protocol.Code](storeErr)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(storeErr, protocol.ChecksumMismatch):
+		return r.NewDamageError(key, errors.New(protocol.AsError(storeErr).Message))
+	case hasCode:
+		return storeErr
+	case storeErr != nil:
+		return protocol.Errorf(protocol.Unavailable, "store %s: read %s: %v", r.store, r.locate(key), storeErr)
+	}
+	return r.NewDamageError(key, err)
+}
+
+var errMismatch = errors.New("its content differs from what was uploaded")
+
+// comparingWriter accepts only the bytes of expected, and removes them from it.
+type comparingWriter struct{ expected []byte }
+
+func (w *comparingWriter) Write(data []byte) (int, error) {
+	var isEqual bool
+	if w.expected, isEqual = bytes.CutPrefix(w.expected, data); !isEqual {
+		return 0, errMismatch
+	}
+	return len(data), nil
+}
+
+// Write stores content under key. It succeeds only once a separate request has returned exactly that.
+func (r *Repository) Write(ctx context.Context, key layout.Key, content []byte) error {
+	if err := r.put(ctx, key, bytes.NewReader(content)); err != nil {
+		return err
+	}
+	return r.compareContent(ctx, key, content)
+}
+
+func (r *Repository) compareContent(ctx context.Context, key layout.Key, expected []byte) error {
+	comparison := &comparingWriter{expected}
+	err := r.copyContent(ctx, key, comparison)
+	if err == nil && len(comparison.expected) > 0 {
+		return r.NewDamageError(key, errMismatch)
+	}
+	return err
+}
+
+// WriteJSON is Write for a record of package layout.
+func (r *Repository) WriteJSON(ctx context.Context, key layout.Key, record any) error {
+	content, err := json.Marshal(record)
+	if err != nil {
+		return fmt.Errorf("encode %v: %w", key, err)
+	}
+	return r.Write(ctx, key, content)
+}
+
+// boundedWriter appends to data, up to limitBytes.
+type boundedWriter struct {
+	data       []byte
+	limitBytes int
+}
+
+func (w *boundedWriter) Write(data []byte) (int, error) {
+	if len(w.data)+len(data) > w.limitBytes {
+		return 0, fmt.Errorf("it exceeds %d bytes", w.limitBytes)
+	}
+	w.data = append(w.data, data...)
+	return len(data), nil
+}
+
+// Read passes the content of a small object to decode, whose error counts as damage.
+func (r *Repository) Read(ctx context.Context, key layout.Key, decode func(content []byte) error) error {
+	content := &boundedWriter{limitBytes: maxRecordBytes}
+	if err := r.copyContent(ctx, key, content); err != nil {
+		return err
+	}
+	return r.classifyReadError(key, nil, decode(content.data))
+}
+
+// ReadJSON is Read for a record of package layout.
+func (r *Repository) ReadJSON(ctx context.Context, key layout.Key, record any) error {
+	return r.Read(ctx, key, func(content []byte) error { return json.Unmarshal(content, record) })
+}
+
+// WritePack stores the file of a pack, and returns its size and digest once a separate request has returned the same.
+func (r *Repository) WritePack(ctx context.Context, key layout.Key, file io.Reader, sizeBytes uint64) (layout.PackRecord, error) {
+	digest := sha256.New()
+	if err := r.put(ctx, key, io.TeeReader(file, digest)); err != nil {
+		return layout.PackRecord{}, err
+	}
+	record := layout.PackRecord{Key: key.String(), SizeBytes: sizeBytes, SHA256: hex.EncodeToString(digest.Sum(nil))}
+	return record, r.VerifyPack(ctx, key, record)
+}
+
+// VerifyPack reads all of the pack key and compares it with record.
+func (r *Repository) VerifyPack(ctx context.Context, key layout.Key, record layout.PackRecord) error {
+	digest := sha256.New()
+	err := r.copyContent(ctx, key, digest)
+	if err == nil && (hex.EncodeToString(digest.Sum(nil)) != record.SHA256 || record.Key != key.String()) {
+		return r.NewDamageError(key, errMismatch)
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/rivenmoor/chainstore/internal/base/platform"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/mirror/layout"
+	"github.com/rivenmoor/chainstore/internal/mirror/objectstore"
+	"github.com/rivenmoor/chainstore/internal/mirror/repository"
+)
+
+// MirrorRequest describes the mirror that an operator enables.
+type MirrorRequest struct {
+	Store            objectstore.Store
+	Keys, EscrowKeys repository.Keys
+	Agents           []cluster.MirrorAgent
+	// StartsGeneration leaves the store's current generation as it is, and starts the next one.
+	StartsGeneration bool
+}
+
+// PrepareMirror checks the cluster and the store, and returns the change that enables the mirror.
+// Unless isDryRun, it writes the generation's record and reads that back with each key.
+func (s *Session) PrepareMirror(ctx context.Context, request MirrorRequest, isDryRun bool) (Change, error) {
+	m, err := s.FetchClusterMap(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	stored, err := repository.FindLatestGeneration(ctx, request.Store, m.ClusterID)
+	if err != nil {
+		return Change{}, err
+	}
+	mirror := cluster.Mirror{Generation: selectGeneration(m.Mirror, stored, request.StartsGeneration), Agents: request.Agents}
+	change := Change{Plan: func(snapshot Snapshot) (*Plan, error) { return PlanEnableMirror(snapshot, mirror) }}
+	if _, err := s.Apply(ctx, Change{Plan: change.Plan, IsDryRun: true}); err != nil || isDryRun {
+		return change, err
+	}
+	root := layout.Root{ClusterID: m.ClusterID, Generation: mirror.Generation}
+	return change, repository.Initialize(ctx, request.Store, request.Keys, request.EscrowKeys, root, platform.System{}.Uint64)
+}
+
+// selectGeneration continues the store's latest generation, which is 0 if it has none. A store that lacks the
+// map's gets a new one, so that the servers no longer count what an agent has reported about another store.
+func selectGeneration(current *cluster.Mirror, stored uint32, startsGeneration bool) uint32 {
+	switch {
+	case current != nil && current.Generation > stored:
+		return current.Generation + 1
+	case stored == 0 || startsGeneration:
+		return stored + 1
+	}
+	return stored
+}
+
+// PlanEnableMirror sets the map's mirror.
+func PlanEnableMirror(s Snapshot, mirror cluster.Mirror) (*Plan, error) {
+	for _, server := range listChainServers(s.Map) {
+		// Without packs, the mirror would keep one small object per second forever.
+		if status := s.Statuses[server.Name]; status != nil && status.UnarchivedBytes == nil {
+			return nil, refusef("server %s has no archive disk, which a mirrored chain needs", server.Name)
+		}
+	}
+	plan := &Plan{Next: s.Map.Next()}
+	plan.Next.Mirror = &mirror
+	plan.addEffect("every chain is mirrored into generation %d, once 'chainstore mirror run' is running", mirror.Generation)
+	for _, agent := range mirror.Agents {
+		plan.addEffect("chains %v also need 'chainstore mirror run --name %s'", agent.Chains, agent.Name)
+	}
+	version := plan.Next.Version
+	plan.describePending = func(s Snapshot) string {
+		for _, server := range listChainServers(s.Map) {
+			if status := s.Statuses[server.Name]; status != nil && status.MapVersion < min(version, s.Map.Version) {
+				return fmt.Sprintf("server %s has map version %d", server.Name, status.MapVersion)
+			}
+		}
+		return ""
+	}
+	return plan.finish(s.Map)
+}
+
+// PlanDisableMirror removes the map's mirror.
+func PlanDisableMirror(s Snapshot) (*Plan, error) {
+	plan := &Plan{Next: s.Map.Next()}
+	plan.Next.Mirror = nil
+	plan.addEffect("no chain is mirrored; the store keeps its content, and 'chainstore mirror enable' continues it")
+	return plan.finish(s.Map)
+}

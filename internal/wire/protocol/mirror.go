@@ -1,0 +1,115 @@
+package protocol
+
+import (
+	"math"
+	"time"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+)
+
+const (
+	// MaxMirroredLogs bounds MirrorCoverage.Logs.
+	MaxMirroredLogs = 256
+	// MaxMirrorProblemBytes bounds MirrorReport.Problem.
+	MaxMirrorProblemBytes = 1024
+)
+
+// MirrorPositionRequest asks a server how far its chain has committed.
+type MirrorPositionRequest struct {
+	// Epoch, unless zero, must be confirmed as current by its tail, or the answer is WrongEpoch.
+	Epoch cluster.EpochID `json:"epoch,omitzero"`
+	// Target asks for MirrorPosition.IsTargetMirrored.
+	Target *ChainPosition `json:"target,omitempty"`
+}
+
+// ChainPosition stands for the visible bytes of all logs before Epoch, and the first Bytes of Epoch's own.
+type ChainPosition struct {
+	Epoch cluster.EpochID `json:"epoch"`
+	Bytes uint64          `json:"bytes"`
+}
+
+// MirrorPosition answers a MirrorPositionRequest.
+type MirrorPosition struct {
+	ClusterID string `json:"cluster_id"`
+	Chain     uint32 `json:"chain"`
+	// Committed has the server's latest epoch, and the committed length of its log.
+	Committed ChainPosition `json:"committed"`
+	// IsConfirmed is true if the server is the tail, and has confirmed after the request arrived that its
+	// epoch is current. Unless HasProvisionalSeal, Committed then covers every earlier receipt.
+	IsConfirmed        bool   `json:"is_confirmed,omitempty"`
+	HasProvisionalSeal bool   `json:"has_provisional_seal,omitempty"`
+	MapVersion         uint64 `json:"map_version"`
+	// IsTargetMirrored is true if the agent has verified all of the request's Target, and the seals before it are final.
+	IsTargetMirrored bool `json:"is_target_mirrored,omitempty"`
+	// Mirror is nil unless the server's map has a mirror.
+	Mirror *MirrorStatus `json:"mirror,omitempty"`
+}
+
+// MirroredLog says how much of one log the mirror holds. Ranges that were declared lost count as held.
+type MirroredLog struct {
+	Epoch uint64 `json:"epoch"`
+	// PrefixBytes is the offset of the first byte that the mirror lacks, and HeldBytes counts all that it has.
+	PrefixBytes uint64 `json:"prefix_bytes"`
+	HeldBytes   uint64 `json:"held_bytes"`
+}
+
+// MirrorCoverage is what an agent has read back from the store.
+type MirrorCoverage struct {
+	// Epoch is the last one that is described. Later logs count as absent.
+	Epoch cluster.EpochID `json:"epoch"`
+	// Logs omits those that have a final seal and are complete in the mirror.
+	Logs []MirroredLog `json:"logs,omitempty"`
+}
+
+// FindLog returns the coverage of the log of epoch. A complete log has the highest lengths.
+func (c *MirrorCoverage) FindLog(epoch uint64) MirroredLog {
+	if epoch > c.Epoch.Number {
+		return MirroredLog{Epoch: epoch}
+	}
+	for _, log := range c.Logs {
+		if log.Epoch == epoch {
+			return log
+		}
+	}
+	return MirroredLog{Epoch: epoch, PrefixBytes: math.MaxUint64, HeldBytes: math.MaxUint64}
+}
+
+// MirrorReport is the state of one chain's mirror, which its agent sends to every server of the chain.
+type MirrorReport struct {
+	ClusterID  string `json:"cluster_id"`
+	Chain      uint32 `json:"chain"`
+	Generation uint32 `json:"generation"`
+	// Coverage is nil if the agent cannot tell what the store holds.
+	Coverage *MirrorCoverage `json:"coverage,omitempty"`
+	MirrorHealth
+}
+
+// MirrorHealth is what an agent knows about the problems of one chain's mirror.
+type MirrorHealth struct {
+	// Problem is why the agent makes no progress.
+	Problem string `json:"problem,omitempty"`
+	// IsClusterBehind is true if the mirror holds committed data that the cluster lacks. Problem then says which.
+	IsClusterBehind bool `json:"is_cluster_behind,omitempty"`
+	// DamagedObjects counts the damaged objects that the agent has found and not replaced yet.
+	DamagedObjects int `json:"damaged_objects,omitempty"`
+	// AuditTime is when the agent last finished an audit. It is zero before the first one.
+	AuditTime time.Time `json:"audit_time,omitzero"`
+}
+
+// MirrorStatus is a server's view of its chain's mirror.
+type MirrorStatus struct {
+	Generation uint32 `json:"generation"`
+	Agent      string `json:"agent"`
+	// Lag is nil unless an agent has reported its coverage to this process.
+	Lag *MirrorLag `json:"lag,omitempty"`
+	// SilenceSeconds is the time since the last report, or since the server began to expect one.
+	SilenceSeconds float64 `json:"silence_seconds"`
+	MirrorHealth
+}
+
+// MirrorLag compares an agent's last report with the server's own committed lengths.
+type MirrorLag struct {
+	UnmirroredBytes uint64 `json:"unmirrored_bytes"`
+	// Seconds is the age of the oldest unmirrored byte, at most since the server began to expect reports.
+	Seconds float64 `json:"seconds"`
+}
