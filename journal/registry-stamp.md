@@ -23,7 +23,8 @@ K8, record-7 and delta-4 all start with a registry whose majority returns to an 
   renewing after a harmless `chown`, and then need a rebuild after the next power loss, perhaps years later. It now keeps the stamp open and compares
   only the inode. A mismatch counts as a damaged log, so the node rejoins while the others run.
 - A missing record means an earlier release only if there is no stamp either. The first stamp is announced by an empty record, so a power loss between the two files is no mismatch.
-- A renewal takes four syncs. Its interval is 10 s, and a stop renews too, because it bounds the age of a backup that `rsync` can restore unnoticed.
+- A renewal takes four syncs. It follows each change within 1 s, and a stop renews too, because that bounds what `rsync` can roll back unnoticed.
+- A restore of only etcd's own files left the stamp valid ([trial-3](bugs/trial-3.md)), so the record also has the applied index.
 - `dev` would have waited for ever in a copied directory. It now fails with the node's message.
 
 ## What remains

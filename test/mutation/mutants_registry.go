@@ -9,7 +9,10 @@ var _ = registerMutants([]mutant{
 		{"registry/embedded/mode.go", "o.stampErr != nil", "false && o.stampErr != nil"},
 	}},
 	{"R16", "A registry node does not check its stamp", testID{"test/registry", "TestRestoredMinorityJoinsInRestartOfAllNodes"}, []edit{
-		{"registry/embedded/node.go", "stampErr: stamp.CheckDirectory(n.Directory), ", ""},
+		{"registry/embedded/node.go", "stampErr: n.directory.checkStamp(), ", ""},
+	}},
+	{"R16", "A registry node resumes from a restored log", testID{"test/registry", "TestNodeWithOnlyItsLogRestoredDoesNotResume"}, []edit{
+		{"registry/embedded/directory.go", "stamp.CheckLogIndex(d.path, lastIndex)", "stamp.CheckLogIndex(d.path, lastIndex+1000)"},
 	}},
 	{"R16", "A copy of the stamp passes", testID{"internal/registry/stamp", "TestEveryRestoreIsDetected"}, []edit{
 		{"registry/stamp/stamp.go", "actual != expected {", "actual.Name != expected.Name {"},

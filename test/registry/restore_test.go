@@ -69,16 +69,28 @@ func TestRestoredMinorityJoinsInRestartOfAllNodes(t *testing.T) {
 	testutil.RequireNoError(t, stamp.CheckDirectory(g.formatDataPath(0)))
 }
 
-func TestRunningNodeRenewsItsStamp(t *testing.T) {
+// A backup of an earlier release, or one of etcd's own files, has no stamp to overwrite the current one.
+func TestNodeWithOnlyItsLogRestoredDoesNotResume(t *testing.T) {
 	t.Parallel()
 	g := startNodeGroup(t, 1)
-	path := filepath.Join(g.formatDataPath(0), stamp.RecordPath)
-	first, err := os.ReadFile(path)
-	testutil.RequireNoError(t, err)
-	testutil.WaitUntilTrue(t, "the record has changed", func() bool {
-		current, err := os.ReadFile(path)
-		return err == nil && string(current) != string(first)
+	g.kill(0)
+	var restores []func()
+	for _, name := range []string{"snap", "wal"} {
+		restores = append(restores, clustertest.CopyDirectory(t, filepath.Join(g.formatDataPath(0), "etcd/member", name)))
+	}
+	g.start(0)
+	g.appendEntries()
+	g.appendEntries()
+	testutil.WaitUntilTrue(t, "the stamp follows the entries", func() bool {
+		return stamp.CheckLogIndex(g.formatDataPath(0), uint64(g.entryCount)) != nil
 	})
+	g.kill(0)
+	for _, restore := range restores {
+		restore()
+	}
+	g.start(0)
+	waitForLog(t, g.formatLogPath(0), "its log ends at index")
+	g.checkUnavailable()
 }
 
 func TestDevRefusesACopiedDirectory(t *testing.T) {

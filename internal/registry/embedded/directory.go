@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
+	"github.com/rivenmoor/chainstore/internal/registry/stamp"
 )
 
 // dataDirectory is a locked directory with these entries:
@@ -109,6 +110,17 @@ func (d *dataDirectory) etcdPath() string { return filepath.Join(d.path, "etcd")
 
 // hasData reports whether the directory holds a member, by etcd's own criterion.
 func (d *dataDirectory) hasData() bool { return wal.Exist(datadir.ToWALDir(d.etcdPath())) }
+
+// checkStamp returns an error if the directory, or only its WAL, was restored. It leaves a damaged WAL to etcd.
+func (d *dataDirectory) checkStamp() error {
+	if err := stamp.CheckDirectory(d.path); err != nil {
+		return err
+	}
+	if _, lastIndex, err := d.readWAL(); err == nil {
+		return stamp.CheckLogIndex(d.path, lastIndex)
+	}
+	return nil
+}
 
 // preserveData moves the member aside, and returns its new path. An earlier preserved member
 // has precedence, because every later one descends from the doubtful database.

@@ -75,7 +75,7 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	divergence := make(chan error, 1)
 	comparison.Go(func() { divergence <- n.waitForDivergence(ctx, etcd.Server) })
 	comparison.Go(func() { n.scrubWAL(ctx, etcd.Server) })
-	comparison.Go(func() { n.renewStamps(ctx) })
+	comparison.Go(func() { n.renewStamps(ctx, etcd.Server) })
 	exclusion := make(chan struct{})
 	clientFailure := make(chan error, 1)
 	go func() { clientFailure <- n.serveClients(ctx, etcd.Server) }()
@@ -101,11 +101,19 @@ func (n *node) superviseMember(ctx context.Context, etcd *embed.Etcd) error {
 	}
 }
 
-// renewStamps renews the stamp periodically, and once more when ctx ends.
-func (n *node) renewStamps(ctx context.Context) {
+// renewStamps keeps the stamp at the applied index, and renews it once more when ctx ends.
+func (n *node) renewStamps(ctx context.Context, server *etcdserver.EtcdServer) {
+	var renewedIndex uint64
+	var renewalTime time.Time
 	for isStopping := false; !isStopping; {
-		isStopping = platform.SleepContext(ctx, stampInterval) != nil
-		if err := n.stamp.Renew(); err != nil {
+		isStopping = platform.SleepContext(ctx, minStampInterval) != nil
+		index := server.AppliedIndex()
+		if index == renewedIndex && time.Since(renewalTime) < maxStampInterval && !isStopping {
+			continue
+		}
+		renewedIndex = index
+		renewalTime = time.Now()
+		if err := n.stamp.Renew(index); err != nil {
 			n.Logger.Warn("the data directory's stamp was not renewed", "error", err)
 		}
 	}

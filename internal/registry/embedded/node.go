@@ -45,8 +45,10 @@ const (
 	idlePollInterval = 500 * time.Millisecond
 	// warningInterval separates the warnings about one lasting condition.
 	warningInterval = time.Minute
-	// stampInterval bounds the age of a backup whose restore goes unnoticed because it skips unchanged files.
-	stampInterval = 10 * time.Second
+	// The stamp follows a new entry within minStampInterval, which bounds what an unnoticed restore can lose.
+	// After maxStampInterval it is renewed anyway, in case a chown has changed it.
+	minStampInterval = time.Second
+	maxStampInterval = time.Minute
 )
 
 // node is the state of one registry process.
@@ -148,7 +150,7 @@ func (n *node) waitForPlan(ctx context.Context) (startPlan, error) {
 			lastNoQuorumTime = time.Now()
 		}
 		mode, reason := selectMode(observation{
-			peers: peers, ownIndex: n.findOwnIndex(), hasData: n.directory.hasData(), stampErr: stamp.CheckDirectory(n.Directory), mayBootstrap: n.Bootstrap,
+			peers: peers, ownIndex: n.findOwnIndex(), hasData: n.directory.hasData(), stampErr: n.directory.checkStamp(), mayBootstrap: n.Bootstrap,
 			quorumDuration: time.Since(lastNoQuorumTime), noQuorumDuration: time.Since(lastQuorumTime),
 		})
 		switch mode {

@@ -1,7 +1,8 @@
 // Package stamp tells a registry node's data directory from a copy of it.
 //
 // The stamp is an empty file whose inode and change time no copy reproduces. Its record is stored
-// inside etcd's data, and the stamp outside, so a restore of either part separates them.
+// inside etcd's data, and the stamp outside, so a restore of either part separates them. The record also
+// has a committed index of etcd's log, which shows a restore of only that log.
 //
 // Invariant: a stamp is synced before its record, and deleted only after the next one's
 // record is synced. So a power loss never causes a mismatch.
@@ -35,6 +36,7 @@ type record struct {
 	Name       string `json:"name"`
 	Inode      uint64 `json:"inode"`
 	ChangeTime int64  `json:"change_time_ns"`
+	LogIndex   uint64 `json:"log_index"`
 }
 
 func readRecord(directory string) (stored record, err error) {
@@ -57,13 +59,13 @@ func writeRecord(directory string, next record) error {
 	return filesystem.WriteFileAtomically(filesystem.OS{}, filepath.Join(directory, RecordPath), encoded)
 }
 
-func measureStamp(directory, name string) (record, error) {
+func measureStamp(directory, name string, logIndex uint64) (record, error) {
 	information, err := os.Stat(filepath.Join(directory, name))
 	if err != nil {
 		return record{}, err
 	}
 	measured := filesystem.NewStamp(information)
-	return record{Version: recordVersion, Name: name, Inode: measured.Inode, ChangeTime: measured.ChangeTimeNanoseconds}, nil
+	return record{Version: recordVersion, Name: name, Inode: measured.Inode, ChangeTime: measured.ChangeTimeNanoseconds, LogIndex: logIndex}, nil
 }
 
 func listStamps(directory string) (names []string, err error) {
@@ -82,10 +84,23 @@ func CheckDirectory(directory string) error {
 		return nil
 	}
 	if err := compareStamp(directory); err != nil {
-		return fmt.Errorf("directory %s was restored, copied or changed since its node last ran (%w), so that node can only join a quorum of the others; "+
-			"without one, stop every registry node, empty their directories, start them and run 'chainstore admin rebuild-registry'", directory, err)
+		return describeRestore(directory, err)
 	}
 	return nil
+}
+
+// CheckLogIndex returns an error if the log in directory, which ends at lastIndex, is older than the stamp.
+// A majority has every committed entry, so a power loss causes this on at most a minority, which then joins.
+func CheckLogIndex(directory string, lastIndex uint64) error {
+	if stored, _ := readRecord(directory); lastIndex < stored.LogIndex {
+		return describeRestore(directory, fmt.Errorf("its log ends at index %d, expected at least %d", lastIndex, stored.LogIndex))
+	}
+	return nil
+}
+
+func describeRestore(directory string, cause error) error {
+	return fmt.Errorf("directory %s was restored, copied or changed since its node last ran (%w), so that node can only join a quorum of the others; "+
+		"without one, stop every registry node, empty their directories, start them and run 'chainstore admin rebuild-registry'", directory, cause)
 }
 
 func compareStamp(directory string) error {
@@ -99,7 +114,7 @@ func compareStamp(directory string) error {
 	if err != nil || expected == (record{Version: recordVersion}) {
 		return err
 	}
-	actual, err := measureStamp(directory, expected.Name)
+	actual, err := measureStamp(directory, expected.Name, expected.LogIndex)
 	if err == nil && actual != expected {
 		return fmt.Errorf("%s has inode=%d change_time_ns=%d, expected %d and %d", expected.Name, actual.Inode, actual.ChangeTime, expected.Inode, expected.ChangeTime)
 	}
@@ -116,7 +131,8 @@ type Stamp struct {
 
 // Create replaces the stamp of directory, which must be empty or pass CheckDirectory.
 func Create(directory string) (*Stamp, error) {
-	if _, err := readRecord(directory); err != nil {
+	previous, err := readRecord(directory)
+	if err != nil {
 		recordDirectory := filepath.Join(directory, filepath.Dir(RecordPath))
 		if err := os.MkdirAll(recordDirectory, 0o700); err != nil {
 			return nil, err
@@ -126,7 +142,7 @@ func Create(directory string) (*Stamp, error) {
 		}
 	}
 	s := &Stamp{directory: directory}
-	if err := s.replaceFile(); err != nil {
+	if err := s.replaceFile(previous.LogIndex); err != nil {
 		s.Close()
 		return nil, err
 	}
@@ -144,14 +160,19 @@ func (s *Stamp) Verify() error {
 	return s.compareFile()
 }
 
-// Renew replaces the stamp, which makes every earlier copy of the record differ. It fails if Verify does.
-func (s *Stamp) Renew() error {
+// Renew replaces the stamp, which makes every earlier copy of the record differ, and records that
+// the log is committed through logIndex. It fails if Verify does.
+func (s *Stamp) Renew(logIndex uint64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.compareFile(); err != nil {
 		return err
 	}
-	return s.replaceFile()
+	stored, err := readRecord(s.directory)
+	if err != nil {
+		return err
+	}
+	return s.replaceFile(max(stored.LogIndex, logIndex))
 }
 
 func (s *Stamp) compareFile() error {
@@ -170,13 +191,13 @@ func (s *Stamp) compareFile() error {
 	return err
 }
 
-func (s *Stamp) replaceFile() error {
+func (s *Stamp) replaceFile(logIndex uint64) error {
 	name := namePrefix + rand.Text()
 	file, err := os.OpenFile(filepath.Join(s.directory, name), os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	err = recordStamp(s.directory, name, file)
+	err = recordStamp(s.directory, name, file, logIndex)
 	// After a failed sync, the record may name either stamp, so both stay.
 	if stored, _ := readRecord(s.directory); err == nil || stored.Name == name {
 		s.file, file = file, s.file
@@ -194,12 +215,12 @@ func (s *Stamp) replaceFile() error {
 	return err
 }
 
-func recordStamp(directory, name string, file *os.File) error {
+func recordStamp(directory, name string, file *os.File, logIndex uint64) error {
 	// Unlike fdatasync, the fsync of an os.File makes the change time durable.
 	if err := errors.Join(file.Sync(), filesystem.OS{}.SyncDirectory(directory)); err != nil {
 		return err
 	}
-	measured, err := measureStamp(directory, name)
+	measured, err := measureStamp(directory, name, logIndex)
 	if err != nil {
 		return err
 	}

@@ -47,17 +47,30 @@ func TestEveryRestoreIsDetected(t *testing.T) {
 			directory, s := createStamp(t)
 			runShell(t, directory, testCase.backup)
 			if testCase.isRenewed {
-				testutil.RequireNoError(t, s.Renew())
+				testutil.RequireNoError(t, s.Renew(0))
 			}
 			testutil.RequireNoError(t, CheckDirectory(directory))
 			runShell(t, directory, testCase.restore)
-			if s.Verify() == nil || s.Renew() == nil {
+			if s.Verify() == nil || s.Renew(0) == nil {
 				t.Error("a running node accepts the restored files")
 			}
 			if err := CheckDirectory(directory); err == nil || !strings.Contains(err.Error(), "rebuild-registry") {
 				t.Errorf("CheckDirectory = %v, expected an error that names rebuild-registry", err)
 			}
 		})
+	}
+}
+
+func TestLogIndexNeverDecreases(t *testing.T) {
+	directory, s := createStamp(t)
+	testutil.RequireNoError(t, s.Renew(7))
+	restarted, err := Create(directory)
+	testutil.RequireNoError(t, err)
+	defer restarted.Close()
+	testutil.RequireNoError(t, restarted.Renew(3))
+	testutil.RequireNoError(t, CheckLogIndex(directory, 7))
+	if CheckLogIndex(directory, 6) == nil {
+		t.Error("CheckLogIndex accepts index 6, expected at least 7")
 	}
 }
 
@@ -99,7 +112,7 @@ func TestOriginalDirectoryIsAccepted(t *testing.T) {
 func TestRunningNodeOutlastsAChangeOfMetadata(t *testing.T) {
 	directory, s := createStamp(t)
 	runShell(t, directory, "chmod -R g+r data; cp -al data backup")
-	testutil.RequireNoError(t, s.Renew())
+	testutil.RequireNoError(t, s.Renew(0))
 	testutil.RequireNoError(t, CheckDirectory(directory))
 }
 
@@ -112,7 +125,7 @@ func checkRecord(t *testing.T, directory string, encoded []byte) {
 	}
 	stored, err := readRecord(directory)
 	testutil.RequireNoError(t, err)
-	if actual, _ := measureStamp(directory, stored.Name); stored != actual && stored != (record{Version: recordVersion}) {
+	if actual, _ := measureStamp(directory, stored.Name, stored.LogIndex); stored != actual && stored != (record{Version: recordVersion}) {
 		t.Errorf("record %q passes, although the stamp is %+v", encoded, actual)
 	}
 }
