@@ -49,6 +49,7 @@ type CatOption func(*catOptions)
 
 type catOptions struct {
 	isFollowing bool
+	acceptsLoss bool
 	times       timerange.Range
 	processed   map[string]rangeset.Set
 	// memoryBlobs and depth are catMemoryBlobs and catDepth, or less.
@@ -92,7 +93,7 @@ func Follow() CatOption { return func(o *catOptions) { o.isFollowing = true } }
 // writers are interleaved by the heads' clocks. It includes every blob that had its
 // receipt before the call, and never a blob without those that its writer had stored
 // before sending it. If the clocks agree, that holds for the blobs of all writers, also across
-// ResumeFrom. It fails if any chain is unreadable. A Blob has the location and time of its
+// ResumeFrom. It fails if any chain is unreadable, or may have lost a blob of prefix. A Blob has the location and time of its
 // earliest copy, which may differ from its receipt. With Follow, a writer's concurrent appends may come in commit order.
 //
 // An object is not part of a stream. Cat fails with ErrInvalidArgument if prefix is only
@@ -112,10 +113,11 @@ func (c *Client) Cat(ctx context.Context, prefix string, options ...CatOption) i
 		if c.direct != nil {
 			return protocol.Errorf(ErrInvalidArgument, "prefix %q spans chains, and a Direct view has one server", prefix)
 		}
-		if err := c.checkStreamPrefix(ctx, prefix); err != nil {
+		scanner := newPrefixScanner(c, prefix)
+		scanner.acceptsLoss = settings.acceptsLoss
+		if err := c.checkStreamPrefix(ctx, scanner); err != nil {
 			return err
 		}
-		scanner := newPrefixScanner(c, prefix)
 		merger := ordering.NewMerger(settings.memoryBlobs)
 		defer merger.Close()
 		if err := scanner.restorePosition(ctx, merger, settings.processed); err != nil {

@@ -56,6 +56,7 @@ type listOptions struct {
 	isDelimited bool
 	pageEntries int
 	times       timerange.Range
+	acceptsLoss bool
 }
 
 func collectListOptions(options []ListOption) (settings listOptions) {
@@ -145,7 +146,7 @@ func (c *Client) ListFiles(ctx context.Context, prefix string, options ...ListOp
 }
 
 // FileSize returns the end of the last written range of file. It fails with
-// ErrUnwritten if the file has no written byte.
+// ErrUnwritten if the file has no written byte, and with ErrDataLost if a loss may hide its end.
 func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 	first, err := parseFileRange(file, 0, 1)
 	if err != nil {
@@ -168,7 +169,7 @@ func (c *Client) FileSize(ctx context.Context, file string) (int64, error) {
 func (c *Client) findListedSize(ctx context.Context, chain uint32, file string) (uint64, error) {
 	var entries []record.Entry
 	err := c.runWithCurrentMap(ctx, func(m *cluster.Map) (err error) {
-		entries, err = c.listPage(ctx, chain, m.Version, protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1})
+		entries, err = c.requestPage(ctx, chain, protocol.ListRequest{MapVersion: m.Version, Query: protocol.Query{Kind: protocol.QueryFiles, Name: file, Limit: 1}})
 		return err
 	})
 	if err != nil || len(entries) == 0 || entries[0].Name != file {
@@ -177,24 +178,24 @@ func (c *Client) findListedSize(ctx context.Context, chain uint32, file string) 
 	return entries[0].Length, nil
 }
 
-// ListChunks returns the written ranges of file in offset order.
-func (c *Client) ListChunks(ctx context.Context, file string) iter.Seq2[Chunk, error] {
+// ListChunks returns the written ranges of file in offset order. Of the options, only AllowIncompleteChunks applies.
+func (c *Client) ListChunks(ctx context.Context, file string, options ...ListOption) iter.Seq2[Chunk, error] {
 	return iterate(ctx, c, func(emit func(Chunk) error) error {
 		whole, err := parseFileRange(file, 0, record.MaxOffset)
 		if err != nil {
 			return err
 		}
-		return c.listChunks(ctx, whole, func(entry *record.Entry) error {
+		return c.listChunks(ctx, whole, collectListOptions(options).acceptsLoss, func(entry *record.Entry) error {
 			return emit(Chunk{int64(entry.Offset), int64(entry.Length), entry.Checksum, time.Unix(0, entry.UnixNanos).UTC()})
 		})
 	})
 }
 
-// listChunks emits the chunks that overlap r.
-func (c *Client) listChunks(ctx context.Context, r fileRange, emit func(*record.Entry) error) error {
+// listChunks emits the chunks that overlap r. acceptsLoss is protocol.ListRequest.AcceptsUnidentifiedLoss.
+func (c *Client) listChunks(ctx context.Context, r fileRange, acceptsLoss bool, emit func(*record.Entry) error) error {
 	query := protocol.Query{Kind: protocol.QueryChunks, Name: r.file, Limit: protocol.MaxQueryLimit}
 	for query.Range = (rangeset.Range{Start: r.offset, End: r.offset + r.length}); !query.Range.IsEmpty(); {
-		entries, err := c.listPage(ctx, r.chain, 0, query)
+		entries, err := c.requestPage(ctx, r.chain, protocol.ListRequest{AcceptsUnidentifiedLoss: acceptsLoss, Query: query})
 		if err != nil {
 			return err
 		}
@@ -244,7 +245,7 @@ func (c *Client) listNames(ctx context.Context, query protocol.Query, emit func(
 			var cursors []*nameCursor
 			for _, chain := range m.Chains {
 				if coversAllChains || chain.Slots != (cluster.SlotRange{}) {
-					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains})
+					cursors = append(cursors, &nameCursor{chain: chain.ID, query: query, coversAllChains: coversAllChains, acceptsLoss: true})
 				}
 			}
 			return c.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
@@ -271,6 +272,7 @@ type nameCursor struct {
 	isExhausted bool
 	// coversAllChains is true if every chain has a cursor.
 	coversAllChains bool
+	acceptsLoss     bool
 }
 
 // mergeNames emits the entries of all cursors in name order, each name once.
@@ -282,7 +284,8 @@ func (c *Client) mergeNames(ctx context.Context, mapVersion uint64, cursors []*n
 		err := runParallel(ctx, c.runtime, len(due), listConcurrency, func(ctx context.Context, index int) error {
 			cursor := due[index]
 			cursor.query.Limit = limit
-			page, err := c.requestPage(ctx, cursor.chain, protocol.ListRequest{MapVersion: mapVersion, CoversAllChains: cursor.coversAllChains, Query: cursor.query})
+			request := protocol.ListRequest{MapVersion: mapVersion, CoversAllChains: cursor.coversAllChains, AcceptsUnidentifiedLoss: cursor.acceptsLoss, Query: cursor.query}
+			page, err := c.requestPage(ctx, cursor.chain, request)
 			cursor.entries = append(cursor.entries, page...)
 			cursor.isExhausted = len(page) < limit
 			if len(page) > 0 {
@@ -325,13 +328,10 @@ func takeReadyEntries(cursors []*nameCursor) (ready []*record.Entry, isFinished 
 	return slices.CompactFunc(ready, func(a, b *record.Entry) bool { return a.Name == b.Name }), isFinished
 }
 
-func (c *Client) listPage(ctx context.Context, chainID uint32, mapVersion uint64, query protocol.Query) ([]record.Entry, error) {
-	return c.requestPage(ctx, chainID, protocol.ListRequest{MapVersion: mapVersion, Query: query})
-}
-
 func (c *Client) requestPage(ctx context.Context, chainID uint32, request protocol.ListRequest) ([]record.Entry, error) {
 	r := &listRequest{ListRequest: request}
 	_, err := c.startOperation(ctx).callChain(chainID, r)
+	reportLoss(ctx, r.response.HasUnidentifiedLoss)
 	return r.response.Entries, err
 }
 

@@ -39,7 +39,7 @@ type Object struct {
 	ModificationTime time.Time `json:"modification_time,omitzero"`
 	// Tag is that of the uploader's Attributes. The S3 interface keeps its ETag there.
 	Tag string `json:"tag,omitempty"`
-	// IsUnreadable marks a listed object whose record is malformed or needs a newer release.
+	// IsUnreadable marks a listed object whose record is lost, is malformed or needs a newer release.
 	// It then has only a Name.
 	IsUnreadable bool `json:"unreadable,omitempty"`
 }
@@ -75,7 +75,7 @@ func newManifestError(name string, cause error) error {
 	return protocol.Errorf(ErrDataLost, "manifest of object %q is malformed: %v", name, cause)
 }
 
-// StatObject describes the object called name. ErrNotFound proves that there is none.
+// StatObject describes the object called name. ErrNotFound proves that there is none, unless HasUnidentifiedLoss.
 func (c *Client) StatObject(ctx context.Context, name string) (Object, error) {
 	reader, err := c.OpenObject(ctx, name)
 	if err != nil {
@@ -148,7 +148,7 @@ type indexBlob struct {
 }
 
 // OpenObject fetches the manifest of the object called name. ErrNotFound proves that
-// there is none.
+// there is none, unless HasUnidentifiedLoss.
 func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, error) {
 	if err := protocol.ValidateName(name); err != nil {
 		return nil, err
@@ -156,6 +156,7 @@ func (c *Client) OpenObject(ctx context.Context, name string) (*ObjectReader, er
 	encoded, err := c.fetchManifest(ctx, name)
 	defer encoded.Release()
 	if err != nil {
+		reportLoss(ctx, HasUnidentifiedLoss(err))
 		return nil, err
 	}
 	decoded, err := manifest.Decode(bytes.Clone(encoded.Bytes))

@@ -29,9 +29,10 @@ func (r *ObjectReader) hasBlobsUnderName() bool {
 	return r.manifest.Root.Height > 0 && r.manifest.SelectBlobPrefix(r.Name) == r.Name
 }
 
-// checkStreamPrefix fails if the stream of prefix would contain an object's blobs, or
+// checkStreamPrefix fails if the stream of scanner's prefix would contain an object's blobs, or
 // would be empty although an object has that name.
-func (c *Client) checkStreamPrefix(ctx context.Context, prefix string) error {
+func (c *Client) checkStreamPrefix(ctx context.Context, scanner *prefixScanner) error {
+	prefix := scanner.prefix
 	if err := refuseBlobPrefix(prefix); err != nil {
 		return err
 	}
@@ -45,7 +46,7 @@ func (c *Client) checkStreamPrefix(ctx context.Context, prefix string) error {
 		return protocol.Errorf(ErrInvalidArgument, "%q is an object whose blobs are stored under its name, so the prefix has no stream; "+
 			"read the object with get or OpenObject, and any appended blobs with files, chunks and read", prefix)
 	}
-	ranges, err := newPrefixScanner(c, prefix).listGaps(ctx)
+	ranges, err := scanner.listGaps(ctx)
 	if err == nil && len(ranges) == 0 {
 		return protocol.Errorf(ErrInvalidArgument, "%q is an object, and no blob was appended to that prefix; read it with get or OpenObject", prefix)
 	}

@@ -215,7 +215,7 @@ func (r *ObjectReader) isFromManifestWriter(ctx context.Context, blob protocol.R
 	if err != nil {
 		return false, err
 	}
-	err = r.client.listChunks(ctx, blobRange, func(chunk *record.Entry) error {
+	err = r.client.listChunks(ctx, blobRange, true, func(chunk *record.Entry) error {
 		isSame = chunk.Request.Writer == writer && writer != record.Digest{}
 		return nil
 	})

@@ -31,6 +31,8 @@ const (
 type prefixScanner struct {
 	client *Client
 	prefix string
+	// acceptsLoss is set by AllowIncomplete.
+	acceptsLoss bool
 	// scanned holds, by file, the chunks that were found.
 	scanned map[string]scannedChunks
 	// keyCopies is empty between scans.
@@ -113,7 +115,7 @@ func (s *prefixScanner) listGaps(ctx context.Context) (gaps []fileRange, err err
 		for index := range cursors {
 			// Including the first field of the file name skips the prefixes below this one.
 			query := protocol.Query{Kind: protocol.QueryFiles, Name: fmt.Sprintf("%s/%04x.", s.prefix, index)}
-			cursors[index] = &nameCursor{chain: uint32(index), query: query}
+			cursors[index] = &nameCursor{chain: uint32(index), query: query, acceptsLoss: s.acceptsLoss}
 		}
 		return s.client.mergeNames(ctx, m.ChainsVersion, cursors, func(entry *record.Entry) error {
 			if prefix, _ := record.SplitFileName(entry.Name); prefix != s.prefix {
@@ -147,7 +149,7 @@ func (s *prefixScanner) listRecords(ctx context.Context, parts []fileRange, cons
 	var mutex sync.Mutex
 	return runParallel(ctx, s.client.runtime, len(parts), scanConcurrency, func(ctx context.Context, index int) error {
 		part := parts[index]
-		return s.client.listChunks(ctx, part, func(entry *record.Entry) error {
+		return s.client.listChunks(ctx, part, s.acceptsLoss, func(entry *record.Entry) error {
 			if entry.Offset < part.offset {
 				return nil
 			}

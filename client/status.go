@@ -87,7 +87,9 @@ type ChainStatus struct {
 	ProvisionalSeals []ProvisionalSeal `json:"provisional_seals,omitempty"`
 	// RepairSeconds estimates the time until repair ends. It is nil if no member is copying.
 	RepairSeconds *float64 `json:"repair_seconds,omitempty"`
-	// Alarms are conditions that need an operator. Each starts with a server's name.
+	// HasUnidentifiedLoss is true if a server applies a waiver for records that were lost together with their names.
+	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
+	// Alarms are conditions that need an operator. One that concerns a single server starts with its name.
 	Alarms []string `json:"alarms,omitempty"`
 }
 
@@ -124,16 +126,19 @@ type ProvisionalSeal struct {
 // nil, and from the reports of the servers that responded, by name.
 func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, reports map[string]*ServerStatus) ChainStatus {
 	status := ChainStatus{ID: int(chain.ID), Members: []MemberStatus{}, IsStoredUnknown: true, MapServers: describeMapServers(chain.UsableServers()), Weight: chain.NominalWeight(), UsedPercent: chain.UsedPercent}
+	var received []*ServerStatus
 	for _, server := range chain.UsableServers() {
 		if projection.FindMember(server.Name) < 0 {
 			status.Absent = append(status.Absent, server.Name)
 		}
 		if report := reports[server.Name]; report != nil {
+			received = append(received, report)
 			for _, alarm := range report.Alarms {
 				status.Alarms = append(status.Alarms, server.Name+": "+alarm)
 			}
 		}
 	}
+	status.addWaivers(chain, received)
 	if projection == nil {
 		return status
 	}
@@ -149,6 +154,25 @@ func summarizeChain(chain *cluster.Chain, projection *cluster.Projection, report
 		}
 	}
 	return status
+}
+
+// addWaivers reports the waivers of chain that the servers apply, and raises an alarm for one that none of them applies any more.
+func (s *ChainStatus) addWaivers(chain *cluster.Chain, reports []*ServerStatus) {
+	s.HasUnidentifiedLoss = len(chain.WaivedEpochs) > 0 || slices.ContainsFunc(reports, func(report *ServerStatus) bool {
+		return slices.ContainsFunc(report.UnidentifiedLosses, func(loss protocol.LossStatus) bool { return loss.IsWaived })
+	})
+	for _, loss := range slices.Concat(protocol.ListUnwaivedLosses(reports)...) {
+		if !loss.WasWaived {
+			continue
+		}
+		cause := "no longer applies, because records were lost or restored since"
+		if slices.ContainsFunc(chain.ListFormerlyWaivedRanges(loss.Epoch), loss.Range.Overlaps) {
+			cause = "is from an earlier release, or precedes another loss"
+		}
+		s.Alarms = append(s.Alarms, fmt.Sprintf("the waiver of %v %s, so new names, new keys and listings fail; run `chainstore verify`, and repeat `chainstore admin declare-lost range %d --waive-proof`",
+			loss.UnidentifiedLoss, cause, chain.ID))
+		return
+	}
 }
 
 // describeSeal describes a provisional seal of projection.

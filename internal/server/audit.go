@@ -20,7 +20,7 @@ var operationNames = map[protocol.Type]string{
 	protocol.TypeHello: "hello", protocol.TypeTopology: "topology", protocol.TypeWrite: "write", protocol.TypeSpace: "check_space",
 	protocol.TypeCompare: "compare", protocol.TypeRead: "read", protocol.TypeIndex: "read_index", protocol.TypeList: "list",
 	protocol.TypeStatus: "status", protocol.TypeRegistryStatus: "registry_status", protocol.TypeHistory: "epochs", protocol.TypeUsage: "usage",
-	protocol.TypeChangeMap: "change_map", protocol.TypeVerify: "verify", protocol.TypeLosses: "list_losses", protocol.TypeFreeze: "freeze",
+	protocol.TypeChangeMap: "change_map", protocol.TypeVerify: "verify", protocol.TypeLosses: "list_losses", protocol.TypeFreeze: "freeze", protocol.TypeWaive: "waive",
 	protocol.TypeCopies: "count_copies", protocol.TypeCompactRevocations: "compact_revocations", protocol.TypeRevocationList: "list_revocations",
 	protocol.TypeMirrorPosition: "mirror_position", protocol.TypeMirrorReport: "mirror_report",
 }
@@ -112,6 +112,13 @@ func describeVerification(request protocol.VerifyRequest) string {
 
 func describeFreeze(request protocol.FreezeRequest) string {
 	return fmt.Sprintf("replacement_epoch=%d restored_epoch_count=%d", request.Replacement.ID().Number, request.RestoredEpochCount)
+}
+
+func describeWaiver(request protocol.WaiveRequest) string {
+	if len(request.Losses) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("epoch=%d loss_count=%d first_loss=%q", request.Epoch.Number, len(request.Losses), request.Losses[0])
 }
 
 func describeCompaction(struct{}) string { return "move revoked token IDs into a list" }

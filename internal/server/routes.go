@@ -48,6 +48,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 		protocol.TypeChangeMap:          {access.Administer, configurationBytes, false, s.handleChangeMap},
 		protocol.TypeVerify:             {access.Administer, smallRequestBytes, false, answerAudited(s.verifyReplica, describeVerification)},
 		protocol.TypeLosses:             {access.Administer, smallRequestBytes, false, answerJSONAsync(s.listLosses)},
+		protocol.TypeWaive:              {access.Administer, configurationBytes, false, answerAudited(s.waivers.Waive, describeWaiver)},
 		protocol.TypeCompactRevocations: {access.Administer, smallRequestBytes, false, answerAudited(s.compactRevocations, describeCompaction)},
 		protocol.TypeRevocationList:     {access.ListRevocations, smallRequestBytes, false, handleJSON(s.handleRevocationList)},
 		protocol.TypeFreeze:             {access.Administer, smallRequestBytes, true, answerAudited(s.freezeForRebuild, describeFreeze)},
@@ -71,6 +72,7 @@ func (s *Server) buildRoutes() map[protocol.Type]route {
 
 		protocol.TypeReportDamage: {access.Replicate, smallRequestBytes, true, answerJSON(s.repairer.ReportDamage)},
 		protocol.TypeListRecords:  {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.repairer.ListRecords)},
+		protocol.TypeListPackRows: {access.Replicate, smallRequestBytes, true, answerJSONAsync(s.config.Store.ListPackRows)},
 	}
 }
 

@@ -45,6 +45,7 @@ import (
 	"github.com/rivenmoor/chainstore/internal/server/stats"
 	"github.com/rivenmoor/chainstore/internal/server/tail"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/server/waiver"
 	"github.com/rivenmoor/chainstore/internal/storage"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 	"github.com/rivenmoor/chainstore/internal/wire/transport"
@@ -62,6 +63,7 @@ type Server struct {
 	epochs    *epoch.Tracker
 	finder    *lookup.Finder
 	repairer  *repair.Repairer
+	waivers   *waiver.Tracker
 	fills     fillGroup
 	slots     *handover.Resolver
 	handovers *handover.Coordinator
@@ -105,7 +107,9 @@ func New(config Config) (*Server, error) {
 	s.repairer = repair.New(repair.Config{
 		Name: config.Name, Runtime: s.tasks, Logger: config.Logger, Store: config.Store, Topology: s.topology, Epochs: s.epochs,
 	})
-	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged})
+	s.finder = lookup.New(lookup.Config{Runtime: config.Runtime, Logger: config.Logger, Store: config.Store, Topology: s.topology})
+	s.waivers = &waiver.Tracker{Config: waiver.Config{Store: config.Store, Epochs: s.epochs, Topology: s.topology, ListSalvaged: s.repairer.ListSalvaged}}
+	config.Store.SetWaiverSource(s.waivers.ListEverWaived)
 	slotConfig := handover.Config{Name: config.Name, Runtime: config.Runtime, Logger: config.Logger, Topology: s.topology, Epochs: s.epochs, Finder: s.finder}
 	s.slots = handover.NewResolver(slotConfig)
 	slotConfig.Runtime = s.tasks
@@ -114,7 +118,8 @@ func New(config Config) (*Server, error) {
 		ClusterID: config.ClusterID, Name: config.Name, Incarnation: s.incarnation,
 		Runtime: s.tasks, Network: config.Network, Logger: config.Logger,
 		Registry: s.registry, Store: config.Store, Topology: s.topology, Epochs: s.epochs, Repairer: s.repairer, LogWrites: &s.logWrites,
-		Handovers: s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
+		ListWaiverChanges: s.waivers.ListChanges,
+		Handovers:         s.handovers, LastAcceptTime: s.transport.LastAcceptTime, ReportDelayedCommit: s.transport.Congestion.ReportDelayedCommit,
 	})
 	s.manager.IsFetching = s.repairer.IsFetching
 	s.head = head.New(head.Config{

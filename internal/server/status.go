@@ -53,6 +53,7 @@ func (s *Server) Status() protocol.ServerStatus {
 	status.Counters.Appends, status.Counters.AppendedBytes, status.AppendLatency = s.appends.Snapshot()
 	status.Counters.Reads, status.Counters.ReadBytes, status.ReadLatency = s.reads.Snapshot()
 	status.LostEpochs = s.listLostEpochs(view.History)
+	status.UnidentifiedLosses = s.waivers.ListLosses(view.History, snapshot.Chain)
 	for _, seal := range view.History.ProvisionalSeals() {
 		if s.epochs.FindReplica(view.History.FindID(seal.Epoch)) != nil {
 			status.WitnessedEpochs = append(status.WitnessedEpochs, seal.Epoch)

@@ -36,10 +36,6 @@ type CommittedLength struct {
 	IsFinal bool
 	// Lost holds the ranges that an operator has declared lost, so that no repair supplies them.
 	Lost rangeset.Set
-	// Waived holds those of Lost whose unknown records count as absent.
-	Waived rangeset.Set
-	// WaiverScopes restrict Waived within packs.
-	WaiverScopes []WaiverScope
 }
 
 // excludes reports whether the byte at offset will never be visible.

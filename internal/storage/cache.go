@@ -49,14 +49,3 @@ func (c *runCache) add(key runKey, data []byte) {
 		c.runs.RemoveOldest()
 	}
 }
-
-// removeExtent evicts the runs of the extent of log that begins at extentStart. It scans the whole cache.
-func (c *runCache) removeExtent(log cluster.EpochID, extentStart uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range c.runs.Keys() {
-		if key.log == log && key.extentStart == extentStart {
-			c.runs.Remove(key)
-		}
-	}
-}

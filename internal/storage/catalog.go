@@ -28,17 +28,18 @@ func encodeExtentKey(e *extent) []byte {
 
 // encodeExtentRow returns the catalog row that records the coverage of e.
 func encodeExtentRow(e *extent, watermark uint64) (key, value []byte) {
-	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial, len(e.lostBlocks) > 0)
+	const hasBlockList = false
+	value = codec.AppendFlags(codec.AppendString(nil, e.segment.Disk.ID), e.isWholeFile, e.segment.IsPack(), e.isPack, e.isPartial, hasBlockList, e.rowDigest != nil)
 	for _, field := range [...]uint64{e.End, e.segment.Start, e.segment.ID, watermark} {
 		value = codec.AppendVarint(value, field)
 	}
 	if e.segment.IsPack() {
 		value = codec.AppendVarint(value, e.segment.PackEnd)
 	}
-	if len(e.lostBlocks) > 0 {
-		value = codec.AppendVarint(value, uint64(len(e.lostBlocks)))
+	if e.rowDigest != nil {
+		value = codec.AppendString(codec.AppendVarint(value, e.rowDigest.RowCount), e.rowDigest.SHA256)
 	}
-	for _, r := range slices.Concat(e.lostBlocks, e.damaged) {
+	for _, r := range e.damaged {
 		value = codec.AppendVarint(codec.AppendVarint(value, r.Start), r.End)
 	}
 	return encodeExtentKey(e), value
@@ -52,8 +53,8 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 	e = &extent{segment: segment.Segment{Log: record.ReadLog(codec.NewDecoder(key[1:]))}}
 	decoder := codec.NewDecoder(value)
 	id := decoder.ReadString()
-	var isInPack, hasLostBlocks bool
-	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial, &hasLostBlocks)
+	var isInPack, hasBlockList, hasRowDigest bool
+	decoder.ReadFlags(&e.isWholeFile, &isInPack, &e.isPack, &e.isPartial, &hasBlockList, &hasRowDigest)
 	e.Start, e.End = binary.BigEndian.Uint64(key[keyBytes-8:]), decoder.ReadVarint()
 	e.segment.Start = decoder.ReadVarint()
 	e.segment.ID = decoder.ReadVarint()
@@ -62,10 +63,14 @@ func decodeExtentRow(key, value []byte, findDisk func(id string) *disk.Disk) (e 
 		e.segment.PackEnd = decoder.ReadVarint()
 	}
 	readRange := func() rangeset.Range { return rangeset.Range{Start: decoder.ReadVarint(), End: decoder.ReadVarint()} }
-	if hasLostBlocks {
+	// Releases up to 2f5e6884 listed the lost blocks of a pack.
+	if hasBlockList {
 		for rangeCount := decoder.ReadVarint(); rangeCount > 0 && decoder.Err() == nil; rangeCount-- {
-			e.lostBlocks = e.lostBlocks.Add(readRange())
+			readRange()
 		}
+	}
+	if hasRowDigest {
+		e.rowDigest = &cluster.RowDigest{RowCount: decoder.ReadVarint(), SHA256: decoder.ReadString()}
 	}
 	for len(decoder.Remaining()) > 0 {
 		e.damaged = e.damaged.Add(readRange())
@@ -103,11 +108,10 @@ func (s *Store) insertExtentRows(handle *catalog.Handle, e *extent, summary *ind
 	if summary != nil {
 		watermark = summary.Watermark
 	}
+	if err := s.invalidateRowDigest(handle, e, summary); err != nil {
+		return err
+	}
 	s.withMutex(func() {
-		if summary != nil && summary.IsPartial && e.catalogGeneration != handle.Generation {
-			// Newer damage may hide records that the previous catalog had.
-			s.setLostBlocks(e, nil)
-		}
 		// e proves no more absence until the catalog has the rows.
 		recorded := *e
 		if summary != nil {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -39,11 +40,11 @@ type extent struct {
 	isLocked bool
 	// isPartial is index.Summary.IsPartial for the rows in the catalog. hasCurrentRows is false if the file may yield more by now.
 	isPartial, hasCurrentRows bool
-	// hasNewDamage is true if a block of the pack outside lostBlocks was found to be invalid.
-	hasNewDamage bool
-	// lostBlocks holds the ranges of a pack's file that were invalid on every server, at a time when the catalog
-	// had the rows that the other blocks yield. See ConfirmLostBlocks.
-	lostBlocks rangeset.Set
+	// rowDigest is PartialPack.Digest.
+	rowDigest *cluster.RowDigest
+	// unrepairableBlocks holds the ranges of a pack's file that the latest RepairPack left invalid. It is
+	// emptied when another block is found to be invalid. It only decides when the next repair is due.
+	unrepairableBlocks rangeset.Set
 	// restoreNumber is Store.restoreCount after the latest replacement of segment, or 0.
 	restoreNumber uint64
 	// packFileBytes is the size that the header of a pack states, or 0 before the scrubber has read that.
@@ -79,15 +80,29 @@ type LogState struct {
 	Indexed rangeset.Set
 	// Damaged is the subset of Indexed that needs Restore.
 	Damaged rangeset.Set
-	// Partial is the subset of Indexed that had records which Lookup does not find, so it proves no absence.
-	Partial rangeset.Set
-	// Unconfirmed is the subset of Partial whose hidden records may be intact on another server or in another file.
-	Unconfirmed rangeset.Set
+	// PartialPacks are in log order. They are Indexed, but had records which Lookup does not find, so they prove no absence.
+	PartialPacks []PartialPack
 	// Ambiguous holds the batches that a scan did not adopt, because they may be payload bytes of an earlier
 	// batch with an invalid header. Only the part that is not Indexed has a meaning.
 	Ambiguous rangeset.Set
 	// RecordedWatermark is the highest commit watermark seen in a batch header, or the end of a pack if that is higher.
 	RecordedWatermark uint64
+}
+
+// PartialPack is a pack whose catalog rows omit some of its records.
+type PartialPack struct {
+	rangeset.Range
+	// Digest covers the rows in the catalog. It is nil from each change of them until ComputeRowDigest.
+	Digest *cluster.RowDigest
+}
+
+// ListIdentified returns the ranges of which Lookup finds every record.
+func (s LogState) ListIdentified() rangeset.Set {
+	identified := s.Indexed
+	for _, partial := range s.PartialPacks {
+		identified = identified.Subtract(rangeset.Set{partial.Range})
+	}
+	return identified
 }
 
 // logTable holds the extents of one log.
@@ -169,19 +184,19 @@ func (s *Store) insertExtent(e *extent, watermark uint64) {
 	s.notifyArchiver(e)
 }
 
-// updatePartial follows the insertion of e, or a change of e.isPartial or e.lostBlocks.
+// updatePartial follows the insertion of e, or a change of e.isPartial or e.rowDigest.
 func (t *logTable) updatePartial(e *extent) {
-	if e.isPartial && len(e.lostBlocks) == 0 {
-		t.Unconfirmed = t.Unconfirmed.Add(e.Range)
-	} else {
-		t.Unconfirmed = t.Unconfirmed.Subtract(rangeset.Set{e.Range})
+	t.removePartial(e)
+	if e.isPartial {
+		t.PartialPacks = append(t.PartialPacks, PartialPack{e.Range, e.rowDigest})
+		slices.SortFunc(t.PartialPacks, func(a, b PartialPack) int { return cmp.Compare(a.Start, b.Start) })
+		t.noteRegression()
 	}
-	if !e.isPartial {
-		t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
-		return
-	}
-	t.Partial = t.Partial.Add(e.Range)
-	t.noteRegression()
+}
+
+// removePartial leaves t with a slice that no result of State shares.
+func (t *logTable) removePartial(e *extent) {
+	t.PartialPacks = slices.DeleteFunc(slices.Clone(t.PartialPacks), func(partial PartialPack) bool { return partial.Range == e.Range })
 }
 
 // addCoverage follows the insertion or the growth of e.
@@ -200,8 +215,7 @@ func (t *logTable) removeExtent(e *extent) {
 func (t *logTable) removeCoverage(e *extent) {
 	t.Indexed = t.Indexed.Subtract(rangeset.Set{e.Range})
 	t.packed = t.packed.Subtract(rangeset.Set{e.Range})
-	t.Partial = t.Partial.Subtract(rangeset.Set{e.Range})
-	t.Unconfirmed = t.Unconfirmed.Subtract(rangeset.Set{e.Range})
+	t.removePartial(e)
 	t.noteRegression()
 }
 

@@ -543,8 +543,7 @@ func (r *faultRun) checkReads(store *storage.Store, log *trackedLog) error {
 	}
 	// A server takes a miss for proof in exactly these ranges.
 	provesAbsence := func() bool {
-		state := store.State(log.id)
-		return state.Indexed.Subtract(state.Partial).Contains(b.Range())
+		return store.State(log.id).ListIdentified().Contains(b.Range())
 	}
 	entry, isIndexed := b.Entries[0], provesAbsence()
 	entries, err := store.Lookup(diskqueue.Requester{Class: diskqueue.SmallRead}, protocol.Query{Kind: protocol.QueryChunks, Name: entry.Name, Range: entry.Range()}, r.expected.visibleLength)

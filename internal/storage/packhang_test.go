@@ -88,7 +88,7 @@ func TestPackRepairEndsIfItsDiskHangs(t *testing.T) {
 					source = func(rangeset.Range) iter.Seq[*buffer.Buffer] { return slices.Values[[]*buffer.Buffer](nil) }
 				}
 				results := make(chan error, 1)
-				go func() { results <- m.ConfirmLostBlocks(id, source, func() bool { return false }) }()
+				go func() { results <- m.RepairPack(id, source) }()
 				time.Sleep(11 * time.Second)
 				m.expectArchiveDiskState(protocol.DiskFailed)
 				if len(results) == 0 {

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
@@ -11,17 +10,17 @@ import (
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 )
 
-// A declared range can be a whole pack of which only a few blocks are lost. Other damage in that range may be on
-// this server alone, so a waiver covers only the blocks that were confirmed to be invalid in every server's copy.
+// A declared range can be a whole pack of which only a few blocks are lost. A pass of repair
+// skips that range, so salvage and verify repair any other damage in it.
 
-// ListUnconfirmedPacks returns the Damaged packs of log that overlap ranges and need ConfirmLostBlocks. It does no I/O.
-func (s *Store) ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID {
-	return s.selectDamagedPacks(log, ranges, func(e *extent) bool { return len(e.lostBlocks) == 0 || e.hasNewDamage })
-}
-
-// ListDamagedPacks is ListUnconfirmedPacks that includes the confirmed ones.
+// ListDamagedPacks returns the Damaged packs of log that overlap ranges. It does no I/O.
 func (s *Store) ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID {
 	return s.selectDamagedPacks(log, ranges, func(*extent) bool { return true })
+}
+
+// ListUnrepairedPacks returns those of ListDamagedPacks with damage that no RepairPack has examined.
+func (s *Store) ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID {
+	return s.selectDamagedPacks(log, ranges, func(e *extent) bool { return len(e.unrepairableBlocks) == 0 })
 }
 
 func (s *Store) selectDamagedPacks(log cluster.EpochID, ranges rangeset.Set, isSelected func(*extent) bool) (packs []pack.ID) {
@@ -37,9 +36,8 @@ func (s *Store) selectDamagedPacks(log cluster.EpochID, ranges rangeset.Set, isS
 	return slices.Compact(packs)
 }
 
-// ConfirmLostBlocks repairs the pack id in place. If isExhaustive then reports that fetch has yielded
-// the copy of every other server each time, it durably records the blocks that stay invalid as lost.
-func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func() bool) error {
+// RepairPack repairs the pack id in place: its blocks, and then the indexes in those blocks of which fetch has no valid copy.
+func (s *Store) RepairPack(id pack.ID, fetch FetchPack) error {
 	return s.overwritePackByID(id, func(o *packOverwriter) error {
 		err := o.repairDamage(fetch)
 		hasCopied, copyErr := o.copyRunIndexes(fetch)
@@ -51,15 +49,16 @@ func (s *Store) ConfirmLostBlocks(id pack.ID, fetch FetchPack, isExhaustive func
 			o.invalidBlocks = nil
 			err = o.repairDamage(fetch)
 		}
-		if len(o.invalidBlocks) == 0 || !isExhaustive() {
+		if len(o.invalidBlocks) == 0 {
 			return err
 		}
-		return o.recordLostBlocks()
+		s.withMutex(func() { o.view.extent.unrepairableBlocks = o.invalidBlocks })
+		return nil
 	})
 }
 
 // copyRunIndexes follows repairDamage. It replaces the damaged run indexes in o.invalidBlocks with intact ones from
-// fetch. An index has its own checksum, so a waiver would otherwise hide records here that a peer returns.
+// fetch. An index has its own checksum, so it can be intact in a block that is invalid on every server.
 func (o *packOverwriter) copyRunIndexes(fetch FetchPack) (hasCopied bool, err error) {
 	if len(o.invalidBlocks) == 0 {
 		return false, nil
@@ -113,44 +112,11 @@ func (s *Store) overwritePackByID(id pack.ID, repair func(*packOverwriter) error
 	return s.runIncoming(incoming, view.Segment, func() error { return s.overwritePack(view.extent, repair) })
 }
 
-// recordLostBlocks follows repairDamage, which has given the catalog the rows that the valid blocks yield.
-func (o *packOverwriter) recordLostBlocks() (err error) {
-	s, e := o.store, o.view.extent
-	s.withMutex(func() {
-		if e.isPartial && !e.hasCurrentRows {
-			err = errors.New("the catalog lacks the current rows of the pack")
-			return
-		}
-		e.hasNewDamage = false
-		s.setLostBlocks(e, o.invalidBlocks)
-	})
-	if err != nil {
-		return err
-	}
-	return s.publishExtent(e, nil)
-}
-
-// setLostBlocks needs the mutex.
-func (s *Store) setLostBlocks(e *extent, blocks rangeset.Set) {
-	e.lostBlocks = blocks
-	if table := s.logs[e.segment.Log]; e.isPack && table.findExtent(e.Start) == e {
-		table.updatePartial(e)
-	}
-}
-
 // noteInvalidBlocks has new damage repaired in a pack whose batches may be Damaged already.
 func (s *Store) noteInvalidBlocks(view extentView, invalid rangeset.Set) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	e := view.extent
-	e.hasNewDamage = e.hasNewDamage || len(e.lostBlocks) > 0 && len(invalid.Subtract(e.lostBlocks)) > 0
-}
-
-// isRunConfirmedLost reports whether the index of run has a block that is invalid on every server.
-func (s *Store) isRunConfirmedLost(run index.Run) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	blocks := pack.LocateRunBlocks(run)
-	e := s.logs[run.Log].findExtent(run.ExtentStart)
-	return e != nil && slices.ContainsFunc(e.lostBlocks, blocks.Overlaps)
+	if len(invalid.Subtract(view.extent.unrepairableBlocks)) > 0 {
+		view.extent.unrepairableBlocks = nil
+	}
 }

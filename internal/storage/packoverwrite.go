@@ -107,7 +107,7 @@ func (o *packOverwriter) repairDamage(fetch FetchPack) error {
 		return err
 	}
 	o.invalidBlocks = invalid
-	s.withMutex(func() { s.setLostBlocks(e, e.lostBlocks.Intersect(invalid)) })
+	s.withMutex(func() { e.unrepairableBlocks = e.unrepairableBlocks.Intersect(invalid) })
 	if repaired := damage.Subtract(remaining); len(repaired) > 0 {
 		s.logger.Info("repaired a pack in place", "path", o.view.Segment.Path(), "range", repaired[0], "repaired_bytes", repaired.Length())
 		s.clearDamage(e, repaired)

@@ -155,10 +155,6 @@ func (s *Store) verifyPack(view extentView, selectBlocks func(fileBytes uint64) 
 		}
 		damaged = rangeset.Set{view.Range}
 	}
-	// A cached index would hide its loss from a peer's ListLosses. Reads of known damage do not pay for the eviction.
-	if len(damaged) > 0 && (view.Requester.Class != diskqueue.Repair || len(damaged.Subtract(s.State(view.Segment.Log).Damaged)) > 0) {
-		s.runs.removeExtent(view.Segment.Log, view.Start)
-	}
 	s.markRangesDamaged(view, damaged)
 	return damaged, nil
 }

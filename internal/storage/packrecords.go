@@ -187,32 +187,20 @@ type LostRunError struct {
 	Position uint64
 }
 
-func newLostRunError(run index.Run) error {
-	return &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}
-}
-
 func (e *LostRunError) Error() string {
 	return fmt.Sprintf("the index at position %d of %v is damaged", e.Position, e.Pack)
 }
 
-// readRunForQuery is readRun that tells a lost run from an unreadable one. It returns nil for
-// a lost run that a query of kind skips after a waiver.
-func (s *Store) readRunForQuery(requester diskqueue.Requester, kind protocol.QueryKind, run index.Run) ([]byte, error) {
+// Unwrap returns index.ErrRunLost.
+func (e *LostRunError) Unwrap() error { return index.ErrRunLost }
+
+// readRunForQuery is readRun that tells a lost run from an unreadable one.
+func (s *Store) readRunForQuery(requester diskqueue.Requester, run index.Run) ([]byte, error) {
 	data, err := s.readRun(requester, run)
-	if !errors.Is(err, pack.ErrCorrupt) || !s.isOnlyCopy(requester, run) {
-		return data, err
+	if errors.Is(err, pack.ErrCorrupt) && s.isOnlyCopy(requester, run) {
+		return nil, &LostRunError{pack.ID{Log: run.Log, Range: rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}}, run.Offset}
 	}
-	committed := s.findCommitted(run.Log)
-	if slices.ContainsFunc(committed.WaiverScopes, func(scope WaiverScope) bool { return scope.excludesRun(run) }) {
-		return nil, newLostRunError(run)
-	}
-	waived := committed.Waived
-	isWaived := waived.ContiguousEnd(run.FirstBatchEnd-1) >= run.FirstBatchEnd && waived.ContiguousEnd(run.LastBatchEnd-1) >= run.LastBatchEnd
-	// The row itself shows that a range of a file is written or reserved.
-	if isWaived && kind != protocol.QueryChunks && kind != protocol.QueryReservations && s.isRunConfirmedLost(run) {
-		return nil, nil
-	}
-	return nil, newLostRunError(run)
+	return data, err
 }
 
 // isOnlyCopy reports whether the pack of run is Damaged on the device, and is the only file with the run's batches.

@@ -2,13 +2,12 @@ package storage
 
 import (
 	"bytes"
-	"errors"
+	"math"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/storage/catalog"
 	"github.com/rivenmoor/chainstore/internal/storage/diskqueue"
-	"github.com/rivenmoor/chainstore/internal/storage/index"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/storage/segment"
 )
@@ -49,7 +48,13 @@ func (o *packOverwriter) writeSubstitutes() error {
 	if hasAllMetadata(view) {
 		return nil
 	}
-	rows, err := o.store.collectPackRows(o.reader.ID)
+	handle := o.store.catalog.AcquireReady()
+	if handle == nil {
+		return catalog.ErrNotReady
+	}
+	defer handle.Release()
+	// The pack is locked, so no rebuild changes its rows meanwhile.
+	rows, err := collectPackRows(handle, o.reader.ID, nil, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -58,21 +63,6 @@ func (o *packOverwriter) writeSubstitutes() error {
 		return err
 	}
 	return o.reader.WriteSubstitutes(rows, uint64(fileBytes), o.writeAndSyncBlocks)
-}
-
-// collectPackRows scans the catalog. The pack id is locked, so no rebuild changes its rows meanwhile.
-func (s *Store) collectPackRows(id pack.ID) (index.PackRows, error) {
-	handle := s.catalog.AcquireReady()
-	if handle == nil {
-		return index.PackRows{}, catalog.ErrNotReady
-	}
-	defer handle.Release()
-	iterator, err := handle.NewIterator()
-	if err != nil {
-		return index.PackRows{}, err
-	}
-	rows, err := index.CollectPackRows(iterator, id.Log, id.Range)
-	return rows, errors.Join(err, iterator.Close())
 }
 
 func (o *packOverwriter) copySubstitutes(header pack.Header, lost rangeset.Set, fetch FetchPack) error {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/buffer"
 	"github.com/rivenmoor/chainstore/internal/base/checksum"
@@ -52,14 +53,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 	if handle != nil {
 		defer handle.Release()
 	}
-	var waivedRunErr error
-	readRun := func(run index.Run) ([]byte, error) {
-		data, err := s.readRunForQuery(requester, query.Kind, run)
-		if data == nil && err == nil {
-			waivedRunErr = newLostRunError(run)
-		}
-		return data, err
-	}
+	readRun := func(run index.Run) ([]byte, error) { return s.readRunForQuery(requester, run) }
 	search := index.Search{Query: query, VisibleLength: visibleLength, ReadRun: readRun, ListWaived: s.listWaived}
 	for _, builder := range builders {
 		search.AddBuilder(builder)
@@ -74,13 +68,7 @@ func (s *Store) lookUpOnce(requester diskqueue.Requester, query protocol.Query, 
 		handle.Suspect(s.newCatalogRead(handle, query, visibleLength))
 		return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
-	entries, err := search.Finish()
-	// The row of a lost run shows that the key or request is bound, and its blob may be readable.
-	// Another record of it still counts, since a server without that row may have accepted one.
-	if query.Kind == protocol.QueryRequest && err == nil && len(entries) == 0 {
-		return entries, waivedRunErr
-	}
-	return entries, err
+	return search.Finish()
 }
 
 // SetWaiverSource tells lookups which lost ranges were waived. It must precede them. listWaived must take no lock.
@@ -106,7 +94,9 @@ func searchCatalog(handle *catalog.Handle, search *index.Search) error {
 
 func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, error) {
 	key := runKey{run.Log, run.ExtentStart, run.Offset, run.Checksum}
-	if data, isCached := s.runs.get(key); isCached {
+	// A cached index would hide further damage to its pack from a peer's ListLosses.
+	isCacheable := run.PackEnd == 0 || !slices.ContainsFunc(s.State(run.Log).Damaged, rangeset.Range{Start: run.ExtentStart, End: run.PackEnd}.Overlaps)
+	if data, isCached := s.runs.get(key); isCached && isCacheable {
 		return data, nil
 	}
 	data := make([]byte, run.Length)
@@ -122,7 +112,9 @@ func (s *Store) readRun(requester diskqueue.Requester, run index.Run) ([]byte, e
 	if err != nil {
 		return nil, fmt.Errorf("read index of log %v at offset %d: %w", run.Log, run.ExtentStart, err)
 	}
-	s.runs.add(key, data)
+	if isCacheable {
+		s.runs.add(key, data)
+	}
 	return data, nil
 }
 

@@ -389,7 +389,7 @@ func (s *Store) switchSegment(view extentView, replacement segment.Segment, rema
 		e.segment = replacement
 		e.damaged = remaining
 		e.hasCurrentRows = false
-		s.setLostBlocks(e, nil)
+		e.unrepairableBlocks = nil
 		s.setIndexLost(e, encodedIndex == nil && !e.isPack)
 		s.logs[old.Log].noteRegression()
 		// Other bytes in the old file may be a last copy, so it is left to reclamation, which checks that.

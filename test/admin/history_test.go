@@ -56,7 +56,7 @@ func TestLossOfAnEpochsMembersIsReportedUntilItIsWaived(t *testing.T) {
 	})
 	c.ExpectFailure("was lost with their members", "verify")
 	expectText(t, c.Run("status"), "chainstore admin declare-lost range 0 --waive-proof")
-	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as never written")
+	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as absent")
 	c.WaitUntilHealthy()
 	_, err := c.Client.PutObject(t.Context(), "run/object", strings.NewReader("other"))
 	testutil.RequireNoError(t, err)

@@ -114,7 +114,7 @@ func TestRangeIsDeclaredLostAndWaived(t *testing.T) {
 	if err := statAbsentObject(t, c, "destroyed"); err == nil || errors.Is(err, client.ErrNotFound) {
 		t.Errorf("error before the waiver = %v, expected no definite answer", err)
 	}
-	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as never written")
+	expectText(t, c.Run("admin", "declare-lost", "range", "0", "--waive-proof"), "count as absent")
 	waitForProofOfAbsence(t, c, "destroyed")
 	_, err = c.Client.PutObject(t.Context(), "destroyed", strings.NewReader("second content"))
 	testutil.RequireNoError(t, err)

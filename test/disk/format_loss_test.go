@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/ops/admin"
 	"github.com/rivenmoor/chainstore/internal/ops/localcluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/registry/etcdregistry"
@@ -34,14 +36,28 @@ func declareLostRanges(t *testing.T, processes *localcluster.Cluster, store *cli
 	testutil.RequireNoError(t, errors.Join(err, entries.Close()))
 }
 
-func waitForProofOfAbsence(t *testing.T, store *client.Client) {
-	testutil.WaitUntilTrue(t, "an absent object is not found", func() bool {
+func waitForLookupError(t *testing.T, store *client.Client, expected error) {
+	testutil.WaitUntilTrue(t, fmt.Sprintf("the lookup of an absent object fails with %q", expected), func() bool {
 		_, err := store.StatObject(t.Context(), "absent")
-		return errors.Is(err, client.ErrNotFound)
+		if errors.Is(err, client.ErrNotFound) && (!errors.Is(err, expected) || !client.HasUnidentifiedLoss(err)) {
+			t.Fatalf("error = %v, expected no absence before a waiver, and none without its flag", err)
+		}
+		return errors.Is(err, expected)
 	})
 }
 
+func waiveLosses(t *testing.T, processes *localcluster.Cluster) {
+	session, err := admin.NewSession(processes.ClientConfig())
+	testutil.RequireNoError(t, err)
+	defer session.Close()
+	plan, err := session.Apply(t.Context(), admin.Change{Plan: func(s admin.Snapshot) (*admin.Plan, error) { return admin.PlanDeclareRangesLost(s, 0, true) }})
+	testutil.RequireNoError(t, err)
+	_, err = session.WaiveLosses(t.Context(), plan, 0, 2*time.Minute, func(string) {})
+	testutil.RequireNoError(t, err)
+}
+
 // TestWaiverOfAnEarlierFormatApplies starts servers on a partial pack, a salvage checkpoint and a bundle of projections.
+// A waiver in the cluster map applies once it is repeated.
 func TestWaiverOfAnEarlierFormatApplies(t *testing.T) {
 	t.Parallel()
 	paths := listFiles(t, "testdata/loss/*.zip")
@@ -53,17 +69,19 @@ func TestWaiverOfAnEarlierFormatApplies(t *testing.T) {
 			directory, expected := extractArchive(t, path)
 			processes := clustertest.Start(t, localcluster.Config{Directory: directory})
 			store := newClient(t, processes)
-			testutil.WaitUntilTrue(t, "every seal is final", func() bool {
-				_, err := store.StatObject(t.Context(), "absent")
-				if errors.Is(err, client.ErrNotFound) {
-					t.Fatal("a partial pack proved absence without a waiver")
-				}
-				return errors.Is(err, client.ErrDataLost)
-			})
-			// A salvage needs every server, so only its stored result can make the waiver apply.
+			// Without a declaration no salvage runs, so only the stored digest can make a waiver apply.
+			if !expected.HasWaiver {
+				declareLostRanges(t, processes, store, expected.LostRanges)
+				testutil.WaitUntilTrue(t, "the status asks for the waiver", func() bool {
+					status, err := store.Status(t.Context())
+					return err == nil && strings.Contains(fmt.Sprint(status.Chains[0].Alarms), "is from an earlier release")
+				})
+				waitForLookupError(t, store, client.ErrDataLost)
+				waiveLosses(t, processes)
+			}
+			waitForLookupError(t, store, client.ErrNotFound)
 			testutil.RequireNoError(t, processes.Kill("server-2"))
-			declareLostRanges(t, processes, store, expected.LostRanges)
-			waitForProofOfAbsence(t, store)
+			waitForLookupError(t, store, client.ErrNotFound)
 			for key, receipt := range expected.Receipts {
 				if actual, err := store.ReadReceipt(t.Context(), receipt); err != nil || string(actual) != key {
 					t.Errorf("blob of key %q = %q, %v; expected the key", key, actual, err)
@@ -78,14 +96,14 @@ func TestWaiverOfAnEarlierFormatApplies(t *testing.T) {
 	}
 }
 
-// TestWriteLossArchive destroys the end of a pack with its last run, waives that pack and rebuilds the catalogs.
+// TestWriteLossArchive destroys the end of a pack with its last run, rebuilds the catalogs and waives that pack.
 func TestWriteLossArchive(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("set -write-archive to add an archive")
 	}
 	processes := clustertest.Start(t, localcluster.Config{Chains: 1, ArchiveDisks: 1, RegistryNodes: 1, ServerArguments: []string{"--segment-size", "64KiB", "--pack-size", "1MiB"}})
 	store := newClient(t, processes)
-	description := archiveDescription{ClusterID: processes.ClusterID(), Receipts: map[string]client.Receipt{"intact": appendKeyed(t, store, "intact")}}
+	description := archiveDescription{ClusterID: processes.ClusterID(), HasWaiver: true, Receipts: map[string]client.Receipt{"intact": appendKeyed(t, store, "intact")}}
 	for _, sizeBytes := range []int{5 * pack.BlockBytes, 100} {
 		_, err := store.PutObject(t.Context(), fmt.Sprint("object-", 1_000_000-sizeBytes), bytes.NewReader(make([]byte, sizeBytes)))
 		testutil.RequireNoError(t, err)
@@ -98,10 +116,10 @@ func TestWriteLossArchive(t *testing.T) {
 		for _, name := range lossArchiveServers {
 			testutil.RequireNoError(t, processes.Restart(name))
 		}
-		testutil.RequireNoError(t, processes.WaitUntilHealthy(t.Context()))
 	}
 	for len(listFiles(t, processes.Directory(), "server-*/disk-0/projections/*.bundle")) < len(lossArchiveServers) {
 		restartServers(func() {})
+		testutil.RequireNoError(t, processes.WaitUntilHealthy(t.Context()))
 	}
 	waitUntilPacked(t, store)
 	for _, path := range listFiles(t, processes.Directory(), "server-*/archive-0/logs/*/*.pack") {
@@ -109,20 +127,25 @@ func TestWriteLossArchive(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		clear(data[len(data)-2*pack.BlockBytes:])
 		testutil.RequireNoError(t, os.WriteFile(path, data, 0o600))
-		lost := cluster.LostRange{WaiveProof: true}
+		var lost cluster.LostRange
 		var checksum, id uint64
 		_, err = fmt.Sscanf(filepath.Base(filepath.Dir(path))+"/"+filepath.Base(path), "%d-%x/%x-%x-%x.pack", &lost.Epoch, &checksum, &lost.Range.Start, &id, &lost.Range.End)
 		testutil.RequireNoError(t, err)
 		description.LostRanges = []cluster.LostRange{lost}
 	}
-	declareLostRanges(t, processes, store, description.LostRanges)
 	restartServers(func() {
 		for _, path := range listFiles(t, processes.Directory(), "server-*/disk-0/catalog-*") {
 			testutil.RequireNoError(t, os.RemoveAll(path))
 		}
 	})
-	waitForProofOfAbsence(t, store)
-	time.Sleep(5 * time.Second) // The other servers record their salvage too.
+	testutil.WaitUntilTrue(t, "a server answers", func() bool {
+		_, err := store.ClusterMap(t.Context())
+		return err == nil
+	})
+	declareLostRanges(t, processes, store, description.LostRanges)
+	testutil.RequireNoError(t, processes.WaitUntilHealthy(t.Context()))
+	waiveLosses(t, processes)
+	waitForLookupError(t, store, client.ErrNotFound)
 	processes.Stop()
 	writeArchive(t, processes.Directory(), description)
 }

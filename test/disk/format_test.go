@@ -49,6 +49,8 @@ type archiveDescription struct {
 	Reservation client.Receipt
 	// LostRanges are those of the cluster map, which is not restored.
 	LostRanges []cluster.LostRange `json:",omitempty"`
+	// HasWaiver is true if a projection waives LostRanges.
+	HasWaiver bool `json:",omitempty"`
 }
 
 const archivePrefix = "archive"

@@ -3,13 +3,13 @@ package main
 // Mutants of lookups and proofs of absence.
 var _ = registerMutants([]mutant{
 	{"R8", "Absence needs no coverage", nameScript("TestR8IncompleteTailNeedsAPeerToProveAbsence"), []edit{
-		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(provisional) == 0"},
+		{"server/lookup/finder.go", "len(provisional) == 0 && search.isCoveredBy(&response)", "len(provisional) == 0"},
 	}},
 	{"R8", "Coverage of the current log suffices", nameScript("TestR8IncompleteTailNeedsAPeerToProveAbsence"), []edit{
-		{"server/lookup/finder.go", "number < request.FromEpoch", "number < history.Length()"},
+		{"server/lookup/gaps.go", "number < request.FromEpoch", "number < history.Length()"},
 	}},
 	{"R8", "A provisional seal proves absence", nameScript("TestR12SealIsProvisionalUntilEveryRestartedMemberIsHeard"), []edit{
-		{"server/lookup/finder.go", "len(provisional) == 0 && len(response.Gaps) == 0", "len(response.Gaps) == 0"},
+		{"server/lookup/finder.go", "len(provisional) == 0 && search.isCoveredBy(&response)", "search.isCoveredBy(&response)"},
 	}},
 	{"R8", "The write-once check needs no proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
 		{"server/head/conflicts.go", "case err != nil:\n\t\treturn nil, err\n", ""},
@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 	{"R8", "A failed index read is an empty result", testID{"internal/storage", "TestDamagedIndexFailsLookupsUntilItIsRebuilt"}, []edit{
 		{"storage/read.go", `return nil, fmt.Errorf("catalog %s: %w", handle.Directory, err)
 	}
-	entries, err := search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\tvar err error"},
+	return search.Finish()`, "return nil, nil\n\t}\n\tentries, _ := search.Finish()\n\treturn entries, nil"},
 	}},
 	{"R8", "A plain retry fails without proof", nameScript("TestR8IncompleteHeadNeedsAPeerToProveAbsence"), []edit{
 		{"server/head/conflicts.go", `h.Logger.Debug("deduplication miss is unproven", "error", err)`, "return &record.Entry{}, nil"},

@@ -36,10 +36,10 @@ var _ = registerMutants([]mutant{
 		{"server/lookup/finder.go", " && len(responses) == len(f.Topology.Snapshot().Peers)+1", ""},
 	}},
 	{"R14", "A log range is `data_lost` although a disk is missing", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"server/lookup/finder.go", " || !response.HasAllDisks", ""},
+		{"server/lookup/gaps.go", "return !response.HasAllDisks })", "return false })"},
 	}},
 	{"R14", "Declaring a range lost also waives its proof", nameScript("TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor"), []edit{
-		{"format/cluster/waiver.go", " && lost.WaiveProof", ""},
+		{"server/lookup/gaps.go", "waiver.ListAppliedRanges(history, number, state)", "f.Topology.Snapshot().Chain.ListLostRanges(number)"},
 	}},
 	{"R14", "Verify counts damage beyond the seal", nameScript("TestVerifyIgnoresDamageBeyondTheSeal"), []edit{
 		{"storage/scrub.go", "End: min(next, request.Length)}", "End: next}"},

@@ -7,7 +7,7 @@ var simulationSeeds = testID{"internal/testing/simulation", "TestSeedsUntilAViol
 var _ = registerMutants([]mutant{
 	{"R4", "A keyed lookup fails in every even epoch, and counts as a miss", simulationSeeds, []edit{
 		{"server/lookup/finder.go", "	err = repeatAfterLoss(func() (err error) {\n", `	if search.Key != (record.Digest{}) && view.Projection.Epoch%2 == 0 {
-		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
+		return Result{}, protocol.Errorf(protocol.Unavailable, "absence is unprovable")
 	}
 	err = repeatAfterLoss(func() (err error) {
 `},

@@ -46,8 +46,10 @@ type script struct {
 }
 
 // runScript runs steps once per seed, each time on a new chain that serves in epoch 1.
-func runScript(t *testing.T, steps func(s *script)) {
-	for seed := range uint64(seedCount) {
+func runScript(t *testing.T, steps func(s *script)) { runScriptWithSeeds(t, 0, seedCount, steps) }
+
+func runScriptWithSeeds(t *testing.T, firstSeed, count uint64, steps func(s *script)) {
+	for seed := firstSeed; seed < firstSeed+count; seed++ {
 		s := &script{scheduler: scheduler.New(seed), registry: memoryRegistry{streams: map[string][]registry.Entry{}}}
 		s.network = network.New(s.scheduler)
 		s.control = s.scheduler.NewProcess("control")

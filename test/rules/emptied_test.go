@@ -62,7 +62,8 @@ func TestR12SealOfEmptiedMembersNeedsAWaiver(t *testing.T) {
 
 				s.changeMap(func(next *cluster.Map) { next.Chains[0].WaivedEpochs = []uint64{lostEpoch} })
 				s.waitForFinalSeals()
-				s.sendRead(receipt).expectError(protocol.Unwritten)
+				s.sendRead(receipt).expectError(protocol.DataLost)
+				s.expectAbsence("absent", true)
 				expectEqual(s, "lost epoch count", len(s.c.getStatus().LostEpochs), 0)
 			})
 		})

@@ -79,7 +79,8 @@ func TestR12SealWithoutAnyHeardMemberNeedsAWaiver(t *testing.T) {
 
 		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaivedEpochs = []uint64{lostEpoch} })
 		s.waitForFinalSeals()
-		s.sendRead(receipt).expectError(protocol.Unwritten)
+		s.sendRead(receipt).expectError(protocol.DataLost)
+		s.expectAbsence("absent", true)
 		expectEqual(s, "a lost epoch is reported", slices.Contains(s.c.getStatus().LostEpochs, lostEpoch), false)
 	})
 }

@@ -108,12 +108,14 @@ func TestR14MissingRangeIsLostOnlyOnceEveryDiskIsAccountedFor(t *testing.T) {
 		s.sendRead(receipt).expectError(protocol.DataLost)
 
 		lost := cluster.LostRange{Epoch: 2, Range: rangeset.Range{End: s.readHistory().FindSeal(2).Bytes}}
-		for _, expected := range []protocol.Code{protocol.DataLost, protocol.Unwritten} {
-			lost.WaiveProof = expected == protocol.Unwritten
-			s.changeMap(func(next *cluster.Map) { next.Chains[0].LostRanges = []cluster.LostRange{lost} })
-			s.sleep(observationDuration)
-			s.sendRead(receipt).expectError(expected)
-		}
+		s.changeMap(func(next *cluster.Map) { next.Chains[0].LostRanges = []cluster.LostRange{lost} })
+		s.sleep(observationDuration)
+		s.sendRead(receipt).expectError(protocol.DataLost)
+		s.sendObjectRead("absent").expectError(protocol.DataLost)
+
+		s.waiveLosses()
+		s.sendRead(receipt).expectError(protocol.DataLost)
+		s.expectAbsence("absent", true)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -60,29 +59,10 @@ func TestLostRunIsNamedBesideALeftoverSegment(t *testing.T) {
 	})
 }
 
-func TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded(t *testing.T) {
-	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
-		s.loseBlockOfIntactObject()
-		s.c.destroyObjectIndex()
-		s.restartAndVerifyAll()
-		s.reorderMembers(s.a, s.c, s.b)
-		s.sendObjectRead("object").expectData("the manifest")
-		s.reorderMembers(s.a, s.b, s.c)
-		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
-		for range 100 {
-			if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
-				s.reportOpenBug("error of the tail c = %v, expected the object that b returns", err)
-			}
-			s.sleep(50 * time.Millisecond)
-		}
-	})
-}
-
 func TestChunksOfAReadableRunWithALostIndexAreListed(t *testing.T) {
 	t.Parallel()
 	runOpenBugScript(t, func(s *script) {
-		shared := s.archiveAndDestroy(func(m *machine) { m.overwritePayload(formatMarker(damagedNumber), -32, strings.Repeat("!", 32)) }, true)
+		shared := s.archiveAndDestroy(func(m *machine) { m.overwritePayload(formatMarker(damagedNumber), -32, strings.Repeat("!", 32)) })
 		intact := shared.receipts[damagedNumber]
 		intact.Offset, intact.Length = intact.Offset+pack.BlockBytes, 1
 		s.sendRead(intact).expectData(".")

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func TestServersAgreeOnAWaivedObjectAfterNewDamageInALostBlock(t *testing.T) {
 				if precedesWaiver {
 					s.c.destroyObjectIndex()
 				}
-				s.repeatWaiver()
+				s.waiveLosses()
 				s.c.destroyObjectIndex()
 				s.restartAndVerifyAll()
 				for _, members := range [][]*machine{{s.a, s.b, s.c}, {s.c, s.a, s.b}} {
@@ -84,7 +85,7 @@ func TestWaiverDoesNotCoverALaterLossInALostBlock(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.loseBlockOfIntactObject()
-		s.repeatWaiver()
+		s.waiveLosses()
 		for _, m := range s.machines {
 			m.destroyObjectIndex()
 		}
@@ -93,8 +94,8 @@ func TestWaiverDoesNotCoverALaterLossInALostBlock(t *testing.T) {
 		s.replaceServer(s.c)
 		s.verifyAndWaitForSalvage()
 		s.expectObjectIsLost()
-		s.repeatWaiver()
-		s.sendObjectRead("object").expectError(protocol.NotFound)
+		s.waiveLosses()
+		s.expectObjectIsLost()
 	})
 }
 
@@ -134,5 +135,55 @@ func TestCachedIndexDoesNotHideItsLossFromTheList(t *testing.T) {
 		for _, m := range s.machines {
 			expectEqual(s, "lost names of "+m.name, fmt.Sprint(s.listLostNames(m)), "[object]")
 		}
+	})
+}
+
+func TestServersAgreeOnAnObjectFromTheMomentOfAWaiver(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.loseBlockOfIntactObject()
+		s.c.destroyObjectIndex()
+		s.restartAll()
+		s.reorderMembers(s.a, s.b, s.c)
+		s.waiveAsEarlierRelease()
+		s.waiveLosses()
+		for range 100 {
+			s.sendObjectRead("object").expectData("the manifest")
+			listed := s.listObjects("object").Entries
+			expectEqual(s, "the object is listed as readable", len(listed) == 1 && !listed[0].IsUnreadable(), true)
+			s.sleep(50 * time.Millisecond)
+		}
+	})
+}
+
+func TestIndexOfADamagedPackIsNotCached(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.archiveObjectAndWaivePackEnd()
+		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
+		for _, members := range [][]*machine{{s.a, s.c, s.b}, {s.c, s.b, s.a}, {s.a, s.b, s.c}} {
+			s.reorderMembers(members...)
+			s.sendObjectRead("object").expectData("the manifest")
+		}
+		for _, m := range s.machines {
+			m.destroyObjectIndex()
+		}
+		expectEqual(s, "the object is among the lost names", slices.Contains(s.listLostNames(s.a), "object"), true)
+	})
+}
+
+func TestVerifyRepairsAnIndexInABlockThatIsLostEverywhere(t *testing.T) {
+	t.Parallel()
+	runScript(t, func(s *script) {
+		s.loseBlockOfIntactObject()
+		s.sleep(time.Minute) // No salvage follows.
+		for _, m := range []*machine{s.a, s.b} {
+			m.overwritePayload("the manifest", -40, "!!!!!!!!") // That is in the index, before the header of the manifest.
+		}
+		s.a.verifyReplica()
+		s.b.verifyReplica()
+		s.c.kill()
+		s.waitForMembers(s.a, s.b)
+		s.sendObjectRead("object").expectData("the manifest")
 	})
 }

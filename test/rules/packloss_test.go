@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/format/batch"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/storage/pack"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
@@ -39,25 +38,14 @@ func (s *script) rebuildCatalogs() {
 	s.waitForFinalSeals()
 }
 
-func (s *script) waiveAllProofs() {
-	s.changeMap(func(next *cluster.Map) {
-		for index := range next.Chains[0].LostRanges {
-			next.Chains[0].LostRanges[index].WaiveProof = true
-		}
-	})
-	for _, m := range s.machines {
-		s.waitUntil(m.name+" has the waiver", func() bool { return m.getStatus().MapVersion == s.readMap().Version })
-	}
-}
-
-// archiveAndDestroy calls destroy for every server's copy of the shared batch's pack, and declares the loss.
-func (s *script) archiveAndDestroy(destroy func(*machine), waivesProof bool) sharedBatch {
+// archiveAndDestroy calls destroy for every server's copy of the shared batch's pack, and declares and waives the loss.
+func (s *script) archiveAndDestroy(destroy func(*machine)) sharedBatch {
 	s.addArchiveDisks(testPackBytes, s.machines...)
 	shared := s.appendSharedBatch()
 	for _, m := range s.machines {
 		destroy(m)
 	}
-	s.declareCommonLosses(shared.epoch, waivesProof)
+	s.declareCommonLosses(shared.epoch, true)
 	return shared
 }
 
@@ -74,7 +62,7 @@ func (s *script) listLostNames(m *machine) (names []string) {
 func TestCatalogRebuildKeepsTheBlobsOfAPackWithALostEnd(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		shared := s.archiveAndDestroy(destroyPackEnd(2), true)
+		shared := s.archiveAndDestroy(destroyPackEnd(2))
 		s.rebuildCatalogs()
 		s.expectReadableExcept(shared, lastNumber)
 		s.sendRead(shared.receipts[lastNumber]).expectError(protocol.DataLost)
@@ -85,7 +73,14 @@ func TestCatalogRebuildKeepsTheBlobsOfAPackWithALostEnd(t *testing.T) {
 func TestPackWithUnknownRecordsProvesNoAbsenceUntilItIsWaived(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		shared := s.archiveAndDestroy(destroyPackEnd(lastRunBlockCount), false)
+		s.addArchiveDisks(testPackBytes, s.machines...)
+		shared := s.appendSharedBatch()
+		for _, m := range s.machines {
+			destroyPackEnd(lastRunBlockCount)(m)
+		}
+		// After the declaration, substitutes would keep every row.
+		s.rebuildCatalogs()
+		s.declareCommonLosses(shared.epoch, false)
 		for _, restart := range []func(){s.rebuildCatalogs, s.restartAll} {
 			restart()
 			s.waitForFinalSeals()
@@ -93,7 +88,7 @@ func TestPackWithUnknownRecordsProvesNoAbsenceUntilItIsWaived(t *testing.T) {
 			s.sendRead(shared.receipts[lastNumber]).expectError(protocol.DataLost)
 			s.sendListing().expectError(protocol.DataLost)
 		}
-		s.waiveAllProofs()
+		s.waiveLosses()
 		s.sendListing().expectReply()
 		s.expectReadableExcept(shared, lastNumber-1, lastNumber)
 	})
@@ -124,6 +119,8 @@ func TestReadThatMayFallInAnUnlocatedRunIsLostAfterAWaiver(t *testing.T) {
 		s.sendListing().expectReply()
 		s.sendWrite(s.newKeyedAppend("new", "new blob")).expectReceipt()
 		s.sendWrite(s.newWrite(record.KindObject, "new", 0, "the manifest")).expectReceipt()
+		s.sendWrite(s.newWrite(record.KindWrite, reserved.File, reserved.Offset, "bytes")).expectError(protocol.DataLost)
+		reserved = s.reserveRange(5)
 		s.sendWrite(s.newWrite(record.KindWrite, reserved.File, reserved.Offset, "bytes")).expectReceipt()
 		s.sendRead(reserved).expectData("bytes")
 	})
@@ -140,7 +137,7 @@ func TestPackThatTurnsUpAddsTheUnknownRecords(t *testing.T) {
 				backup = slices.Clone(m.disks.Content(path))
 			}
 			destroyPackEnd(lastRunBlockCount)(m)
-		}, true)
+		})
 		s.rebuildCatalogs()
 		s.a.kill()
 		s.a.disks.Overwrite(path, 0, backup)
@@ -160,12 +157,12 @@ func TestBlobThatIsLostWithItsIndexIsNamed(t *testing.T) {
 		shared := s.archiveAndDestroy(func(m *machine) {
 			path, _ := m.findPayload(formatMarker(0))
 			m.disks.Overwrite(path, 0, make([]byte, pack.BlockBytes))
-		}, true)
+		})
 		expectEqual(s, "lost files", fmt.Sprint(s.listLostNames(s.a)), fmt.Sprint([]string{shared.receipts[0].File}))
 	})
 }
 
-func TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver(t *testing.T) {
+func TestObjectThatIsLostWithItsIndexIsNeverAbsent(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.addArchiveDisks(testPackBytes, s.machines...)
@@ -176,8 +173,9 @@ func TestObjectThatIsLostWithItsIndexIsAbsentOnlyAfterAWaiver(t *testing.T) {
 		}
 		s.declareCommonLosses(shared.epoch, false)
 		s.sendObjectRead("object").expectError(protocol.DataLost)
-		s.waiveAllProofs()
-		s.sendObjectRead("object").expectError(protocol.NotFound)
+		s.waiveLosses()
+		s.expectObjectIsLost()
+		s.expectAbsence("absent", false)
 		expectEqual(s, "lost objects", fmt.Sprint(s.listLostNames(s.a)), "[object]")
 	})
 }
@@ -188,7 +186,7 @@ func TestWaiverOutlastsARestartWhileAServerIsDown(t *testing.T) {
 		s.archiveAndDestroy(func(m *machine) {
 			path, _ := m.findPayload(formatMarker(0))
 			m.disks.Delete(path)
-		}, true)
+		})
 		s.sleep(5 * time.Second)
 		s.sendListing().expectReply()
 		s.c.kill()
@@ -272,12 +270,10 @@ func TestNewDamageInAWaivedPackIsRepaired(t *testing.T) {
 	})
 }
 
-func TestLostBlocksOutlastARestartWhileAServerIsDown(t *testing.T) {
+func TestRowDigestOutlastsARestartWhileAServerIsDown(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
-		s.archiveAndDestroy(destroyPackEnd(lastRunBlockCount), true)
-		s.rebuildCatalogs()
-		s.sleep(5 * time.Second)
+		s.waivePartialPack()
 		s.c.kill()
 		s.waitForMembers(s.a, s.b)
 		s.a.kill()

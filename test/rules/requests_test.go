@@ -207,7 +207,7 @@ func (s *script) sendObjectRead(name string) *call {
 
 func (s *script) sendListingTo(m *machine, epoch cluster.EpochID, mapVersion uint64) *call {
 	query := protocol.Query{Kind: protocol.QueryFiles, Limit: protocol.MaxQueryLimit}
-	return s.sendJSON(m, protocol.TypeList, protocol.ListRequest{Epoch: epoch, MapVersion: mapVersion, Query: query})
+	return s.sendJSON(m, protocol.TypeList, protocol.ListRequest{Epoch: epoch, MapVersion: mapVersion, AcceptsUnidentifiedLoss: true, Query: query})
 }
 
 func (s *script) sendListing() *call {

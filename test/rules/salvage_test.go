@@ -80,11 +80,14 @@ func (s *script) declareCommonLosses(epoch uint64, waivesProof bool) {
 	}
 	s.changeMap(func(next *cluster.Map) {
 		for _, r := range common {
-			next.Chains[0].LostRanges = append(next.Chains[0].LostRanges, cluster.LostRange{Epoch: epoch, Range: r, WaiveProof: waivesProof})
+			next.Chains[0].LostRanges = append(next.Chains[0].LostRanges, cluster.LostRange{Epoch: epoch, Range: r})
 		}
 	})
 	for _, m := range s.machines {
 		s.waitUntilComplete(m)
+	}
+	if waivesProof {
+		s.waiveLosses()
 	}
 }
 
@@ -323,7 +326,7 @@ func TestWaiverRestoresListingsAfterAFileIsLostEverywhere(t *testing.T) {
 				s.restartAll()
 				s.declareCommonLosses(shared.epoch, true)
 				s.sleep(5 * time.Second)
-				s.sendRead(shared.receipts[0]).expectError(protocol.Unwritten)
+				s.sendRead(shared.receipts[0]).expectError(protocol.DataLost)
 				s.sendListing().expectReply()
 			})
 		})

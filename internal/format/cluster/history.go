@@ -37,6 +37,8 @@ type History struct {
 	sealedBytes uint64
 	// handovers has one entry for each projection with grants.
 	handovers []Handover
+	// waiverStatement is the latest projection that has Waivers, or nil. Compact keeps it in recent.
+	waiverStatement *Projection
 }
 
 // Bundles returns the bundles of h in epoch order. The caller must not modify the slice.
@@ -178,7 +180,7 @@ func (h *History) FinalLengths() map[EpochID]uint64 {
 // that it lacks. The error wraps ErrConflict if one of them contradicts h.
 func (h *History) Extend(projections []*Projection) (*History, error) {
 	epochs := append(make([]epochSummary, 0, len(h.epochs)+len(projections)), h.epochs...)
-	next := &History{epochs, h.bundles, slices.Clone(h.recent), h.sealedBytes, slices.Clip(h.handovers)}
+	next := &History{epochs, h.bundles, slices.Clone(h.recent), h.sealedBytes, slices.Clip(h.handovers), h.waiverStatement}
 	for _, projection := range projections {
 		switch {
 		case next.Contains(projection.ID()):
@@ -198,6 +200,9 @@ func (h *History) Extend(projections []*Projection) (*History, error) {
 		}
 		if len(projection.Grants) > 0 {
 			next.addHandover(projection)
+		}
+		if len(projection.Waivers) > 0 {
+			next.waiverStatement = projection
 		}
 		next.epochs = append(next.epochs, epochSummary{checksum: projection.id.Checksum})
 		next.recent = append(next.recent, projection)
@@ -219,12 +224,12 @@ func (h *History) Truncate(lastEpoch uint64) (*History, error) {
 // of epochCount each. More than a quarter of that number stay outside.
 func (h *History) Compact(epochCount int) (compacted *History, added []*Bundle) {
 	recent := h.recent
-	for len(recent) > epochCount+epochCount/4 {
+	for len(recent) > epochCount+epochCount/4 && !slices.Contains(recent[:epochCount], h.waiverStatement) {
 		added = append(added, newBundle(recent[:epochCount]))
 		recent = recent[epochCount:]
 	}
 	if len(added) == 0 {
 		return h, nil
 	}
-	return &History{h.epochs, slices.Concat(h.bundles, added), slices.Clone(recent), h.sealedBytes, h.handovers}, added
+	return &History{h.epochs, slices.Concat(h.bundles, added), slices.Clone(recent), h.sealedBytes, h.handovers, h.waiverStatement}, added
 }

@@ -65,7 +65,7 @@ func ComputeSlot(value []byte) uint32 { return uint32(checksum.Compute(value) % 
 type LostRange struct {
 	Epoch uint64         `json:"epoch"`
 	Range rangeset.Range `json:"range"`
-	// WaiveProof lets servers prove absence without the range.
+	// WaiveProof is the waiver of the releases up to 2f5e6884. It only gives later writes precedence, like an ended Waiver.
 	WaiveProof bool `json:"waive_proof,omitempty"`
 }
 
@@ -85,8 +85,6 @@ type Chain struct {
 	LostRanges   []LostRange `json:"lost_ranges,omitempty"`
 	// WaivedEpochs may be sealed finally although none of their members was heard.
 	WaivedEpochs []uint64 `json:"waived_epochs,omitempty"`
-	// WaiverVersion is the map version of the latest waiver of LostRanges, or 0 if an earlier release wrote the map.
-	WaiverVersion uint64 `json:"waiver_version,omitempty"`
 }
 
 // FindServer returns the server called name, or nil.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 )
 
 // DefaultMirrorAgent names the agent that mirrors every chain that no other one lists.
@@ -33,16 +31,6 @@ func (m *Mirror) FindAgent(chainID uint32) string {
 		}
 	}
 	return DefaultMirrorAgent
-}
-
-// ListLostRanges returns what an operator has declared lost of the log of epochNumber.
-func (c *Chain) ListLostRanges(epochNumber uint64) (ranges rangeset.Set) {
-	for _, lost := range c.LostRanges {
-		if lost.Epoch == epochNumber {
-			ranges = ranges.Add(lost.Range)
-		}
-	}
-	return ranges
 }
 
 // validate accepts a nil m.

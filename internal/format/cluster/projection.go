@@ -75,7 +75,9 @@ type Configuration struct {
 	Slots SlotRange `json:"slots"`
 	// Grants are the slots that the chain gives away from this epoch on. Every seal is then final.
 	Grants []Grant `json:"grants,omitempty"`
-	Reason string  `json:"reason"`
+	// Waivers is empty, or has every waiver of the chain from this epoch on. See History.Waivers.
+	Waivers []Waiver `json:"waivers,omitempty"`
+	Reason  string   `json:"reason"`
 	// Time is the proposer's wall clock. It is only displayed.
 	Time time.Time `json:"time"`
 }

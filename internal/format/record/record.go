@@ -120,6 +120,9 @@ type Entry struct {
 	Location  Location `json:"location,omitzero"`
 }
 
+// IsUnreadable reports whether e stands for an object of which only the name is left. No record has the length 0.
+func (e *Entry) IsUnreadable() bool { return e.Kind == KindObject && e.Length == 0 }
+
 // BlockChecksum returns the checksum of block index of the payload.
 func (e *Entry) BlockChecksum(index uint64) checksum.Sum {
 	if len(e.Location.BlockChecksums) == 0 {

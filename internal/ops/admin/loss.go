@@ -200,9 +200,8 @@ func findDisk(status *protocol.ServerStatus, diskName string) (protocol.DiskStat
 }
 
 // PlanDeclareRangesLost abandons the log ranges that every server of a chain
-// reports missing or damaged, so that repair finishes. With waivesProof, servers
-// may also prove absence without any lost range of that chain, and without the
-// members of an epoch that were all lost.
+// reports missing or damaged, so that repair finishes. With waivesProof, it also waives
+// the end of each epoch whose members were all lost. Session.WaiveLosses then does that for the ranges.
 func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan, error) {
 	if int(chainID) >= len(s.Map.Chains) {
 		return nil, invalidf("chain is %d, expected 0 to %d", chainID, len(s.Map.Chains)-1)
@@ -224,11 +223,6 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 		}
 	}
 	lostEpochs := s.listLostEpochs(chain)
-	if waivesProof && len(lostEpochs) > 0 {
-		if err := s.checkWaiversPreserved(); err != nil {
-			return nil, err
-		}
-	}
 	if waivesProof {
 		chain.WaivedEpochs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(chain.WaivedEpochs, lostEpochs))))
 	} else {
@@ -242,15 +236,11 @@ func PlanDeclareRangesLost(s Snapshot, chainID uint32, waivesProof bool) (*Plan,
 	if len(chain.LostRanges) == 0 && len(plan.Effects) == 0 {
 		return nil, refusef("chain %d has no range that all of its servers lack, so repair can still finish", chainID)
 	}
-	if waivesProof && len(chain.LostRanges) > 0 {
-		// A range that is waived already may have lost further blocks.
-		chain.WaiverVersion = plan.Next.Version
+	for _, lost := range chain.LostRanges {
+		plan.addEffect("range %s of the log of epoch %d of chain %d has 0 copies (%d bytes); repair skips it", lost.Range, lost.Epoch, chainID, lost.Range.Length())
 	}
-	for index := range chain.LostRanges {
-		lost := &chain.LostRanges[index]
-		lost.WaiveProof = lost.WaiveProof || waivesProof
-		plan.addEffect("range %s of the log of epoch %d of chain %d has 0 copies (%d bytes); repair skips it, and %s",
-			lost.Range, lost.Epoch, chainID, lost.Range.Length(), describeConsequence(lost.WaiveProof))
+	if len(chain.LostRanges) > 0 {
+		plan.addEffect("a lost name or key that any index has stays taken; for any others, %s", describeConsequence(waivesProof))
 	}
 	return plan.finish(s.Map)
 }
@@ -286,20 +276,9 @@ func (s Snapshot) checkRangesMissing(chain *cluster.Chain, ranges []cluster.Lost
 	return nil
 }
 
-// checkWaiversPreserved refuses while a server runs that omits WaivedEpochs from each map that it commits or relays.
-func (s Snapshot) checkWaiversPreserved() error {
-	for _, server := range listUsableServers(s.Map) {
-		// The same release added both fields.
-		if status := s.Statuses[server.Name]; status != nil && !status.CountsFailedDisks {
-			return refusef("server %s runs an earlier release, which would drop the waiver from the cluster map: upgrade every server and spare first", server.Name)
-		}
-	}
-	return nil
-}
-
 func describeConsequence(isWaived bool) string {
 	if isWaived {
-		return "its records count as never written, so their ranges and names can be written again"
+		return "the names and keys count as absent and can be written again, and the bytes read as lost"
 	}
 	return "a request that depends on the absence of a record stays unavailable"
 }

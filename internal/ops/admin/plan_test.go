@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 	"testing"
@@ -276,29 +277,41 @@ func TestRepeatedPlanChangesNothing(t *testing.T) {
 	}
 }
 
-func TestWaiverOfAnEpochNeedsUpgradedServers(t *testing.T) {
+func TestWaiverOfAnEpochIsRecordedInTheMap(t *testing.T) {
 	s := buildSnapshot()
 	s.Statuses["a"].LostEpochs = []uint64{1}
-	for name, status := range s.Statuses {
-		status.CountsFailedDisks = name != "s"
-	}
-	const expected = "server s runs an earlier release"
-	if _, err := PlanDeclareRangesLost(s, 0, true); err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error = %v, expected %q", err, expected)
-	}
-	s.Statuses["s"].CountsFailedDisks = true
-	if plan, err := PlanDeclareRangesLost(s, 0, true); err != nil || len(plan.Next.Chains[0].WaivedEpochs) != 1 {
-		t.Errorf("plan = %+v, %v; expected a waived epoch", plan, err)
+	for waivesProof, expectedCount := range map[bool]int{false: 0, true: 1} {
+		plan, err := PlanDeclareRangesLost(s, 0, waivesProof)
+		if err != nil || len(cmp.Or(plan.Next, s.Map).Chains[0].WaivedEpochs) != expectedCount {
+			t.Errorf("waives_proof=%t: plan = %+v, %v; expected %d waived epochs", waivesProof, plan, err, expectedCount)
+		}
 	}
 }
 
-func TestRepeatedWaiverRecordsItsMapVersion(t *testing.T) {
-	s := buildSnapshot()
-	s.Map.Chains[0].LostRanges = []cluster.LostRange{{Epoch: 1, Range: rangeset.Range{End: 4096}, WaiveProof: true}}
-	if plan, err := PlanDeclareRangesLost(s, 0, false); err != nil || plan.Next != nil {
-		t.Errorf("plan without a waiver = %+v, %v; expected no new map", plan, err)
-	}
-	if plan, err := PlanDeclareRangesLost(s, 0, true); err != nil || plan.Next == nil || plan.Next.Chains[0].WaiverVersion != s.Map.Version+1 {
-		t.Errorf("plan = %+v, %v; expected waiver_version=%d", plan, err, s.Map.Version+1)
+func TestWaiverNeedsEqualDigestsFromEveryServer(t *testing.T) {
+	loss := cluster.UnidentifiedLoss{Epoch: 1, Range: rangeset.Range{End: 4096}, Digest: cluster.RowDigest{RowCount: 2, SHA256: "ab"}}
+	for name, testCase := range map[string]struct {
+		change          func(s Snapshot)
+		expectedCount   int
+		expectedPending string
+	}{
+		"equal digests":    {func(Snapshot) {}, 1, ""},
+		"other digest":     {func(s Snapshot) { s.Statuses["c"].UnidentifiedLosses[0].Digest.SHA256 = "cd" }, 0, "know different records"},
+		"running salvage":  {func(s Snapshot) { s.Statuses["c"].UnidentifiedLosses[0].IsSettled = false }, 0, "c has not salvaged"},
+		"silent server":    {func(s Snapshot) { delete(s.Statuses, "c") }, 0, "does not answer"},
+		"older map":        {func(s Snapshot) { s.Statuses["c"].MapVersion-- }, 0, "lacks the latest cluster map"},
+		"complete catalog": {func(s Snapshot) { s.Statuses["c"].UnidentifiedLosses = nil }, 0, ""},
+	} {
+		s := buildSnapshot()
+		chain := &s.Map.Chains[0]
+		chain.LostRanges = []cluster.LostRange{{Epoch: loss.Epoch, Range: loss.Range}}
+		for _, status := range s.Statuses {
+			status.MapVersion, status.UnidentifiedLosses = s.Map.Version, []protocol.LossStatus{{UnidentifiedLoss: loss, IsSettled: true}}
+		}
+		testCase.change(s)
+		request, pending := s.PlanWaivers(chain)
+		if len(request.Losses) != testCase.expectedCount || !strings.Contains(pending, testCase.expectedPending) || (pending == "") != (testCase.expectedPending == "") {
+			t.Errorf("%s: losses = %v, pending = %q; expected %d and %q", name, request.Losses, pending, testCase.expectedCount, testCase.expectedPending)
+		}
 	}
 }

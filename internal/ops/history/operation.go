@@ -82,6 +82,8 @@ type Operation struct {
 	// Error is empty if the operation succeeded.
 	Error   protocol.Code `json:"error,omitempty"`
 	Message string        `json:"message,omitempty"`
+	// HasUnidentifiedLoss is that of the error.
+	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
 	// Result is the receipt, the object, or the file with its size as Length.
 	Result Descriptor `json:"result,omitzero"`
 	Copies int        `json:"copies,omitempty"`

@@ -72,6 +72,7 @@ func (c *Client) record(o Operation, call func(o *Operation) error) Operation {
 	if err != nil {
 		o.Error = protocol.AsError(err).Code
 		o.Message = err.Error()
+		o.HasUnidentifiedLoss = client.HasUnidentifiedLoss(err)
 		o.Result = Descriptor{}
 		o.Copies = 0
 		o.Data = nil
@@ -158,7 +159,7 @@ func (c *Client) FileSize(ctx context.Context, file string) Operation {
 // ListChunks lists the written ranges of a file.
 func (c *Client) ListChunks(ctx context.Context, file string) Operation {
 	return c.record(Operation{Kind: KindListChunks, Name: file}, func(o *Operation) error {
-		return collectEntries(o, c.client.ListChunks(ctx, file), func(chunk client.Chunk) Descriptor {
+		return collectEntries(o, c.client.ListChunks(ctx, file, client.AllowIncompleteChunks()), func(chunk client.Chunk) Descriptor {
 			return Descriptor{Offset: uint64(chunk.Offset), Length: uint64(chunk.Length), Checksum: chunk.Checksum}
 		})
 	})
@@ -173,10 +174,10 @@ func (c *Client) ListFiles(ctx context.Context, prefix string) Operation {
 	})
 }
 
-// Cat reads every blob of a prefix.
+// Cat reads every blob of a prefix. An earlier loss of the cluster does not stop it, since Check finds any omitted blob.
 func (c *Client) Cat(ctx context.Context, prefix string) Operation {
 	return c.record(Operation{Kind: KindCat, Name: prefix}, func(o *Operation) error {
-		return collectEntries(o, c.client.Cat(ctx, prefix), func(blob client.Blob) Descriptor {
+		return collectEntries(o, c.client.Cat(ctx, prefix, client.AllowIncomplete()), func(blob client.Blob) Descriptor {
 			return Descriptor{blob.File, uint64(blob.Offset), uint64(len(blob.Data)), checksum.Compute(blob.Data)}
 		})
 	})

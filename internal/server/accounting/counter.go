@@ -38,7 +38,7 @@ type Logs struct {
 	History *cluster.History
 	// Watermark is that of the last epoch.
 	Watermark uint64
-	// LostRanges need no count.
+	// LostRanges need no count, unless the store holds them again.
 	LostRanges []cluster.LostRange
 }
 
@@ -141,7 +141,10 @@ func (c *Counter) countLogs(logs Logs) {
 		if len(uncounted) == 0 {
 			continue
 		}
-		for _, r := range uncounted.Intersect(c.Store.State(log).Indexed).Subtract(c.unreadable[log]) {
+		state := c.Store.State(log)
+		// A declared loss that is held has been restored, so an earlier failure says nothing about it.
+		restored := (&cluster.Chain{LostRanges: logs.LostRanges}).ListLostRanges(number).Subtract(state.Damaged)
+		for _, r := range uncounted.Intersect(state.Indexed).Subtract(c.unreadable[log].Subtract(restored)) {
 			for !r.IsEmpty() && !c.Runtime.IsStopped() {
 				r.Start = c.countPrefix(log, r)
 				c.saveCheckpointIfDue()
@@ -171,6 +174,7 @@ func (c *Counter) countPrefix(log cluster.EpochID, r rangeset.Range) (end uint64
 // committed at the call. It waits up to passTimeout for that.
 func (c *Counter) EncodeResponse(scopes []string) []byte {
 	logs := c.ListLogs()
+	logs.LostRanges = c.listUnheldLosses(logs)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.tally.measureUncounted(logs) > 0 || c.tally.isContradictedBy(logs.History) {
@@ -184,6 +188,17 @@ func (c *Counter) EncodeResponse(scopes []string) []byte {
 	}
 	response := protocol.UsageResponse{UncountedBytes: current.measureUncounted(logs), HasProvisionalSeal: len(logs.History.ProvisionalSeals()) > 0, Table: current.table}
 	return response.Append(nil, scopes)
+}
+
+// listUnheldLosses returns the parts of logs.LostRanges that no restore has brought back.
+func (c *Counter) listUnheldLosses(logs Logs) (unheld []cluster.LostRange) {
+	for _, lost := range logs.LostRanges {
+		state := c.Store.State(logs.History.FindID(lost.Epoch))
+		for _, gap := range state.Indexed.Subtract(state.Damaged).Gaps(lost.Range) {
+			unheld = append(unheld, cluster.LostRange{Epoch: lost.Epoch, Range: gap})
+		}
+	}
+	return unheld
 }
 
 func (t tally) measureUncounted(logs Logs) (uncountedBytes uint64) {

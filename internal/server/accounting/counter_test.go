@@ -101,6 +101,19 @@ func TestOnlyCommittedBytesCountAndEachOnce(t *testing.T) {
 	})
 }
 
+func TestRestoredRangeIsCountedOrReportedAsUncounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &fakeServer{logs: Logs{History: newHistory(t, ""), Watermark: 100, LostRanges: []cluster.LostRange{{Epoch: 1, Range: rangeset.Range{End: 100}}}}}
+		expectBytes, stop := s.startCounter(t)
+		defer stop()
+		expectBytes(0, 0)
+		s.update(func() { s.indexed, s.readError = rangeset.Set{{End: 100}}, errors.New("the index is missing") })
+		expectBytes(0, 100)
+		s.update(func() { s.readError = nil })
+		expectBytes(100, 0)
+	})
+}
+
 func TestRestartReadsOnlyWhatFollowsTheCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &fakeServer{logs: Logs{History: newHistory(t, ""), Watermark: 100}, indexed: rangeset.Set{{End: 500}}}

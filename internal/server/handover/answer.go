@@ -46,8 +46,8 @@ func (r *Resolver) Answer(request *transport.Request, frozen *protocol.FrozenReq
 }
 
 func (r *Resolver) findRecord(view *epoch.View, search lookup.Search) (*record.Entry, error) {
-	entries, err := r.Finder.Find(view, search)
-	return search.SelectMatch(entries), err
+	result, err := r.Finder.FindResult(view, search)
+	return search.SelectMatch(result.Entries), err
 }
 
 func (r *Resolver) answerKey(view *epoch.View, endEpoch uint64, query protocol.FrozenQuery) (protocol.FrozenAnswer, error) {
@@ -70,7 +70,12 @@ func (r *Resolver) answerObject(view *epoch.View, frozen *protocol.FrozenRequest
 	if frozen.NeedsManifest {
 		search = search.ForReader(diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()})
 	}
-	object, err := r.findRecord(view, search)
+	result, err := r.Finder.FindResult(view, search)
+	// A write needs no flag, and an owner of 2f5e6884 could not decode it.
+	if result.HasUnidentifiedLoss && (frozen.NeedsManifest || query.IsForDirectory()) {
+		return protocol.FrozenAnswer{Outcome: protocol.FrozenWaived}, nil
+	}
+	object := search.SelectMatch(result.Entries)
 	if object == nil {
 		return protocol.FrozenAnswer{Outcome: protocol.FrozenAbsent}, err
 	}

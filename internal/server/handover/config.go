@@ -49,6 +49,6 @@ type Epochs interface {
 
 // Finder finds records and reads their verified payloads. See lookup.Finder.
 type Finder interface {
-	Find(view *epoch.View, search lookup.Search) ([]record.Entry, error)
+	FindResult(view *epoch.View, search lookup.Search) (lookup.Result, error)
 	ReadPayload(requester diskqueue.Requester, entry *record.Entry, payloadOffset uint64, destination []byte) error
 }

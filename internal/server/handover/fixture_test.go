@@ -6,7 +6,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
 	"github.com/rivenmoor/chainstore/internal/server/lookup"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
@@ -16,11 +15,12 @@ import (
 // fixture is the Topology, Epochs and Finder of server a0. Servers without a handler refuse connections.
 type fixture struct {
 	Finder
-	t         *testing.T
-	view      *epoch.View
-	peers     []*topology.Peer
-	handlers  map[string]servertest.Handler
-	findError error
+	hasUnidentifiedLoss bool
+	t                   *testing.T
+	view                *epoch.View
+	peers               []*topology.Peer
+	handlers            map[string]servertest.Handler
+	findError           error
 
 	mutex      sync.Mutex
 	clusterMap *cluster.Map
@@ -44,7 +44,9 @@ func (f *fixture) View() *epoch.View { return f.view }
 func (f *fixture) RequestCatchUp()   {}
 func (f *fixture) RefreshMap() error { return nil }
 
-func (f *fixture) Find(*epoch.View, lookup.Search) ([]record.Entry, error) { return nil, f.findError }
+func (f *fixture) FindResult(*epoch.View, lookup.Search) (lookup.Result, error) {
+	return lookup.Result{HasUnidentifiedLoss: f.hasUnidentifiedLoss}, f.findError
+}
 
 func (f *fixture) Snapshot() *topology.Snapshot {
 	f.mutex.Lock()

@@ -148,7 +148,7 @@ func (c *consultation) selectFinding() Finding {
 	if index := findOutcome(0, protocol.FrozenFailed, protocol.FrozenPresent); index >= 0 {
 		return c.findings[index]
 	}
-	return c.findings[max(findOutcome(protocol.FrozenForwarded), 0)]
+	return c.findings[max(findOutcome(protocol.FrozenForwarded, protocol.FrozenWaived), 0)]
 }
 
 // submitQuestions batches all but the reads of manifests, which can each wait for a disk.

@@ -50,6 +50,7 @@ func TestConsultNeedsEveryEarlierOwnerForAnAbsence(t *testing.T) {
 		expectedError   error
 	}{
 		{"absent on both", false, handlers{"a1": absent, "c2": absent}, protocol.FrozenAbsent, 1, nil},
+		{"waived on one", false, handlers{"a1": absent, "c2": replyWith(0, protocol.FrozenWaived, "")}, protocol.FrozenWaived, 2, nil},
 		{"one unreachable", false, handlers{"a1": absent}, 0, 0, protocol.Unavailable},
 		{"one silent", false, handlers{"a1": absent, "a2": silent, "b2": silent}, 0, 0, protocol.Unavailable},
 		{"one without proof", false, handlers{"a1": absent, "a2": unproven}, 0, 0, protocol.Unavailable},
@@ -106,14 +107,16 @@ func TestConcurrentQueriesShareRequests(t *testing.T) {
 
 func TestAnswerNeedsTheFreezeAndAProof(t *testing.T) {
 	for _, testCase := range []struct {
-		name            string
-		checksumOffset  uint64
-		lacksMap        bool
-		findError       error
-		key             record.Digest
-		expectedOutcome protocol.FrozenOutcome
+		name                              string
+		checksumOffset                    uint64
+		lacksMap, isWaived, needsManifest bool
+		findError                         error
+		key                               record.Digest
+		expectedOutcome                   protocol.FrozenOutcome
 	}{
 		{name: "proven", expectedOutcome: protocol.FrozenAbsent},
+		{name: "waived for a write", isWaived: true, expectedOutcome: protocol.FrozenAbsent},
+		{name: "waived for a read", isWaived: true, needsManifest: true, expectedOutcome: protocol.FrozenWaived},
 		{name: "another history", checksumOffset: 1},
 		{name: "no cluster map", lacksMap: true},
 		{name: "unproven object", findError: protocol.Unavailable, expectedOutcome: protocol.FrozenFailed},
@@ -121,11 +124,11 @@ func TestAnswerNeedsTheFreezeAndAProof(t *testing.T) {
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			f := newFixture(t)
-			f.findError = testCase.findError
+			f.findError, f.hasUnidentifiedLoss = testCase.findError, testCase.isWaived
 			if testCase.lacksMap {
 				f.clusterMap = nil
 			}
-			frozen := &protocol.FrozenRequest{End: f.view.Projection.ID(), Queries: []protocol.FrozenQuery{{Name: "name", Key: testCase.key}}}
+			frozen := &protocol.FrozenRequest{End: f.view.Projection.ID(), NeedsManifest: testCase.needsManifest, Queries: []protocol.FrozenQuery{{Name: "name", Key: testCase.key}}}
 			frozen.End.Checksum += testCase.checksumOffset
 			body, _ := servertest.Call(t, func(request *transport.Request) { NewResolver(f.buildConfig()).Answer(request, frozen) })
 			if answers, _ := protocol.DecodeFrozenAnswers(body, 1); answers[0].Outcome != testCase.expectedOutcome {

@@ -19,8 +19,6 @@ type Config struct {
 	Logger   *slog.Logger
 	Store    Store
 	Topology Topology
-	// ListSalvaged is that of repair.Repairer.
-	ListSalvaged func(log cluster.EpochID) rangeset.Set
 }
 
 // Store is the local index and the payloads.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/server/epoch"
@@ -44,8 +43,9 @@ type Search struct {
 	// IsSufficient, if set, reports whether entries decide the request even if
 	// other records exist.
 	IsSufficient func(entries []record.Entry) bool
-	// RequiresAllRuns is that of protocol.LookupRequest. FromEpoch must then be the epoch of the file.
-	RequiresAllRuns bool
+	// AcceptsUnidentifiedLoss lets a listing of files or chunks omit the unknown records of a waived loss.
+	// No other search for byte ranges may set it. A search for names or keys always omits those records.
+	AcceptsUnidentifiedLoss bool
 	// isMissExpected saves the query without a proof that otherwise comes first.
 	isMissExpected bool
 }
@@ -53,21 +53,34 @@ type Search struct {
 // HasEntry is a Search.IsSufficient for which any entry is enough.
 func HasEntry(entries []record.Entry) bool { return len(entries) > 0 }
 
-// Find returns entries that are sufficient or proven to be complete, as of a
+// Result is the outcome of a search.
+type Result struct {
+	Entries []record.Entry
+	// HasUnidentifiedLoss is true if Entries are complete only by a waiver.
+	HasUnidentifiedLoss bool
+}
+
+// Find is FindResult for a caller that needs only the entries.
+func (f *Finder) Find(view *epoch.View, search Search) ([]record.Entry, error) {
+	result, err := f.FindResult(view, search)
+	return result.Entries, err
+}
+
+// FindResult returns entries that are sufficient or proven to be complete, as of a
 // time during the call. Otherwise it returns Unavailable or DataLost, which also wraps the
 // refusal of a local disk's queue. view must have a replica, unless search has an EndEpoch.
-func (f *Finder) Find(view *epoch.View, search Search) (entries []record.Entry, err error) {
+func (f *Finder) FindResult(view *epoch.View, search Search) (result Result, err error) {
 	err = repeatAfterLoss(func() (err error) {
-		entries, err = f.findOnce(view, search)
+		result, err = f.findOnce(view, search)
 		return err
 	})
 	if err == nil {
-		err = waitForCommitRecord(view, entries)
+		err = waitForCommitRecord(view, result.Entries)
 	}
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
-	return entries, nil
+	return result, nil
 }
 
 // repeatAfterLoss returns DataLost only if two successive searches do. The servers answer
@@ -79,28 +92,30 @@ func repeatAfterLoss(search func() error) error {
 	return search()
 }
 
-func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, error) {
-	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query, RequiresAllRuns: search.RequiresAllRuns}
+func (f *Finder) findOnce(view *epoch.View, search Search) (Result, error) {
+	request := protocol.LookupRequest{Epoch: view.Projection.ID(), FromEpoch: search.FromEpoch, Query: search.Query}
 	if search.EndEpoch == 0 {
 		request.Watermark = view.Replica.Watermark()
 	}
-	isSufficient := func(entries []record.Entry) bool { return search.IsSufficient != nil && search.IsSufficient(entries) }
 	if search.IsSufficient != nil && !search.isMissExpected {
 		// A positive answer needs no coverage.
 		entries, err := f.queryStore(search.Requester, view.History, request)
 		known := protocol.LookupResponse{Entries: entries}
 		search.restrictResponse(&known)
-		if err == nil && isSufficient(known.Entries) {
-			return known.Entries, nil
+		if err == nil && search.IsSufficient(known.Entries) {
+			return Result{Entries: known.Entries}, nil
 		}
 		if refusal := convertRefusal(err); refusal != nil {
-			return nil, refusal
+			return Result{}, refusal
 		}
 	}
 	provisional := slices.DeleteFunc(view.History.ProvisionalSeals(), func(seal cluster.Seal) bool { return !search.coversEpoch(seal.Epoch) })
 	var responses []protocol.LookupResponse
 	local, localError := f.Answer(search.Requester, view.History, request)
+	unreported := f.listUnreportedGaps(view.History, local.Gaps)
 	var losses []*protocol.Error
+	// page is complete, but has unreadable entries.
+	var page *Result
 	for response, err := range f.queryServers(local, localError, request) {
 		if err != nil {
 			losses = append(losses, protocol.AsError(err))
@@ -108,35 +123,52 @@ func (f *Finder) findOnce(view *epoch.View, search Search) ([]record.Entry, erro
 		}
 		// A request search has no next page, so a full one may have displaced the record.
 		isTruncated := search.Kind == protocol.QueryRequest && len(response.Entries) >= search.Limit
+		addWaivedGaps(&response, unreported)
 		search.restrictResponse(&response)
-		mayOmitGaps := request.RequiresAllRuns && !response.RequiresAllRuns && f.mayHaveWaivedRuns(view.History, search, local.Gaps)
-		if isSufficient(response.Entries) || !isTruncated && !mayOmitGaps && len(provisional) == 0 && len(response.Gaps) == 0 {
-			return response.Entries, nil
+		if search.IsSufficient != nil && search.IsSufficient(response.Entries) {
+			return Result{Entries: response.Entries}, nil
+		}
+		// The row of a lost run shows that the name or key is taken, whatever another catalog says.
+		isContradicted := len(losses) > 0 && len(response.Entries) == 0 && (search.Kind == protocol.QueryObject || len(response.Gaps) > 0)
+		if page == nil && !isTruncated && !isContradicted && len(provisional) == 0 && search.isCoveredBy(&response) {
+			result := Result{response.Entries, len(response.Gaps) > 0}
+			if !hasUnreadableEntry(result.Entries) {
+				return result, nil
+			}
+			page = new(result)
 		}
 		responses = append(responses, response)
 	}
-	if diskqueue.IsRefusal(localError) {
-		return nil, fmt.Errorf("%w: %w", protocol.Errorf(protocol.Unavailable, "the local index did not answer in time, and no peer did instead"), localError)
+	switch {
+	case page != nil:
+		return f.completePage(*page, responses)
+	case diskqueue.IsRefusal(localError):
+		return Result{}, fmt.Errorf("%w: %w", protocol.Errorf(protocol.Unavailable, "the local index did not answer in time, and no peer did instead"), localError)
+	case len(provisional) > 0:
+		return Result{}, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
 	}
-	if len(provisional) > 0 {
-		return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: the seal of epoch %d is provisional until %q report", provisional[0].Epoch, provisional[0].PendingMembers)
-	}
-	if f.isRunLost(losses, responses) {
-		return nil, protocol.Errorf(protocol.DataLost, "%s on every server of chain %d that has it", losses[0].Message, view.Projection.Chain)
-	}
-	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
-		return nil, protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", view.Projection.Chain, lost.Ranges[0], lost.Epoch)
-	}
-	return nil, protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
+	return Result{}, f.explainMissingProof(view.Projection.Chain, &search, losses, responses)
 }
 
-// mayHaveWaivedRuns reports whether a peer may have a waived partial pack in a log that search covers.
-// A partial pack in localGaps counts even without a waiver, since the peer may have a later map.
-func (f *Finder) mayHaveWaivedRuns(history *cluster.History, search Search, localGaps []protocol.LogRanges) bool {
-	isWaived := func(lost cluster.LostRange) bool { return lost.WaiveProof && search.coversEpoch(lost.Epoch) }
-	isPartial := func(gap protocol.LogRanges) bool { return len(f.Store.State(history.FindID(gap.Epoch)).Partial) > 0 }
-	chain := f.Topology.Snapshot().Chain
-	return chain != nil && slices.ContainsFunc(chain.LostRanges, isWaived) || slices.ContainsFunc(localGaps, isPartial)
+// explainMissingProof returns the error of a search that neither responses nor losses, the reports of a lost run, have decided.
+func (f *Finder) explainMissingProof(chainID uint32, search *Search, losses []*protocol.Error, responses []protocol.LookupResponse) error {
+	if f.isRunLost(losses, responses) {
+		return protocol.Errorf(protocol.DataLost, "%s on every server of chain %d that has it", losses[0].Message, chainID)
+	}
+	// Every server has confirmed a waived loss, so this answer needs no other.
+	hasOnlyWaivedGaps := func(response protocol.LookupResponse) bool {
+		return len(response.Gaps) > 0 && !hasUnwaivedGap(&response)
+	}
+	if index := slices.IndexFunc(responses, hasOnlyWaivedGaps); index >= 0 && len(losses) == 0 && concernsBytes(search.Kind) {
+		gap := responses[index].Gaps[0]
+		failure := protocol.Errorf(protocol.DataLost, "chain %d has lost %v, which may have had some of the requested bytes", chainID, cluster.UnidentifiedLoss{Epoch: gap.Epoch, Range: gap.Ranges[0]})
+		failure.HasUnidentifiedLoss = true
+		return failure
+	}
+	if lost := findCommonGap(responses); lost != nil && len(responses) == len(f.Topology.Snapshot().Peers)+1 {
+		return protocol.Errorf(protocol.DataLost, "no server of chain %d has range %v of the log of epoch %d, which could hold the record", chainID, lost.Ranges[0], lost.Epoch)
+	}
+	return protocol.Errorf(protocol.Unavailable, "absence is unprovable: no server that answers has a complete index from epoch %d on", search.FromEpoch)
 }
 
 // isRunLost reports whether every server has answered, with the loss of the same run or with an
@@ -145,28 +177,6 @@ func (f *Finder) isRunLost(losses []*protocol.Error, responses []protocol.Lookup
 	return len(losses) > 0 && len(losses)+len(responses) == len(f.Topology.Snapshot().Peers)+1 &&
 		!slices.ContainsFunc(losses, func(loss *protocol.Error) bool { return loss.Message != losses[0].Message }) &&
 		!slices.ContainsFunc(responses, func(response protocol.LookupResponse) bool { return !response.HasAllDisks || len(response.Entries) > 0 })
-}
-
-// findCommonGap returns log ranges that every response lacks, if all of them
-// come from servers whose disks are accounted for.
-func findCommonGap(responses []protocol.LookupResponse) *protocol.LogRanges {
-	if len(responses) == 0 {
-		return nil
-	}
-	for _, common := range responses[0].Gaps {
-		for _, response := range responses {
-			index := slices.IndexFunc(response.Gaps, func(gap protocol.LogRanges) bool { return gap.Epoch == common.Epoch })
-			if index < 0 || !response.HasAllDisks {
-				common.Ranges = nil
-				break
-			}
-			common.Ranges = common.Ranges.Intersect(response.Gaps[index].Ranges)
-		}
-		if len(common.Ranges) > 0 {
-			return &common
-		}
-	}
-	return nil
 }
 
 // queryServers yields local unless it failed with localError, then the responses of the peers as they arrive.
@@ -212,17 +222,19 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 	// Coverage can grow through repair and shrink through a catalog rebuild, so it
 	// must hold both before and after the query.
 	var response protocol.LookupResponse
-	if len(f.findGaps(history, request)) > 0 {
-		// The disks matter only for gaps, and asking about them costs more than the query.
+	response.Gaps, response.Waived = f.findGaps(history, request)
+	if hasUnwaivedGap(&response) {
+		// The disks matter only for such gaps, and asking about them costs more than the query.
 		health := f.Store.Health()
-		response = protocol.LookupResponse{HasAllDisks: health.HasAllDisks && !health.HasUninstalledPack, Gaps: f.findGaps(history, request)}
-		response.HasAllDisks = response.HasAllDisks && !f.hasUnconfirmedGap(history, response.Gaps)
+		response.Gaps, response.Waived = f.findGaps(history, request)
+		response.HasAllDisks = health.HasAllDisks && !health.HasUninstalledPack && !f.hasUnconfirmedGap(history, response.Gaps)
 	}
-	response.RequiresAllRuns = request.RequiresAllRuns
 	var err error
 	response.Entries, err = f.queryStore(requester, history, request)
-	if len(response.Gaps) == 0 {
-		response.Gaps = f.findGaps(history, request)
+	if !hasUnwaivedGap(&response) {
+		earlier := response.Waived
+		response.Gaps, response.Waived = f.findGaps(history, request)
+		addWaivedGaps(&response, earlier)
 	}
 	if lost, isLost := errors.AsType[*storage.LostRunError](err); isLost {
 		return response, protocol.Errorf(protocol.DataLost, "%v", lost)
@@ -230,57 +242,12 @@ func (f *Finder) Answer(requester diskqueue.Requester, history *cluster.History,
 	return response, err
 }
 
-// hasUnconfirmedGap reports whether a part of gaps is stored, with records that repair may still make known.
-func (f *Finder) hasUnconfirmedGap(history *cluster.History, gaps []protocol.LogRanges) bool {
-	return slices.ContainsFunc(gaps, func(gap protocol.LogRanges) bool {
-		state := f.Store.State(history.FindID(gap.Epoch))
-		return len(state.Unconfirmed.Union(state.Ambiguous).Intersect(gap.Ranges)) > 0
-	})
-}
-
 func (f *Finder) queryStore(requester diskqueue.Requester, history *cluster.History, request protocol.LookupRequest) ([]record.Entry, error) {
-	return f.Store.Lookup(requester, request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
-}
-
-// findGaps returns the visible log ranges that the local index does not cover
-// and whose proof no operator has waived. A waiver applies only once no peer can have a record of its range.
-func (f *Finder) findGaps(history *cluster.History, request protocol.LookupRequest) []protocol.LogRanges {
-	var gaps []protocol.LogRanges
-	findIndexed := func(log cluster.EpochID) rangeset.Set {
-		state := f.Store.State(log)
-		if len(state.Partial) == 0 {
-			return state.Indexed
-		}
-		return state.Indexed.Subtract(state.Partial)
+	entries, err := f.Store.Lookup(requester, request.Query, func(log cluster.EpochID) uint64 { return history.VisibleLength(log, request.Watermark) })
+	if err == nil && !concernsBytes(request.Query.Kind) {
+		err = f.checkWaiversEnded(history, entries)
 	}
-	for _, number := range f.coverage.ListUnsettled(history, f.Store.RegressionCount(), findIndexed) {
-		if number < request.FromEpoch {
-			continue
-		}
-		log := history.FindID(number)
-		missing := findIndexed(log).Gaps(rangeset.Range{End: history.VisibleLength(log, request.Watermark)})
-		if waived := f.Topology.Snapshot().Chain.ListWaivedRanges(number); len(waived) > 0 {
-			if partial := f.Store.State(log).Partial; request.RequiresAllRuns && len(partial) > 0 && f.mayHaveChunks(history, request, number) {
-				waived = waived.Subtract(partial)
-			}
-			missing = missing.Subtract(f.ListSalvaged(log).Intersect(waived).Subtract(f.Store.State(log).Unconfirmed))
-		}
-		if len(missing) > 0 {
-			gaps = append(gaps, protocol.LogRanges{Epoch: number, Ranges: missing})
-		}
-	}
-	return gaps
-}
-
-// mayHaveChunks reports whether the log of epochNumber may have a chunk that request asks for.
-// Appends are in the log of their file's epoch, so a later log has only writes to a reservation.
-func (f *Finder) mayHaveChunks(history *cluster.History, request protocol.LookupRequest, epochNumber uint64) bool {
-	if epochNumber == request.FromEpoch {
-		return true
-	}
-	request.Query.Kind, request.Query.Limit = protocol.QueryReservations, 1
-	reservations, err := f.queryStore(diskqueue.Requester{Class: diskqueue.SmallRead}, history, request)
-	return err != nil || len(reservations) > 0
+	return entries, err
 }
 
 // ResolveFile parses a file name and checks that its epoch is in view's history,

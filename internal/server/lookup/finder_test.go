@@ -24,10 +24,10 @@ type fakeServer struct {
 	Store
 	snapshot                               *topology.Snapshot
 	missing                                rangeset.Range
-	salvaged, partial, unconfirmed         rangeset.Set
+	partialPacks                           []storage.PartialPack
 	entryLog                               cluster.EpochID
 	hasEntry, lacksDisk, isDown, isStalled bool
-	isEarlierRelease                       bool
+	hasLostRun                             bool
 }
 
 func (s *fakeServer) Snapshot() *topology.Snapshot { return s.snapshot }
@@ -36,22 +36,25 @@ func (s *fakeServer) Health() storage.Health       { return storage.Health{HasAl
 func (s *fakeServer) RegressionCount() uint64 { return 0 }
 
 func (s *fakeServer) State(cluster.EpochID) storage.LogState {
-	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing)), Partial: s.partial, Unconfirmed: s.unconfirmed}
+	return storage.LogState{Indexed: rangeset.Set{{End: logBytes}}.Subtract(rangeset.Set{}.Add(s.missing)), PartialPacks: s.partialPacks}
 }
 
 func (s *fakeServer) Lookup(diskqueue.Requester, protocol.Query, func(cluster.EpochID) uint64) ([]record.Entry, error) {
 	if s.isStalled {
 		return nil, diskqueue.ErrStalled
 	}
+	if s.hasLostRun {
+		return nil, &storage.LostRunError{}
+	}
 	if !s.hasEntry {
 		return nil, nil
 	}
-	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object"}, Location: record.Location{Log: s.entryLog}}}, nil
+	return []record.Entry{{Record: record.Record{Kind: record.KindObject, Name: "object", Length: 1}, Location: record.Location{Log: s.entryLog, Batch: rangeset.Range{End: 1}}}}, nil
 }
 
 func (s *fakeServer) newFinder(snapshot *topology.Snapshot) *Finder {
 	s.snapshot = snapshot
-	return New(Config{Runtime: platform.System{}, Logger: servertest.Logger, Store: s, Topology: s, ListSalvaged: func(cluster.EpochID) rangeset.Set { return s.salvaged }})
+	return New(Config{Runtime: platform.System{}, Logger: servertest.Logger, Store: s, Topology: s})
 }
 
 func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.Peer {
@@ -64,7 +67,6 @@ func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.P
 		if err := request.DecodeJSON(&lookup); err != nil {
 			t.Error(err)
 		}
-		lookup.RequiresAllRuns = lookup.RequiresAllRuns && !s.isEarlierRelease
 		request.ReplyJSON(finder.Answer(diskqueue.Requester{}, history, lookup))
 	})
 }
@@ -72,11 +74,8 @@ func (s *fakeServer) newPeer(t *testing.T, history *cluster.History) *topology.P
 func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 	firstHalf, secondHalf := rangeset.Range{End: logBytes / 2}, rangeset.Range{Start: logBytes / 2, End: logBytes}
 	incomplete := fakeServer{missing: firstHalf}
-	salvaged := fakeServer{missing: firstHalf, salvaged: rangeset.Set{firstHalf}}
-	partial := fakeServer{partial: rangeset.Set{firstHalf}, salvaged: rangeset.Set{firstHalf}}
-	unconfirmed := partial
-	unconfirmed.unconfirmed = partial.partial
-	waived := []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}
+	partial := fakeServer{partialPacks: []storage.PartialPack{{Range: firstHalf, Digest: &cluster.RowDigest{}}}}
+	unconfirmed := fakeServer{partialPacks: []storage.PartialPack{{Range: firstHalf}}}
 	for _, testCase := range []struct {
 		name          string
 		local, peer   fakeServer
@@ -100,13 +99,9 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 		{name: "common gap", local: incomplete, peer: incomplete, expectedError: protocol.DataLost},
 		{name: "common gap while a disk is missing", local: incomplete, peer: fakeServer{missing: firstHalf, lacksDisk: true}, expectedError: protocol.Unavailable},
 		{name: "gap declared lost", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
-		{name: "gap whose proof is waived", local: salvaged, peer: incomplete, lostRanges: waived},
-		{name: "salvaged gap without a waiver", local: salvaged, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf}}, expectedError: protocol.DataLost},
+		{name: "gap with a waiver of 2f5e6884", local: incomplete, peer: incomplete, lostRanges: []cluster.LostRange{{Epoch: 1, Range: firstHalf, WaiveProof: true}}, expectedError: protocol.DataLost},
 		{name: "partial pack", local: partial, peer: incomplete, expectedError: protocol.DataLost},
 		{name: "unconfirmed partial pack", local: unconfirmed, peer: incomplete, expectedError: protocol.Unavailable},
-		{name: "waived partial pack", local: partial, peer: incomplete, lostRanges: waived},
-		{name: "waived unconfirmed partial pack", local: unconfirmed, peer: incomplete, lostRanges: waived, expectedError: protocol.Unavailable},
-		{name: "waived gap whose record a peer has", local: incomplete, peer: fakeServer{hasEntry: true}, lostRanges: waived, expectedCount: 1},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			seal := cluster.Seal{Epoch: 1, Length: logBytes}
@@ -128,37 +123,64 @@ func TestFindReportsAbsenceOnlyWithProof(t *testing.T) {
 	}
 }
 
-func TestPeerThatIgnoresRequiresAllRunsProvesNoAbsenceAfterAWaiver(t *testing.T) {
-	packRange := rangeset.Range{End: logBytes / 2}
-	incomplete := fakeServer{missing: packRange}
-	partial := fakeServer{partial: rangeset.Set{packRange}, salvaged: rangeset.Set{packRange}}
-	// An earlier release reports no gap for a waived partial pack, as for a complete one.
-	oldPeer := fakeServer{isEarlierRelease: true}
-	waived := []cluster.LostRange{{Epoch: 1, Range: packRange, WaiveProof: true}}
+func TestWaiverCoversOnlyTheUnknownNamesOfItsLoss(t *testing.T) {
+	lostRange := rangeset.Range{End: logBytes / 2}
+	gap := fakeServer{missing: lostRange}
+	newPartial := func(digest *cluster.RowDigest, hasEntry bool) fakeServer {
+		return fakeServer{partialPacks: []storage.PartialPack{{Range: lostRange, Digest: digest}}, hasEntry: hasEntry}
+	}
+	digest := cluster.RowDigest{RowCount: 2, SHA256: "ab"}
+	partial, fewer := newPartial(&digest, false), newPartial(&cluster.RowDigest{RowCount: 1, SHA256: "cd"}, false)
+	gapWaiver := cluster.Waiver{UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: 1, Range: lostRange}}
+	packWaiver := cluster.Waiver{UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: 1, Range: lostRange, Digest: digest}}
+	endWaiver := cluster.Waiver{UnidentifiedLoss: cluster.UnidentifiedLoss{Epoch: 1, Range: rangeset.Range{Start: logBytes, End: cluster.UnknownEnd}}}
+	down := fakeServer{isDown: true}
+	// A server of 2f5e6884 reports no gap for a range that the map waives, like a complete one.
+	earlierRelease := fakeServer{}
 	for _, testCase := range []struct {
-		name          string
-		local, peer   fakeServer
-		fromEpoch     uint64
-		lostRanges    []cluster.LostRange
-		expectedError error
+		name        string
+		local, peer fakeServer
+		waiver      cluster.Waiver
+		chain       cluster.Chain
+		// expectedNameError is that of a search for an object, and expectedByteError that of one for chunks.
+		expectedNameError, expectedByteError error
+		expectedCount                        int
 	}{
-		{name: "waived partial pack", local: partial, peer: oldPeer, lostRanges: waived, expectedError: protocol.Unavailable},
-		{name: "local map without the waiver", local: partial, peer: oldPeer, expectedError: protocol.Unavailable},
-		{name: "no local pack", local: incomplete, peer: oldPeer, lostRanges: waived, expectedError: protocol.Unavailable},
-		{name: "entry on the peer", local: partial, peer: fakeServer{isEarlierRelease: true, hasEntry: true}, lostRanges: waived},
-		{name: "complete upgraded peer", local: partial, lostRanges: waived},
-		{name: "no waiver", local: incomplete, peer: oldPeer},
-		{name: "waiver before the first epoch searched", local: fakeServer{isStalled: true}, peer: oldPeer, fromEpoch: 2, lostRanges: waived},
+		{name: "gap", local: gap, peer: down, waiver: gapWaiver, expectedByteError: protocol.DataLost},
+		{name: "partial pack", local: partial, peer: down, waiver: packWaiver, expectedByteError: protocol.DataLost},
+		{name: "waiver that only the peer applies", local: fewer, peer: partial, waiver: packWaiver, expectedByteError: protocol.DataLost},
+		{name: "end of a log", waiver: endWaiver, expectedByteError: protocol.DataLost},
+		{name: "end of a log in the map", chain: cluster.Chain{WaivedEpochs: []uint64{1}}, expectedByteError: protocol.DataLost},
+		{name: "peer of 2f5e6884", local: gap, peer: earlierRelease, chain: cluster.Chain{LostRanges: []cluster.LostRange{{Epoch: 1, Range: lostRange, WaiveProof: true}}}, expectedByteError: protocol.DataLost},
+		{name: "larger gap", local: fakeServer{missing: rangeset.Range{End: logBytes}}, peer: down, waiver: gapWaiver, expectedNameError: protocol.Unavailable, expectedByteError: protocol.Unavailable},
+		{name: "fewer rows", local: fewer, peer: fewer, waiver: packWaiver, expectedNameError: protocol.DataLost, expectedByteError: protocol.DataLost},
+		{name: "pack that became a gap", local: gap, peer: gap, waiver: packWaiver, expectedNameError: protocol.DataLost, expectedByteError: protocol.DataLost},
+		{name: "ended waiver", local: gap, peer: gap, waiver: cluster.Waiver{UnidentifiedLoss: gapWaiver.UnidentifiedLoss, IsEnded: true}, expectedNameError: protocol.DataLost, expectedByteError: protocol.DataLost},
+		{name: "row of a lost run", local: fakeServer{hasLostRun: true}, peer: gap, waiver: gapWaiver, expectedNameError: protocol.Unavailable, expectedByteError: protocol.Unavailable},
+		{name: "known record", local: newPartial(&digest, true), peer: down, waiver: packWaiver, expectedCount: 1},
+		{name: "record before the digest", local: newPartial(nil, true), peer: down, waiver: packWaiver, expectedNameError: protocol.Unavailable, expectedCount: 1},
+		{name: "restored record", local: fakeServer{hasEntry: true}, peer: down, waiver: gapWaiver, expectedNameError: protocol.Unavailable, expectedCount: 1},
 	} {
 		servertest.RunCase(t, testCase.name, func(t *testing.T) {
 			first := servertest.NewProjection(nil, nil, "a", "b")
-			second := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1, Length: logBytes}}, "a", "b")
+			configuration := servertest.NewProjection(first, []cluster.Seal{{Epoch: 1, Length: logBytes}}, "a", "b").Configuration
+			if testCase.waiver.Epoch > 0 {
+				configuration.Waivers = []cluster.Waiver{testCase.waiver}
+			}
+			second := cluster.NewProjection(configuration)
 			view := &epoch.View{History: servertest.NewHistory(t, first, second), Projection: second, Replica: servertest.StartReplica(t, second, "a")}
 			snapshot := servertest.NewSnapshot(testCase.peer.newPeer(t, view.History))
-			snapshot.Chain.LostRanges = testCase.lostRanges
+			snapshot.Chain = &testCase.chain
+			testCase.local.entryLog = first.ID()
+			finder := testCase.local.newFinder(snapshot)
 
-			_, err := testCase.local.newFinder(snapshot).Find(view, Search{FromEpoch: max(testCase.fromEpoch, first.Epoch), IsSufficient: HasEntry, RequiresAllRuns: true})
-			servertest.ExpectError(t, err, testCase.expectedError)
+			result, err := finder.FindResult(view, NewObjectSearch("object"))
+			servertest.ExpectError(t, err, testCase.expectedNameError)
+			if err == nil && (len(result.Entries) != testCase.expectedCount || result.HasUnidentifiedLoss != (testCase.expectedCount == 0)) {
+				t.Errorf("result = %+v, expected %d entries, or else the flag", result, testCase.expectedCount)
+			}
+			_, err = finder.Find(view, Search{Query: protocol.Query{Kind: protocol.QueryChunks}, FromEpoch: 1, IsSufficient: HasEntry})
+			servertest.ExpectError(t, err, testCase.expectedByteError)
 		})
 	}
 }

@@ -77,6 +77,14 @@ func (s *Search) coversEpoch(number uint64) bool {
 	return number >= s.FromEpoch && (s.EndEpoch == 0 || number < s.EndEpoch)
 }
 
+// isCoveredBy reports whether response has no gap, apart from those to which s lets a waiver apply.
+func (s *Search) isCoveredBy(response *protocol.LookupResponse) bool {
+	if concernsBytes(s.Kind) && !s.AcceptsUnidentifiedLoss {
+		return len(response.Gaps) == 0
+	}
+	return !hasUnwaivedGap(response)
+}
+
 // restrictResponse removes what concerns the logs from EndEpoch on.
 func (s *Search) restrictResponse(response *protocol.LookupResponse) {
 	if s.EndEpoch == 0 {

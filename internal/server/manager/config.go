@@ -34,6 +34,8 @@ type Config struct {
 	Repairer Repairer
 	// Handovers decides when the chain gives its slots away.
 	Handovers Handovers
+	// ListWaiverChanges is waiver.Tracker.ListChanges.
+	ListWaiverChanges func(history *cluster.History) []cluster.Waiver
 	// LogWrites has the timing of the replicas' writes.
 	LogWrites *stats.DiskTimer
 	// LastAcceptTime returns when the server last accepted a connection.

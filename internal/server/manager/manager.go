@@ -132,6 +132,7 @@ func (m *Manager) tick(snapshot *topology.Snapshot) (isStable bool) {
 		m.Epochs.Halt(errors.New("this server was declared lost; power it off"))
 	}
 	state := membership.State{History: view.History, Chain: snapshot.Chain, ChainsVersion: snapshot.Map.ChainsVersion, SealedAt: m.Epochs.SealedAt()}
+	state.IsWaiverDue = len(m.ListWaiverChanges(view.History)) > 0
 	if view.IsServing() {
 		state.CommitPendingSince = view.Replica.Progress().PendingSince
 		state.ReceiptPendingSince = view.Replica.FindOldestPendingTime()

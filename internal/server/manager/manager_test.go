@@ -106,7 +106,8 @@ func newFixture(t *testing.T, memberNames []string, peers ...*topology.Peer) *fi
 		LastAcceptTime: time.Now,
 		ClusterID:      servertest.ClusterID, Name: "a", Runtime: servertest.NewTaskGroup(t), Logger: servertest.Logger,
 		Store: &f.store, Topology: &f.topology, Epochs: &f.epochs, Repairer: fakeRepairer{}, LogWrites: &stats.DiskTimer{},
-		Handovers: handover.NewCoordinator(handover.Config{Runtime: platform.System{}, Topology: &f.topology}),
+		ListWaiverChanges: func(*cluster.History) []cluster.Waiver { return nil },
+		Handovers:         handover.NewCoordinator(handover.Config{Runtime: platform.System{}, Topology: &f.topology}),
 	})
 	return f
 }

@@ -108,7 +108,8 @@ func (p *proposal) changeEpoch() error {
 		Members: seal.OrderMembers(p.base.Projection, p.chain, p.members, resolution), Seals: resolution.Seals,
 		LogDiskIDs: seal.CollectLogDiskIDs(p.members), StatedLogFormat: cluster.UnambiguousLog,
 		MapVersion: p.selectMapVersion(), Slots: p.chain.Slots, Grants: restrictGrants(grants, resolution),
-		Reason: p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
+		Waivers: p.stateWaivers(resolution.Seals),
+		Reason:  p.plan.Reason, Time: p.Runtime.Now().UTC().Truncate(time.Millisecond),
 	})
 	isCommitted, err := p.appendProjection(next, topology.RegistryTimeout)
 	if err != nil {
@@ -159,6 +160,15 @@ func (p *proposal) isMemberProcess(name string) bool {
 		return p.base.Projection.HasProcess(name, peer.LastHeartbeat().Incarnation)
 	}
 	return p.base.Projection.HasProcess(name, p.Incarnation)
+}
+
+// stateWaivers returns the Configuration.Waivers of the next epoch, which has seals.
+func (p *proposal) stateWaivers(seals []cluster.Seal) []cluster.Waiver {
+	changes := p.chain.ListLostEnds(seals)
+	for _, report := range p.reports {
+		changes = append(changes, report.WaiverChanges...)
+	}
+	return p.base.History.StateWaivers(changes)
 }
 
 // restrictGrants freezes slots only behind final seals, so that what the chain holds of them never changes.

@@ -63,6 +63,7 @@ func (m *Manager) Seal(request protocol.SealRequest) (protocol.SealResponse, err
 		}
 	}
 	response.Remnants = m.listRemnants(view.History, request.Logs)
+	response.WaiverChanges = m.ListWaiverChanges(view.History)
 	health := m.Store.Health()
 	// A catalog rebuild that started and ended meanwhile may have hidden a range.
 	hasReadAll = hasReadAll && health.RemovedExtentCount == initialHealth.RemovedExtentCount

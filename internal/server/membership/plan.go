@@ -45,6 +45,8 @@ type State struct {
 	ChainsVersion uint64
 	// IsHandoverDue is true if this server would propose grants.
 	IsHandoverDue bool
+	// IsWaiverDue is true if this server would add or end a waiver.
+	IsWaiverDue bool
 	// SealedAt is when this server was sealed in the latest epoch, or zero.
 	SealedAt time.Time
 	// CommitPendingSince is when the watermark last moved while batches were
@@ -384,6 +386,9 @@ func (m *Monitor) findOptionalReason(state State, plan *Plan) string {
 	}
 	if m.projection.MapVersion < state.ChainsVersion {
 		return fmt.Sprintf("cluster map version %d added a chain", state.ChainsVersion)
+	}
+	if state.IsWaiverDue && len(plan.Members) >= 2 {
+		return "a waiver begins or ends"
 	}
 	if state.IsHandoverDue {
 		return "names and keys pass to other chains"

@@ -8,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
-	"github.com/rivenmoor/chainstore/internal/storage"
 )
 
 // A salvage needs an answer from every server, so its result must outlast the process.
@@ -20,12 +19,11 @@ type salvageCheckpoint struct {
 	logs     []salvagedLog
 }
 
-// salvagedLog has the fields of salvageResult that ListSalvaged and listWaiverScopes use.
+// salvagedLog has the fields of salvageResult that ListSalvaged uses.
 type salvagedLog struct {
-	Log          cluster.EpochID       `json:"log"`
-	Salvaged     rangeset.Set          `json:"salvaged"`
-	Damaged      rangeset.Set          `json:"damaged"`
-	WaiverScopes []storage.WaiverScope `json:"waiver_scopes,omitempty"`
+	Log      cluster.EpochID `json:"log"`
+	Salvaged rangeset.Set    `json:"salvaged"`
+	Damaged  rangeset.Set    `json:"damaged"`
 }
 
 // loadSalvageResults reads the checkpoint once, as soon as the chain has a declared loss.
@@ -40,7 +38,7 @@ func (r *Repairer) loadSalvageResults() {
 		r.checkpoint.logs = nil
 	}
 	for _, log := range r.checkpoint.logs {
-		r.salvageResults.Store(log.Log, &salvageResult{salvaged: log.Salvaged, damaged: log.Damaged, waiverScopes: log.WaiverScopes})
+		r.salvageResults.Store(log.Log, &salvageResult{salvaged: log.Salvaged, damaged: log.Damaged})
 	}
 }
 
@@ -48,8 +46,8 @@ func (r *Repairer) loadSalvageResults() {
 func (r *Repairer) saveSalvageResults() {
 	var logs []salvagedLog
 	for log, value := range r.salvageResults.Range {
-		if result := value.(*salvageResult); len(result.salvaged) > 0 || len(result.waiverScopes) > 0 {
-			logs = append(logs, salvagedLog{log.(cluster.EpochID), result.salvaged, result.damaged, result.waiverScopes})
+		if result := value.(*salvageResult); len(result.salvaged) > 0 {
+			logs = append(logs, salvagedLog{log.(cluster.EpochID), result.salvaged, result.damaged})
 		}
 	}
 	slices.SortFunc(logs, func(a, b salvagedLog) int {

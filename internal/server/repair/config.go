@@ -46,12 +46,12 @@ type PackStore interface {
 	HasArchivedRecord(log cluster.EpochID, batchRange, payload rangeset.Range) bool
 	CheckPack(id pack.ID) (obstacles rangeset.Set, isAcceptable bool)
 	ReceivePack(id pack.ID, fetch storage.FetchPack) error
-	ListLostBlocks(id pack.ID) rangeset.Set
-	ListIntactRuns(id pack.ID, blocks rangeset.Set) ([]uint64, error)
-	ListUnconfirmedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
+	ListUnrepairedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	ListDamagedPacks(log cluster.EpochID, ranges rangeset.Set) []pack.ID
 	SubstituteLostRows(id pack.ID, fetch storage.FetchPack) error
-	ConfirmLostBlocks(id pack.ID, fetch storage.FetchPack, isExhaustive func() bool) error
+	RepairPack(id pack.ID, fetch storage.FetchPack) error
+	AddPackRows(id pack.ID, rows []byte, isComplete bool) error
+	ComputeRowDigest(id pack.ID) error
 	UnpackDamaged(id pack.ID, lost rangeset.Set, fetch storage.Fetch, fetchRecords storage.FetchRecords) error
 }
 

@@ -40,7 +40,6 @@ type salvageResult struct {
 	version                     uint64
 	time                        time.Time
 	retryDelay                  time.Duration
-	waiverScopes                []storage.WaiverScope
 }
 
 // salvageInput is everything that decides the outcome of an attempt, apart from failures.
@@ -50,11 +49,9 @@ type salvageInput struct {
 	// local has no Examined and no Salvaged.
 	local       protocol.DamageReport
 	hasAllDisks bool
-	// unconfirmedPacks overlap declared, and have damage that a peer may not have.
-	unconfirmedPacks []pack.ID
-	// waived and waiverVersion are from the cluster map.
-	waived        rangeset.Set
-	waiverVersion uint64
+	// unrepairedPacks overlap declared, and have damage that a peer may not have.
+	unrepairedPacks []pack.ID
+	partialPacks    []storage.PartialPack
 	// reports has the peers that answered, of peerCount.
 	reports   map[string]peerReport
 	peerCount int
@@ -64,8 +61,6 @@ type salvageInput struct {
 type peerReport struct {
 	protocol.DamageReport
 	incarnation uint64
-	// isUnknown is true for a peer of an earlier release, which supplies bytes but cannot list them.
-	isUnknown bool
 }
 
 func (p peerReport) listOffered() rangeset.Set { return p.Held.Union(p.Damaged) }
@@ -96,9 +91,10 @@ func (r *Repairer) ReportDamage(log cluster.EpochID) protocol.DamageReport {
 	if hasAllDisks {
 		report.Examined = r.findSalvageResult(log).examined
 	}
-	// A scope is stored before the ranges that it restricts, so it is read after them.
-	for _, scope := range r.listWaiverScopes(r.Topology.Snapshot().Chain, log) {
-		report.WaiverScopes = append(report.WaiverScopes, protocol.WaiverScope(scope))
+	for _, partial := range r.Store.State(log).PartialPacks {
+		if partial.Digest != nil {
+			report.PartialPacks = append(report.PartialPacks, cluster.UnidentifiedLoss{Epoch: log.Number, Range: partial.Range, Digest: *partial.Digest})
+		}
 	}
 	return report
 }
@@ -133,7 +129,6 @@ func (r *Repairer) salvageLogs() {
 		r.salvageLog(view, log)
 		r.Store.DiscardUnrestorableIndexes(log, r.FindCommittedLength(log))
 	}
-	r.recordEmptyWaiverScopes(view)
 	r.saveSalvageResults()
 }
 
@@ -147,12 +142,10 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 		return
 	}
 	input.local.Damaged, input.local.Version = r.Store.ListDamagedCopies(log)
-	input.unconfirmedPacks = r.Store.ListUnconfirmedPacks(log, input.declared)
+	input.unrepairedPacks = r.Store.ListUnrepairedPacks(log, input.declared)
+	input.partialPacks = r.Store.State(log).PartialPacks
 	snapshot := r.Topology.Snapshot()
 	input.peerCount = len(snapshot.Peers)
-	if chain := snapshot.Chain; chain != nil {
-		input.waived, input.waiverVersion = chain.ListWaivedRanges(log.Number), chain.WaiverVersion
-	}
 	var peers []*topology.Peer
 	for _, peer := range snapshot.ListAnsweringPeers() {
 		if report, err := fetchDamageReport(peer, log, input.unheld); err == nil {
@@ -171,13 +164,11 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 	a := &salvageAttempt{Repairer: r, salvageInput: input, log: log, peers: peers, failedPeers: map[string]bool{}}
 	// A copy that has turned up is missing from now on.
 	interim := *previous
-	interim.waiverScopes = a.extendWaiverScopes()
 	interim.salvaged = r.ListSalvaged(log).Subtract(a.listOffered().Subtract(input.local.Damaged))
 	r.salvageResults.Store(log, &interim)
 	r.saveSalvageResults()
 
 	result := a.run(view)
-	result.waiverScopes = interim.waiverScopes
 	if input.local.Version == previous.version {
 		result.salvaged = result.salvaged.Union(r.ListSalvaged(log))
 	}
@@ -197,10 +188,6 @@ func (r *Repairer) salvageLog(view *epoch.View, log cluster.EpochID) {
 func fetchDamageReport(peer *topology.Peer, log cluster.EpochID, bounds rangeset.Set) (peerReport, error) {
 	report := peerReport{incarnation: peer.LastHeartbeat().Incarnation}
 	err := peer.Control.CallJSON(context.Background(), protocol.TypeReportDamage, log, &report.DamageReport, holdingsTimeout)
-	if errors.Is(err, protocol.InvalidArgument) {
-		report.isUnknown, report.Examined = true, bounds
-		return report, nil
-	}
 	for _, ranges := range [...]*rangeset.Set{&report.Held, &report.Damaged, &report.Examined, &report.Salvaged} {
 		*ranges = ranges.Intersect(bounds)
 	}
@@ -215,7 +202,7 @@ type salvageAttempt struct {
 	peers []*topology.Peer
 	// failedPeers may have bytes that they did not supply.
 	failedPeers map[string]bool
-	// hasFailedPack is true if every server answered, and yet a pack could not be confirmed or unpacked.
+	// hasFailedPack is true if a pack could not be repaired or unpacked.
 	hasFailedPack bool
 	// err holds the local failures.
 	err error
@@ -248,7 +235,7 @@ func (a *salvageAttempt) resolveAmbiguousBatches() (err error) {
 	for _, gap := range a.listAmbiguousGaps() {
 		err = errors.Join(err, a.Store.AdoptUnambiguous(a.log, gap))
 	}
-	if len(a.reports) < a.peerCount || slices.ContainsFunc(a.peers, func(peer *topology.Peer) bool { return a.reports[peer.Name].isUnknown }) {
+	if len(a.reports) < a.peerCount {
 		return err
 	}
 	for _, gap := range a.listAmbiguousGaps() {
@@ -275,9 +262,6 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 	var held, partial rangeset.Set
 	for _, report := range a.reports {
 		held, partial = held.Union(report.Held), partial.Union(report.Damaged)
-		if report.isUnknown {
-			partial = partial.Union(a.declared)
-		}
 	}
 	// A pack is copied as a file, because its runs stay readable beside a batch that it cannot reproduce.
 	if offered := held.Union(partial).Intersect(a.declared); len(a.listGaps(offered)) > 0 {
@@ -289,8 +273,7 @@ func (a *salvageAttempt) run(view *epoch.View) *salvageResult {
 		a.err = errors.Join(a.err, a.Store.SalvageGap(a.log, gap, a.newFetch(a.log, a.peers, mode), a.fetchRecords))
 	}
 	a.unpackPacks(a.listExamined(result.examined), mode)
-	a.substituteLostRows()
-	a.confirmPacks(a.listExamined(result.examined))
+	a.repairDeclaredPacks()
 	result.damaged, result.version = a.Store.ListDamagedCopies(a.log)
 	if a.err == nil {
 		result.salvaged = a.listProven(result.examined).Subtract(a.listUncopied(result.damaged))
@@ -305,51 +288,6 @@ func (a *salvageAttempt) unpackPacks(examined rangeset.Set, mode fillMode) {
 		id := pack.ID{Log: a.log, Range: location.Range}
 		if err := a.Store.UnpackDamaged(id, examined, a.newFetch(a.log, a.peers, mode), a.fetchRecords); err != nil {
 			a.Logger.Warn("replacing a damaged pack with a segment failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
-			a.hasFailedPack = true
-		}
-	}
-}
-
-// substituteLostRows precedes this server's report that it has examined the ranges. A peer whose
-// catalog lacks the rows therefore finds the substitutes before it applies a waiver.
-func (a *salvageAttempt) substituteLostRows() {
-	for _, id := range a.Store.ListDamagedPacks(a.log, a.declared) {
-		if !a.newPackFetcher(id).storeSubstitutes() {
-			a.hasFailedPack = true
-		}
-	}
-}
-
-// storeSubstitutes writes the missing and the damaged substitutes of the pack, and logs a failure.
-func (f *packFetcher) storeSubstitutes() (isStored bool) {
-	err := f.Store.SubstituteLostRows(f.id, f.fetchCopies)
-	if err == nil && !f.hasFailed.Load() {
-		return true
-	}
-	f.Logger.Warn("storing the catalog's rows in a damaged pack failed", "epoch", f.id.Log.Number, "range", f.id.Range, "error", err)
-	return false
-}
-
-// newPackFetcher asks the peers that may have the pack id.
-func (a *salvageAttempt) newPackFetcher(id pack.ID) *packFetcher {
-	sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
-		report := a.reports[peer.Name]
-		return !report.isUnknown && !slices.ContainsFunc(report.listOffered(), id.Overlaps)
-	})
-	return &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
-}
-
-// confirmPacks has the blocks recorded that no server can supply, for the packs whose declared ranges are in examined.
-// A peer cannot stand for an absent one here, since its own copy may have been damaged after its salvage.
-func (a *salvageAttempt) confirmPacks(examined rangeset.Set) {
-	for _, id := range a.Store.ListUnconfirmedPacks(a.log, a.declared) {
-		if len(a.declared.Intersect(rangeset.Set{id.Range}).Subtract(examined)) > 0 {
-			continue
-		}
-		fetcher := a.newPackFetcher(id)
-		isExhaustive := func() bool { return !fetcher.hasFailed.Load() && !a.Runtime.IsStopped() }
-		if err := a.Store.ConfirmLostBlocks(id, fetcher.fetchCopies, isExhaustive); err != nil {
-			a.Logger.Warn("comparing a damaged pack with every peer's copy failed", "epoch", id.Log.Number, "range", id.Range, "error", err)
 			a.hasFailedPack = true
 		}
 	}
@@ -387,9 +325,6 @@ func (a *salvageAttempt) recordFetchError(peer *topology.Peer, request protocol.
 
 func (a *salvageAttempt) fetchRecords(r rangeset.Range) protocol.RecordList {
 	for _, peer := range a.peers {
-		if a.reports[peer.Name].isUnknown {
-			continue
-		}
 		var list protocol.RecordList
 		if peer.Bulk.CallJSON(context.Background(), protocol.TypeListRecords, protocol.LogRange{Log: a.log, Range: r}, &list, packTimeout) != nil {
 			a.failedPeers[peer.Name] = true

@@ -111,9 +111,9 @@ func (r *Repairer) repairNextRange(response *protocol.VerifyResponse) error {
 	if err != nil {
 		return err
 	}
-	// Substitutes are invalid blocks, so damage to them changes nothing that would start a salvage.
+	// Damage to a substitute, or to an index in a lost block, invalidates no further block, so it starts no salvage.
 	for _, id := range r.Store.ListDamagedPacks(target.Log, damaged.Intersect(r.listLostRanges(target.Log.Number))) {
-		(&packFetcher{Repairer: r, id: id, peers: r.listSources()}).storeSubstitutes()
+		(&packFetcher{Repairer: r, id: id, peers: r.listSources()}).repairDeclaredPack()
 	}
 	response.Next = protocol.LogPosition{Epoch: target.Log.Number, Offset: target.Range.End}
 	response.UnrepairedBytes += damaged.Subtract(r.Held(target.Log)).Length()

@@ -62,10 +62,10 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	if !role.HasTenure() {
 		return foundObject{}, t.Slots.ReferToOwner(role)
 	}
-	objects, localError := t.Finder.Find(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
+	local, localError := t.Finder.FindResult(view, lookup.NewObjectSearch(name).Before(role.FreezeEpoch).ForReader(requester))
 	switch {
-	case len(objects) > 0:
-		return foundObject{chain: view.Projection.Chain, entry: &objects[0]}, nil
+	case len(local.Entries) > 0:
+		return foundObject{chain: view.Projection.Chain, entry: &local.Entries[0]}, nil
 	case !role.IsOwner:
 		return foundObject{}, t.Slots.ReferToOwner(role)
 	}
@@ -78,7 +78,12 @@ func (t *Tail) findObject(requester diskqueue.Requester, view *epoch.View, name 
 	case err != nil:
 		return foundObject{}, err
 	}
-	return foundObject{}, protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	absence := protocol.Errorf(protocol.NotFound, "object %q does not exist", name)
+	if local.HasUnidentifiedLoss || earlier.Outcome == protocol.FrozenWaived {
+		absence.HasUnidentifiedLoss = true
+		absence.Message += ", unless it was among records that were lost with their names"
+	}
+	return foundObject{}, absence
 }
 
 func (t *Tail) replyWithManifest(request *transport.Request, requester diskqueue.Requester, read *protocol.ReadRequest, object foundObject, mayReadContent bool, arrival time.Time) error {

@@ -147,7 +147,7 @@ func (t *Tail) visitChunks(requester diskqueue.Requester, view *epoch.View, file
 	for remaining := (rangeset.Range{Start: read.Offset, End: read.Offset + read.Length}); !remaining.IsEmpty(); {
 		coversStart := func(chunks []record.Entry) bool { return len(chunks) > 0 && chunks[0].Offset <= remaining.Start }
 		query := protocol.Query{Kind: protocol.QueryChunks, Name: read.Name, Range: remaining, Limit: protocol.MaxQueryLimit}
-		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart, RequiresAllRuns: true})
+		chunks, err := t.Finder.Find(view, lookup.Search{Query: query, Requester: requester, FromEpoch: file.Epoch.Number, IsSufficient: coversStart})
 		if err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 	request.ExpectResponse(list.Query.Limit * listedEntryBytes)
 	t.serveConfirmed(request, list.Epoch, (*replication.Replica).IsTail, func(view *epoch.View) error {
 		requester := diskqueue.Requester{Class: diskqueue.SmallRead, Caller: request.Caller()}
-		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1}
+		search := lookup.Search{Query: list.Query, Requester: requester, FromEpoch: 1, AcceptsUnidentifiedLoss: list.AcceptsUnidentifiedLoss}
 		if list.Query.Kind == protocol.QueryChunks {
 			file, err := lookup.ResolveFile(view, list.Query.Name)
 			if err != nil {
@@ -202,40 +202,41 @@ func (t *Tail) List(request *transport.Request, list *protocol.ListRequest, incl
 		if err := request.ReserveResponse(list.Query.Limit * listedEntryBytes); err != nil {
 			return err
 		}
-		entries, err := t.findPage(view, search, includesSystem)
+		page, err := t.findPage(view, search, includesSystem)
 		if err != nil {
 			return err
 		}
-		if list.Query.IsOccupancy && len(entries) > 0 {
-			entries = []record.Entry{{Record: record.Record{Name: list.Query.Name}}}
+		if list.Query.IsOccupancy && len(page.Entries) > 0 {
+			page.Entries = []record.Entry{{Record: record.Record{Name: list.Query.Name}}}
 		}
-		response := protocol.ListResponse{Entries: entries}
+		response := protocol.ListResponse{Entries: page.Entries, HasUnidentifiedLoss: page.HasUnidentifiedLoss && list.AcceptsUnidentifiedLoss}
 		request.Reply(response.Append(nil), nil)
 		return nil
 	})
 }
 
 // findPage replaces the entries that it omits with later ones, because a short page ends a listing.
-func (t *Tail) findPage(view *epoch.View, search lookup.Search, includesSystem bool) (page []record.Entry, err error) {
+func (t *Tail) findPage(view *epoch.View, search lookup.Search, includesSystem bool) (page lookup.Result, err error) {
 	if includesSystem {
-		return t.Finder.Find(view, search)
+		return t.Finder.FindResult(view, search)
 	}
 	for {
-		entries, err := t.Finder.Find(view, search)
+		found, err := t.Finder.FindResult(view, search)
 		if err != nil {
-			return nil, err
+			return lookup.Result{}, err
 		}
+		page.HasUnidentifiedLoss = page.HasUnidentifiedLoss || found.HasUnidentifiedLoss
 		omittedCount := 0
-		for _, entry := range entries {
+		for _, entry := range found.Entries {
 			search.After = entry.Name
 			if strings.HasPrefix(entry.Name, record.SystemDirectory) {
 				search.After = max(entry.Name, record.SystemDirectory+string(utf8.MaxRune))
 				omittedCount++
 			} else {
-				page = append(page, entry)
+				page.Entries = append(page.Entries, entry)
 			}
 		}
-		if omittedCount == 0 || len(entries) < search.Limit {
+		if omittedCount == 0 || len(found.Entries) < search.Limit {
 			return page, nil
 		}
 		search.Limit = omittedCount

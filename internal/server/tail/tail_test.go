@@ -53,6 +53,11 @@ func (f *fixture) Find(_ *epoch.View, search lookup.Search) (entries []record.En
 	return entries, f.findError
 }
 
+func (f *fixture) FindResult(view *epoch.View, search lookup.Search) (lookup.Result, error) {
+	entries, err := f.Find(view, search)
+	return lookup.Result{Entries: entries}, err
+}
+
 func (f *fixture) ReadArchived(diskqueue.Requester, *epoch.View, string, uint64, []byte) (int, error) {
 	return 0, nil
 }

@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/chainstore/internal/base/platform"
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/registry"
 )
@@ -28,7 +27,6 @@ const storeRetryInterval = 3 * time.Second
 type Store interface {
 	PutClusterMap(version uint64, encoded []byte) error
 	DeclareDisksLost(ids []string) error
-	SetWaiverSource(listWaived func(epochNumber uint64) rangeset.Set)
 	// LoadRevocationList returns nil if it has no valid copy.
 	LoadRevocationList(name string) []byte
 	PutRevocationList(name string, encoded []byte) error
@@ -65,15 +63,7 @@ type Tracker struct {
 func NewTracker(config Config) *Tracker {
 	t := &Tracker{Config: config, remotes: map[string]*Peer{}, lastComparison: config.Runtime.Now()}
 	t.snapshot.Store(&Snapshot{})
-	config.Store.SetWaiverSource(t.listWaivedRanges)
 	return t
-}
-
-func (t *Tracker) listWaivedRanges(epochNumber uint64) rangeset.Set {
-	if chain := t.Snapshot().Chain; chain != nil {
-		return chain.ListWaivedRanges(epochNumber)
-	}
-	return nil
 }
 
 // Snapshot returns the current topology.

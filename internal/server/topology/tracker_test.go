@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/registry"
 	"github.com/rivenmoor/chainstore/internal/server/topology"
 	"github.com/rivenmoor/chainstore/internal/testing/servertest"
@@ -48,8 +47,7 @@ func (s *fakeStore) LoadRevocationList(string) []byte {
 	return s.encodedList
 }
 
-func (*fakeStore) DeclareDisksLost([]string) error           { return nil }
-func (*fakeStore) SetWaiverSource(func(uint64) rangeset.Set) {}
+func (*fakeStore) DeclareDisksLost([]string) error { return nil }
 
 // fakeRegistry answers every read with value.
 type fakeRegistry struct {

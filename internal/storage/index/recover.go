@@ -21,6 +21,8 @@ type FoundRow struct {
 	Run Run
 	// Offsets is the range of the encoded row in the searched bytes.
 	Offsets rangeset.Range
+	// IsRequest is true for the row of a request ID. Those are the last of a summary.
+	IsRequest bool
 }
 
 // FindRows yields what looks like a row of the pack of s in encoded, a damaged summary.
@@ -34,39 +36,12 @@ func (s *Summary) FindRows(encoded []byte) iter.Seq[FoundRow] {
 				continue
 			}
 			end := len(encoded) - len(decoder.Remaining())
-			if !yield(FoundRow{run, rangeset.Range{Start: uint64(start), End: uint64(end)}}) {
+			if !yield(FoundRow{run, rangeset.Range{Start: uint64(start), End: uint64(end)}, table(key[0]) == tableSequences}) {
 				return
 			}
 			start = end - 1
 		}
 	}
-}
-
-// PackRows is what a catalog has of one pack, without the rows of requests, which differ between servers.
-type PackRows struct {
-	// Encoded has the rows in the order of their keys.
-	Encoded [][]byte
-	// RunsEnd is the position after the last run and its payloads.
-	RunsEnd uint64
-}
-
-// CollectPackRows scans the catalog for the rows of the pack of packRange of log.
-func CollectPackRows(rows Iterator, log cluster.EpochID, packRange rangeset.Range) (found PackRows, err error) {
-	for isValid := rows.SeekGE([]byte{byte(tableChunks)}); isValid && table(rows.Key()[0]) < tableSequences; isValid = rows.Next() {
-		run, err := decodeDescriptor(rows.Value())
-		if err != nil {
-			return PackRows{}, err
-		}
-		if !run.isOfPack(log, packRange) {
-			continue
-		}
-		found.Encoded = append(found.Encoded, appendEncodedRow(nil, rows.Key(), rows.Value()))
-		found.RunsEnd = max(found.RunsEnd, run.Offset+run.Length)
-		if table(rows.Key()[0]).hasPayloads() {
-			found.RunsEnd = max(found.RunsEnd, run.LocatePayload(run.Range.End))
-		}
-	}
-	return found, rows.Error()
 }
 
 func (r *Run) isOfPack(log cluster.EpochID, packRange rangeset.Range) bool {

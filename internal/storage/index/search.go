@@ -32,7 +32,7 @@ var everyOffset = rangeset.Range{End: math.MaxUint64}
 type Search struct {
 	Query         protocol.Query
 	VisibleLength func(cluster.EpochID) uint64
-	// ReadRun returns the verified bytes of a run that the catalog lists, or nil to skip the run.
+	// ReadRun returns the verified bytes of a run that the catalog lists.
 	ReadRun func(Run) ([]byte, error)
 	// ListWaived, unless nil, returns the lost ranges of a log whose proof was waived. The name, key or
 	// range of a record there may have been written again. The record then yields to that write, should a copy turn up.
@@ -40,6 +40,8 @@ type Search struct {
 
 	entries []record.Entry
 	err     error
+	// lostRunErr is the latest error that deferLostRun has taken from err.
+	lostRunErr error
 }
 
 func (s *Search) isWaived(entry record.Entry) bool {
@@ -103,7 +105,11 @@ func (s *Search) Finish() ([]record.Entry, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	return s.selectPage(), nil
+	page := s.selectPage()
+	if err := s.checkLostRuns(page); err != nil {
+		return nil, err
+	}
+	return page, nil
 }
 
 // selectPage sorts the entries, and returns the first distinct ones up to the limit.
@@ -165,6 +171,10 @@ func (s *Search) addRequests(from source) {
 				s.entries = append(s.entries, entry)
 			}
 		}
+		// The key of a waived record may have been bound again.
+		if s.err != nil && s.isWaived(newUnreadableEntry(&run, "")) {
+			s.deferLostRun()
+		}
 		if len(s.entries) > 2*s.Query.Limit {
 			s.entries = s.selectPage()
 		}
@@ -191,7 +201,7 @@ func (s *Search) appendVisible(entries []record.Entry, run *Run, bounds rangeset
 		return entries
 	}
 	if data == nil {
-		if data, s.err = s.ReadRun(*run); s.err != nil || data == nil {
+		if data, s.err = s.ReadRun(*run); s.err != nil {
 			return entries
 		}
 	}
@@ -219,6 +229,9 @@ func (s *Search) addRanges(from source, table table) {
 func (s *Search) findObjects(from source, name string) (entries []record.Entry) {
 	from.visitRuns(tableObjects, name, 0, func(run Run) bool {
 		entries = s.appendVisible(entries, &run, everyOffset)
+		if s.deferLostRun() {
+			entries = append(entries, newUnreadableEntry(&run, name))
+		}
 		return s.err == nil
 	})
 	return entries

@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -40,7 +41,7 @@ func mapRowValues(summary *index.Summary) map[string][]byte {
 
 func collectPackRows(t *testing.T, summary *index.Summary) index.PackRows {
 	values := mapRowValues(summary)
-	rows, err := index.CollectPackRows(&rowScanner{values: values, keys: slices.Sorted(maps.Keys(values))}, summary.Log, summary.Range)
+	rows, err := index.CollectPackRows(&rowScanner{values: values, keys: slices.Sorted(maps.Keys(values))}, summary.Log, summary.Range, nil, math.MaxInt)
 	testutil.RequireNoError(t, err)
 	return rows
 }
@@ -69,7 +70,12 @@ func expectRecoveredRows(t *testing.T, id ID, file []byte, expected index.PackRo
 	testutil.RequireNoError(t, err)
 	recovered, err := reader.RecoverSummary(header)
 	testutil.RequireNoError(t, err)
-	if actual := collectPackRows(t, recovered); header.tableStart != expected.RunsEnd || !slices.EqualFunc(actual.Encoded, expected.Encoded, bytes.Equal) {
+	// The runs also yield the rows of acknowledged requests, which the digest omits.
+	actual := collectPackRows(t, recovered)
+	isMissing := func(row []byte) bool {
+		return !slices.ContainsFunc(actual.Encoded, func(other []byte) bool { return bytes.Equal(other, row) })
+	}
+	if header.tableStart != expected.RunsEnd || actual.ComputeDigest() != expected.ComputeDigest() || slices.ContainsFunc(expected.Encoded, isMissing) {
 		t.Fatalf("%v: row_count=%d table_start=%d, expected the original %d rows and %d", id, len(actual.Encoded), header.tableStart, len(expected.Encoded), expected.RunsEnd)
 	}
 }
@@ -98,7 +104,10 @@ func TestSubstitutesOfVersion1AreRead(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	file, err := os.ReadFile("testdata/substitutes-1.pack")
 	testutil.RequireNoError(t, err)
-	expectRecoveredRows(t, s.ID, file, collectPackRows(t, original))
+	// The release that wrote it stored no row of a request ID.
+	expected := collectPackRows(t, original)
+	expected.Encoded = expected.Encoded[:expected.ComputeDigest().RowCount]
+	expectRecoveredRows(t, s.ID, file, expected)
 }
 
 func TestWriteRunKeepsTheSubstitutes(t *testing.T) {

@@ -17,7 +17,8 @@ import (
 const minDistinctBytes = 32
 
 // RecoverSummary derives the catalog rows from the runs, for a pack whose summary has invalid blocks. It
-// reads each run and the start of its payloads. The result is partial if the index of a run is damaged too.
+// reads each run and the start of its payloads. The result is partial if the index of a run is damaged too,
+// unless substitutes have every row.
 func (r Reader) RecoverSummary(header Header) (*index.Summary, error) {
 	recovery := &summaryRecovery{Reader: r, header: header, summary: index.NewSummary(r.ID.Log, r.ID.Range, header.Watermark, nil)}
 	if err := errors.Join(recovery.findRows(), recovery.findTableRuns()); err != nil {
@@ -67,6 +68,8 @@ type summaryRecovery struct {
 	// listedRuns has what the remains of the summary say about a position, and validRows the rows in valid blocks and substitutes.
 	listedRuns map[uint64][]index.Run
 	validRows  map[uint64][][]byte
+	// hasAllRows is true if validRows fill the whole summary. The substitutes of 2f5e6884 omit the rows of request IDs.
+	hasAllRows bool
 	// tableRuns has the positions of the index of each run that the remains of the batch table name.
 	tableRuns map[uint64]rangeset.Range
 	// listedPositions has the sorted keys of listedRuns and tableRuns, and the end of the runs.
@@ -93,6 +96,7 @@ func (s *summaryRecovery) findRows() error {
 	content, invalid := stored.content, stored.lost
 	s.listedRuns, s.validRows = map[uint64][]index.Run{}, map[uint64][][]byte{}
 	s.listedPositions = []uint64{s.header.tableStart}
+	var validBytes uint64
 	for row := range s.summary.FindRows(content) {
 		position := row.Run.Offset
 		if position >= s.header.tableStart || row.Run.Length == 0 || row.Run.Length > maxRunIndexBytes {
@@ -106,6 +110,8 @@ func (s *summaryRecovery) findRows() error {
 		blocks := LocateBlocks(rangeset.Range{Start: start + row.Offsets.Start, End: start + row.Offsets.End})
 		if !slices.ContainsFunc(invalid, blocks.Overlaps) {
 			s.validRows[position] = append(s.validRows[position], content[row.Offsets.Start:row.Offsets.End])
+			validBytes += row.Offsets.Length()
+			s.hasAllRows = validBytes == uint64(len(content)) && row.IsRequest
 		}
 	}
 	return nil
@@ -174,7 +180,7 @@ func (r Reader) ReadRun(run index.Run) ([]byte, error) {
 
 // skipRun keeps the rows of the lost run at position, which still locate its payloads, and returns the next listed position.
 func (s *summaryRecovery) skipRun(position uint64) uint64 {
-	s.summary.IsPartial = true
+	s.summary.IsPartial = !s.hasAllRows
 	for _, row := range s.validRows[position] {
 		s.summary.AddRow(row)
 	}

@@ -192,7 +192,7 @@ func (s *simulation) recordOperation(operation history.Operation) {
 // checkHistory returns the violations in the clients' history. An incomplete one
 // lacks the writes in flight, so only omissions and stale answers are certain in it.
 func (s *simulation) checkHistory(isComplete bool) error {
-	report := history.Check(s.operations, 0)
+	report := history.Check(s.translateWaivedLosses(), 0)
 	reported := history.Report{}
 	for outcome, count := range report.Outcomes {
 		s.counters["operation: "+outcome] += count

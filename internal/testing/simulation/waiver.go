@@ -6,6 +6,9 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/ops/history"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // listLostEpochs returns the epochs without a final seal whose members have all departed unheard.
@@ -54,6 +57,28 @@ func (s *simulation) waiveEmptiedEpochs() {
 			}
 		}
 	}
+}
+
+// translateWaivedLosses returns the operations for the history checker. The servers must refuse a byte range that may be
+// in the lost end of a waived log. No such end had a receipt here, so a read that they refuse must qualify as unwritten.
+func (s *simulation) translateWaivedLosses() []history.Operation {
+	operations := slices.Clone(s.operations)
+	for index := range operations {
+		o := &operations[index]
+		file, err := record.ParseFileName(o.Name)
+		if o.Error != protocol.DataLost || !o.HasUnidentifiedLoss || err != nil {
+			continue
+		}
+		if !slices.ContainsFunc(s.registry.clusterMap.Chains[file.Chain].WaivedEpochs, func(epoch uint64) bool { return epoch >= file.Epoch.Number }) {
+			continue
+		}
+		s.counters["recovery: byte range refused after a waiver"]++
+		o.Error = protocol.Unavailable
+		if o.Kind == history.KindRead {
+			o.Error = protocol.Unwritten
+		}
+	}
+	return operations
 }
 
 // checkEmptiedMembers fails if seal, which is that of sealed, lists a member as emptied that still has all its log disks.

@@ -255,6 +255,8 @@ type ServerStatus struct {
 	RepairBytesPerSecond float64     `json:"repair_bytes_per_s"`
 	// LostEpochs have a log of unknown length, because all of their members were declared lost unheard.
 	LostEpochs []uint64 `json:"lost_epochs,omitempty"`
+	// UnidentifiedLosses are the gaps and the partial packs in the ranges that were declared lost.
+	UnidentifiedLosses []LossStatus `json:"unidentified_losses,omitempty"`
 	// WitnessedEpochs have a provisional seal, and this process served in them. Its report in an
 	// epoch change with a second server makes those seals final.
 	WitnessedEpochs []uint64 `json:"witnessed_epochs,omitempty"`

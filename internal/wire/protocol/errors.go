@@ -52,6 +52,9 @@ type Error struct {
 	NextChain *uint32 `json:"next_chain,omitempty"`
 	// BoundBlob is set, with NextChain, if the key is bound to that blob of the same length and checksum.
 	BoundBlob *Receipt `json:"bound_blob,omitempty"`
+	// HasUnidentifiedLoss is set if the answer concerns records that were lost together with their names, and
+	// waived. With NotFound, the object may have been among them. With DataLost, the requested bytes may have been.
+	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
 }
 
 // Errorf returns an Error with a formatted message.

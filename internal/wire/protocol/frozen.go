@@ -81,6 +81,8 @@ const (
 	FrozenForwarded
 	// FrozenFailed proves nothing.
 	FrozenFailed
+	// FrozenWaived is an absence that rests on a waiver. It answers only a read of a manifest and a query for a directory.
+	FrozenWaived
 )
 
 // FrozenAnswer answers one FrozenQuery.
@@ -116,7 +118,7 @@ func DecodeFrozenAnswers(body []byte, count int) ([]FrozenAnswer, error) {
 		answer := &answers[index]
 		answer.Outcome = FrozenOutcome(decoder.ReadUint8())
 		switch answer.Outcome {
-		case FrozenAbsent:
+		case FrozenAbsent, FrozenWaived:
 		case FrozenPresent:
 			expected := checksum.Sum(decoder.ReadUint64())
 			answer.Manifest = append([]byte(nil), decoder.ReadBytes(decoder.ReadVarint())...)

@@ -160,6 +160,8 @@ type SealResponse struct {
 	Logs []LogReport `json:"logs"`
 	// Remnants are of other logs, whose seals are final.
 	Remnants []Remnant `json:"remnants,omitempty"`
+	// WaiverChanges are those that the server needs in the next epoch. See cluster.History.StateWaivers.
+	WaiverChanges []cluster.Waiver `json:"waiver_changes,omitempty"`
 }
 
 // Remnant holds stored bytes of a log that recovery could not index, so that repair does not see them.
@@ -228,8 +230,6 @@ type LookupRequest struct {
 	// FromEpoch is the first epoch whose log could hold a matching record.
 	FromEpoch uint64 `json:"from_epoch"`
 	Query     Query  `json:"query"`
-	// RequiresAllRuns makes a partial pack that may have a chunk of Query a gap, even after a waiver. Older releases ignore it.
-	RequiresAllRuns bool `json:"requires_all_runs,omitempty"`
 }
 
 // LookupResponse is the result of a query and its coverage. An empty result proves
@@ -239,6 +239,6 @@ type LookupResponse struct {
 	// Gaps are the visible log ranges that the index does not cover.
 	Gaps        []LogRanges `json:"gaps,omitempty"`
 	HasAllDisks bool        `json:"has_all_disks"`
-	// RequiresAllRuns echoes that of the request. Older releases omit it.
-	RequiresAllRuns bool `json:"requires_all_runs,omitempty"`
+	// Waived is the part of Gaps to which the server applies a waiver.
+	Waived []LogRanges `json:"waived,omitempty"`
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+
 	"github.com/rivenmoor/chainstore/internal/base/codec"
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
 	"github.com/rivenmoor/chainstore/internal/format/cluster"
@@ -27,7 +29,7 @@ const (
 	// QueryObjects returns, in byte order, the objects whose names start with Name
 	// and are greater than After. With Delimited, all names that have a "/" after
 	// Name collapse into one entry that has only a Name, ending at that "/". It is
-	// listed if that Name is greater than After.
+	// listed if that Name is greater than After. An object whose index is lost IsUnreadable.
 	QueryObjects QueryKind = "objects"
 	// QueryObject returns the object called Name.
 	QueryObject QueryKind = "object"
@@ -64,17 +66,28 @@ type ListRequest struct {
 	MapVersion uint64 `json:"map_version"`
 	// CoversAllChains states that a listing of objects also asks the chains that had no slots at first.
 	// A chain that has handed slots over requires it.
-	CoversAllChains bool  `json:"covers_all_chains,omitempty"`
-	Query           Query `json:"query"`
+	CoversAllChains bool `json:"covers_all_chains,omitempty"`
+	// AcceptsUnidentifiedLoss states that the client handles ListResponse.HasUnidentifiedLoss. Without it, such
+	// a listing of files or chunks is DataLost, because it could make a stream or a file seem shorter.
+	AcceptsUnidentifiedLoss bool  `json:"accepts_unidentified_loss,omitempty"`
+	Query                   Query `json:"query"`
 }
 
 // ListResponse is a complete page. Its entries have no Location.
 type ListResponse struct {
 	Entries []record.Entry
+	// HasUnidentifiedLoss is true if the page omits the unknown records of a waived loss.
+	HasUnidentifiedLoss bool
 }
+
+// unidentifiedLossMarker precedes the entries if HasUnidentifiedLoss. No record starts with it.
+const unidentifiedLossMarker = 0
 
 // Append appends the binary form of r to data: each entry's record and time.
 func (r *ListResponse) Append(data []byte) []byte {
+	if r.HasUnidentifiedLoss {
+		data = append(data, unidentifiedLossMarker)
+	}
 	for _, entry := range r.Entries {
 		entry.Kind = max(entry.Kind, record.KindAppend) // A file or a directory has no kind.
 		data = codec.AppendUint64(appendRecord(data, &entry.Record), uint64(entry.UnixNanos))
@@ -84,6 +97,7 @@ func (r *ListResponse) Append(data []byte) []byte {
 
 // Decode reads the binary form into r.
 func (r *ListResponse) Decode(body []byte) error {
+	body, r.HasUnidentifiedLoss = bytes.CutPrefix(body, []byte{unidentifiedLossMarker})
 	decoder := codec.NewDecoder(body)
 	for r.Entries = nil; len(decoder.Remaining()) > 0 && len(r.Entries) < MaxQueryLimit; {
 		var entry record.Entry

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/rivenmoor/chainstore/internal/base/rangeset"
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 )
 
@@ -17,18 +18,24 @@ type DamageReport struct {
 	Examined rangeset.Set `json:"examined,omitempty"`
 	// Salvaged holds ranges that were declared lost, and of which the server has all that its chain has.
 	Salvaged rangeset.Set `json:"salvaged,omitempty"`
-	// WaiverScopes are those that the server applies. An earlier release reports none.
-	WaiverScopes []WaiverScope `json:"waiver_scopes,omitempty"`
+	// PartialPacks has the partial packs whose digest is known.
+	PartialPacks []cluster.UnidentifiedLoss `json:"partial_packs,omitempty"`
 }
 
-// WaiverScope restricts the waivers of the cluster maps up to MapVersion to Blocks, the file
-// ranges that were then lost of the pack with the log range Pack.
-type WaiverScope struct {
-	Pack       rangeset.Range `json:"pack"`
-	Blocks     rangeset.Set   `json:"blocks"`
-	MapVersion uint64         `json:"map_version"`
-	// IntactRuns are the sorted positions of the runs that overlap Blocks, and whose index was then intact on some server.
-	IntactRuns []uint64 `json:"intact_runs,omitempty"`
+// PackRowRequest asks for the catalog rows of a pack, from FirstKey on.
+type PackRowRequest struct {
+	Pack     LogRange `json:"pack"`
+	FirstKey []byte   `json:"first_key,omitempty"`
+}
+
+// PackRowPage answers a PackRowRequest. It can be empty without being the last one.
+type PackRowPage struct {
+	// Rows are encoded as in the summary of a pack.
+	Rows []byte `json:"rows,omitempty"`
+	// NextKey is the FirstKey of the next page, or empty after the last one.
+	NextKey []byte `json:"next_key,omitempty"`
+	// IsComplete is true if the catalog has the rows of every record of the pack.
+	IsComplete bool `json:"is_complete,omitempty"`
 }
 
 // RecordList holds, in log order, the records of the batches that overlap a prefix of a log range.

@@ -40,6 +40,8 @@ const (
 
 	TypeCompactRevocations Type = 34 // {}, {}
 	TypeRevocationList     Type = 35 // RevocationListRequest, the encoded cluster.RevocationList
+
+	TypeWaive Type = 36 // WaiveRequest, {}
 )
 
 // Requests of the mirror. Its agent also sends TypeFetch, TypeListPacks, TypeFetchPack and TypeRevocationList.
@@ -65,6 +67,7 @@ const (
 
 	TypeReportDamage Type = 62 // cluster.EpochID, DamageReport
 	TypeListRecords  Type = 63 // LogRange, RecordList
+	TypeListPackRows Type = 64 // PackRowRequest, PackRowPage
 )
 
 // TypeFrozen is a request from a later owner of the chain's slots.

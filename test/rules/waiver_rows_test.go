@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/internal/base/filesystem"
-	"github.com/rivenmoor/chainstore/internal/format/cluster"
 	"github.com/rivenmoor/chainstore/internal/format/record"
 	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
@@ -43,24 +41,19 @@ func TestWaiverDoesNotCoverALaterLoss(t *testing.T) {
 			s.sendObjectRead("object").expectError(protocol.DataLost)
 			s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.DataLost)
 		}
-		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
-		s.sleep(10 * time.Second)
-		s.sendObjectRead("object").expectError(protocol.NotFound)
-		s.restartAll()
-		s.verifyAndWaitForSalvage()
-		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectReceipt()
+		s.waiveLosses()
+		s.expectObjectIsLost()
+		s.expectAbsence("absent", false)
 	})
 }
 
+// expectObjectIsLost also checks that "object" is listed, as unreadable.
 func (s *script) expectObjectIsLost() {
 	s.Helper()
 	s.sendObjectRead("object").expectError(protocol.DataLost)
 	s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectError(protocol.DataLost)
-}
-
-func (s *script) repeatWaiver() {
-	s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
-	s.sleep(10 * time.Second)
+	listed := s.listObjects("object").Entries
+	expectEqual(s, "the object is listed as unreadable", len(listed) == 1 && listed[0].IsUnreadable(), true)
 }
 
 func (s *script) replaceAllServers() {
@@ -93,19 +86,8 @@ func TestWaiverDoesNotCoverALaterLossOnANewServer(t *testing.T) {
 		s.restartAndVerifyAll()
 		s.replaceAllServers()
 		s.expectObjectIsLost()
-		s.repeatWaiver()
-		s.sendObjectRead("object").expectError(protocol.NotFound)
-	})
-}
-
-func TestRepeatedWaiverAppliesOnNewServers(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		s.destroyObjectAfterWaiver()
-		s.repeatWaiver()
-		s.replaceAllServers()
-		s.sendObjectRead("object").expectError(protocol.NotFound)
-		s.sendWrite(s.newWrite(record.KindObject, "object", 0, "other bytes")).expectReceipt()
+		s.waiveLosses()
+		s.expectObjectIsLost()
 	})
 }
 
@@ -128,8 +110,8 @@ func TestWaiverDoesNotCoverALaterLossWithoutTheSalvageFiles(t *testing.T) {
 				}
 				s.verifyAndWaitForSalvage()
 				s.expectObjectIsLost()
-				s.repeatWaiver()
-				s.sendObjectRead("object").expectError(protocol.NotFound)
+				s.waiveLosses()
+				s.expectObjectIsLost()
 			})
 		})
 	}
@@ -137,7 +119,7 @@ func TestWaiverDoesNotCoverALaterLossWithoutTheSalvageFiles(t *testing.T) {
 
 func TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile(t *testing.T) {
 	t.Parallel()
-	runOpenBugScript(t, func(s *script) {
+	runScript(t, func(s *script) {
 		s.destroyObjectAfterWaiver()
 		s.killAll()
 		for _, m := range s.machines {
@@ -145,9 +127,7 @@ func TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile(t *testing.T) {
 		}
 		s.startMembers(s.machines...)
 		s.verifyAndWaitForSalvage()
-		if _, err := s.sendObjectRead("object").waitForResponse(); errors.Is(err, protocol.NotFound) {
-			s.reportOpenBug("error = %v, expected data_lost", err)
-		}
+		s.expectObjectIsLost()
 	})
 }
 
@@ -172,50 +152,11 @@ func TestUnusedFileRepairsAPackWithADeclaredLoss(t *testing.T) {
 	})
 }
 
-func TestRepeatedWaiverOutlastsAMapWithoutItsVersion(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		s.destroyObjectAfterWaiver()
-		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
-		s.sleep(10 * time.Second)
-		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = 0 })
-		s.sleep(10 * time.Second)
-		s.sendObjectRead("object").expectError(protocol.NotFound)
-	})
-}
-
-func TestRepeatedWaiverCoversDamageThatIsNotYetConfirmed(t *testing.T) {
+func TestCatalogRebuildOfOneServerMakesNoLostObjectAbsent(t *testing.T) {
 	t.Parallel()
 	runScript(t, func(s *script) {
 		s.archiveObjectAndWaivePackEnd()
 		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
-		for _, m := range s.machines {
-			m.destroyObjectIndex()
-		}
-		// A confirmation needs every server.
-		s.killAll()
-		s.startMembers(s.b, s.c)
-		s.b.verifyReplica()
-		s.c.verifyReplica()
-		s.changeMap(func(next *cluster.Map) { next.Chains[0].WaiverVersion = next.Version })
-		s.sleep(10 * time.Second)
-		s.a.start()
-		s.sleep(20 * time.Second)
-		s.verifyAndWaitForSalvage()
-		s.a.kill()
-		s.waitForMembers(s.b, s.c)
-		s.sendObjectRead("object").expectError(protocol.NotFound)
-	})
-}
-
-func TestServerWithASupersededScopeAndNoCatalogTakesThePeersScope(t *testing.T) {
-	t.Parallel()
-	runScript(t, func(s *script) {
-		s.archiveObjectAndWaivePackEnd()
-		s.sleep(3 * time.Minute) // The deletion of the archived segments becomes durable.
-		s.c.kill()
-		s.waitForMembers(s.a, s.b)
-		s.repeatWaiver()
 		s.killAll()
 		for _, m := range s.machines {
 			m.destroyObjectIndex()
@@ -225,9 +166,8 @@ func TestServerWithASupersededScopeAndNoCatalogTakesThePeersScope(t *testing.T) 
 		s.verifyAndWaitForSalvage()
 		s.expectObjectIsLost()
 		s.restartAndVerifyAll()
+		s.waiveLosses()
 		s.expectObjectIsLost()
-		s.repeatWaiver()
-		s.sendObjectRead("object").expectError(protocol.NotFound)
 	})
 }
 
@@ -252,18 +192,18 @@ func TestWaiverOfARestoredPackDoesNotCoverALaterLoss(t *testing.T) {
 				s.verifyAndWaitForSalvage()
 				s.sendObjectRead("object").expectData("the manifest")
 				// The servers first see the waived pack intact, as if the range had been restored in a segment.
-				s.waiveAllProofs()
+				s.waiveLosses()
 				s.sleep(10 * time.Second)
 				if repeatsWaiver {
-					s.repeatWaiver()
+					s.waiveLosses()
 				}
 				for _, m := range s.machines {
 					m.destroyObjectIndex()
 				}
 				s.restartAndVerifyAll()
 				s.expectObjectIsLost()
-				s.repeatWaiver()
-				s.sendObjectRead("object").expectError(protocol.NotFound)
+				s.waiveLosses()
+				s.expectObjectIsLost()
 			})
 		})
 	}

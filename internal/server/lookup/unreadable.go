@@ -1,0 +1,36 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/record"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// A listing has an unreadable entry for an object whose catalog row is left, but not its index.
+
+func hasUnreadableEntry(entries []record.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry record.Entry) bool { return entry.IsUnreadable() })
+}
+
+// completePage replaces the unreadable entries of page with those that responses have of the same names.
+// It fails if a server that has not answered may have the index of one.
+func (f *Finder) completePage(page Result, responses []protocol.LookupResponse) (Result, error) {
+	snapshot := f.Topology.Snapshot()
+	for index := range page.Entries {
+		entry := &page.Entries[index]
+		isReplacement := func(other record.Entry) bool { return other.Name == entry.Name && !other.IsUnreadable() }
+		for _, response := range responses {
+			if !entry.IsUnreadable() {
+				break
+			}
+			if position := slices.IndexFunc(response.Entries, isReplacement); position >= 0 {
+				*entry = response.Entries[position]
+			}
+		}
+		if entry.IsUnreadable() && len(responses) <= len(snapshot.Peers) && !snapshot.Chain.ListLostRanges(entry.Location.Log.Number).Contains(entry.Location.Batch) {
+			return Result{}, protocol.Errorf(protocol.Unavailable, "the index of a listed object is damaged on every server that answers")
+		}
+	}
+	return page, nil
+}

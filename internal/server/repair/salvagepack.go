@@ -1,0 +1,83 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rivenmoor/chainstore/internal/format/cluster"
+	"github.com/rivenmoor/chainstore/internal/server/topology"
+	"github.com/rivenmoor/chainstore/internal/storage"
+	"github.com/rivenmoor/chainstore/internal/storage/pack"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
+)
+
+// repairDeclaredPacks copies what the peers have of the damaged packs in the declared ranges: blocks, indexes and catalog rows.
+func (a *salvageAttempt) repairDeclaredPacks() {
+	for _, id := range a.Store.ListDamagedPacks(a.log, a.declared) {
+		if !a.newPackFetcher(id).repairDeclaredPack() {
+			a.hasFailedPack = true
+		}
+	}
+	for _, partial := range a.Store.State(a.log).PartialPacks {
+		if !slices.ContainsFunc(a.declared, partial.Overlaps) {
+			continue
+		}
+		if err := a.copyRows(pack.ID{Log: a.log, Range: partial.Range}); err != nil {
+			a.Logger.Warn("copying the peers' rows of a partial pack failed", "epoch", a.log.Number, "range", partial.Range, "error", err)
+			a.hasFailedPack = true
+		}
+	}
+}
+
+// newPackFetcher asks the peers that may have the pack id.
+func (a *salvageAttempt) newPackFetcher(id pack.ID) *packFetcher {
+	sources := slices.DeleteFunc(slices.Clone(a.peers), func(peer *topology.Peer) bool {
+		return !slices.ContainsFunc(a.reports[peer.Name].listOffered(), id.Overlaps)
+	})
+	return &packFetcher{Repairer: a.Repairer, id: id, peers: sources}
+}
+
+// repairDeclaredPack repairs the pack in place, writes its missing and damaged substitutes, and logs a failure.
+func (f *packFetcher) repairDeclaredPack() (isDone bool) {
+	// Without a header, the repair needs the substitutes.
+	err := errors.Join(f.Store.SubstituteLostRows(f.id, f.fetchCopies), f.Store.RepairPack(f.id, f.fetchCopies))
+	if err == nil && !f.hasFailed.Load() {
+		return true
+	}
+	f.Logger.Warn("repairing a pack with a declared loss failed", "epoch", f.id.Log.Number, "range", f.id.Range, "error", err)
+	return false
+}
+
+// copyRows adds the rows of each peer whose digest of the partial pack id may differ, and leaves the local digest known.
+func (a *salvageAttempt) copyRows(id pack.ID) (err error) {
+	for _, peer := range a.newPackFetcher(id).peers {
+		partialPacks := a.Store.State(id.Log).PartialPacks
+		index := slices.IndexFunc(partialPacks, func(partial storage.PartialPack) bool { return partial.Range == id.Range })
+		if index < 0 {
+			return err
+		}
+		digest := partialPacks[index].Digest
+		if digest == nil || !slices.Contains(a.reports[peer.Name].PartialPacks, cluster.UnidentifiedLoss{Epoch: id.Log.Number, Range: id.Range, Digest: *digest}) {
+			err = errors.Join(err, a.copyRowsFrom(peer, id))
+		}
+	}
+	return errors.Join(err, a.Store.ComputeRowDigest(id))
+}
+
+func (a *salvageAttempt) copyRowsFrom(peer *topology.Peer, id pack.ID) error {
+	request := protocol.PackRowRequest{Pack: protocol.LogRange{Log: id.Log, Range: id.Range}}
+	var rows []byte
+	for isComplete := true; ; {
+		var page protocol.PackRowPage
+		if err := peer.Bulk.CallJSON(context.Background(), protocol.TypeListPackRows, request, &page, packTimeout); err != nil {
+			return err
+		}
+		rows = append(rows, page.Rows...)
+		isComplete = isComplete && page.IsComplete
+		if len(page.NextKey) == 0 {
+			return a.Store.AddPackRows(id, rows, isComplete)
+		}
+		request.FirstKey = page.NextKey
+	}
+}

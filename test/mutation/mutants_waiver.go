@@ -1,0 +1,64 @@
+package main
+
+var waiverLookupTest = testID{"internal/server/lookup", "TestWaiverCoversOnlyTheUnknownNamesOfItsLoss"}
+
+// Mutants of unidentified losses and their waivers.
+var _ = registerMutants([]mutant{
+	{"R8", "A waiver applies to byte ranges", nameScript("TestR8WaiverOfAGapDoesNotApplyToByteRanges"), []edit{
+		{"server/lookup/search.go", "concernsBytes(s.Kind) && !s.AcceptsUnidentifiedLoss", "false"},
+	}},
+	{"R8", "A waived log has no write to an earlier reservation", nameScript("TestR8WaiverOfAGapDoesNotApplyToByteRanges"), []edit{
+		{"server/lookup/gaps.go", "return err != nil || len(reservations) > 0", "return err != nil || len(reservations) < 0"},
+	}},
+	{"R8", "The lost end of a log is unwritten", waiverLookupTest, []edit{
+		{"server/lookup/gaps.go", "if end.Epoch >= request.FromEpoch {", "if false {"},
+	}},
+	{"R8", "A peer of 2f5e6884 proves a waived range unwritten", waiverLookupTest, []edit{
+		{"server/lookup/finder.go", "addWaivedGaps(&response, unreported)", "addWaivedGaps(&response, unreported[:0])"},
+	}},
+	{"R8", "An object whose index is lost is absent", nameScript("TestObjectThatIsLostWithItsIndexIsNeverAbsent"), []edit{
+		{"storage/index/search.go", "entries = append(entries, newUnreadableEntry(&run, name))", "_ = name"},
+	}},
+	{"R8", "A peer's waiver overrules the row of a lost run", waiverLookupTest, []edit{
+		{"server/lookup/finder.go", "isContradicted := len(losses) > 0", "isContradicted := len(losses) < 0"},
+	}},
+	{"R8", "A listing takes one server's lost index for everybody's", nameScript("TestServersAgreeOnAnObjectFromTheMomentOfAWaiver"), []edit{
+		{"server/lookup/finder.go", "if !hasUnreadableEntry(result.Entries) {", "if true {"},
+	}},
+	{"R8", "A waiver applies although rows were lost later", nameScript("TestR8LaterLossCancelsTheWaiverOfAPartialPack"), []edit{
+		{"server/waiver/knowledge.go", "\t\treturn KnowsFewer", "\t\treturn KnowsSame"},
+	}},
+	{"R8", "An ended waiver applies again", nameScript("TestR8WaiverEndsOnceItsRecordsAreRestored"), []edit{
+		{"server/waiver/knowledge.go", "!waiver.IsEnded && ", ""},
+	}},
+	{"R8", "A restored record is returned while its waiver lasts", waiverLookupTest, []edit{
+		{"server/lookup/finder.go", "err = f.checkWaiversEnded(history, entries)", "_ = f.checkWaiversEnded(history, entries)"},
+	}},
+	{"R8", "A restored record precedes a later write of its name", nameScript("TestR8NameThatWasWrittenAgainKeepsPrecedence"), []edit{
+		{"server/waiver/tracker.go", "ranges = ranges.Add(waiver.Range)", "_ = waiver"},
+	}},
+	{"R8", "Servers exchange no rows", nameScript("TestR8ServersExchangeTheRowsOfAPartialPack"), []edit{
+		{"server/repair/salvagepack.go", "err = errors.Join(err, a.copyRowsFrom(peer, id))", "continue"},
+	}},
+	{"R8", "A digest omits the rows that a repair adds", nameScript("TestR8RestoredRowsEndTheWaiverOfAPartialPack"), []edit{
+		{"storage/packrows.go", "s.setRowDigest(e, nil)", "_ = e"},
+	}},
+	{"R8", "A waiver needs no equal digests", testID{"internal/ops/admin", "TestWaiverNeedsEqualDigestsFromEveryServer"}, []edit{
+		{"ops/admin/waiver.go", "!slices.Equal(losses, unwaived[0])", "len(losses) != len(unwaived[0])"},
+	}},
+	{"R8", "A bundle swallows the waivers", testID{"internal/format/cluster", "TestWaiversOutlastBundlesAndProposersThatOmitThem"}, []edit{
+		{"format/cluster/history.go", " && !slices.Contains(recent[:epochCount], h.waiverStatement)", ""},
+	}},
+	{"R4", "Substitutes omit the rows of request IDs", nameScript("TestR8PinnedRetryFindsItsRowInASubstitute"), []edit{
+		{"storage/index/packrows.go", "rows.Key()[0] < FirstUnusedTable; isValid", "rows.Key()[0] < byte(tableSequences); isValid"},
+	}},
+	{"R14", "The indexes of a damaged pack are cached", nameScript("TestIndexOfADamagedPackIsNotCached"), []edit{
+		{"storage/read.go", "isCacheable := run.PackEnd == 0 ||", "isCacheable := true ||"},
+	}},
+	{"R14", "Verify copies no index in a lost block", nameScript("TestVerifyRepairsAnIndexInABlockThatIsLostEverywhere"), []edit{
+		{"server/repair/verify.go", "(&packFetcher{Repairer: r, id: id, peers: r.listSources()}).repairDeclaredPack()", "_ = id"},
+	}},
+	{"R14", "Usage omits a restored range", testID{"internal/server/accounting", "TestRestoredRangeIsCountedOrReportedAsUncounted"}, []edit{
+		{"server/accounting/counter.go", "logs.LostRanges = c.listUnheldLosses(logs)", "_ = c.listUnheldLosses(logs)"},
+	}},
+})
