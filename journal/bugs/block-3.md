@@ -26,8 +26,10 @@
   The former had stopped showing the bug with the fix of [migrate-5](migrate-5.md), because it lost the block after the waiver. It now repeats the waiver. `TestServersAgreeOnAnObjectInABlockThatWasLostAfterTheWaiver` has the original sequence.
 - **Cost:** An optional field in `salvage` and in a `DamageReport`. Each waiver reads the pack's summary, and the indexes in its lost blocks. The time was not measured.
 
-## Remaining
+## The waiver applied before its scope was exchanged
 
-A waiver applies before its scope is recorded and exchanged, which takes a salvage on two servers. If an index in a lost block was destroyed on one server before the waiver, that server answers `not_found` until then.
-`TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded` shows it with `-open-bugs`. A fix must delay each waiver until every peer has reported its scope, which earlier releases never do. That was not tried.
-From the code, the index is not repaired either, so that server asks its peers. See [waiver-4](waiver-4.md).
+- **How it showed:** For a few seconds after a waiver, a server whose copy of an index was destroyed answered `not_found` for an object that its peers returned.
+- **Cause:** Each server worked out for itself which runs a waiver let it skip.
+- **Fix:** [No lookup skips a run](../waivers.md): a name with a catalog row is never absent. That replaced the recorded blocks, the scopes and `intact_runs` of the fixes above.
+- **Test:** `TestServersAgreeOnAnObjectFromTheMomentOfAWaiver`.
+- **Cost:** The name of an object whose index is lost stays unusable.

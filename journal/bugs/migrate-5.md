@@ -17,12 +17,11 @@
   In one run each with real processes, `get` exited with 3 after a server was emptied, and with the fix with 14.
 - **Cost:** An optional field in the report. A change of a peer's scopes starts one more salvage.
 
-## Remaining
+## No server had the record
 
-If no server has the record, the waiver covers all blocks that are lost by then. That follows the loss of every `salvage` file, as in `TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile` with `-open-bugs`,
-and, from the code, an upgrade after the later loss. A fix for the former needs the blocks in the cluster map. Servers confirm them only after the declaration, so they would have to commit maps for that, which earlier releases
-would drop. That was not tried. An earlier release recorded nothing, so the latter has no fix.
-
-`status` says `healthy` after the later loss, as after any declared one, and only `verify` names it.
-
-From the code, a waiver also covers a loss that precedes the record of its scope: see [waiver-2](waiver-2.md) and [waiver-3](waiver-3.md).
+- **How it showed:** After the loss of every `salvage` file, the old waiver covered the later loss again.
+- **Cause:** What a waiver covered was local state that could vanish.
+- **Fix:** [A waiver is a projection field with a digest](../waivers.md) of the names and keys that were still known. A name with a catalog row is never absent, and a catalog that has lost
+  rows has another digest. That replaced the scopes and `waiver_version` of the fixes above. `status` raises an alarm for a waiver that no server applies any more.
+- **Test:** `TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile`, `TestR8LaterLossCancelsTheWaiverOfAPartialPack`.
+- **Cost:** A waiver of an earlier release must be repeated.

@@ -28,13 +28,18 @@
 - **Cost:** Unwritten ranges among those read as `data_lost` too, or as `unavailable` while a server is down. A peer of an earlier release ignores the optional field ([partial-2](partial-2.md)).
 - **Failed attempts:** None.
 
-## Remaining (open)
+## Ranges of a waived gap read `unwritten`
 
-Those blobs stay unreadable. After a waiver, listings and file sizes omit them, and their names and keys count as absent. The lost runs could have
+- **How it showed:** A pack lost its header and its end, and every catalog was rebuilt before the declaration. That left a gap, and after the waiver its receipts read `unwritten`.
+- **Cause:** A waiver applied to every kind of lookup. Only partial packs had an exception.
+- **Fix:** [No waiver applies to byte ranges](../waivers.md). A read, a `write`, a size or a listing of chunks that may concern a gap, a partial pack or the lost end of a log gets `data_lost`.
+- **Test:** `TestR8WaiverOfAGapDoesNotApplyToByteRanges`, and the model test `TestR8HoldsThroughLossesRestoresAndWaivers`.
+- **Cost:** A reservation that such a loss may have filled can never be written. `cat` needs `--allow-incomplete`.
+
+## Limit
+
+Those blobs stay unreadable. After a waiver their names and keys count as absent, and each such answer has `has_unidentified_loss`. The lost runs could have
 any key or object name, so `data_lost` for those would refuse every new one for ever.
-
-If the header is lost with the end, a rebuild before the declaration leaves a gap instead of a partial pack. A waiver then makes its ranges `unwritten`, as for
-any gap (`repair_runs_after_lost_run_unwritten.py`). From the code: the same holds if a header is lost everywhere after the pack has become partial in every catalog.
 
 No search can find such runs safely. Take a log with a blob X and then a record R of a later name. Take another with one blob of X's file, whose bytes are X and then the run of R, and
 pad it with empty batches to the same length. The two packs differ only in the index of X's run, the header's positions, and the table, directory and summary.
