@@ -34,6 +34,7 @@ type catCommand struct {
 	Prefix       string  `arg:"" help:"Exact prefix."`
 	Follow       bool    `short:"f" help:"Wait for new blobs until interrupted. A writer's concurrent appends may come in commit order."`
 	PositionFile *string `placeholder:"PATH" help:"Record the written blobs in this file, and omit those that it has. SIGKILL repeats the last second's blobs."`
+	incompleteFlag
 	timeFlags
 	clientFlags
 }
@@ -46,6 +47,9 @@ func (c *catCommand) Run(env *environment) error {
 	positionPath, err := readOptionalFlag("--position-file", c.PositionFile)
 	if err != nil {
 		return err
+	}
+	if c.AllowIncomplete {
+		env = env.withLossWarning()
 	}
 	ctx := env.ctx
 	if positionPath != "" {
@@ -67,6 +71,9 @@ func (c *catCommand) Run(env *environment) error {
 		return err
 	}
 	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.ResumeFrom(&output.position)}
+	if c.AllowIncomplete {
+		options = append(options, client.AllowIncomplete())
+	}
 	err = c.withClient(func(store *client.Client) error {
 		if c.Follow {
 			warnIfPrefixIsUnused(ctx, env, store, c.Prefix, options)
@@ -93,7 +100,7 @@ func (c *catCommand) Run(env *environment) error {
 	case err != nil && ctx.Err() != nil:
 		err = errInterrupted
 	}
-	return cmp.Or(err, output.close())
+	return cmp.Or(c.adviseAllowIncomplete(err), output.close())
 }
 
 // lockPosition keeps an overlapping run from writing the same blobs.

@@ -159,7 +159,7 @@ type filesCommand struct {
 func (c *filesCommand) Run(env *environment) error {
 	return c.withClient(func(store *client.Client) error {
 		prefix := strings.TrimSuffix(c.Prefix, "/")
-		files := warnIfEmpty(env, store.ListFiles(env.ctx, prefix), fmt.Sprintf("no file is below the prefix %q; 'chainstore ls' lists objects", prefix))
+		files := warnIfEmpty(env, store.ListFiles(env.withLossWarning().ctx, prefix), fmt.Sprintf("no file is below the prefix %q; 'chainstore ls' lists objects", prefix))
 		return printListing(env, c.JSON, files, func(file client.File) string {
 			return fmt.Sprintf("%13d  %s", file.Size, file.Name)
 		})
@@ -168,14 +168,19 @@ func (c *filesCommand) Run(env *environment) error {
 
 type chunksCommand struct {
 	File string `arg:"" help:"File name from a receipt."`
+	incompleteFlag
 	directFlags
 }
 
 func (c *chunksCommand) Run(env *environment) error {
-	return c.withClient(func(store *client.Client) error {
-		chunks := warnIfEmpty(env, store.ListChunks(env.ctx, c.File), fmt.Sprintf("file %q has no written range", c.File))
+	var options []client.ListOption
+	if c.AllowIncomplete {
+		options = append(options, client.AllowIncompleteChunks())
+	}
+	return c.adviseAllowIncomplete(c.withClient(func(store *client.Client) error {
+		chunks := warnIfEmpty(env, store.ListChunks(env.withLossWarning().ctx, c.File, options...), fmt.Sprintf("file %q has no written range", c.File))
 		return printListing(env, c.JSON, chunks, func(chunk client.Chunk) string {
 			return fmt.Sprintf("%13d  %7d  %v", chunk.Offset, chunk.Length, chunk.Checksum)
 		})
-	})
+	}))
 }

@@ -113,7 +113,7 @@ func (c *getCommand) Run(env *environment) error {
 	case c.Recursive:
 		return c.copyTree(env, func(copier *transfer.Copier) (transfer.Summary, error) {
 			copier.Overwrite = c.Overwrite
-			return copier.GetTree(env.ctx, c.Name, c.Path)
+			return copier.GetTree(env.withLossWarning().ctx, c.Name, c.Path)
 		})
 	case c.Path == standardStream || c.Path == "/dev/stdout" || env.isStdout(c.Path):
 		// Only the object's bytes go to stdout, and no bar mixes with them on a terminal.
@@ -145,6 +145,7 @@ func (c *listCommand) Run(env *environment) error {
 	if err != nil {
 		return err
 	}
+	env = env.withLossWarning()
 	selection := client.StoredBetween(times.Since, times.Until)
 	return c.withClient(func(store *client.Client) error {
 		if c.SHA256Sum {

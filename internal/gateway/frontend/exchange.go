@@ -60,7 +60,8 @@ type Exchange struct {
 	// AcceptsLateError is true if the committed response can still end in an error document.
 	AcceptsLateError bool
 	// isReadInterrupted is the only field that changes while another goroutine is in Read.
-	isReadInterrupted atomic.Bool
+	isReadInterrupted   atomic.Bool
+	hasUnidentifiedLoss atomic.Bool
 }
 
 func newExchange(gateway *Gateway, writer http.ResponseWriter, request *http.Request) *Exchange {
@@ -76,6 +77,7 @@ func newExchange(gateway *Gateway, writer http.ResponseWriter, request *http.Req
 		Status:       http.StatusOK,
 		isBodyRead:   request.ContentLength == 0,
 	}
+	x.watchLosses()
 	x.Header.Set("X-Content-Type-Options", "nosniff")
 	x.Header.Set("Content-Security-Policy", inertPolicy)
 	x.Header.Set("Cross-Origin-Resource-Policy", "same-origin")
@@ -160,6 +162,9 @@ func (x *Exchange) commitResponse() {
 		}
 		if x.IsAnonymous && !x.isBodyRead {
 			_ = x.controller.SetReadDeadline(time.Now().Add(x.selectDiscardTimeout())) // Fails only on a closed connection.
+		}
+		if x.HasUnidentifiedLoss() {
+			x.Header.Set(lossHeader, "true")
 		}
 		x.writer.WriteHeader(x.Status)
 	}

@@ -30,12 +30,19 @@ func (h *handler) readBlobs(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	options := []client.CatOption{client.AppendedBetween(times.Since, times.Until), client.LowMemory()}
+	switch value := x.query.Get("allow_incomplete"); {
+	case value == "true":
+		options = append(options, client.AllowIncomplete())
+	case value != "false" && x.query.Has("allow_incomplete"):
+		return protocol.Errorf(protocol.InvalidArgument, "query parameter allow_incomplete=%.100q is not true or false", value)
+	}
 	if err := x.Memory.GrowTo(blobStreamBytes); err != nil {
 		return err
 	}
 	x.Header.Set("Content-Type", "application/x-ndjson")
 	output := bufio.NewWriterSize(x, blobStreamBufferBytes)
-	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, client.AppendedBetween(times.Since, times.Until), client.LowMemory()) {
+	for blob, err := range h.BulkClient.Cat(x.Context, x.Name, options...) {
 		if err != nil || x.Request.Method == http.MethodHead {
 			return frontend.ClassifyReadError(err)
 		}

@@ -40,6 +40,12 @@ var (
 	jsonIndex = indexFormat{"application/json", writeJSONStart, writeJSONEntry, ",", "\n]}\n"}
 )
 
+// lossEndings replace the ending of an index that may omit the objects of a waived loss, by content type.
+var lossEndings = map[string]string{
+	htmlIndex.contentType: htmlEnding + "<p>Records were lost together with their names, so objects may be missing here.</p>\n",
+	jsonIndex.contentType: "\n],\"has_unidentified_loss\":true}\n",
+}
+
 func (h *handler) listDirectory(x *exchange) error {
 	// Ignoring these would return every entry to a caller that expects a selection.
 	for _, name := range []string{"since", "until", "prefix", "after", "limit"} {
@@ -93,6 +99,9 @@ func (x *exchange) sendIndex(format indexFormat, entries iter.Seq2[client.Object
 	}
 	if isEmpty && x.Name != "" {
 		return protocol.Errorf(protocol.NotFound, "no object's name starts with %q", x.Name)
+	}
+	if ending, isKnown := lossEndings[format.contentType]; isKnown && x.HasUnidentifiedLoss() {
+		format.ending = ending
 	}
 	body.WriteString(format.ending) //nolint:errcheck // Flush repeats the error.
 	return body.Flush()
@@ -163,7 +172,9 @@ func writeHTMLEntry(w io.Writer, directory indexedDirectory, entry client.Object
 		link = "%68" + link[1:]
 	}
 	var details string
-	if !entry.IsDirectory() {
+	if entry.IsUnreadable {
+		details = "<td>unreadable"
+	} else if !entry.IsDirectory() {
 		details = fmt.Sprintf("<td>%d<td>%s", entry.Size, entry.Time.UTC().Format(time.DateTime))
 	}
 	_, err := fmt.Fprintf(w, "<tr><td><a href=\"%s\">%s</a>%s\n", link, html.EscapeString(name), details)

@@ -76,5 +76,5 @@ func (x *exchange) sendErrorBody(failure *protocol.Error) error {
 			return x.SendBody(htmlContentType, page)
 		}
 	}
-	return x.sendJSON(x.Status, protocol.Error{Code: failure.Code, Message: failure.Message})
+	return x.sendJSON(x.Status, protocol.Error{Code: failure.Code, Message: failure.Message, HasUnidentifiedLoss: failure.HasUnidentifiedLoss || x.HasUnidentifiedLoss()})
 }

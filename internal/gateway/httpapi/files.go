@@ -175,6 +175,8 @@ type filePage struct {
 	Files []client.File `json:"files"`
 	// NextAfter is the "after" parameter of the next page. The last page omits it.
 	NextAfter string `json:"next_after,omitempty"`
+	// HasUnidentifiedLoss is true if the listing may omit files of a waived loss.
+	HasUnidentifiedLoss bool `json:"has_unidentified_loss,omitempty"`
 }
 
 func (h *handler) listFiles(x *exchange) (err error) {
@@ -206,5 +208,6 @@ func (h *handler) listFiles(x *exchange) (err error) {
 		}
 		page.Files = append(page.Files, file)
 	}
+	page.HasUnidentifiedLoss = x.HasUnidentifiedLoss()
 	return x.sendJSON(http.StatusOK, page)
 }

@@ -143,7 +143,7 @@ func (h *handler) admitRequest(x *exchange, route *route) (err error) {
 var queryParameters = map[string][]string{
 	"reserve":    {"length"},
 	"write":      {"offset"},
-	"read_blobs": {"since", "until"},
+	"read_blobs": {"since", "until", "allow_incomplete"},
 	"usage":      {"prefix", "sort", "silent_for"},
 	"list_files": {"prefix", "after", "limit"},
 }

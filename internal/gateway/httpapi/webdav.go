@@ -91,7 +91,7 @@ func writeProperties(w io.Writer, link string, entry client.Object) error {
 	properties := "<resourcetype><collection/></resourcetype>"
 	if !entry.IsDirectory() {
 		properties = fmt.Sprintf("<resourcetype/><getcontentlength>%d</getcontentlength><getlastmodified>%s</getlastmodified>",
-			entry.Size, entry.Time.UTC().Format(http.TimeFormat))
+			frontend.SelectListedSize(entry), entry.Time.UTC().Format(http.TimeFormat))
 	}
 	_, err := fmt.Fprintf(w, "<response><href>%s</href><propstat><prop>%s</prop><status>HTTP/1.1 200 OK</status></propstat></response>\n", link, properties)
 	return err

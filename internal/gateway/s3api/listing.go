@@ -143,7 +143,7 @@ func (h *handler) listObjects(x *exchange, after string, shownOwner *ownerElemen
 		case found.isPrefix:
 			result.CommonPrefixes = append(result.CommonPrefixes, prefixElement{key})
 		default:
-			result.Contents = append(result.Contents, objectElement{key, formatTime(found.Time), formatEntityTag(found.Object), found.Size, shownOwner, storageClass})
+			result.Contents = append(result.Contents, objectElement{key, formatTime(found.Time), formatEntityTag(found.Object), frontend.SelectListedSize(found.Object), shownOwner, storageClass})
 		}
 	}
 	return result, lastKey, nil
