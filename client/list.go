@@ -67,7 +67,7 @@ func collectListOptions(options []ListOption) (settings listOptions) {
 }
 
 // StoredBetween makes ListObjects select the objects with since <= Time < until. A zero
-// time is no bound. A directory has no time, and is always listed.
+// time is no bound. A directory is selected if an object below it is.
 func StoredBetween(since, until time.Time) ListOption {
 	return func(o *listOptions) { o.times = timerange.Range{Since: since, Until: until} }
 }
