@@ -30,19 +30,12 @@ var openBugs = []bug{
 	{id: "admin-8", script: "go_test_shows_open_bug", argument: "./test/rules TestScrubberRepairsADamagedProjection", isDeterministic: true, isSlow: true},
 
 	// Verification and declared losses
-	{id: "repair-3", script: "repair_runs_after_lost_run_unwritten", isSlow: true},
-	{id: "block-3", script: "go_test_shows_open_bug", argument: "./test/rules TestServersAgreeOnAWaivedObjectBeforeTheScopesAreRecorded", isDeterministic: true, isSlow: true},
-	{id: "migrate-5", script: "go_test_shows_open_bug", argument: "./test/rules TestWaiverDoesNotCoverALaterLossWithoutAnySalvageFile", isDeterministic: true, isSlow: true},
-	{id: "backup-2", script: "backup_waiver_covers_later_loss", isSlow: true},
-	{id: "backup-4", script: "backup_cached_index_hides_waived_object", isSlow: true},
-	{id: "waiver-4", script: "waiver_verify_skips_index_in_lost_block", isSlow: true},
 	{id: "salvage-1", script: "go_test_shows_open_bug", argument: "./test/rules TestLostRunIsNamedBesideALeftoverSegment", isDeterministic: true, isSlow: true},
 	{id: "repair-4", script: "go_test_shows_open_bug", argument: "./test/rules TestChunksOfAReadableRunWithALostIndexAreListed", isDeterministic: true, isSlow: true},
 	{id: "partial-1", script: "partial_server_without_archive_stays_repairing", isSlow: true},
 	{id: "partial-3", script: "partial_waived_pack_beside_segments_stays_repairing", isSlow: true},
 	{id: "partial-5", script: "partial_repeated_disk_loss_by_path_fails", isDeterministic: true, isSlow: true},
 	{id: "seed-6", script: "simulation_hard_disk_backlog", argument: "verify", isDeterministic: true},
-	{id: "restore-3", script: "restore_usage_omits_restored_range", isSlow: true},
 
 	// Registry, servers and upgrades
 	{id: "record-7", script: "record_k8_rollback_halts_chain", isDeterministic: true},
