@@ -53,6 +53,6 @@ var _ = registerMutants([]mutant{
 		{"ops/ingest/audit.go", "case !r.hasMatched.Load():", "case false:"},
 	}},
 	{"P1", "A query of occupancy reveals a name", testID{"test/security", "TestOccupancyRevealsOneBitOfADirectory"}, []edit{
-		{"server/tail/tail.go", "if list.Query.IsOccupancy && len(entries) > 0 {", "if false {"},
+		{"server/tail/tail.go", "if list.Query.IsOccupancy && len(page.Entries) > 0 {", "if false {"},
 	}},
 })
