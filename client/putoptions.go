@@ -20,6 +20,11 @@ func WithModificationTime(modificationTime time.Time) PutOption {
 	})
 }
 
+// ExpectSHA256 is ExpectChecksum for the digest, which the upload computes in any case.
+func ExpectSHA256(expected SHA256) PutOption {
+	return uploadOption(func(u *upload) { u.expectedSHA256 = &expected })
+}
+
 // WithRateLimit makes an upload call wait before it sends sizeBytes of content. Bytes that it
 // only reads, to compare them or to resume, do not count. Calls of wait may overlap.
 func WithRateLimit(wait func(ctx context.Context, sizeBytes int) error) PutOption {

@@ -79,6 +79,7 @@ type upload struct {
 	name             string
 	source           io.Reader
 	expectedChecksum *Checksum
+	expectedSHA256   *SHA256
 	bufferBytes      int
 	checkpoint       checkpoint
 	rateLimit        func(ctx context.Context, sizeBytes int) error
@@ -312,12 +313,15 @@ func (u *upload) writeManifest(ctx context.Context, m *manifest.Manifest) (Objec
 }
 
 // finishSummary describes the content of the exhausted source, and checks it against
-// the expected checksum.
+// the expected checksums.
 func (u *upload) finishSummary() (manifest.Summary, error) {
 	if u.expectedChecksum != nil && *u.expectedChecksum != u.summary.Checksum {
 		return manifest.Summary{}, protocol.Errorf(ErrChecksumMismatch, "content of object %q has checksum %v, expected %v", u.name, u.summary.Checksum, *u.expectedChecksum)
 	}
 	u.hashPending()
 	u.summary.SHA256 = u.hasher.computeSum()
+	if u.expectedSHA256 != nil && *u.expectedSHA256 != u.summary.SHA256 {
+		return manifest.Summary{}, protocol.Errorf(ErrChecksumMismatch, "content of object %q has SHA-256 %v, expected %v", u.name, u.summary.SHA256, *u.expectedSHA256)
+	}
 	return u.summary, nil
 }

@@ -51,9 +51,9 @@ func testSizeAndDigest(s *shell) {
 		for flag, value := range map[string]string{"--size": fmt.Sprint(sizeBytes), "--sha256": fmt.Sprintf("%X", sha256.Sum256([]byte(content)))} {
 			name := fmt.Sprint("expected/", sizeBytes, flag)
 			for _, input := range []string{"", content[:sizeBytes-1], content + "x"} {
-				s.newDefaultCommand("put", "-", name, flag, value).withInput(input).requireFailure("checksum mismatch", flag)
+				s.newDefaultCommand("put", "-", name, flag, value).withInput(input).requireFailure("checksum mismatch", strings.ToLower(value))
 			}
-			s.newDefaultCommand("put", "truncated", name, flag, value).requireFailure("checksum mismatch", flag)
+			s.newDefaultCommand("put", "truncated", name, flag, value).requireFailure("checksum mismatch", strings.ToLower(value))
 			s.newCommand("get", name, "-").requireFailure("not found")
 			s.newDefaultCommand("put", "-", name, flag, value).withInput(content).requireSuccess()
 			checkEqual(s, "content", s.run("get", name, "-"), content)

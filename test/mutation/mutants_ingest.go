@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 		{"ops/transfer/completeness.go", "if err := r.command.Wait(); err != nil {", "if err := r.command.Wait(); false {"},
 	}},
 	{"P1", "put accepts fewer bytes than --size", testID{"test/cli", "TestCompleteness/size_and_digest"}, []edit{
-		{"ops/transfer/completeness.go", "isEnd && r.readBytes < *sizeBytes", "false"},
+		{"ops/transfer/completeness.go", "errors.Is(err, io.EOF) && r.readBytes < r.expectedBytes", "errors.Is(err, io.EOF) && false"},
 	}},
 	{"P1", "sync names settled files without an option", testID{"test/cli", "TestCompleteness/sync_needs_an_option"}, []edit{
 		{"cli/sync.go", "!c.AssumeComplete &&", "false &&"},

@@ -31,6 +31,9 @@ var _ = registerMutants([]mutant{
 	{"P1", "A file is named with other bytes than its list has", testID{"test/cli", "TestRunIdentity/mapped_write_after_the_list"}, []edit{
 		{"ops/ingest/bind.go", ", Digest: file.SHA256}", "}"},
 	}},
+	{"P1", "An upload ignores its expected SHA-256", testID{"test/cli", "TestCompleteness/size_and_digest"}, []edit{
+		{"../client/upload.go", "u.expectedSHA256 != nil && *u.expectedSHA256 != u.summary.SHA256", "false"},
+	}},
 	{"P1", "A list is stored for a tree that has changed", testID{"test/cli", "TestRunIdentity/change_before_the_list"}, []edit{
 		{"ops/ingest/listing.go", "return s.visitUnchanged(settledFiles, func(transfer.Entry) bool { return true })", "return nil"},
 	}},

@@ -6,10 +6,8 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -69,33 +67,27 @@ func hasDefiniteEnd(input io.Reader) bool {
 	return err == nil && os.SameFile(info, nullInfo)
 }
 
-// newReader returns a reader of content that fails instead of ending unless it has met e.
-func (e Expectation) newReader(content io.Reader) io.Reader {
-	return &expectingReader{expected: e, content: content, hash: sha256.New()}
+// checkSize returns a reader of content that fails instead of ending unless it has e.SizeBytes.
+func (e Expectation) checkSize(content io.Reader) io.Reader {
+	if e.SizeBytes == nil {
+		return content
+	}
+	return &sizedReader{content: content, expectedBytes: *e.SizeBytes}
 }
 
-type expectingReader struct {
-	expected  Expectation
-	content   io.Reader
-	readBytes int64
-	hash      hash.Hash
+type sizedReader struct {
+	content                  io.Reader
+	expectedBytes, readBytes int64
 }
 
-func (r *expectingReader) Read(data []byte) (int, error) {
+func (r *sizedReader) Read(data []byte) (int, error) {
 	count, err := r.content.Read(data)
 	r.readBytes += int64(count)
-	isEnd := errors.Is(err, io.EOF)
-	switch sizeBytes := r.expected.SizeBytes; {
-	case sizeBytes != nil && r.readBytes > *sizeBytes:
-		return 0, protocol.Errorf(protocol.ChecksumMismatch, "the input has more than the %d bytes of --size; no object was created", *sizeBytes)
-	case sizeBytes != nil && isEnd && r.readBytes < *sizeBytes:
-		return 0, protocol.Errorf(protocol.ChecksumMismatch, "the input ended after %d bytes, but --size is %d; no object was created", r.readBytes, *sizeBytes)
-	case r.expected.SHA256 == nil:
-		return count, err
-	}
-	_, _ = r.hash.Write(data[:count]) // It never fails.
-	if isEnd && client.SHA256(r.hash.Sum(nil)) != *r.expected.SHA256 {
-		return 0, protocol.Errorf(protocol.ChecksumMismatch, "the %d bytes of the input have SHA-256 %x, but --sha256 is %v; no object was created", r.readBytes, r.hash.Sum(nil), r.expected.SHA256)
+	switch {
+	case r.readBytes > r.expectedBytes:
+		return 0, protocol.Errorf(protocol.ChecksumMismatch, "the input has more than the %d bytes of --size; no object was created", r.expectedBytes)
+	case errors.Is(err, io.EOF) && r.readBytes < r.expectedBytes:
+		return 0, protocol.Errorf(protocol.ChecksumMismatch, "the input ended after %d bytes, but --size is %d; no object was created", r.readBytes, r.expectedBytes)
 	}
 	return count, err
 }

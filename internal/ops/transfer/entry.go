@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/chainstore/client"
+	"github.com/rivenmoor/chainstore/internal/wire/protocol"
 )
 
 // readEntry calls read with the content of entry.
@@ -81,10 +82,19 @@ func (t Tree) HidesMappedWrites(directory string) bool {
 
 // PutEntry stores entry as the object name.
 func (c *Copier) PutEntry(ctx context.Context, tree Tree, entry Entry, name string) (result Result, err error) {
+	// The upload hashes the content anyway, so the reader need not.
+	var options []client.PutOption
+	if !entry.Digest.IsZero() {
+		options = append(options, client.ExpectSHA256(entry.Digest))
+		entry.Digest = client.SHA256{}
+	}
 	err = tree.readEntry(entry, func(content *stableReader) (err error) {
-		result, err = c.putContent(ctx, content, name)
+		result, err = c.putContent(ctx, content, name, options...)
 		return err
 	})
+	if options != nil && errors.Is(err, client.ErrChecksumMismatch) {
+		err = fmt.Errorf("%w (%s)", ErrSourceChanged, protocol.AsError(err).Message)
+	}
 	return result, err
 }
 

@@ -18,7 +18,10 @@ import (
 // PutStream stores everything that content returns as the object name.
 func (c *Copier) PutStream(ctx context.Context, content io.Reader, name string, options ...client.PutOption) (result Result, err error) {
 	options = slices.Concat(options, c.Bandwidth.listPutOptions(), []client.PutOption{client.ReportCopies(&result.Copies)})
-	result.Object, err = c.Client.PutObject(ctx, name, c.trackProgress(ctx, c.Expected.newReader(content)), options...)
+	if c.Expected.SHA256 != nil {
+		options = append(options, client.ExpectSHA256(*c.Expected.SHA256))
+	}
+	result.Object, err = c.Client.PutObject(ctx, name, c.trackProgress(ctx, c.Expected.checkSize(content)), options...)
 	return result, err
 }
 
@@ -94,15 +97,15 @@ func (c *Copier) putRegularFile(ctx context.Context, file *os.File, name string)
 }
 
 // putContent resumes the upload of content, and keeps its checkpoint unless the name is bound.
-func (c *Copier) putContent(ctx context.Context, content *stableReader, name string) (Result, error) {
+func (c *Copier) putContent(ctx context.Context, content *stableReader, name string, options ...client.PutOption) (Result, error) {
 	if c.StateDirectory == "" || content.sizeBytes <= int64(manifest.DefaultLayout.InlineBytes) {
-		return c.putOrCompare(ctx, content, name)
+		return c.putOrCompare(ctx, content, name, options...)
 	}
 	checkpoint, err := c.openCheckpoint(ctx, name, content.sizeBytes)
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := c.putOrCompare(ctx, content, name, client.WithCheckpoint(checkpoint))
+	result, err := c.putOrCompare(ctx, content, name, append(options, client.WithCheckpoint(checkpoint))...)
 	if err == nil || errors.Is(err, client.ErrWritten) {
 		checkpoint.remove()
 	} else if warning := checkpoint.close(); warning != nil {
@@ -124,7 +127,7 @@ func (c *Copier) putOrCompare(ctx context.Context, content *stableReader, name s
 		return Result{}, protocol.Errorf(protocol.Written, "object %q exists with other bytes (size %d, the file has %d)", name, stored.Size, content.sizeBytes)
 	}
 	// The client compares the content of an existing name instead of uploading it.
-	result, err := c.PutStream(ctx, content, name)
+	result, err := c.PutStream(ctx, content, name, options...)
 	result.IsSkipped = true
 	return result, err
 }
