@@ -107,7 +107,7 @@ func (s *mirrorShell) requireUnmirrored(reason string, arguments ...string) {
 func (s *mirrorShell) fillPack() {
 	s.Helper()
 	for range 3 {
-		s.appendMirrored(7<<20)
+		s.appendMirrored(7 << 20)
 	}
 	testutil.WaitUntilTrue(s, "a pack replaces the first chunk", func() bool {
 		return len(s.listObjects("verified/")) > 0 && !slices.ContainsFunc(s.listObjects("chunks/"), func(path string) bool {

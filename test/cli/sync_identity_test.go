@@ -35,6 +35,7 @@ func TestRunIdentity(t *testing.T) {
 		"modes exclude each other":       testModesExcludeEachOther,
 		"name without a list":            testNameWithoutList,
 		"name in another run":            testNameInAnotherRun,
+		"lost list":                      testLostList,
 		"repeated pass stores nothing":   testRepeatedPassStoresNothing,
 		"dry run reports refusals":       testDryRunReportsRefusals,
 		"trees omit lists":               testTreesOmitLists,
@@ -275,6 +276,23 @@ func testNameInAnotherRun(s *shell) {
 	s.newMarkerSync("second", "lab").requireExit("written", "has objects")
 	checkEqual(s, "paths", s.listPaths("lab"), "outer/.sync-run outer/a outer/done")
 	s.newMarkerSync("second", "lab/outer/sub/inner", "--merge").requireSuccess()
+}
+
+// data_lost is also the answer for a name that may never have existed, so it is no reason for exit code 5.
+func testLostList(s *shell) {
+	s.writeFiles(map[string]string{"run/done": "", "run/only-in-the-lost-list": "1"})
+	s.newMarkerSync("run", "lost").requireSuccess()
+	s.writeFiles(map[string]string{"list": s.run("get", "lost/.sync-run", "-")})
+	var directories []string
+	for _, node := range s.cluster.Nodes() {
+		directories = append(directories, node.DataDirectories...)
+	}
+	testutil.InvertStoredBytes(s, directories, []byte("  only-in-the-lost-list\n"), 1)
+	for _, name := range []string{"lost", "lost/inner"} {
+		s.newMarkerSync("run", name).requireExit("data lost")
+	}
+	s.run("put", "list", "lost/.sync-run")
+	s.newMarkerSync("run", "lost").requireSuccess()
 }
 
 func testRepeatedPassStoresNothing(s *shell) {

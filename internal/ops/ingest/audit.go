@@ -63,9 +63,9 @@ func foldPath(text string) string { return strings.ToLower(norm.NFC.String(text)
 var (
 	// decorationPattern captures a sign of another syntax, and the pattern without quotes and a trailing comment.
 	decorationPattern = regexp.MustCompile(`(?s)^\s*(!|[-+] +)?["'“”‘’]*(.*?)["'“”‘’]*(?:\s+#.*)?$`)
-	// listPattern matches several patterns with stars, such as "*.csv,*.txt".
-	listPattern      = regexp.MustCompile(`^[^,; {}]*\*[^,; {}]*(?:[,; ]+[^,; {}]*\*[^,; {}]*)+$`)
-	extensionPattern = regexp.MustCompile(`^\.[[:alnum:]]+$`)
+	// spacedListPattern matches several patterns with stars, such as "*.csv *.txt". Other spaces are part of a name.
+	spacedListPattern = regexp.MustCompile(`^\S*\*\S*(?: +\S*\*\S*)+$`)
+	extensionPattern  = regexp.MustCompile(`^\.[[:alnum:]]+$`)
 )
 
 // listLoosePatterns returns patterns for what the author of typed may have meant.
@@ -74,13 +74,22 @@ func listLoosePatterns(typed rule, directoryPrefixes []string) (patterns []strin
 	sign := strings.TrimSpace(groups[1])
 	isNegated = sign == "!" || sign == "+" && !typed.isInclude || sign == "-" && typed.isInclude
 	parts := []string{groups[2]}
-	if listPattern.MatchString(groups[2]) {
-		parts = strings.FieldsFunc(groups[2], func(character rune) bool { return strings.ContainsRune(",; ", character) })
+	if spacedListPattern.MatchString(groups[2]) {
+		parts = append(parts, strings.Fields(groups[2])...)
+	}
+	if strings.ContainsAny(groups[2], ",;") && !strings.Contains(groups[2], "{") {
+		for part := range strings.SplitSeq(strings.ReplaceAll(groups[2], ";", ","), ",") {
+			parts = append(parts, strings.TrimSpace(part))
+		}
 	}
 	for _, part := range parts {
 		patterns = append(patterns, part)
 		if extensionPattern.MatchString(part) {
 			patterns = append(patterns, "*"+part)
+		}
+		// In a regular expression, ".*" is a star.
+		if suffix, hasPrefix := strings.CutPrefix(part, ".*"); hasPrefix && !isCatchAll(suffix) {
+			patterns = append(patterns, "*"+suffix)
 		}
 		for _, prefix := range directoryPrefixes {
 			if relativePattern, hasPrefix := strings.CutPrefix(part, prefix+"/"); hasPrefix {
@@ -88,6 +97,7 @@ func listLoosePatterns(typed rule, directoryPrefixes []string) (patterns []strin
 			}
 		}
 	}
+	patterns = slices.DeleteFunc(patterns, func(pattern string) bool { return pattern == "" })
 	for index, pattern := range patterns {
 		// Elsewhere "**/" also matches no directory, and a pattern that matches a directory covers its files.
 		pattern = strings.TrimPrefix(strings.TrimPrefix(strings.TrimSuffix(pattern, "/"), "/**/"), "**/")

@@ -41,6 +41,7 @@ func TestRulesThatCannotMeanWhatTheySayAreRefused(t *testing.T) {
 	for _, pattern := range []string{
 		"Private", "/Private", "private/**", "Private/*.CSV", "Old/*", "Private/**/*.csv", "**/results.csv", "/**/results.csv", ".csv", "Donn\u00e9es/**",
 		"'*.csv'", `"Private/**"`, "“*.csv”", " *.csv", "*.csv # donors", "*.csv,*.log", "*.log; *.csv", "*.csv *.log", "- *.csv",
+		".*csv", "Private,*.log", "donors.csv, notes.txt",
 		directory + "/Private/**", "run-7/Private/*.csv",
 	} {
 		testCases = append(testCases, FilterRules{Exclude: []string{pattern}})
@@ -72,6 +73,8 @@ func TestOtherRulesAreAcceptedOrReported(t *testing.T) {
 		{FilterRules{Include: []string{"/*"}}, ""},
 		{FilterRules{Include: []string{"*/", "*.csv"}, Exclude: []string{"*"}}, ""},
 		{FilterRules{Filter: []string{"+ Images/", "+ donors.csv", "+ results.csv", "- *.csv"}}, ""},
+		{FilterRules{Exclude: []string{".*"}}, `--exclude ".*" has matched no file`},
+		{FilterRules{Exclude: []string{"old results.csv"}}, `--exclude "old results.csv" has matched no file`},
 		{FilterRules{Exclude: []string{"Thumbs.db"}}, `--exclude "Thumbs.db" has matched no file`},
 		{FilterRules{Exclude: []string{"*.csv", "Private"}}, `--exclude "Private" has matched no file`},
 		{FilterRules{Include: []string{"*.xml", "*.png"}}, `--include "*.png" has matched no file`},

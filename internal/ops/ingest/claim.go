@@ -24,7 +24,7 @@ import (
 // storedLists describes the lists of a NAME.
 type storedLists struct {
 	count int
-	// lastDigest is zero if there is no list, or if the manifest of the last one is lost.
+	// lastDigest is zero if there is no list.
 	lastDigest client.SHA256
 }
 
@@ -35,14 +35,15 @@ func newRefusal(format string, arguments ...any) error {
 
 func (s *syncer) formatListName(index int) string { return s.formatName(runlist.FormatName(index)) }
 
+// findLists also fails with client.ErrDataLost, which proves neither that a list exists nor that it does not.
 func (s *syncer) findLists(ctx context.Context) (storedLists, error) {
 	for lists := (storedLists{}); ; lists.count++ {
 		object, err := s.Copier.Client.StatObject(ctx, s.formatListName(lists.count))
 		if errors.Is(err, client.ErrNotFound) {
 			return lists, nil
 		}
-		if err != nil && !errors.Is(err, client.ErrDataLost) {
-			return lists, err
+		if err != nil {
+			return lists, fmt.Errorf("find the list of the run: %w", err)
 		}
 		lists.lastDigest = object.SHA256
 	}
@@ -69,7 +70,7 @@ func (s *syncer) findListsOrVacancy(ctx context.Context) (storedLists, error) {
 func (s *syncer) checkVacant(ctx context.Context) error {
 	for parent := path.Dir(s.Name); parent != "."; parent = path.Dir(parent) {
 		_, err := s.Copier.Client.StatObject(ctx, parent+"/"+runlist.FormatName(0))
-		if err == nil || errors.Is(err, client.ErrDataLost) {
+		if err == nil {
 			return protocol.Errorf(protocol.Written, "%q lies in the run %q; choose another NAME, or add --merge to store it there", s.Name, parent)
 		}
 		if errors.Is(err, client.ErrPermissionDenied) {
@@ -96,9 +97,8 @@ func (s *syncer) planClaim(ctx context.Context, list *listing) (index int, lists
 		return 0, lists, s.checkNames(ctx, list.files, true)
 	case lists.count == 0:
 		return 0, lists, nil
-	case lists.lastDigest == list.digest, lists.lastDigest.IsZero():
-		// The upload compares list with a lost one, and restores that if they are equal.
-		return lists.count - 1, lists, nil
+	case lists.lastDigest == list.digest:
+		return lists.count - 1, lists, nil // Repeating the upload restores lost blobs of the list.
 	case list == listingWithoutMarker:
 		return 0, lists, newRefusal("%q belongs to a run that was stored with --marker", s.Name)
 	}
@@ -226,8 +226,7 @@ func (s *syncer) checkNames(ctx context.Context, files []listedFile, allowsMissi
 				err = protocol.Written
 			}
 			switch {
-			// An upload can restore lost bytes, and cannot replace them.
-			case err == nil, errors.Is(err, client.ErrDataLost), errors.Is(err, client.ErrNotFound) && allowsMissing:
+			case err == nil, allowsMissing && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataLost)):
 			case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrWritten):
 				group.Stop(newRefusal("object %q does not hold the bytes of %q", name, file.Path))
 			default:
@@ -256,7 +255,7 @@ func (s *syncer) excuseRefusal(ctx context.Context, list *listing, refusal error
 // It only spares a wait until the end of the run: claim decides.
 func (s *syncer) checkNameEarly(ctx context.Context) error {
 	lists, err := s.findListsOrVacancy(ctx)
-	if err == nil && lists.count > 0 && !lists.lastDigest.IsZero() {
+	if err == nil && lists.count > 0 {
 		err = s.checkLastList(ctx, lists, func(file runlist.File) string {
 			if errors.Is(s.tree.Stat(file.Path).Err, os.ErrNotExist) {
 				return "is missing"
@@ -281,8 +280,8 @@ func (s *syncer) checkUploadWithoutMarker(ctx context.Context, name string) erro
 	switch _, lookupError := s.Copier.Client.StatObject(ctx, name); {
 	case errors.Is(lookupError, client.ErrNotFound):
 		return err
-	case errors.Is(lookupError, client.ErrDataLost), errors.Is(lookupError, client.ErrInvalidArgument):
-		return nil // The upload restores or reports it.
+	case errors.Is(lookupError, client.ErrInvalidArgument):
+		return nil // The upload reports it.
 	default:
 		return lookupError
 	}

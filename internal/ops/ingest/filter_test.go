@@ -33,7 +33,7 @@ func TestFilterFollowsRclone(t *testing.T) {
 	for pattern, expected := range map[string]string{
 		"a.jpg": "a.jpg d/a.jpg", "/*.jpg": "a.jpg ba.jpg", "*.{png,txt}": "é[1].png d/e/b.txt x/d/c.txt", "d/*": "d/a.jpg x/d/c.txt",
 		"/d/**": "d/a.jpg d/e/b.txt", "d**.txt": "d/e/b.txt x/d/c.txt", `?\[[0-9]\].*`: "é[1].png", "[^a].*": "d/e/b.txt x/d/c.txt",
-		"[_b-c].*": "d/e/b.txt x/d/c.txt", "[A-Zc-z].*": "x/d/c.txt", "[b-cx]a.*": "ba.jpg", `[\!a].*`: "a.jpg d/a.jpg", "a+.jpg": "", "d/": "", "A.jpg": "",
+		"[_b-c].*": "d/e/b.txt x/d/c.txt", "[A-Zc-z].*": "x/d/c.txt", "[b-cx]a.*": "ba.jpg", `[\!a].*`: "a.jpg d/a.jpg", "a+.jpg": "", "d/": "", `[\^a|$].*`: "a.jpg d/a.jpg", "A.jpg": "",
 	} {
 		if actual := listSelected(t, FilterRules{Include: []string{pattern}}); actual != expected {
 			t.Errorf("--include %q selects %q, expected %q", pattern, actual, expected)
@@ -54,7 +54,7 @@ func TestFilterFollowsRclone(t *testing.T) {
 func TestFilterRefusesWhatItWouldMisread(t *testing.T) {
 	for _, rule := range []string{"- ", "- [a", "- {a,b", `- Data\Images`, "- *.{{jpe?g}}", "- [!a]", "- [[:alpha:]]", "- [b-a]", "- []a]", "- ***", "- a}", "- ./a", "+ *.bam ", "- \xe9", "*.jpg", "-*.jpg",
 		`- Private\*.csv`, `+ Images\**`, `- Private\?.csv`, `- Private\\*.csv`, `- Private\[0-9]*`, `- Private\{a,b}`, `- Private\-old`, `- Private\!old`, `- Private\`,
-		"- D:/run/Private/**", "- Private//*.csv"} {
+		"- D:/run/Private/**", "- Private//*.csv", "- ~/run/Private/**", "- ^Private/.*", "- *.csv$", "- *.(csv|txt)", "- *.{txt, csv}"} {
 		if _, err := NewFilter(FilterRules{Filter: []string{rule}}); err == nil {
 			t.Errorf("rule %q is accepted, expected an error", rule)
 		}

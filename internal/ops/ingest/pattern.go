@@ -14,7 +14,7 @@ import (
 // tokenPattern matches an escaped character, a whole class, a run of stars, "{{", or any other character.
 var tokenPattern = regexp.MustCompile(`(?s)\\[*?\\\[\]{},!^-]|\[(?:\\[\\!^-]|[^\\\[\]])*\]|\*+|\{\{|.`)
 
-var drivePattern = regexp.MustCompile(`^[A-Za-z]:/`)
+var absolutePattern = regexp.MustCompile(`^([A-Za-z]:|~)/`)
 
 // compilePattern matches the end of a path from a segment on, or with a leading slash all of it.
 func compilePattern(pattern string) (matches func(path string) bool, err error) {
@@ -27,8 +27,10 @@ func compilePattern(pattern string) (matches func(path string) bool, err error) 
 		err = errors.New(`it is empty or has a "." or ".." segment; write /NAME for a file at the top`)
 	case strings.Contains(pattern, "//"):
 		err = errors.New("it has an empty segment, so it matches no path")
-	case drivePattern.MatchString(pattern):
-		err = errors.New("it starts with a drive letter, but patterns are relative to DIRECTORY")
+	case absolutePattern.MatchString(pattern):
+		err = errors.New("it starts with a drive letter or ~/, but patterns are relative to DIRECTORY")
+	case strings.HasPrefix(pattern, "^") || strings.HasSuffix(pattern, "$"):
+		err = errRegularExpression
 	default:
 		expression, err = translatePattern(body)
 	}
@@ -48,6 +50,8 @@ func compilePattern(pattern string) (matches func(path string) bool, err error) 
 
 var errUnsupportedSyntax = errors.New("separate directories with /, and use only * ** ? [a-z] [^a-z] {a,b}")
 
+var errRegularExpression = errors.New(`it is no regular expression; write {a,b} for alternatives, and [|], [\^] or [$] for such a character`)
+
 var errBackslash = errors.New(`a backslash may be a Windows separator or an escape; separate directories with /, and write [*], [?] or [\\] for such a character`)
 
 // isUnambiguousEscape is false for a token that a Windows path can contain, as Private\*.csv does. A bracket or
@@ -60,8 +64,13 @@ func isUnambiguousEscape(token string, braceDepth int) bool {
 func translatePattern(pattern string) (string, error) {
 	var expression strings.Builder
 	braceDepth := 0
-	for _, token := range tokenPattern.FindAllString(pattern, -1) {
+	tokens := tokenPattern.FindAllString(pattern, -1)
+	for index, token := range tokens {
 		switch {
+		case token == "|":
+			return "", errRegularExpression
+		case token == " " && braceDepth > 0 && tokens[index-1] == ",":
+			return "", errors.New(`a space after a comma is part of the alternative; remove it, or write "[ ]"`)
 		case token == "*":
 			token = "[^/]*"
 		case token == "**":

@@ -17,7 +17,7 @@ func (s *syncer) plan(ctx context.Context) error {
 	}
 	hasMarker := s.gate != nil && s.gate.hasMarker()
 	if hasMarker {
-		if err := s.planRun(ctx); err != nil && !errors.Is(err, errTreeChanged) {
+		if err := s.planRun(ctx); err != nil {
 			return err
 		}
 	}
@@ -63,9 +63,9 @@ func (s *syncer) plan(ctx context.Context) error {
 
 // planRun fails if NAME would refuse the present tree.
 func (s *syncer) planRun(ctx context.Context) error {
-	list, err := s.listRun(ctx, func(transfer.Entry, error) {}) // plan reports those files.
+	list, err := s.listRun(ctx, func(transfer.Entry, error) {})
 	if err != nil {
-		return err
+		return ctx.Err() // plan reports each file that is incomplete or unreadable.
 	}
 	_, _, err = s.planClaim(ctx, list)
 	return s.excuseRefusal(ctx, list, err)
