@@ -31,3 +31,13 @@ The simulation's trace hash covers which task ran when. Seeds 0 to 119 had equal
 - `MeasureLoad` on another member than the head reads the clock only if a batch is pending.
 
 The first attempt differed in all 120 seeds. Each read of the simulated clock advances it by 1 ns, and the batcher read it again for each batch and commit. It now gets the time as a parameter.
+
+## Speed
+
+The commits before and after, alternately on a quiet 32-core machine, on tmpfs, 3 runs each. The split neither gains nor costs.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 4 KiB, 512 connections, appends/s | 84,600; 77,900; 88,700 | 85,000; 84,000; 90,300 |
+| Mixed, TLS, archive disks, MB/s (rising as the new VM's pages were first used) | 417; 498; 526 | 467; 513; 543 |
+| One client's p50, ms | 0.91; 0.77; 0.99 | 0.91; 0.95; 0.83 |
